@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, ensure};
-use keelhaul_clearing::{BrokerId, Movement, Operation, Seq, Status, Transaction};
+use keelhaul_clearing::{Amount, BrokerId, Movement, Operation, Outcome, Seq, Status, Transaction};
 use keelhaul_client::{Client, OnRefusal, Options, rpc::StatusReply};
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
 
@@ -70,24 +70,28 @@ impl ClusterArgs {
         })
     }
 
-    /// Submits one movement and prints its result. Any status but `ok` is a failure.
+    /// Submits one movement and prints its result.
     pub fn submit_one(&self, movement: Movement) -> anyhow::Result<()> {
         self.run(async |client, status| {
-            let transaction =
-                Transaction { by: BrokerId(status.broker.try_into()?), operation: Operation::Move(movement) };
-            transaction.check()?;
-            let results = client.submit([transaction].into_iter().collect()).await?;
-            for (seq, outcome) in results.iter() {
-                let reason =
-                    results.reasons.get(seq).map(|reason| format!(" ({reason})")).unwrap_or_default();
-                ensure!(
-                    outcome.status == Status::Ok,
-                    "transaction {seq} failed: {}{reason}",
-                    outcome.status.name()
-                );
-                say!("Transaction {seq}: ok, amount {}", outcome.amount);
-            }
+            let (seq, amount) =
+                submit_alone(&client, BrokerId(status.broker.try_into()?), Operation::Move(movement)).await?;
+            say!("Transaction {seq}: ok, amount {amount}");
             Ok(())
         })
     }
+}
+
+/// Submits one transaction, and gives its number and its amount. Any status but `ok` is a failure.
+pub async fn submit_alone(
+    client: &Client,
+    by: BrokerId,
+    operation: Operation,
+) -> anyhow::Result<(Seq, Amount)> {
+    let transaction = Transaction { by, operation };
+    transaction.check()?;
+    let results = client.submit([transaction].into_iter().collect()).await?;
+    let &(seq, Outcome { status, amount }) = results.iter().next().context("the answer has no result")?;
+    let reason = results.reasons.get(&seq).map(|reason| format!(" ({reason})")).unwrap_or_default();
+    ensure!(status == Status::Ok, "transaction {seq} failed: {}{reason}", status.name());
+    Ok((seq, amount))
 }

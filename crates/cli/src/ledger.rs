@@ -30,7 +30,7 @@ impl LedgerArgs {
     /// A client that speaks as the public. With `--ledger`, the cluster's file is not read.
     pub fn client(&self) -> anyhow::Result<Client> {
         let (urls, authority) = self.urls_and_authority()?;
-        public_client(urls, authority.as_deref())
+        Ok(Client::new(urls, authority.as_deref())?)
     }
 
     /// The snapshots in a store, or from a gateway whose certificate is from the same authority as the ledger's.
@@ -59,9 +59,4 @@ impl LedgerArgs {
         }
         Ok((urls, authority))
     }
-}
-
-/// A client of these replicas that trusts this authority, given in PEM.
-pub fn public_client(urls: Vec<String>, authority: Option<&str>) -> anyhow::Result<Client> {
-    Ok(authority.into_iter().try_fold(Client::new(urls), Client::with_authority)?)
 }

@@ -1,18 +1,19 @@
-//! Where commands write: the terminal, files, and a progress bar.
+//! Where commands read and write: files, the terminal, and a progress bar.
 
 use std::{
     fs::{File, Permissions},
-    io::{self, BufWriter, Write},
+    io::{self, BufReader, BufWriter, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
+use keelhaul_clearing::{Transaction, files};
 use tempfile::TempPath;
 
 /// Files are read and written in pieces of this size.
-pub const BUFFER_BYTES: usize = 1 << 18;
+const BUFFER_BYTES: usize = 1 << 18;
 
 /// What a shell reports for a program that a closed pipe has ended.
 const CLOSED_PIPE_EXIT_CODE: i32 = 141;
@@ -48,6 +49,13 @@ pub fn progress_bar(total: Option<u64>) -> ProgressBar {
     total
         .map_or_else(ProgressBar::no_length, ProgressBar::new)
         .with_style(style.expect("the template is valid"))
+}
+
+/// The transactions in a file, with errors that name it.
+pub fn read_transactions(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Transaction>>> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let lines = files::read_transactions(BufReader::with_capacity(BUFFER_BYTES, file));
+    Ok(lines.map(|line| line.with_context(|| path.display().to_string())))
 }
 
 /// A file whose errors name it.
@@ -94,11 +102,13 @@ impl<'a> Output<'a> {
 
     pub fn write_all<T>(
         &mut self,
-        mut lines: impl Iterator<Item = T>,
+        lines: impl IntoIterator<Item = T>,
         write: impl Fn(&mut BufWriter<File>, T) -> io::Result<()>,
     ) -> anyhow::Result<()> {
-        let written =
-            lines.try_for_each(|line| write(&mut self.writer, line)).and_then(|()| self.writer.flush());
+        let written = lines
+            .into_iter()
+            .try_for_each(|line| write(&mut self.writer, line))
+            .and_then(|()| self.writer.flush());
         written.with_context(|| format!("cannot write {}", self.path.display()))
     }
 }
@@ -106,6 +116,6 @@ impl<'a> Output<'a> {
 /// Replaces a file with these bytes, all at once or not at all.
 pub fn replace_file(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
     let mut output = Output::replace(path)?;
-    output.write_all([contents].into_iter(), Write::write_all)?;
+    output.write_all([contents], Write::write_all)?;
     output.finish()
 }

@@ -9,7 +9,7 @@ use std::{
     process::{Command, Output},
 };
 
-use keelhaul_audit::{LedgerSource, RemoteLedger};
+use keelhaul_audit::LedgerSource;
 use keelhaul_base_ledger::http;
 use keelhaul_clearing::{AccountId, AssetId, Packed, Transaction, files};
 use keelhaul_client::{Client, Code, Failure, Results};
@@ -34,7 +34,7 @@ struct Venue {
     client: Client,
     runtime: Runtime,
     /// The ledger, with the venue's token.
-    ledger: RemoteLedger,
+    ledger: http::Client,
     /// Executes all that is submitted, for comparison.
     serial: Serial,
     submitted: u64,
@@ -50,9 +50,7 @@ impl Venue {
         let (manifest, runtime) = (cluster.manifest(), Runtime::new().unwrap());
         let client =
             runtime.block_on(async { Client::new(keelhaul_client::Options::of(&manifest)) }).unwrap();
-        let ledger =
-            RemoteLedger::new(http::Client::new(&manifest.ledgers).with_token(cluster.ledger_token()))
-                .unwrap();
+        let ledger = http::Client::new(&manifest.ledgers, None).unwrap().with_token(cluster.ledger_token());
         Self { cluster, client, runtime, ledger, serial: Serial::new(), submitted: 0, folder }
     }
 
@@ -221,9 +219,7 @@ fn an_upheld_challenge_halts_the_venue_after_the_halt_key_was_replaced() {
         until("every node has taken its file", || venue.cluster.nodes().into_iter().all(has_taken));
     }
     let plan = keelhaul_node::Plan::open(&venue.folder.path().join("venue")).unwrap();
-    venue.ledger =
-        RemoteLedger::new(http::Client::new(&plan.manifest().ledgers).with_token(plan.ledger_token()))
-            .unwrap();
+    venue.ledger = http::Client::new(&plan.manifest().ledgers, None).unwrap().with_token(plan.ledger_token());
     // This referee has never seen the old key, and the sequencers began with it.
     venue.cluster.restart(NodeId { role: Role::Referee, index: 0 }).unwrap();
     venue.wait_until_final();

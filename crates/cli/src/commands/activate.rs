@@ -1,9 +1,8 @@
 //! `keelhaul activate`.
 
-use anyhow::ensure;
-use keelhaul_clearing::{BrokerId, FeatureLevel, Operation, Status, Transaction};
+use keelhaul_clearing::{BrokerId, FeatureLevel, Operation};
 
-use crate::cluster::ClusterArgs;
+use crate::cluster::{ClusterArgs, submit_alone};
 
 /// Switch on the new behaviour of a feature level, once every node has been upgraded
 ///
@@ -23,11 +22,8 @@ pub fn run(Args { level, cluster }: Args) -> anyhow::Result<()> {
             return Ok(());
         }
         let operation = Operation::SetFeatureLevel { level: FeatureLevel(level) };
-        let transaction = Transaction { by: BrokerId::VENUE, operation };
-        for (seq, outcome) in client.submit([transaction].into_iter().collect()).await? {
-            ensure!(outcome.status == Status::Ok, "transaction {seq} failed: {}", outcome.status.name());
-            say!("Feature level {level} is in force after transaction {seq}.");
-        }
+        let (seq, _) = submit_alone(&client, BrokerId::VENUE, operation).await?;
+        say!("Feature level {level} is in force after transaction {seq}.");
         for node in status.nodes.iter().filter(|node| !node.up) {
             remark!("keelhaul: warning: {} is down; upgrade it before you start it", node.name);
         }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::Context;
-use keelhaul_audit::{Audit, Error, Executed, InvalidBatch, RemoteLedger, Summary, Withheld, audit_ranges};
+use keelhaul_audit::{Audit, Error, Executed, InvalidBatch, Summary, Withheld, audit_ranges};
 use keelhaul_clearing::files;
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_snapshot::SnapshotSource;
@@ -64,19 +64,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn check(args: &Args) -> anyhow::Result<ExitCode> {
-    let mut ledger = RemoteLedger::new(args.ledger.client()?)?;
+    let mut ledger = args.ledger.client()?;
     let snapshots = args.snapshot.as_deref().map(|url| args.ledger.snapshots(url)).transpose()?;
     let mut audit = match (&snapshots, args.batch, &args.state) {
-        (Some(snapshots), None, _) if args.follow => Audit::start_at_newest(&mut ledger, &**snapshots)?,
-        (Some(_), None, _) if args.transactions.is_some() => {
+        (Some(snapshots), batch, _) if args.follow || batch.is_some() => {
+            Audit::start_near(&mut ledger, &**snapshots, batch.map(BatchNumber))?
+        }
+        (Some(_), ..) if args.transactions.is_some() => {
             anyhow::bail!(
                 "with --snapshot, --transactions needs --batch or --follow, as ranges are checked out of order"
             )
         }
-        (Some(snapshots), None, _) => return check_in_ranges(args, &**snapshots),
-        (Some(snapshots), Some(batch), _) => {
-            Audit::start_near(&mut ledger, &**snapshots, BatchNumber(batch))?
-        }
+        (Some(snapshots), ..) => return check_in_ranges(args, &**snapshots),
         (None, _, Some(path)) if path.exists() => Audit::resume(&mut ledger, path)?,
         _ => Audit::start(&mut ledger)?,
     };
@@ -119,9 +118,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
 }
 
 fn check_in_ranges(args: &Args, snapshots: &dyn SnapshotSource) -> anyhow::Result<ExitCode> {
-    // Connections belong to the runtime that made them, so threads do not share a client.
-    let connect =
-        || RemoteLedger::new(args.ledger.client().map_err(|error| Error::Unchecked(error.to_string()))?);
+    let connect = || args.ledger.client().map_err(|error| Error::Unchecked(error.to_string()));
     let threads = args.threads.map_or_else(thread::available_parallelism, Ok)?;
     let (summary, invalid) = audit_ranges(connect, snapshots, threads)?;
     show(&summary, invalid, args.json);

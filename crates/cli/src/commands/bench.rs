@@ -1,8 +1,7 @@
 //! `keelhaul bench`.
 
 use std::{
-    fs::{self, File},
-    io::BufReader,
+    fs,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -11,7 +10,6 @@ use anyhow::{Context, ensure};
 use clap::{ArgGroup, value_parser};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use keelhaul_bench::{Prepared, Protocol, Record, Report, Schedule, Source, Trial};
-use keelhaul_clearing::files;
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
 use keelhaul_workload::{Lane, Name, Params, Workload};
 
@@ -224,10 +222,7 @@ fn source(args: &Args) -> anyhow::Result<Source> {
         params.check()?;
         return Ok(Source::Workload(Workload::new(params)));
     };
-    let name = path.display();
-    let file = File::open(path).with_context(|| format!("cannot open {name}"))?;
-    let transactions = files::read_transactions(BufReader::new(file)).collect::<Result<_, _>>();
-    Source::file(transactions.with_context(|| name.to_string())?, args.max)
+    Source::file(crate::output::read_transactions(path)?.collect::<Result<_, _>>()?, args.max)
 }
 
 fn merge(paths: &[PathBuf]) -> anyhow::Result<Record> {

@@ -3,7 +3,7 @@
 use std::thread;
 
 use anyhow::bail;
-use keelhaul_audit::{LedgerSource, RemoteLedger};
+use keelhaul_audit::LedgerSource;
 use keelhaul_ledger_format::Notice;
 use keelhaul_protocol::{ledger::Reply, settlement::BatchNumber};
 use serde_json::json;
@@ -31,7 +31,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let batch = BatchNumber(args.batch);
-    let mut ledger = RemoteLedger::new(args.ledger.client()?)?;
+    let mut ledger = args.ledger.client()?;
     let number = match ledger.post(Notice::Challenge(batch).encode())?.reply {
         Reply::Posted(number) => number,
         Reply::Rejected(rejection) => bail!("the ledger did not take the challenge: {rejection}"),

@@ -13,7 +13,7 @@ use keelhaul_bench::Source;
 use keelhaul_chaos::{KINDS, Report, Target, Trial};
 use keelhaul_history_checker::{FaultKind, Record};
 use keelhaul_manifest::Manifest;
-use keelhaul_node::{LocalCluster, Options, Tuning};
+use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::Role;
 use keelhaul_workload::{Name, Params, Workload, conflict};
 
@@ -81,11 +81,8 @@ struct Own {
     /// Nodes that hold shards and run rules
     #[arg(long, value_name = "N", default_value_t = 4)]
     executors: u16,
-    /// The first gateway's port [default: any that are free]
-    #[arg(long, value_name = "PORT")]
-    base_port: Option<u16>,
     #[command(flatten)]
-    tuning: Tuning,
+    options: Options,
 }
 
 fn fault_kind() -> impl TypedValueParser<Value = FaultKind> {
@@ -134,11 +131,9 @@ fn source(args: &Args) -> anyhow::Result<Source> {
 
 impl Own {
     fn start(&self, dir: &Path) -> anyhow::Result<LocalCluster> {
-        let Tuning { shards, slot_ms, tls, store, settings, .. } = self.tuning.clone();
         let counts = [(Role::Sequencer, self.sequencers), (Role::Executor, self.executors)].into();
-        let (slot_ms, base_port) = (slot_ms.or(Some(SLOT_MS)), self.base_port);
         let options =
-            Options { counts, shards, slot_ms, base_port, tls, store, settings, ..Options::default() };
+            Options { counts, slot_ms: self.options.slot_ms.or(Some(SLOT_MS)), ..self.options.clone() };
         LocalCluster::start(&std::env::current_exe()?, dir, options)
     }
 }

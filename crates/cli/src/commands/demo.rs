@@ -44,8 +44,8 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
     if claim(&args.up.dir)? {
-        args.up.tuning.slot_ms.get_or_insert(SLOT_MS);
-        args.up.tuning.settings.splice(..0, SETTINGS.map(String::from));
+        args.up.options.slot_ms.get_or_insert(SLOT_MS);
+        args.up.options.settings.splice(..0, SETTINGS.map(String::from));
     }
     let interrupted = interrupt_flag()?;
     let mut cluster = args.up.start(interrupted.clone())?;

@@ -4,14 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
-use keelhaul_audit::{Audit, Executed, RemoteLedger};
+use keelhaul_audit::{Audit, Executed};
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, LegKind, Seq, SettledLeg, files};
 use keelhaul_client::{Client, Code, Entry};
 use tokio::task::block_in_place;
 
 use crate::{
     cluster::{ClusterArgs, Freshness},
-    ledger::public_client,
     output::{Output, progress_bar},
 };
 
@@ -50,7 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if args.what == What::Balances {
             let balances;
             (last, balances) = client.balances(last).await?;
-            output.write_all(balances.into_iter(), |out, ((account, asset), amount)| {
+            output.write_all(balances, |out, ((account, asset), amount)| {
                 files::write_balance(out, account, asset, amount)
             })?;
         } else if args.what == What::Legs {
@@ -74,14 +73,14 @@ async fn export_legs(client: &Client, last: Seq, output: &mut Output<'_>) -> any
         let mut legs = Vec::new();
         for entry in page.entries.iter().take_while(|entry| entry.seq <= last.0) {
             for leg in &entry.legs {
-                let kind = LegKind::from_name(&leg.kind).context("the cluster is newer than this program")?;
+                let kind = leg.kind.parse::<LegKind>().context("the cluster is newer than this program")?;
                 let (from, to) = (leg.from.map(AccountId), leg.to.map(AccountId));
                 let leg =
                     SettledLeg { kind, from, to, asset: AssetId(leg.asset), amount: Amount(leg.amount) };
                 legs.push((Seq(entry.seq), leg));
             }
         }
-        output.write_all(legs.into_iter(), |out, (seq, leg)| files::write_leg(out, seq, leg))?;
+        output.write_all(legs, |out, (seq, leg)| files::write_leg(out, seq, leg))?;
         next = page.next;
         progress.set_position(next - 1);
     }
@@ -117,7 +116,7 @@ impl History<'_, '_> {
     /// Nothing is pruned before it is final. Results are not on the ledger, so they come from re-execution.
     fn export_final(&mut self) -> anyhow::Result<()> {
         let manifest = self.args.cluster.manifest()?;
-        let mut ledger = RemoteLedger::new(public_client(manifest.ledgers, manifest.ca.as_deref())?)?;
+        let mut ledger = keelhaul_base_ledger::http::Client::new(manifest.ledgers, manifest.ca.as_deref())?;
         let mut audit = Audit::start(&mut ledger)?;
         let (wanted, mut batch) = (self.next, Vec::new());
         while self.next <= self.last

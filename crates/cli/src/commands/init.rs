@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use keelhaul_node::{PublicCertificate, Tuning};
+use keelhaul_node::{Options, PublicCertificate};
 
 /// Writes configuration and certificates for a list of machines
 ///
@@ -26,9 +26,6 @@ pub struct Args {
     /// Where to write
     #[arg(long, default_value = ".keelhaul")]
     dir: PathBuf,
-    /// The first port on each machine; each node takes two
-    #[arg(long, value_name = "PORT", default_value_t = 7400)]
-    base_port: u16,
     /// Where each gateway's machine keeps your own certificate for it, with any intermediate ones, in PEM
     #[arg(long, value_name = "FILE", requires = "public_key")]
     public_certificate: Option<PathBuf>,
@@ -36,18 +33,14 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "public_certificate")]
     public_key: Option<PathBuf>,
     #[command(flatten)]
-    tuning: Tuning,
+    options: Options,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let files = args.public_certificate.zip(args.public_key);
     let public_certificate = files.map(|(chain_file, key_file)| PublicCertificate { chain_file, key_file });
-    let plan = keelhaul_node::init(
-        &args.machines,
-        &args.dir,
-        args.base_port,
-        &Tuning { public_certificate, ..args.tuning },
-    )?;
+    let plan =
+        keelhaul_node::init(&args.machines, &args.dir, &Options { public_certificate, ..args.options })?;
     for node in plan.manifest().nodes {
         say!("{:<14}{}", node.name, node.url);
     }

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_audit::{Audit, RemoteLedger};
+use keelhaul_audit::{Audit, LedgerSource};
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_client::{Client, Options, rpc::ProofReply};
 use keelhaul_manifest::Manifest;
@@ -49,7 +49,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut ledger = RemoteLedger::new(args.ledger.client()?)?;
+    let mut ledger = args.ledger.client()?;
     let claim = match args.batch {
         Some(batch) => past_claim(&args, BatchNumber(batch), &mut ledger)?,
         None => latest_claim(&args)?,
@@ -62,10 +62,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn past_claim(args: &Args, batch: BatchNumber, ledger: &mut RemoteLedger) -> anyhow::Result<Claim> {
+fn past_claim(args: &Args, batch: BatchNumber, ledger: &mut dyn LedgerSource) -> anyhow::Result<Claim> {
     let (account, asset) = (AccountId(args.account), AssetId(args.asset));
     let mut audit = match &args.snapshot {
-        Some(url) => Audit::start_near(ledger, &*args.ledger.snapshots(url)?, batch)?,
+        Some(url) => Audit::start_near(ledger, &*args.ledger.snapshots(url)?, Some(batch))?,
         None => Audit::start(ledger)?,
     };
     let (amount, proof) = audit.prove_at(batch, account, asset)?;

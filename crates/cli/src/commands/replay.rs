@@ -1,12 +1,11 @@
 //! `keelhaul replay`: the right answer for a file, with no cluster.
 
-use std::{fs::File, io::BufReader, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context;
 use keelhaul_clearing::{Outcome, Seq, Transaction, View, files};
 use keelhaul_state::Serial;
 
-use crate::output::{BUFFER_BYTES, Output};
+use crate::output::{Output, read_transactions};
 
 /// Transactions parsed before any is executed, so that their accounts can be fetched ahead.
 const CHUNK_TRANSACTIONS: usize = 1024;
@@ -28,21 +27,16 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let name = args.file.display();
-    let file = File::open(&args.file).with_context(|| format!("cannot open {name}"))?;
-    let mut transactions = files::read_transactions(BufReader::with_capacity(BUFFER_BYTES, file));
+    let mut transactions = read_transactions(&args.file)?;
     let mut results = args.results.as_deref().map(Output::replace).transpose()?;
     let balances = args.balances.as_deref().map(Output::replace).transpose()?;
     let mut legs = args.legs.as_deref().map(Output::replace).transpose()?;
 
     let mut serial = Serial::new();
     let mut numbers = 1..;
-    loop {
-        let chunk: Result<Vec<Transaction>, _> = transactions.by_ref().take(CHUNK_TRANSACTIONS).collect();
-        let chunk = chunk.with_context(|| name.to_string())?;
-        if chunk.is_empty() {
-            break;
-        }
+    while let chunk = transactions.by_ref().take(CHUNK_TRANSACTIONS).collect::<Result<Vec<_>, _>>()?
+        && !chunk.is_empty()
+    {
         let outcomes = match &mut legs {
             Some(legs) => execute_with_legs(&mut serial, &chunk, Seq(numbers.start), legs)?,
             None => serial.execute_all(&chunk),
@@ -77,6 +71,6 @@ fn execute_with_legs(
     let execute =
         |(seq, transaction)| serial.execute_with_legs(transaction, |leg| legs.push((Seq(seq), leg)));
     let outcomes = (first.0..).zip(transactions).map(execute).collect();
-    output.write_all(legs.into_iter(), |out, (seq, leg)| files::write_leg(out, seq, leg))?;
+    output.write_all(legs, |out, (seq, leg)| files::write_leg(out, seq, leg))?;
     Ok(outcomes)
 }

@@ -1,15 +1,13 @@
 //! `keelhaul rule`.
 
-use std::{
-    fs::{self, File},
-    io::BufReader,
-    path::{Path, PathBuf},
-};
+use std::{fs, path::PathBuf};
 
 use anyhow::{Context, anyhow, bail};
 use keelhaul_clearing::{Amount, AssetId, BrokerId, Operation, RuleId, Transaction, View, answer, files};
 use keelhaul_rules::{Arguments, HostCall, Module, Returned, limits::COST_MAX};
 use keelhaul_state::Serial;
+
+use crate::output::read_transactions;
 
 /// Checks an issuer's rule, calls it once, and shows what it asked, what it decided and what that cost
 #[derive(clap::Args)]
@@ -88,7 +86,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn call(wasm: &[u8], args: &Args) -> anyhow::Result<()> {
     let Call { op, from, to, asset, quantity, price, param, cost_max } = args.call;
-    let venue = args.state.as_deref().map(replay).transpose()?.unwrap_or_default();
+    let mut venue = Serial::new();
+    for transaction in args.state.as_deref().map(read_transactions).transpose()?.into_iter().flatten() {
+        venue.execute(&transaction?);
+    }
     let record = venue.state().asset(AssetId(asset));
     let mark =
         record.and_then(|record| record.listing.security).map(|security| security.price.0.cast_signed());
@@ -117,15 +118,6 @@ fn call(wasm: &[u8], args: &Args) -> anyhow::Result<()> {
     }
     say!("cost {cost} of {cost_max}");
     Ok(())
-}
-
-fn replay(path: &Path) -> anyhow::Result<Serial> {
-    let unreadable = || format!("cannot read {}", path.display());
-    let mut venue = Serial::new();
-    for transaction in files::read_transactions(BufReader::new(File::open(path).with_context(unreadable)?)) {
-        venue.execute(&transaction.with_context(unreadable)?);
-    }
-    Ok(venue)
 }
 
 fn parse_answer(text: &str) -> anyhow::Result<(String, i64)> {

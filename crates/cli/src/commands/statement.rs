@@ -1,6 +1,6 @@
 //! `keelhaul statement`. It prints each page as it comes, so a statement of any length takes little memory.
 
-use std::{collections::BTreeMap, fmt::Write};
+use std::{collections::BTreeMap, fmt::Display};
 
 use keelhaul_clearing::Date;
 use keelhaul_client::rpc::{Statement, StatementRequest};
@@ -38,107 +38,76 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let date = args.date.map(|date| date.to_string());
         let mut request =
             StatementRequest { account: args.account, from: args.from, to: Some(to), date, limit: None };
-        let mut printer: Box<dyn Printer> = if args.json {
-            Box::new(Json { has_lines: false })
-        } else {
-            let assets = client.assets().await?;
-            Box::new(Table {
-                symbols: assets.into_iter().map(|record| (record.asset, record.symbol)).collect(),
-            })
-        };
-        let mut page = client.statement(request.clone()).await?;
-        print(&printer.opening(&page)?);
-        print(&printer.lines(&page)?);
-        while page.next.is_some() {
-            request.from = page.next;
-            page = client.statement(request.clone()).await?;
-            print(&printer.lines(&page)?);
+        let assets = if args.json { Vec::new() } else { client.assets().await? };
+        let symbols = assets.into_iter().map(|record| (record.asset, record.symbol)).collect();
+        let (mut is_first, mut separator) = (true, "");
+        loop {
+            let page = client.statement(request.clone()).await?;
+            print(&if args.json {
+                json(&page, is_first, &mut separator)?
+            } else {
+                table(&page, is_first, &symbols)
+            });
+            (request.from, is_first) = (page.next, false);
+            if page.next.is_none() {
+                return Ok(());
+            }
         }
-        print(&printer.closing(&page)?);
-        Ok(())
     })
 }
 
-/// Gives the text for the first page's opening, each page's lines, and the last page's closing.
-trait Printer {
-    fn opening(&self, page: &Statement) -> anyhow::Result<String>;
-    fn lines(&mut self, page: &Statement) -> anyhow::Result<String>;
-    fn closing(&self, page: &Statement) -> anyhow::Result<String>;
-}
-
-struct Json {
-    has_lines: bool,
-}
-
-fn quoted(balances: &BTreeMap<u32, u64>) -> serde_json::Result<String> {
-    let balances: BTreeMap<_, _> =
-        balances.iter().map(|(asset, amount)| (asset, amount.to_string())).collect();
-    serde_json::to_string(&balances)
-}
-
-impl Printer for Json {
-    fn opening(&self, page: &Statement) -> anyhow::Result<String> {
-        Ok(format!(
-            "{{\n  \"from\": \"{}\",\n  \"opening\": {},\n  \"lines\": [",
-            page.from,
-            quoted(&page.opening)?
+/// A page's part of the one object that joins them all. `separator` goes before the next line.
+fn json(page: &Statement, is_first: bool, separator: &mut &str) -> serde_json::Result<String> {
+    let quoted = |balances: &BTreeMap<u32, u64>| {
+        serde_json::to_string(&BTreeMap::from_iter(
+            balances.iter().map(|(asset, amount)| (asset, amount.to_string())),
         ))
+    };
+    let mut text = String::new();
+    if is_first {
+        let opening = quoted(&page.opening)?;
+        text += &format!("{{\n  \"from\": \"{}\",\n  \"opening\": {opening},\n  \"lines\": [", page.from);
     }
-
-    fn lines(&mut self, page: &Statement) -> anyhow::Result<String> {
-        let mut text = String::new();
-        for line in &page.lines {
-            let comma = if std::mem::replace(&mut self.has_lines, true) { "," } else { "" };
-            write!(text, "{comma}\n    {}", serde_json::to_string(line)?)?;
-        }
-        Ok(text)
+    for line in &page.lines {
+        text += &format!("{}\n    {}", std::mem::replace(separator, ","), serde_json::to_string(line)?);
     }
-
-    fn closing(&self, page: &Statement) -> anyhow::Result<String> {
-        Ok(format!("\n  ],\n  \"to\": \"{}\",\n  \"closing\": {}\n}}\n", page.to, quoted(&page.closing)?))
+    if page.next.is_none() {
+        text +=
+            &format!("\n  ],\n  \"to\": \"{}\",\n  \"closing\": {}\n}}\n", page.to, quoted(&page.closing)?);
     }
+    Ok(text)
 }
 
-struct Table {
-    symbols: BTreeMap<u32, String>,
+/// A page's rows, with the heading if it is the first, and the closing balances if it is the last.
+fn table(page: &Statement, is_first: bool, symbols: &BTreeMap<u32, String>) -> String {
+    let symbol = |asset| symbols.get(&asset).map_or("", String::as_str);
+    let balances = |kind, balances: &BTreeMap<u32, u64>| -> String {
+        balances
+            .iter()
+            .map(|(&asset, amount)| row(["", "", kind, ""], asset, symbol(asset), amount))
+            .collect()
+    };
+    let mut text = String::new();
+    if is_first {
+        let heading = row(["seq", "time", "kind", "counterparty"], "asset", "", "amount");
+        text += &format!("From transaction {}:\n{heading}{}", page.from, balances("opening", &page.opening));
+    }
+    for line in &page.lines {
+        let counterparty = line.counterparty.map_or("-".to_owned(), |account| account.to_string());
+        let columns = [&*line.seq.to_string(), &line.time, &line.kind, &counterparty];
+        text += &row(columns, line.asset, symbol(line.asset), line.amount);
+    }
+    if page.next.is_none() {
+        text += &format!("{}Up to transaction {}.\n", balances("closing", &page.closing), page.to);
+    }
+    text
 }
 
-impl Table {
-    fn row(
-        &self,
-        [seq, time, kind, counterparty]: [&str; 4],
-        asset: u32,
-        amount: impl std::fmt::Display,
-    ) -> String {
-        let symbol = self.symbols.get(&asset).map_or("", String::as_str);
-        format!(
-            "{seq:>12}  {time:<24}  {kind:<8}  {counterparty:>12}  {asset:>6} {symbol:<12} {amount:>20}\n"
-        )
-    }
-
-    fn balances(&self, kind: &str, balances: &BTreeMap<u32, u64>) -> String {
-        balances.iter().map(|(&asset, amount)| self.row(["", "", kind, ""], asset, amount)).collect()
-    }
-}
-
-impl Printer for Table {
-    fn opening(&self, page: &Statement) -> anyhow::Result<String> {
-        let [seq, time, kind, counterparty, asset, amount] =
-            ["seq", "time", "kind", "counterparty", "asset", "amount"];
-        let heading =
-            format!("{seq:>12}  {time:<24}  {kind:<8}  {counterparty:>12}  {asset:>6} {amount:>33}");
-        Ok(format!("From transaction {}:\n{heading}\n{}", page.from, self.balances("opening", &page.opening)))
-    }
-
-    fn lines(&mut self, page: &Statement) -> anyhow::Result<String> {
-        let row = |line: &keelhaul_client::rpc::StatementLine| {
-            let counterparty = line.counterparty.map_or("-".to_owned(), |account| account.to_string());
-            self.row([&line.seq.to_string(), &line.time, &line.kind, &counterparty], line.asset, line.amount)
-        };
-        Ok(page.lines.iter().map(row).collect())
-    }
-
-    fn closing(&self, page: &Statement) -> anyhow::Result<String> {
-        Ok(format!("{}Up to transaction {}.\n", self.balances("closing", &page.closing), page.to))
-    }
+fn row(
+    [seq, time, kind, counterparty]: [&str; 4],
+    asset: impl Display,
+    symbol: &str,
+    amount: impl Display,
+) -> String {
+    format!("{seq:>12}  {time:<24}  {kind:<8}  {counterparty:>12}  {asset:>6} {symbol:<12} {amount:>20}\n")
 }

@@ -7,7 +7,7 @@
 use std::{
     collections::VecDeque,
     fs::File,
-    io::{self, BufReader},
+    io,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -19,7 +19,7 @@ use tempfile::NamedTempFile;
 
 use crate::{
     cluster::ClusterArgs,
-    output::{BUFFER_BYTES, Output, progress_bar},
+    output::{Output, progress_bar, read_transactions},
 };
 
 const REQUESTS_IN_FLIGHT: usize = 6;
@@ -51,9 +51,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let copy = (!args.file.is_file() && args.stream.is_none()).then(|| copy(&args.file)).transpose()?;
     let path = copy.as_ref().map_or(&*args.file, NamedTempFile::path);
     // A malformed line is best found before anything is sent.
-    let (total, own_name) = path.is_file().then(|| survey(read(path, &args.file)?)).transpose()?.unzip();
+    let (total, own_name) = path.is_file().then(|| survey(read_transactions(path)?)).transpose()?.unzip();
     let name = args.stream.or(own_name).expect("what has no name was copied to a file");
-    let mut transactions = read(path, &args.file)?.inspect(warn_of_uncapped_rule()).fuse();
+    let mut transactions = read_transactions(path)?.inspect(warn_of_uncapped_rule()).fuse();
     let output = args.results.as_deref().map(Output::create).transpose()?;
     args.cluster.run(async |client, _| {
         let (applied, began) = (client.stream_next(&name).await? - 1, Instant::now());
@@ -109,9 +109,7 @@ impl Sender<'_> {
             self.progress.inc(results.len() as u64);
             self.succeeded += results.iter().filter(|(_, outcome)| outcome.status == Status::Ok).count();
             if let Some(output) = &mut self.output {
-                output.write_all(results.into_iter(), |out, (seq, outcome)| {
-                    files::write_result(out, seq, outcome)
-                })?;
+                output.write_all(results, |out, (seq, outcome)| files::write_result(out, seq, outcome))?;
             }
         }
     }
@@ -142,13 +140,6 @@ fn survey(transactions: impl Iterator<Item = anyhow::Result<Transaction>>) -> an
         hasher.update(request.bytes());
     }
     Ok((count, format!("file-{}", &hasher.finalize().to_hex()[..32])))
-}
-
-/// Errors in the file are put down to `name`.
-fn read(path: &Path, name: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Transaction>>> {
-    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    let lines = files::read_transactions(BufReader::with_capacity(BUFFER_BYTES, file));
-    Ok(lines.map(|line| line.with_context(|| name.display().to_string())))
 }
 
 fn next_request(

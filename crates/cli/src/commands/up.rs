@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_node::{LocalCluster, Options, Tuning, interrupt_flag};
+use keelhaul_node::{LocalCluster, Options, interrupt_flag};
 use keelhaul_protocol::Role;
 
 /// How soon a signal, or a node's end, is noticed.
@@ -48,11 +48,8 @@ pub struct Args {
     /// Nodes that decide challenges [default: 1]
     #[arg(long, value_name = "N")]
     referees: Option<u16>,
-    /// The first gateway's port; each node takes two from there on [default: any that are free]
-    #[arg(long, value_name = "PORT")]
-    base_port: Option<u16>,
     #[command(flatten)]
-    pub tuning: Tuning,
+    pub options: Options,
 }
 
 impl Args {
@@ -69,9 +66,7 @@ impl Args {
             (Role::Referee, self.referees),
         ];
         let counts = counts.into_iter().filter_map(|(role, count)| Some((role, count?))).collect();
-        let Tuning { shards, slot_ms, tls, store, settings, .. } = self.tuning;
-        let options =
-            Options { counts, shards, slot_ms, base_port: self.base_port, tls, store, settings, interrupted };
+        let options = Options { counts, interrupted, ..self.options };
         LocalCluster::start(&std::env::current_exe()?, &self.dir, options)
     }
 }

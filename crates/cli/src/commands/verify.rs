@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, process::ExitCode, thread};
 
 use anyhow::{Context, ensure};
-use keelhaul_audit::{Anchored, Error, LedgerSource, RemoteLedger, confirm_published};
+use keelhaul_audit::{Anchored, Error, LedgerSource, confirm_published};
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_state::BalanceProof;
@@ -52,8 +52,7 @@ fn verify(args: &Args) -> anyhow::Result<()> {
     let text =
         fs::read(&args.file).map_err(|error| Error::Unchecked(format!("cannot read {name}: {error}")))?;
     let claim: Claim = serde_json::from_slice(&text).with_context(|| format!("{name} is not a proof"))?;
-    let client = args.ledger.client().map_err(|error| Error::Unchecked(format!("{error:#}")))?;
-    let mut ledger = RemoteLedger::new(client)?;
+    let mut ledger = args.ledger.client().map_err(|error| Error::Unchecked(format!("{error:#}")))?;
     let is_anchored = ledger.anchored_header(claim.batch)?.is_some();
     ensure!(
         is_anchored,
@@ -64,7 +63,7 @@ fn verify(args: &Args) -> anyhow::Result<()> {
 
 impl Claim {
     /// Waits for the batch's header on the ledger, checks the proof against it, and prints what is proven.
-    pub fn check(&self, ledger: &mut RemoteLedger, until_final: bool) -> anyhow::Result<()> {
+    pub fn check(&self, ledger: &mut dyn LedgerSource, until_final: bool) -> anyhow::Result<()> {
         let Self { account, asset, amount, batch: BatchNumber(batch), .. } = self;
         let proof = hex::decode(&self.proof).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
         let proof: BalanceProof = proof.context("the proof is damaged")?;

@@ -93,7 +93,7 @@ impl Call {
         loop {
             let response = self.deliver_once().await;
             let code = response.headers().get("keelhaul-code").map_or("", |code| code.to_str().unwrap());
-            let status = Code::from_name(code).map_or(response.status().as_u16(), Code::http_status);
+            let status = code.parse::<Code>().map_or(response.status().as_u16(), Code::http_status);
             if ![429, 503, 504].contains(&status) {
                 return response;
             }

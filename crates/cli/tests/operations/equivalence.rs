@@ -1,7 +1,7 @@
 //! However many executors share the work, and whatever the network does to their messages, the cluster's
 //! results, balances and root are those that `keelhaul replay` gives for its exported log.
 
-use std::{collections::BTreeMap, fs, io::BufReader};
+use std::{collections::BTreeMap, fs};
 
 use keelhaul_clearing::{Outcome, Seq, Transaction, files};
 use keelhaul_node::{Faults, LocalCluster, Options};
@@ -90,12 +90,13 @@ impl Venue {
             assert!(!right.is_empty() && fs::read(path(what)).unwrap() == right, "the {what} differ");
         }
 
-        let open = |name| BufReader::new(fs::File::open(path(name)).unwrap());
-        let log = files::read_transactions(open("log")).zip(files::read_results(open("results")));
-        let log = log.map(|(transaction, result)| (transaction.unwrap(), result.unwrap()));
-        let log: BTreeMap<_, _> =
-            log.map(|(transaction, (seq, outcome))| (seq, (transaction, outcome))).collect();
-        assert!(log == self.acknowledged, "the log is not what was acknowledged");
+        let (mut log, mut results) = (Vec::new(), Vec::new());
+        for (&seq, (transaction, outcome)) in &self.acknowledged {
+            files::write_transaction(&mut log, transaction).unwrap();
+            files::write_result(&mut results, seq, *outcome).unwrap();
+        }
+        let exported = ["log", "results"].map(|name| fs::read(path(name)).unwrap());
+        assert!(exported == [log, results], "the log is not what was acknowledged");
         assert_eq!(self.cluster.ended(), []);
     }
 }

@@ -4,7 +4,7 @@
 
 use std::io::{self, BufRead, Read, Write};
 
-use crate::{AccountId, Amount, AssetId, Malformed, Outcome, Seq, SettledLeg, Status, Transaction, json};
+use crate::{AccountId, Amount, AssetId, Malformed, Outcome, Seq, SettledLeg, Transaction, json};
 
 /// Far above the longest transaction, a rule of 64 KiB, even if each character of it is escaped.
 const LINE_BYTES_MAX: u64 = 16 << 20;
@@ -23,34 +23,6 @@ pub enum FileError {
         /// What is wrong with it.
         fault: Malformed,
     },
-}
-
-/// Reads a transactions file.
-pub fn read_transactions(reader: impl BufRead) -> impl Iterator<Item = Result<Transaction, FileError>> {
-    read_lines(reader, |line| json::parse(line, None))
-}
-
-/// Reads a results file.
-pub fn read_results(reader: impl BufRead) -> impl Iterator<Item = Result<(Seq, Outcome), FileError>> {
-    read_lines(reader, |line| {
-        read_columns(line, "SEQ STATUS AMOUNT", |[seq, status, amount]| {
-            let outcome =
-                Outcome { status: Status::from_name(status)?, amount: Amount(json::digits(amount)?) };
-            Some((Seq(json::digits(seq)?), outcome))
-        })
-    })
-}
-
-/// Reads a balances file.
-pub fn read_balances(
-    reader: impl BufRead,
-) -> impl Iterator<Item = Result<(AccountId, AssetId, Amount), FileError>> {
-    let id = |text: &str| u32::try_from(json::digits(text)?).ok();
-    read_lines(reader, move |line| {
-        read_columns(line, "ACCOUNT ASSET AMOUNT", |[account, asset, amount]| {
-            Some((AccountId(id(account)?), AssetId(id(asset)?), Amount(json::digits(amount)?)))
-        })
-    })
 }
 
 /// Writes one line of a transactions file.
@@ -98,17 +70,8 @@ fn write_columns(out: &mut impl Write, first: u64, second: &str, amount: Amount)
         .try_for_each(|part| out.write_all(part.as_bytes()))
 }
 
-fn read_columns<T>(line: &[u8], form: &str, read: impl Fn([&str; 3]) -> Option<T>) -> Result<T, Malformed> {
-    let columns =
-        str::from_utf8(line).ok().and_then(|line| line.split(' ').collect::<Vec<_>>().try_into().ok());
-    columns.and_then(read).ok_or_else(|| Malformed { field: None, problem: format!("must be `{form}`") })
-}
-
-/// Parses each line that is not blank. Blank lines still count towards the line numbers.
-fn read_lines<T>(
-    mut reader: impl BufRead,
-    parse: impl Fn(&[u8]) -> Result<T, Malformed>,
-) -> impl Iterator<Item = Result<T, FileError>> {
+/// Reads a transactions file. Blank lines are skipped, but count towards the line numbers.
+pub fn read_transactions(mut reader: impl BufRead) -> impl Iterator<Item = Result<Transaction, FileError>> {
     let (mut text, mut line) = (Vec::new(), 0);
     std::iter::from_fn(move || {
         let parsed = loop {
@@ -121,7 +84,7 @@ fn read_lines<T>(
                     break Err(Malformed { field: None, problem: "longer than 16 MiB".to_owned() });
                 }
                 Ok(_) if text.trim_ascii_end().is_empty() => {}
-                Ok(_) => break parse(text.trim_ascii_end()),
+                Ok(_) => break json::parse(text.trim_ascii_end(), None),
             }
         };
         Some(parsed.map_err(|fault| FileError::Line { line, fault }))

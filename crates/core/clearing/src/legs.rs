@@ -6,6 +6,7 @@
 //! and then a [`Detail`].
 
 use serde::{Deserialize, Serialize};
+use strum::{EnumString, FromRepr, IntoStaticStr};
 
 use crate::{
     AccountId, Amount, AssetId, Leg, Movement, Operation, Outcome, Reason, Security, Status, Transaction,
@@ -13,7 +14,10 @@ use crate::{
 };
 
 /// Why a leg moved what it did.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, EnumString, FromRepr, IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum LegKind {
     /// It moves the asset that the transaction names, even if that is cash.
     Delivery,
@@ -30,25 +34,9 @@ pub enum LegKind {
 }
 
 impl LegKind {
-    /// Every kind, in the order of their encodings.
-    pub const ALL: [Self; 6] =
-        [Self::Delivery, Self::Cash, Self::Fee, Self::Charge, Self::Issue, Self::Retire];
-
-    /// Its name in files and answers.
+    /// Its name in files and answers, from which it can be parsed.
     pub fn name(self) -> &'static str {
-        match self {
-            Self::Delivery => "delivery",
-            Self::Cash => "cash",
-            Self::Fee => "fee",
-            Self::Charge => "charge",
-            Self::Issue => "issue",
-            Self::Retire => "retire",
-        }
-    }
-
-    /// The kind of that name.
-    pub fn from_name(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|kind| kind.name() == name)
+        self.into()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use keelhaul_rules::{Module, limits::COST_MAX};
 use serde::{Deserialize, Serialize};
+use strum::{EnumString, IntoStaticStr};
 
 use crate::{AccountId, Amount, AssetId, BrokerId, Date, Price, RuleId, Symbol, WHOLE_BPS};
 
@@ -67,27 +68,14 @@ impl Coupon {
 }
 
 /// A day-count convention.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, EnumString, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum DayCount {
     /// ACT/ACT (ICMA): actual days, over the actual days of the coupon period.
     ActAct,
     /// 30/360 (bond basis): every month has 30 days, and the year 360.
+    #[strum(serialize = "30_360")]
     Thirty360,
-}
-
-impl DayCount {
-    /// Its name in JSON.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::ActAct => "act_act",
-            Self::Thirty360 => "30_360",
-        }
-    }
-
-    /// The convention of that name.
-    pub fn from_name(name: &str) -> Option<Self> {
-        [Self::ActAct, Self::Thirty360].into_iter().find(|convention| convention.name() == name)
-    }
 }
 
 /// The terms on which a broker may trade for an account that it does not carry.

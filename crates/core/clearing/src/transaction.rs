@@ -7,6 +7,7 @@
 
 use keelhaul_rules::{Module, limits::COST_MAX};
 use serde::{Deserialize, Serialize};
+use strum::{EnumString, IntoStaticStr, VariantArray};
 
 use crate::{AccountId, Amount, AssetId, BrokerId, Date, FeatureLevel, Listing, Price, RuleId, WHOLE_BPS};
 
@@ -18,7 +19,8 @@ pub struct Transaction {
 }
 
 /// What a transaction asks for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Operation {
     Move(Movement),
     Atomic(Vec<Movement>),
@@ -37,7 +39,8 @@ pub enum Operation {
 }
 
 /// The five operations that move assets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Movement {
     Transfer { from: AccountId, to: AccountId, asset: AssetId, amount: Amount },
     Sweep { from: AccountId, to: AccountId, asset: AssetId, keep: Amount },
@@ -54,7 +57,10 @@ pub struct Outcome {
 }
 
 /// Whether a transaction took effect, and if not, the first check that it failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, EnumString, IntoStaticStr, VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Status {
     Ok,
     NotPermitted,
@@ -77,55 +83,9 @@ pub enum Status {
 }
 
 impl Status {
-    /// Every status, in the order of their encodings.
-    pub const ALL: [Self; 18] = [
-        Self::Ok,
-        Self::NotPermitted,
-        Self::AlreadyExists,
-        Self::UnknownAsset,
-        Self::UnknownAccount,
-        Self::UnknownRule,
-        Self::WrongKind,
-        Self::Overflow,
-        Self::InsufficientFunds,
-        Self::DateInPast,
-        Self::Frozen,
-        Self::Matured,
-        Self::OffMarket,
-        Self::TooSmall,
-        Self::RuleDenied,
-        Self::RuleFailed,
-        Self::DateTooFar,
-        Self::OverLimit,
-    ];
-
-    /// Its name in results.
+    /// Its name in results, from which it can be parsed.
     pub fn name(self) -> &'static str {
-        match self {
-            Self::Ok => "ok",
-            Self::NotPermitted => "not_permitted",
-            Self::AlreadyExists => "already_exists",
-            Self::UnknownAsset => "unknown_asset",
-            Self::UnknownAccount => "unknown_account",
-            Self::UnknownRule => "unknown_rule",
-            Self::WrongKind => "wrong_kind",
-            Self::Overflow => "overflow",
-            Self::InsufficientFunds => "insufficient_funds",
-            Self::DateInPast => "date_in_past",
-            Self::Frozen => "frozen",
-            Self::Matured => "matured",
-            Self::OffMarket => "off_market",
-            Self::TooSmall => "too_small",
-            Self::RuleDenied => "rule_denied",
-            Self::RuleFailed => "rule_failed",
-            Self::DateTooFar => "date_too_far",
-            Self::OverLimit => "over_limit",
-        }
-    }
-
-    /// The status of that name.
-    pub fn from_name(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|status| status.name() == name)
+        self.into()
     }
 }
 
@@ -154,22 +114,7 @@ impl Operation {
 
     /// Its `op` in JSON.
     pub fn name(&self) -> &'static str {
-        match self {
-            Self::Move(movement) => movement.name(),
-            Self::Atomic(_) => "atomic",
-            Self::SetAuthority { .. } => "set_authority",
-            Self::OpenAccounts { .. } => "open_accounts",
-            Self::ListAsset { .. } => "list_asset",
-            Self::Issue { .. } => "issue",
-            Self::Retire { .. } => "retire",
-            Self::SetPrice { .. } => "set_price",
-            Self::SetDate { .. } => "set_date",
-            Self::SetFrozen { .. } => "set_frozen",
-            Self::InstallRule { .. } => "install_rule",
-            Self::SetRule { .. } => "set_rule",
-            Self::SetDateLimit { .. } => "set_date_limit",
-            Self::SetFeatureLevel { .. } => "set_feature_level",
-        }
+        if let Self::Move(movement) = self { movement.name() } else { self.into() }
     }
 }
 
@@ -214,13 +159,7 @@ impl Operation {
 impl Movement {
     /// Its `op` in JSON.
     pub fn name(&self) -> &'static str {
-        match self {
-            Self::Transfer { .. } => "transfer",
-            Self::Sweep { .. } => "sweep",
-            Self::Trade { .. } => "trade",
-            Self::Subscribe { .. } => "subscribe",
-            Self::Redeem { .. } => "redeem",
-        }
+        self.into()
     }
 
     /// The asset that it names.

@@ -85,11 +85,6 @@ impl HaltKey {
         HaltOrder { batch, signature: self.signature(batch).into() }
     }
 
-    /// Whether the order was made with this key. The comparison takes constant time.
-    pub fn has_signed(&self, order: &HaltOrder) -> bool {
-        self.signature(order.batch) == order.signature
-    }
-
     fn signature(&self, batch: BatchNumber) -> blake3::Hash {
         blake3::keyed_hash(&self.0, &batch.0.to_le_bytes())
     }
@@ -117,10 +112,10 @@ impl HaltKeys {
         self.get().0.sign(batch)
     }
 
-    /// Whether the order was made with either key.
+    /// Whether the order was made with either key. The comparison takes constant time.
     pub fn has_signed(&self, order: &HaltOrder) -> bool {
         let (key, other) = self.get();
-        key.has_signed(order) || other.is_some_and(|other| other.has_signed(order))
+        other.into_iter().chain([key]).any(|key| key.signature(order.batch) == order.signature)
     }
 
     fn get(&self) -> (HaltKey, Option<HaltKey>) {

@@ -3,6 +3,7 @@
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use strum::{EnumIter, EnumString, IntoEnumIterator, IntoStaticStr};
 
 /// The most transactions in one request.
 pub const REQUEST_TRANSACTIONS_MAX: usize = 8_000;
@@ -15,8 +16,23 @@ pub const BROKER_QUERY_BALANCES_MAX: usize = 100_000;
 
 /// Why a request failed. Every code but [`Code::OutcomeUnknown`] means that the request added nothing to
 /// the sequence, and never will.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    EnumIter,
+    EnumString,
+    IntoStaticStr,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 #[expect(missing_docs, reason = "docs/api.md says when each arises")]
 pub enum Code {
     Malformed,
@@ -38,45 +54,32 @@ pub enum Code {
     StorageFull,
 }
 
-const CODES: [(Code, &str, u16); 17] = [
-    (Code::Malformed, "malformed", 400),
-    (Code::TooLarge, "too_large", 413),
-    (Code::Unauthenticated, "unauthenticated", 401),
-    (Code::Forbidden, "forbidden", 403),
-    (Code::NotFound, "not_found", 404),
-    (Code::Pruned, "pruned", 410),
-    (Code::OutOfOrder, "out_of_order", 409),
-    (Code::StreamConflict, "stream_conflict", 409),
-    (Code::AlreadyApplied, "already_applied", 409),
-    (Code::IdConflict, "id_conflict", 409),
-    (Code::Expired, "expired", 410),
-    (Code::Overloaded, "overloaded", 429),
-    (Code::SettlementBacklog, "settlement_backlog", 429),
-    (Code::Unavailable, "unavailable", 503),
-    (Code::Halted, "halted", 503),
-    (Code::OutcomeUnknown, "outcome_unknown", 504),
-    (Code::StorageFull, "storage_full", 507),
-];
-
 impl Code {
     /// Every code.
     pub fn all() -> impl Iterator<Item = Self> {
-        CODES.iter().map(|known| known.0)
+        Self::iter()
     }
 
-    /// Its name on the wire.
+    /// Its name on the wire, from which it can be parsed.
     pub fn name(self) -> &'static str {
-        CODES[self as usize].1
-    }
-
-    /// The code of that name.
-    pub fn from_name(name: &str) -> Option<Self> {
-        CODES.iter().find(|known| known.1 == name).map(|known| known.0)
+        self.into()
     }
 
     /// The HTTP status that goes with it.
     pub fn http_status(self) -> u16 {
-        CODES[self as usize].2
+        match self {
+            Self::Malformed => 400,
+            Self::Unauthenticated => 401,
+            Self::Forbidden => 403,
+            Self::NotFound => 404,
+            Self::OutOfOrder | Self::StreamConflict | Self::AlreadyApplied | Self::IdConflict => 409,
+            Self::Pruned | Self::Expired => 410,
+            Self::TooLarge => 413,
+            Self::Overloaded | Self::SettlementBacklog => 429,
+            Self::Unavailable | Self::Halted => 503,
+            Self::OutcomeUnknown => 504,
+            Self::StorageFull => 507,
+        }
     }
 
     /// Whether the same request may succeed later.
@@ -105,7 +108,8 @@ impl Code {
 }
 
 /// A resource of which each broker has a share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumString, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Share {
     /// The time that its transactions take to execute.
     Execution,
@@ -119,18 +123,9 @@ impl Share {
     /// Every share.
     pub const ALL: [Self; 3] = [Self::Execution, Self::Ledger, Self::State];
 
-    /// Its name on the wire.
+    /// Its name on the wire, from which it can be parsed.
     pub fn name(self) -> &'static str {
-        match self {
-            Self::Execution => "execution",
-            Self::Ledger => "ledger",
-            Self::State => "state",
-        }
-    }
-
-    /// The share of that name.
-    pub fn from_name(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|share| share.name() == name)
+        self.into()
     }
 }
 
@@ -169,17 +164,5 @@ impl Failure {
     #[must_use]
     pub fn over_share(self, share: Share, retry_after: Option<Duration>) -> Self {
         Self { share: Some(share), retry_after, ..self }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_table_is_in_the_order_of_the_codes() {
-        for (code, name, _) in CODES {
-            assert_eq!((code.name(), Code::from_name(name)), (name, Some(code)));
-        }
     }
 }

@@ -65,30 +65,20 @@ impl<'a> Audit<'a> {
         Self::new(source, Auditor::genesis())
     }
 
-    /// Starts from the newest snapshot before a batch, or from the first entry if there is none. The audit can
-    /// go no further than that batch.
+    /// Starts from the newest snapshot before the batch `last`, beyond which the audit cannot go, or without that from
+    /// the newest whose batch is final. If there is no such snapshot, it starts from the first entry.
     pub fn start_near(
         source: &'a mut dyn LedgerSource,
         snapshots: &dyn SnapshotSource,
-        batch: BatchNumber,
+        last: Option<BatchNumber>,
     ) -> Result<Self, Error> {
         let top = source.head()?.finalized.height;
         let last_final = source.watermarks_at(top)?.published.batch;
-        if batch > last_final {
-            return Err(unchecked(format!("that batch is not final: only {} are", last_final.0)));
+        if last > Some(last_final) {
+            return Err(not_final(last_final));
         }
-        let manifest = find_snapshot(snapshots, BatchNumber(batch.0.saturating_sub(1)))?;
-        Self::start_range(source, snapshots, manifest.as_ref(), Some(batch))
-    }
-
-    /// Starts from the newest snapshot whose batch is final, or from the first entry if there is none.
-    pub fn start_at_newest(
-        source: &'a mut dyn LedgerSource,
-        snapshots: &dyn SnapshotSource,
-    ) -> Result<Self, Error> {
-        let top = source.head()?.finalized.height;
-        let manifest = find_snapshot(snapshots, source.watermarks_at(top)?.published.batch)?;
-        Self::start_range(source, snapshots, manifest.as_ref(), None)
+        let before = last.map_or(last_final, |last| BatchNumber(last.0.saturating_sub(1)));
+        Self::start_range(source, snapshots, find_snapshot(snapshots, before)?.as_ref(), last)
     }
 
     /// Starts from a snapshot or from the first entry, to go no further than `last` if that is given.
@@ -169,13 +159,18 @@ impl<'a> Audit<'a> {
         }
     }
 
+    fn run_to(&mut self, batch: BatchNumber) -> Result<(), Error> {
+        while self.auditor.verified.batch < batch {
+            self.step()?.ok_or_else(|| not_final(self.auditor.verified.batch))?;
+        }
+        Ok(())
+    }
+
     /// Executes up to the end of a batch, or of the final chain.
     pub(crate) fn run_through(&mut self, last: Option<BatchNumber>) -> Result<(), Error> {
-        while last.is_none_or(|last| self.auditor.verified.batch < last) {
-            if self.step()?.is_none() {
-                let unreached = last.map(|last| format!("batch {} is not in the final chain", last.0));
-                return unreached.map_or(Ok(()), |reason| Err(unchecked(reason)));
-            }
+        match last {
+            Some(last) => self.run_to(last)?,
+            None => while self.step()?.is_some() {},
         }
         // The next range takes this entry's watermarks on trust, so the rest of it is read to check them.
         while self.auditor.reader.next_frame().is_some() {}
@@ -206,14 +201,7 @@ impl<'a> Audit<'a> {
         asset: AssetId,
     ) -> Result<(Amount, BalanceProof), Error> {
         assert!(self.auditor.verified.batch < batch, "an audit cannot go back");
-        while self.auditor.verified.batch < batch {
-            if self.step()?.is_none() {
-                return Err(unchecked(format!(
-                    "that batch is not final: only {} are",
-                    self.auditor.verified.batch.0
-                )));
-            }
-        }
+        self.run_to(batch)?;
         Ok((self.auditor.serial.state().balance(account, asset), self.auditor.serial.prove(account, asset)))
     }
 
@@ -232,6 +220,10 @@ impl<'a> Audit<'a> {
             withheld_batch: self.withheld,
         }
     }
+}
+
+fn not_final(last_final: BatchNumber) -> Error {
+    unchecked(format!("that batch is not final: only {} are", last_final.0))
 }
 
 /// The newest snapshot that was taken after this batch or an earlier one.

@@ -6,13 +6,9 @@ use keelhaul_protocol::{
     Hash, ledger,
     settlement::{BatchNumber, Header},
 };
-use keelhaul_state::PREFETCH_BATCH;
-use keelhaul_state::Serial;
+use keelhaul_state::{PREFETCH_BATCH, Serial};
 
-use crate::{
-    Defect, InvalidBatch,
-    reader::{Reader, ReaderState, WarmUp},
-};
+use crate::{Defect, InvalidBatch, reader::Reader};
 
 /// Outcomes are hashed this many at a time, as the hash is slow on single ones.
 const OUTCOMES_PER_UPDATE: u64 = 1024;
@@ -52,11 +48,7 @@ pub(crate) struct Auditor {
 
 impl Auditor {
     pub fn genesis() -> Self {
-        Self::resume(
-            Reader::new(ReaderState::genesis(), WarmUp::default()),
-            Serial::new(),
-            BatchEnd::default(),
-        )
+        Self::resume(Reader::genesis(), Serial::new(), BatchEnd::default())
     }
 
     /// Goes on after a batch whose state `serial` holds, with a reader that has not passed its end.

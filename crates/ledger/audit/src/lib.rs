@@ -29,4 +29,4 @@ pub use gateway_snapshots::GatewaySnapshots;
 pub use publication::{Published, confirm_published};
 pub use ranges::audit_ranges;
 pub use referee::Referee;
-pub use source::{Anchored, LedgerSource, RemoteLedger, Withheld};
+pub use source::{Anchored, LedgerSource, Withheld};

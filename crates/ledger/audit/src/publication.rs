@@ -8,7 +8,7 @@ use keelhaul_protocol::{
 
 use crate::{
     Error, LedgerSource,
-    reader::{Reader, ReaderState, WarmUp},
+    reader::Reader,
     seek::Start,
     source::{FinalEntries, unchecked},
 };
@@ -19,7 +19,7 @@ use crate::{
 pub fn confirm_published(source: &mut dyn LedgerSource, batch: BatchNumber) -> Result<(), Error> {
     let top = source.head()?.finalized.height;
     let mut reader = match batch.0.saturating_sub(1) {
-        0 => Reader::new(ReaderState::genesis(), WarmUp::default()),
+        0 => Reader::genesis(),
         before => Start::after(source, top, BatchNumber(before), Some(batch))?.reader,
     };
     let mut entries = FinalEntries::default();
@@ -43,7 +43,7 @@ impl Published {
     /// Begins after a batch, unless that is not published itself.
     pub fn after(source: &mut dyn LedgerSource, batch: BatchNumber) -> Result<Option<Self>, Error> {
         if batch == BatchNumber(0) {
-            return Ok(Some(Self(Reader::new(ReaderState::genesis(), WarmUp::default()))));
+            return Ok(Some(Self(Reader::genesis())));
         }
         let top = source.head()?.included().height;
         let is_published = source.watermarks_at(top)?.published.batch >= batch;

@@ -6,7 +6,10 @@
 
 use std::{
     num::NonZeroUsize,
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
     thread,
 };
 
@@ -43,11 +46,7 @@ pub fn audit_ranges<Ledger: LedgerSource>(
         }
     };
     let last_of = |range: usize| starts.get(range + 1)?.as_ref().map(Manifest::batch);
-    let results = run_in_order(starts.len(), threads, |range| {
-        let result = audit_range(range, last_of(range));
-        let holds = matches!(result, Ok((_, None)));
-        (result, holds)
-    });
+    let results = run_in_order(starts.len(), threads, |range| audit_range(range, last_of(range)));
 
     let mut bytes_before = 0;
     for (range, result) in results.into_iter().enumerate() {
@@ -95,31 +94,20 @@ fn choose_starts(
     Ok(starts)
 }
 
-/// Runs jobs on some threads, starting them in order and starting no more once one fails. Gives their results in order.
-fn run_in_order<T: Send>(
+/// Audits ranges on some threads, starting them in order and starting no more once one does not hold.
+fn run_in_order(
     count: usize,
     threads: NonZeroUsize,
-    job: impl Fn(usize) -> (T, bool) + Sync,
-) -> Vec<T> {
-    let next = AtomicUsize::new(0);
+    audit_range: impl Fn(usize) -> Result<Findings, Error> + Sync,
+) -> Vec<Result<Findings, Error>> {
+    let (next, results) = (AtomicUsize::new(0), Vec::from_iter((0..count).map(|_| OnceLock::new())));
     let work = || {
-        let mut results = Vec::new();
-        loop {
-            let index = next.fetch_add(1, Ordering::Relaxed);
-            if index >= count {
-                return results;
-            }
-            let (result, has_succeeded) = job(index);
-            if !has_succeeded {
-                next.fetch_max(count, Ordering::Relaxed);
-            }
-            results.push((index, result));
-        }
+        while let range = next.fetch_add(1, Ordering::Relaxed)
+            && let Some(result) = results.get(range)
+            && let Ok((_, None)) = result.get_or_init(|| audit_range(range))
+        {}
+        next.fetch_max(count, Ordering::Relaxed);
     };
-    let mut results: Vec<_> = thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads.get().min(count)).map(|_| scope.spawn(work)).collect();
-        workers.into_iter().flat_map(|worker| worker.join().expect("no input makes an audit panic")).collect()
-    });
-    results.sort_by_key(|&(index, _)| index);
-    results.into_iter().map(|(_, result)| result).collect()
+    thread::scope(|scope| (0..threads.get().min(count)).for_each(|_| drop(scope.spawn(work))));
+    results.into_iter().map_while(OnceLock::into_inner).collect()
 }

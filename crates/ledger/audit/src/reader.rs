@@ -149,6 +149,10 @@ impl Reader {
         }
     }
 
+    pub fn genesis() -> Self {
+        Self::new(ReaderState::genesis(), WarmUp::default())
+    }
+
     /// Whether no further entry can change the verdict.
     pub fn is_stopped(&self) -> bool {
         self.state

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use keelhaul_base_ledger::{Chain, http::Client};
 use keelhaul_ledger_format::{Notice, Payload, Verdict, Watermarks};
 use keelhaul_protocol::{
@@ -12,7 +11,6 @@ use keelhaul_protocol::{
     },
     settlement::{BatchNumber, Header},
 };
-use tokio::runtime::Runtime;
 
 use crate::Error;
 
@@ -203,28 +201,9 @@ impl LedgerSource for Chain {
     }
 }
 
-/// A ledger reached over HTTP. It has a runtime of its own, so async code must use it from another thread.
-pub struct RemoteLedger {
-    runtime: Runtime,
-    client: Client,
-}
-
-impl RemoteLedger {
-    /// Reads through a client.
-    pub fn new(client: Client) -> Result<Self, Error> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        Ok(Self { runtime: runtime.map_err(unchecked)?, client })
-    }
-
-    /// Posts a note, with the proof of work that a busy board asks for.
-    pub fn post(&mut self, body: Bytes) -> Result<Response, Error> {
-        self.runtime.block_on(self.client.post(body)).map_err(unchecked)
-    }
-}
-
-impl LedgerSource for RemoteLedger {
+impl LedgerSource for Client {
     fn ask(&mut self, request: Request) -> Result<Response, Error> {
-        self.runtime.block_on(self.client.ask(request)).map_err(unchecked)
+        Client::ask(self, request).map_err(unchecked)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_public_types::api::{Code, Failure, Share};
+use keelhaul_public_types::api::{Code, Failure};
 use tonic::{Status, metadata::MetadataValue};
 
 use crate::Error;
@@ -29,13 +29,13 @@ impl From<Failure> for Error {
 impl From<Error> for Failure {
     /// A code that this version does not know promises nothing.
     fn from(error: Error) -> Self {
-        let code = Code::from_name(&error.code).unwrap_or(Code::OutcomeUnknown);
+        let code = error.code.parse::<Code>().unwrap_or(Code::OutcomeUnknown);
         Self {
             code,
             message: error.message,
             next: error.next,
             fits: error.fits,
-            share: error.share.as_deref().and_then(Share::from_name),
+            share: error.share.as_deref().and_then(|share| share.parse().ok()),
             retry_after: error.retry_after_ms.map(|wait| Duration::from_millis(wait.into())),
         }
     }
@@ -79,11 +79,11 @@ pub fn status_of(failure: Failure) -> Status {
 pub fn failure_of(status: &Status) -> Option<Failure> {
     let trailer = |name| status.metadata().get(name)?.to_str().ok();
     Some(Failure {
-        code: Code::from_name(trailer(CODE_TRAILER)?)?,
+        code: trailer(CODE_TRAILER)?.parse::<Code>().ok()?,
         message: status.message().to_owned(),
         next: trailer(NEXT_TRAILER).and_then(|next| next.parse().ok()),
         fits: trailer(FITS_TRAILER).and_then(|fits| fits.parse().ok()),
-        share: trailer(SHARE_TRAILER).and_then(Share::from_name),
+        share: trailer(SHARE_TRAILER).and_then(|share| share.parse().ok()),
         retry_after: trailer(RETRY_AFTER_TRAILER)
             .and_then(|wait| wait.parse().ok())
             .map(Duration::from_millis),

@@ -111,7 +111,7 @@ fn list_asset(asset: AssetId, Listing { symbol, security }: &Listing) -> rpc::Li
         maturity: coupon.map(|it| it.maturity.to_string()),
         end_of_month: coupon.map(|it| it.end_of_month),
         dated: coupon.and_then(|it| it.dated).map(|date| date.to_string()),
-        day_count: coupon.map(|it| it.day_count.name().to_owned()),
+        day_count: coupon.map(|it| <&str>::from(it.day_count).to_owned()),
     }
 }
 

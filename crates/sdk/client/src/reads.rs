@@ -101,7 +101,8 @@ impl Client {
         let request = rpc::LogRequest { from: from.0, limit: Some(limit), packed: true, brief: true };
         let reply = call!(self, SLOW_CALL_HEDGE_DELAY, get_log, request)?;
         let decode = |entry: &rpc::LogEntry| {
-            let outcome = Outcome { status: Status::from_name(&entry.status)?, amount: Amount(entry.amount) };
+            let outcome =
+                Outcome { status: entry.status.parse::<Status>().ok()?, amount: Amount(entry.amount) };
             Some(Entry {
                 seq: Seq(entry.seq),
                 transaction: postcard::from_bytes(&entry.packed).ok()?,

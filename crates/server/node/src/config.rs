@@ -40,7 +40,6 @@ pub struct Config {
     /// While the secret is being replaced: the next or the previous one, which is accepted too.
     pub other_secret: Option<String>,
     /// The venue's name, which marks the store as its own. It is random, and no secret.
-    #[serde(default)]
     pub venue: String,
     /// How many times the venue has been recovered. Nodes of different generations have nothing to do with each other.
     #[serde(default)]

@@ -25,7 +25,7 @@ type Orders = Vec<(NodeId, Order)>;
 
 /// Lets the sequencers and the ledgers of the new venue in `dir` begin from nothing, and waits until they have.
 pub fn bootstrap(dir: &Path) -> anyhow::Result<()> {
-    let plan = open(dir)?;
+    let plan = Plan::open_existing(dir)?;
     let orders = decide(START_TIMEOUT, || bootstrap_orders(&plan))?;
     give(&plan, &orders)?;
     plan.mark_begun()?;
@@ -45,7 +45,7 @@ pub(crate) fn bootstrap_orders(plan: &Plan) -> Result<Orders, Refusal> {
 
 /// Says how the logs of the venue in `dir` stand, and if `is_confirmed`, has them go on without the silent replicas.
 pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
-    let plan = open(dir)?;
+    let plan = Plan::open_existing(dir)?;
     let (mut report, mut orders, mut ledger_failure) = (String::new(), Vec::new(), None);
     for role in [Role::Sequencer, Role::Ledger] {
         let mut surveys = Surveys::new();
@@ -100,15 +100,6 @@ pub(crate) fn give(plan: &Plan, orders: &Orders) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn open(dir: &Path) -> anyhow::Result<Plan> {
-    ensure!(
-        dir.join("plan.json").is_file(),
-        "{} holds no plan.json: name the folder of `init` or `up`",
-        dir.display()
-    );
-    Plan::open(dir)
-}
-
 /// Tries until there is a decision, or until `timeout` has passed.
 fn decide<T>(timeout: Duration, mut attempt: impl FnMut() -> Result<T, Refusal>) -> anyhow::Result<T> {
     let deadline = Instant::now() + timeout;
@@ -134,8 +125,8 @@ fn await_leaders(plan: &Plan, orders: &Orders) -> anyhow::Result<()> {
 /// All are asked at once, as one that is gone takes seconds to give up on.
 fn survey(plan: &Plan, role: Role) -> Surveys {
     thread::scope(|scope| {
-        let replicas = plan.endpoints().into_keys().filter(|id| id.role == role);
-        let askers: Vec<_> = replicas.map(|id| (id, scope.spawn(move || ask(plan, id, None).ok()))).collect();
+        let askers: Vec<_> =
+            plan.nodes(role).map(|id| (id, scope.spawn(move || ask(plan, id, None).ok()))).collect();
         askers.into_iter().map(|(id, asker)| (id, asker.join().expect("asking does not panic"))).collect()
     })
 }

@@ -143,7 +143,7 @@ impl PlainCalls {
                 return Ok(body);
             }
             let JsonFailure { error } = serde_json::from_slice(&body).map_err(broken)?;
-            Err(Code::from_name(error.code).unwrap_or(Code::OutcomeUnknown).because(""))
+            Err(error.code.parse::<Code>().unwrap_or(Code::OutcomeUnknown).because(""))
         })
         .await
     }
@@ -154,7 +154,7 @@ async fn in_time<T>(call: impl Future<Output = Result<T, Failure>>) -> Result<T,
 }
 
 fn result(seq: u64, status: &str, amount: u64) -> Option<(Seq, Outcome)> {
-    Some((Seq(seq), Outcome { status: Status::from_name(status)?, amount: Amount(amount) }))
+    Some((Seq(seq), Outcome { status: status.parse::<Status>().ok()?, amount: Amount(amount) }))
 }
 
 fn grpc_failure(status: tonic::Status) -> Failure {

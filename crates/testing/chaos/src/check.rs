@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use keelhaul_audit::{LedgerSource, RemoteLedger};
+use keelhaul_audit::LedgerSource;
 use keelhaul_base_ledger::http;
 use keelhaul_clearing::{AccountId, Outcome, Seq, Transaction};
 use keelhaul_client::{Client, Failure};
@@ -26,7 +26,8 @@ pub(crate) fn check_run(
     record: &mut Record,
     must_settle: bool,
 ) -> anyhow::Result<Result<Summary, Violation>> {
-    let mut ledger = RemoteLedger::new(ledger_client(manifest)?.with_timeout(RECOVERY_TIMEOUT))?;
+    let mut ledger =
+        http::Client::new(&manifest.ledgers, manifest.ca.as_deref())?.with_timeout(RECOVERY_TIMEOUT);
     let log = match load.runtime.block_on(export(&load.venue)) {
         Ok(log) => log,
         Err(failure) => return Ok(Err(Check::Recovery.fails(format!("the log cannot be read: {failure}")))),
@@ -41,14 +42,6 @@ pub(crate) fn check_run(
         keelhaul_history_checker::check_backlogged
     };
     Ok(check_lost_majorities(record).and_then(|()| check(record, &log, &mut ledger)))
-}
-
-pub(crate) fn ledger_client(manifest: &Manifest) -> anyhow::Result<http::Client> {
-    Ok(manifest
-        .ca
-        .as_deref()
-        .into_iter()
-        .try_fold(http::Client::new(&manifest.ledgers), http::Client::with_authority)?)
 }
 
 /// A read is owed an answer within 5 s, unless its gateway was the victim of a fault meanwhile.
@@ -77,7 +70,7 @@ async fn export(venue: &Client) -> Result<Vec<(Transaction, Outcome)>, Failure> 
 }
 
 /// Waits until the final entries hold the whole log, or else its headers, or until settlement stands still.
-fn await_ledger(ledger: &mut RemoteLedger, end: Seq, must_settle: bool) -> Result<(), keelhaul_audit::Error> {
+fn await_ledger(ledger: &mut http::Client, end: Seq, must_settle: bool) -> Result<(), keelhaul_audit::Error> {
     let (mut reached, mut moved_at) = (Seq(0), Instant::now());
     while reached < end && moved_at.elapsed() < RECOVERY_TIMEOUT {
         std::thread::sleep(POLL_PERIOD);

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_audit::{LedgerSource, RemoteLedger};
+use keelhaul_base_ledger::http;
 use keelhaul_history_checker::{Check, Incident, Violation};
 use keelhaul_node::{Faults, LocalCluster};
 use keelhaul_protocol::{NodeId, Time, ledger::Request};
@@ -48,7 +48,7 @@ struct ActiveFault {
 pub(crate) struct Nemesis<'a> {
     trial: &'a Trial,
     cluster: &'a mut LocalCluster,
-    ledger: RemoteLedger,
+    ledger: http::Client,
     fault_schedule: FaultSchedule,
     down: BTreeSet<NodeId>,
     frozen: BTreeSet<NodeId>,
@@ -60,8 +60,8 @@ impl<'a> Nemesis<'a> {
     pub fn new(trial: &'a Trial, cluster: &'a mut LocalCluster) -> anyhow::Result<Self> {
         keep_old_copies(cluster)?;
         let manifest = cluster.manifest();
-        let ledger = crate::check::ledger_client(&manifest)?.with_token(cluster.ledger_token());
-        let ledger = RemoteLedger::new(ledger.with_timeout(LEDGER_TIMEOUT))?;
+        let ledger = http::Client::new(&manifest.ledgers, manifest.ca.as_deref())?;
+        let ledger = ledger.with_token(cluster.ledger_token()).with_timeout(LEDGER_TIMEOUT);
         let fault_schedule = FaultSchedule::new(trial.seed, &trial.kinds, cluster.topology());
         Ok(Self {
             trial,

@@ -66,7 +66,7 @@ impl Cluster {
         let top = self.head()?.finalized.height;
         let last = self.watermarks_at(top)?.published.batch;
         let store: SharedStore = Arc::new(self.store.clone());
-        let mut audit = Audit::start_near(self, &store, last)?;
+        let mut audit = Audit::start_near(self, &store, Some(last))?;
         while audit.summary().batches < last.0 {
             audit.step()?.expect("an audit reaches every batch that is final");
         }

@@ -164,7 +164,7 @@ fn conflicting_traffic_reaches_every_status_and_goes_on_succeeding() {
         assert!((200..800).contains(&late_successes), "seed {seed}: {late_successes}");
         seen.extend(statuses);
     }
-    assert_eq!(seen, Status::ALL.into_iter().collect());
+    assert_eq!(seen, <Status as strum::VariantArray>::VARIANTS.iter().copied().collect());
 }
 
 #[test]

@@ -8,37 +8,22 @@ use std::{borrow::Cow, fmt, marker::PhantomData};
 use serde::de::{
     self, Deserialize, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor,
 };
+use strum::{EnumString, VariantNames};
 
 use crate::{GROUP_MOVEMENTS_MAX, Malformed, Movement};
 
-macro_rules! fields {
-    ($($field:ident $name:literal)*) => {
-        /// Every field that any operation has.
-        #[derive(Clone, Copy)]
-        pub(super) enum Field { $($field),* }
-
-        const NAMES: &[&str] = &[$($name),*];
-
-        impl Field {
-            fn from_name(name: &str) -> Option<Self> {
-                match name {
-                    $($name => Some(Self::$field),)*
-                    _ => None,
-                }
-            }
-        }
-    };
+/// Every field that any operation has.
+#[derive(Clone, Copy, EnumString, VariantNames)]
+#[strum(serialize_all = "snake_case")]
+#[rustfmt::skip]
+pub(super) enum Field {
+    Op, By, From, To, Asset, Amount, Keep, Buyer, Seller, Quantity, Price, Account, CashAmount, Units, Txs,
+    Broker, Allowed, First, Count, Class, Symbol, Kind, Cash, Issuer, BandBps, FeeBps, CouponBps, Frequency,
+    Maturity, Date, Frozen, Rule, Wasm, Param, CostMax, ChargeMax, Limit, Days, EndOfMonth, Dated, DayCount,
+    Level,
 }
 
-fields! {
-    Op "op" By "by" From "from" To "to" Asset "asset" Amount "amount" Keep "keep" Buyer "buyer" Seller "seller"
-    Quantity "quantity" Price "price" Account "account" CashAmount "cash_amount" Units "units" Txs "txs"
-    Broker "broker" Allowed "allowed" First "first" Count "count" Class "class" Symbol "symbol" Kind "kind"
-    Cash "cash" Issuer "issuer" BandBps "band_bps" FeeBps "fee_bps" CouponBps "coupon_bps" Frequency "frequency"
-    Maturity "maturity" Date "date" Frozen "frozen" Rule "rule" Wasm "wasm" Param "param" CostMax "cost_max"
-    ChargeMax "charge_max" Limit "limit" Days "days" EndOfMonth "end_of_month" Dated "dated" DayCount "day_count"
-    Level "level"
-}
+const NAMES: &[&str] = Field::VARIANTS;
 
 impl Field {
     pub fn name(self) -> &'static str {
@@ -179,7 +164,7 @@ impl Visitor<'_> for KeyVisitor {
 
     #[inline]
     fn visit_str<E>(self, name: &str) -> Result<Key, E> {
-        Ok(Key(Field::from_name(name).ok_or_else(|| name.escape_debug().take(ECHO_CHARACTERS_MAX).collect())))
+        Ok(Key(name.parse().map_err(|_| name.escape_debug().take(ECHO_CHARACTERS_MAX).collect())))
     }
 }
 

@@ -268,7 +268,7 @@ impl<'de> Fields<'de> {
     }
 
     fn day_count(&mut self, field: Field) -> Result<DayCount, Malformed> {
-        DayCount::from_name(&self.text(field)?).ok_or_else(|| field.fault("must be act_act or 30_360"))
+        self.text(field)?.parse().map_err(|_| field.fault("must be act_act or 30_360"))
     }
 
     fn text(&mut self, field: Field) -> Result<std::borrow::Cow<'de, str>, Malformed> {

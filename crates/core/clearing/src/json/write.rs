@@ -3,7 +3,7 @@
 use base64::{Engine, prelude::BASE64_STANDARD};
 
 use super::fields::Field;
-use crate::{BrokerId, Listing, Movement, Operation, Transaction};
+use crate::{Listing, Movement, Operation, Transaction};
 
 /// The first integer that a reader which takes every number as a double may confuse with another.
 const INEXACT_IN_DOUBLES: u64 = 1 << 53;
@@ -25,12 +25,12 @@ struct Writer<'a> {
 
 impl Writer<'_> {
     fn transaction(&mut self, &Transaction { by, ref operation }: &Transaction) {
-        let stated = Some(by);
+        self.open(operation.name()).number(Field::By, by.0);
         match *operation {
-            Operation::Move(ref movement) => self.movement(movement, stated),
-            Operation::Atomic(ref movements) => self.open(operation.name(), stated).members(movements),
+            Operation::Move(ref movement) => self.movement(movement),
+            Operation::Atomic(ref movements) => self.members(movements),
             Operation::SetAuthority { account, broker, allowed, band_bps, limit } => {
-                self.open(operation.name(), stated).number(Field::Account, account.0);
+                self.number(Field::Account, account.0);
                 self.number(Field::Broker, broker.0).flag(Field::Allowed, allowed);
                 self.number(Field::BandBps, band_bps);
                 match limit {
@@ -39,72 +39,64 @@ impl Writer<'_> {
                 }
             }
             Operation::OpenAccounts { first, count, broker, class } => {
-                self.open(operation.name(), stated).number(Field::First, first.0).number(Field::Count, count);
+                self.number(Field::First, first.0).number(Field::Count, count);
                 self.number(Field::Broker, broker.0).number(Field::Class, class)
             }
             Operation::ListAsset { asset, ref listing } => {
-                self.open(operation.name(), stated).number(Field::Asset, asset.0).listing(listing)
+                self.number(Field::Asset, asset.0).listing(listing)
             }
             Operation::Issue { asset, first, count, amount } => {
-                self.open(operation.name(), stated)
-                    .number(Field::Asset, asset.0)
-                    .number(Field::First, first.0);
+                self.number(Field::Asset, asset.0).number(Field::First, first.0);
                 self.number(Field::Count, count).amount(Field::Amount, amount.0)
             }
             Operation::Retire { asset, account, amount } => {
-                self.open(operation.name(), stated).number(Field::Asset, asset.0);
+                self.number(Field::Asset, asset.0);
                 self.number(Field::Account, account.0).amount(Field::Amount, amount.0)
             }
-            Operation::SetPrice { asset, price } => self
-                .open(operation.name(), stated)
-                .number(Field::Asset, asset.0)
-                .amount(Field::Price, price.0),
-            Operation::SetDate { date } => {
-                self.open(operation.name(), stated).text(Field::Date, &date.to_string())
+            Operation::SetPrice { asset, price } => {
+                self.number(Field::Asset, asset.0).amount(Field::Price, price.0)
             }
-            Operation::SetFrozen { account, frozen } => self
-                .open(operation.name(), stated)
-                .number(Field::Account, account.0)
-                .flag(Field::Frozen, frozen),
+            Operation::SetDate { date } => self.text(Field::Date, &date.to_string()),
+            Operation::SetFrozen { account, frozen } => {
+                self.number(Field::Account, account.0).flag(Field::Frozen, frozen)
+            }
             Operation::InstallRule { rule, ref module } => {
-                self.open(operation.name(), stated).number(Field::Rule, rule.0);
+                self.number(Field::Rule, rule.0);
                 self.text(Field::Wasm, &BASE64_STANDARD.encode(&module.0))
             }
             Operation::SetRule { asset, rule, param, cost_max, charge_max } => {
-                self.open(operation.name(), stated).number(Field::Asset, asset.0);
+                self.number(Field::Asset, asset.0);
                 self.number(Field::Rule, rule.0).amount(Field::Param, param.0);
                 self.number(Field::CostMax, cost_max).amount(Field::ChargeMax, charge_max.0)
             }
-            Operation::SetDateLimit { days } => self.open(operation.name(), stated).number(Field::Days, days),
-            Operation::SetFeatureLevel { level } => {
-                self.open(operation.name(), stated).number(Field::Level, level.0)
-            }
+            Operation::SetDateLimit { days } => self.number(Field::Days, days),
+            Operation::SetFeatureLevel { level } => self.number(Field::Level, level.0),
         }
         .raw("}");
     }
 
-    fn movement(&mut self, movement: &Movement, by: Option<BrokerId>) -> &mut Self {
+    fn movement(&mut self, movement: &Movement) -> &mut Self {
         match *movement {
             Movement::Transfer { from, to, asset, amount } => {
-                self.open(movement.name(), by).number(Field::From, from.0).number(Field::To, to.0);
+                self.number(Field::From, from.0).number(Field::To, to.0);
                 self.number(Field::Asset, asset.0).amount(Field::Amount, amount.0)
             }
             Movement::Sweep { from, to, asset, keep } => {
-                self.open(movement.name(), by).number(Field::From, from.0).number(Field::To, to.0);
+                self.number(Field::From, from.0).number(Field::To, to.0);
                 self.number(Field::Asset, asset.0).amount(Field::Keep, keep.0)
             }
             Movement::Trade { buyer, seller, asset, quantity, price } => {
-                self.open(movement.name(), by).number(Field::Buyer, buyer.0).number(Field::Seller, seller.0);
+                self.number(Field::Buyer, buyer.0).number(Field::Seller, seller.0);
                 self.number(Field::Asset, asset.0)
                     .amount(Field::Quantity, quantity.0)
                     .amount(Field::Price, price.0)
             }
             Movement::Subscribe { account, asset, cash_amount } => {
-                self.open(movement.name(), by).number(Field::Account, account.0);
+                self.number(Field::Account, account.0);
                 self.number(Field::Asset, asset.0).amount(Field::CashAmount, cash_amount.0)
             }
             Movement::Redeem { account, asset, units } => {
-                self.open(movement.name(), by).number(Field::Account, account.0);
+                self.number(Field::Account, account.0);
                 self.number(Field::Asset, asset.0).amount(Field::Units, units.0)
             }
         }
@@ -113,7 +105,7 @@ impl Writer<'_> {
     fn members(&mut self, movements: &[Movement]) -> &mut Self {
         self.key(Field::Txs).raw("[");
         for (index, movement) in movements.iter().enumerate() {
-            self.raw(if index == 0 { "" } else { "," }).movement(movement, None).raw("}");
+            self.raw(if index == 0 { "" } else { "," }).open(movement.name()).movement(movement).raw("}");
         }
         self.raw("]")
     }
@@ -131,15 +123,11 @@ impl Writer<'_> {
         if let Some(dated) = coupon.dated {
             self.text(Field::Dated, &dated.to_string());
         }
-        self.text(Field::DayCount, coupon.day_count.name())
+        self.text(Field::DayCount, coupon.day_count.into())
     }
 
-    fn open(&mut self, op: &str, by: Option<BrokerId>) -> &mut Self {
-        self.raw("{\"op\":\"").raw(op).raw("\"");
-        match by {
-            Some(by) => self.number(Field::By, by.0),
-            None => self,
-        }
+    fn open(&mut self, op: &str) -> &mut Self {
+        self.raw("{\"op\":\"").raw(op).raw("\"")
     }
 
     #[inline]

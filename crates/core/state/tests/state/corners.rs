@@ -26,7 +26,7 @@ fn play(script: &str) -> Serial {
         let (status, amount) = expected.trim().split_once(' ').unwrap();
         assert_eq!(
             (Some(outcome.status), outcome.amount.0),
-            (Status::from_name(status), amount.parse().unwrap()),
+            (status.parse::<Status>().ok(), amount.parse().unwrap()),
             "{line}"
         );
     }

@@ -25,14 +25,12 @@ fn every_vector_gives_its_results_its_balances_and_its_root() {
         let mut written = Vec::new();
         outcomes.iter().for_each(|&(seq, outcome)| files::write_result(&mut written, seq, outcome).unwrap());
         assert_eq!(String::from_utf8(written).unwrap(), results, "{name}");
-        assert!(files::read_results(results.as_bytes()).map(Result::unwrap).eq(outcomes));
 
         let mut written = Vec::new();
         for (account, asset, amount) in serial.state().balances() {
             files::write_balance(&mut written, account, asset, amount).unwrap();
         }
         assert_eq!(String::from_utf8(written).unwrap(), balances, "{name}");
-        assert!(files::read_balances(balances.as_bytes()).map(Result::unwrap).eq(serial.state().balances()));
 
         assert_documented(&format!("after `tests/vectors/{name}.jsonl`"), serial.root());
     }

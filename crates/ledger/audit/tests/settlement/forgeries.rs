@@ -305,7 +305,7 @@ fn an_upheld_challenge_stops_the_posting_and_halts_the_venue() {
     let seen = proposed.clone();
     stage.world.set_filter(move |_, _, message| {
         if let Message::Log(LogMessage::ProposeHalt(order)) = message {
-            assert!(HALT_KEY.has_signed(order));
+            assert_eq!(*order, HALT_KEY.sign(order.batch));
             seen.borrow_mut().push(Command::Halt(order.batch));
         }
         Delivery::Pass

@@ -71,7 +71,7 @@ fn check_batch(
     store: &SharedStore,
     batch: u64,
 ) -> Result<(Summary, u64), Error> {
-    let mut audit = Audit::start_near(ledger, store, BatchNumber(batch))?;
+    let mut audit = Audit::start_near(ledger, store, Some(BatchNumber(batch)))?;
     let mut executed = 0;
     while audit.summary().batches < batch {
         audit.step()?.expect("the batch is final");
@@ -172,7 +172,7 @@ pub fn dishonest() -> History {
 fn an_audit_can_join_the_chain_at_the_newest_snapshot() {
     let stage = settle(History::new(traffic(13, 800), repeat(100)), 9000);
     let (store, mut chain) = (store_of(&stage.history, [2, 5]), stage.chain().clone());
-    let mut joined = Audit::start_at_newest(&mut chain, &store).unwrap();
+    let mut joined = Audit::start_near(&mut chain, &store, None).unwrap();
     while joined.step().unwrap().is_some() {}
     let summary = joined.summary();
     assert_eq!((summary.first_batch, summary.batches), (6, stage.history.headers.len() as u64));

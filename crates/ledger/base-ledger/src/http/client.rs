@@ -1,17 +1,18 @@
 //! A client that keeps to one replica while it answers, and otherwise tries the next.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
+    cell::Cell,
+    io::{self, Read},
+    thread,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use keelhaul_protocol::ledger::{ENTRY_BYTES_MAX, PAGE_ENTRIES_MAX, Rejection, Reply, Request, Response};
-use reqwest::RequestBuilder;
-use tokio::time::Instant;
+use reqwest::{
+    Certificate, StatusCode,
+    blocking::{self, RequestBuilder},
+};
 
 use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRITE_PATH};
 use crate::find_stamp;
@@ -26,32 +27,27 @@ const ANSWER_BYTES_MAX: usize = 2 * PAGE_ENTRIES_MAX as usize * ENTRY_BYTES_MAX;
 /// Some seconds of hashing. Beyond it, waiting for the next slot is cheaper.
 const WORK_BITS_MAX: u8 = 26;
 
-/// No replica gave an answer. A write may or may not have happened.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("cannot reach the base ledger: {0}")]
-pub struct Unreachable(String);
-
-/// Reaches the ledger through any of its replicas.
+/// Reaches the ledger through any of its replicas. Calls block, so async code must make them on another thread.
 #[derive(Clone, Debug)]
 pub struct Client {
-    http: reqwest::Client,
+    http: blocking::Client,
     urls: Vec<String>,
     /// Counts failures, and so picks the URL.
-    failures: Arc<AtomicUsize>,
+    failures: Cell<usize>,
     token: Option<String>,
     timeout: Duration,
 }
 
 impl Client {
-    /// A client for the replicas at these URLs, speaking as the public.
-    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
-        Self {
-            http: builder().build().expect("the built-in TLS settings are valid"),
+    /// A client for the replicas at these URLs that speaks as the public, and trusts this authority too, given in PEM.
+    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, authority: Option<&str>) -> io::Result<Self> {
+        Ok(Self {
+            http: connect(authority, READ_TIMEOUT)?,
             urls: urls.into_iter().map(|url| url.as_ref().trim_end_matches('/').to_owned()).collect(),
-            failures: Arc::default(),
+            failures: Cell::new(0),
             token: None,
             timeout: REQUEST_TIMEOUT,
-        }
+        })
     }
 
     /// Speaks as the venue.
@@ -66,45 +62,36 @@ impl Client {
         Self { timeout, ..self }
     }
 
-    /// Trusts the certificate authority in this PEM text.
-    pub fn with_authority(self, pem: &str) -> reqwest::Result<Self> {
-        let authority = reqwest::Certificate::from_pem(pem.as_bytes())?;
-        Ok(Self { http: builder().add_root_certificate(authority).build()?, ..self })
-    }
-
     /// Sends a request until a replica answers. If an answer was lost on the way, an append comes back as
     /// stale although it is in the head, and a rewrite happens twice.
-    pub async fn ask(&self, request: Request) -> Result<Response, Unreachable> {
+    pub fn ask(&self, request: Request) -> io::Result<Response> {
         let deadline = Instant::now() + self.timeout;
         let mut failure = "no URL was given".to_owned();
         while !self.urls.is_empty() {
             for _ in 0..self.urls.len() {
-                let failures = self.failures.load(Ordering::Relaxed);
-                let url = &self.urls[failures % self.urls.len()];
-                match fetch(self.prepare(url, &request)).await {
+                let url = &self.urls[self.failures.get() % self.urls.len()];
+                match fetch(self.prepare(url, &request), ANSWER_BYTES_MAX).and_then(parse) {
                     Ok(response) => return Ok(response),
                     Err(reason) => failure = format!("{url}: {reason}"),
                 }
-                self.failures.fetch_max(failures + 1, Ordering::Relaxed);
+                self.failures.update(|failures| failures + 1);
             }
             if Instant::now() >= deadline {
                 break;
             }
-            tokio::time::sleep(RETRY_PAUSE).await;
+            thread::sleep(RETRY_PAUSE);
         }
-        Err(Unreachable(failure))
+        Err(io::Error::other(format!("cannot reach the base ledger: {failure}")))
     }
 
     /// Posts a note, and does the work that a busy board asks for, within reason.
-    pub async fn post(&self, body: Bytes) -> Result<Response, Unreachable> {
+    pub fn post(&self, body: Bytes) -> io::Result<Response> {
         let (mut stamp, mut stamp_bits) = (0, 0);
         loop {
-            let response = self.ask(Request::Post { body: body.clone(), stamp }).await?;
+            let response = self.ask(Request::Post { body: body.clone(), stamp })?;
             match response.reply {
                 Reply::Rejected(Rejection::NeedsWork(bits)) if stamp_bits < bits && bits <= WORK_BITS_MAX => {
-                    let body = body.clone();
-                    let search = tokio::task::spawn_blocking(move || find_stamp(&body, bits));
-                    (stamp, stamp_bits) = (search.await.ok().flatten().unwrap_or(stamp), bits);
+                    (stamp, stamp_bits) = (find_stamp(&body, bits).unwrap_or(stamp), bits);
                 }
                 _ => return Ok(response),
             }
@@ -129,21 +116,28 @@ impl Client {
     }
 }
 
-fn builder() -> reqwest::ClientBuilder {
-    reqwest::Client::builder().connect_timeout(READ_TIMEOUT).read_timeout(READ_TIMEOUT)
+/// An HTTP client that trusts this authority too, given in PEM, and gives up on a server that is silent for `timeout`.
+pub fn connect(authority: Option<&str>, timeout: Duration) -> io::Result<blocking::Client> {
+    let authorities = Certificate::from_pem_bundle(authority.unwrap_or_default().as_bytes());
+    let builder = blocking::Client::builder().timeout(timeout);
+    authorities
+        .and_then(|all| all.into_iter().fold(builder, blocking::ClientBuilder::add_root_certificate).build())
+        .map_err(io::Error::other)
 }
 
-async fn fetch(request: RequestBuilder) -> Result<Response, String> {
-    let mut response = request.send().await.map_err(|error| root_cause(&error))?;
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await.map_err(|error| root_cause(&error))? {
-        body.extend_from_slice(&chunk);
-        if body.len() > ANSWER_BYTES_MAX {
-            return Err("its answer is too long".to_owned());
-        }
+/// Sends a request, and takes an answer of up to `bytes_max` bytes.
+pub fn fetch(request: RequestBuilder, bytes_max: usize) -> io::Result<(StatusCode, Vec<u8>)> {
+    let response = request.send().map_err(|error| io::Error::other(root_cause(&error)))?;
+    let (status, mut body) = (response.status(), Vec::new());
+    if response.take(bytes_max as u64 + 1).read_to_end(&mut body)? > bytes_max {
+        return Err(io::Error::other("its answer is too long"));
     }
+    Ok((status, body))
+}
+
+fn parse((status, body): (StatusCode, Vec<u8>)) -> io::Result<Response> {
     serde_json::from_slice(&body)
-        .map_err(|_| format!("it gave no ledger's answer, with status {}", response.status()))
+        .map_err(|_| io::Error::other(format!("it gave no ledger's answer, with status {status}")))
 }
 
 fn root_cause(error: &dyn std::error::Error) -> String {

@@ -4,10 +4,10 @@ mod client;
 mod server;
 
 use bytes::Bytes;
-pub use client::{Client, Unreachable};
+pub use client::{Client, connect, fetch};
 use keelhaul_protocol::ledger::PAGE_NOTES_MAX;
 use serde::{Deserialize, Serialize};
-pub use server::router;
+pub use server::{router, shows_token};
 
 const HEAD_PATH: &str = "/v1/head";
 const ENTRIES_PATH: &str = "/v1/entries";

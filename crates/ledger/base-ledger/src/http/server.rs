@@ -52,6 +52,12 @@ pub fn router(ledger: Handle<Ledger>, token_hashes: watch::Receiver<Vec<Hash>>) 
         .with_state(Arc::new(Server { ledger, token_hashes, public_permits }))
 }
 
+/// Whether a request shows a bearer token that has one of these BLAKE3 hashes, which compare in constant time.
+pub fn shows_token(headers: &HeaderMap, hashes: &[Hash]) -> bool {
+    let token = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    token.map(blake3::hash).is_some_and(|shown| hashes.iter().any(|hash| shown == *hash))
+}
+
 async fn head(server: Shared) -> Handled {
     server.serve(Author::Public, Request::Head).await
 }
@@ -85,16 +91,7 @@ async fn rewrite(
 
 impl Server {
     fn author(&self, headers: &HeaderMap) -> Author {
-        let shown = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-        // These hashes compare in constant time.
-        if shown
-            .map(blake3::hash)
-            .is_some_and(|shown| self.token_hashes.borrow().iter().any(|hash| shown == *hash))
-        {
-            Author::Venue
-        } else {
-            Author::Public
-        }
+        if shows_token(headers, &self.token_hashes.borrow()) { Author::Venue } else { Author::Public }
     }
 
     async fn serve(&self, author: Author, request: Request) -> Handled {

@@ -155,7 +155,7 @@ fn line_of([_, seq, time, kind, asset, amount, counterparty]: Row) -> Line {
     Line {
         seq: Seq(seq.cast_unsigned()),
         time: Timestamp(time.cast_unsigned()),
-        kind: LegKind::ALL[kind as usize],
+        kind: LegKind::from_repr(kind as usize).expect("a line holds a kind of leg"),
         asset: AssetId(asset as u32),
         amount,
         counterparty: (counterparty != NULL).then_some(AccountId(counterparty as u32)),

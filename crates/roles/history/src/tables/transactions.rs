@@ -219,7 +219,7 @@ fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
         time: Timestamp(time.cast_unsigned()),
         date: Date(date as u32),
         transaction,
-        outcome: Outcome { status: Status::from_name(status?)?, amount: Amount(amount.cast_unsigned()) },
+        outcome: Outcome { status: status?.parse::<Status>().ok()?, amount: Amount(amount.cast_unsigned()) },
         detail,
         reference,
     })

@@ -3,9 +3,9 @@
 //!
 //! Beside its [`Plan`], the cluster's folder has `data/NAME/`, `logs/NAME.log` and `run/NAME.lock`.
 
-mod options;
 mod ports;
 mod reaper;
+mod shape;
 
 use std::{
     collections::BTreeMap,
@@ -30,13 +30,12 @@ use keelhaul_runtime::Faults;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
-    Plan,
+    Options, Plan,
     config::is_loopback,
     files::{POLL_PERIOD, lock_folder},
     plan::{Endpoint, free_name},
     probe, starting,
 };
-pub use options::Options;
 use ports::Ports;
 use reaper::{LOCKS_FOLDER, Reaper};
 pub use reaper::{hold_lock, interrupt_flag, reap};

@@ -10,12 +10,13 @@ use keelhaul_protocol::{NodeId, Role};
 use rustls::pki_types::ServerName;
 
 use super::{
-    Endpoint, Plan, Tuning, free_name,
+    Endpoint, Options, Plan, free_name,
     sites::{self, Sites},
 };
 
 /// Far beyond any real cluster, so more is a slip of the finger.
 const NODES_MAX: usize = 1024;
+const DEFAULT_BASE_PORT: u16 = 7400;
 
 /// What a list of machines asks for.
 #[derive(Default)]
@@ -27,21 +28,22 @@ struct MachineList {
 
 /// Writes the files for a list of machines into `dir`. If a plan is there already, its secrets are kept, and
 /// so are the names and ports of the nodes that stay where they are.
-pub fn init(machines: &Path, dir: &Path, base_port: u16, tuning: &Tuning) -> anyhow::Result<Plan> {
+pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Plan> {
     let text = fs::read_to_string(machines).with_context(|| format!("cannot read {}", machines.display()))?;
     let list = parse(&text).with_context(|| format!("{} is wrong", machines.display()))?;
     let mut plan = Plan::open(&std::path::absolute(dir)?)?;
     ensure!(
-        tuning.store.is_some() || !plan.is_new(),
+        options.store.is_some() || !plan.is_new(),
         "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
     );
     let store_before = (!plan.is_new()).then(|| plan.store());
     let executors = list.nodes.iter().filter(|(_, role)| *role == Role::Executor).count();
-    let shards = tuning.shards.unwrap_or(plan.shards_for(executors as u16));
-    let endpoints = assign(&list, plan.endpoints(), base_port, shards.max(1))?;
+    let shards = options.shards.unwrap_or(plan.shards_for(executors as u16));
+    let endpoints =
+        assign(&list, plan.endpoints(), options.base_port.unwrap_or(DEFAULT_BASE_PORT), shards.max(1))?;
     plan.sites = list.sites.members(endpoints.iter().map(|(&id, place)| (id, place.host.as_str())))?;
     plan.place(endpoints)?;
-    plan.tune(tuning)?;
+    plan.tune(options)?;
     // A venue that has lost a site is better off with its nodes in the two that are left than without them.
     if plan.is_new() {
         plan.check_sites()?;

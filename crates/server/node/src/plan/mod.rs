@@ -5,11 +5,11 @@
 
 mod authority;
 mod machines;
+mod options;
 mod rotation;
 mod sites;
 #[cfg(test)]
 mod tests;
-mod tuning;
 
 use std::{
     collections::BTreeMap,
@@ -33,9 +33,9 @@ use crate::{
 use authority::{CERTIFICATE_DAYS, Credential};
 pub(crate) use authority::{DAY, RENEWAL_PERIOD};
 pub use machines::init;
+pub use options::Options;
 use rotation::{Rotation, Secrets};
 pub use rotation::{RotationStep, rotate};
-pub use tuning::Tuning;
 
 /// The plans of 0.2 named no format.
 const FORMAT: u32 = 3;
@@ -54,10 +54,6 @@ pub struct Endpoint {
 impl Endpoint {
     /// How many ports a node takes.
     pub const PORTS: u16 = 2;
-
-    fn http_address(&self) -> String {
-        self.with_port(self.port)
-    }
 
     fn peer_address(&self) -> String {
         self.with_port(self.port + 1)
@@ -79,26 +75,27 @@ struct Member {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
     #[serde(skip)]
-    dir: PathBuf,
+    pub(crate) dir: PathBuf,
     #[serde(skip)]
     pub(crate) faults: Faults,
     format: u32,
     tls: bool,
-    shards: Option<u16>,
+    /// Settled once the nodes are placed. It then stays as executors come and go.
+    pub(crate) shards: Option<u16>,
     slot_ms: Option<u64>,
-    venue: String,
-    #[serde(default)]
+    pub(crate) venue: String,
     pub(crate) generation: u32,
     store: Option<String>,
     /// It outlives every rotation, as the objects that it proves are kept for ever.
     store_key: String,
-    is_store_beside: bool,
+    /// Whether `keelhaul up` runs the whole cluster, the base ledger too, in the plan's own folder.
+    #[serde(rename = "is_store_beside")]
+    pub(crate) is_local: bool,
     settings: BTreeMap<Role, toml::Table>,
     secrets: Secrets,
     rotation: Option<Rotation>,
     public_certificate: Option<PublicCertificate>,
     members: BTreeMap<NodeId, Member>,
-    #[serde(default)]
     sites: Vec<SiteMembers>,
     keys: BTreeMap<u16, String>,
 }
@@ -112,6 +109,16 @@ impl Plan {
             text => text.map_err(anyhow::Error::from).and_then(|text| Self::parse(&text)),
         };
         Ok(Self { dir: dir.to_owned(), ..plan.with_context(|| format!("cannot read {}", path.display()))? })
+    }
+
+    /// The plan in a folder that must have one.
+    pub(crate) fn open_existing(dir: &Path) -> anyhow::Result<Self> {
+        ensure!(
+            dir.join("plan.json").is_file(),
+            "{} holds no plan.json: name the folder of `init` or `up`, or put your copy of it there",
+            dir.display()
+        );
+        Self::open(&fs::canonicalize(dir)?)
     }
 
     fn parse(text: &[u8]) -> anyhow::Result<Self> {
@@ -137,7 +144,7 @@ impl Plan {
             generation: 0,
             store: None,
             store_key: hex::encode(rand::random::<[u8; 32]>()),
-            is_store_beside: false,
+            is_local: false,
             settings: BTreeMap::new(),
             secrets: Secrets::generate()?,
             rotation: None,
@@ -146,11 +153,6 @@ impl Plan {
             sites: Vec::new(),
             keys: (0..=BROKERS_WITH_KEYS).map(key).collect(),
         })
-    }
-
-    /// Whether `keelhaul up` runs the whole cluster, the base ledger too, in the plan's own folder.
-    pub(crate) fn is_local(&self) -> bool {
-        self.is_store_beside
     }
 
     /// Whether the venue has yet to be bootstrapped.
@@ -202,11 +204,6 @@ impl Plan {
         !self.dir.join("plan.json").exists()
     }
 
-    /// The venue's name.
-    pub(crate) fn venue(&self) -> &str {
-        &self.venue
-    }
-
     /// The nodes that have a role.
     pub(crate) fn nodes(&self, role: Role) -> impl Iterator<Item = NodeId> {
         self.members.keys().copied().filter(move |id| id.role == role)
@@ -232,7 +229,7 @@ impl Plan {
     /// Writes the plan and every node's file, or nothing if any of them would be wrong.
     pub(crate) fn write(&self) -> anyhow::Result<()> {
         let configs = self.checked_configs()?;
-        if !self.dir.join("plan.json").exists() {
+        if self.is_new() {
             write_private(&self.dir.join(NEW_MARK), "This venue has not been bootstrapped yet.\n")?;
         }
         write_private(&self.dir.join("plan.json"), &serde_json::to_string_pretty(self)?)?;
@@ -351,7 +348,7 @@ impl Plan {
             pid: None,
             data_dir: Config::default_data_dir(&config),
             command: ["keelhaul", "node", "--config", &config.to_string_lossy()].map(String::from).into(),
-            url: format!("{}://{}", if self.tls { "https" } else { "http" }, place.http_address()),
+            url: format!("{}://{}", if self.tls { "https" } else { "http" }, place.with_port(place.port)),
             address: place.peer_address(),
         }
     }

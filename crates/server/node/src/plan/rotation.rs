@@ -5,7 +5,7 @@
 
 use std::{mem, path::Path};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -69,12 +69,7 @@ pub enum RotationStep {
 /// Takes the plan in a folder one step further in replacing its authority, all its certificates, the cluster's
 /// secret, the halt key and the ledger's token. With `certificates_only`, it just renews the certificates.
 pub fn rotate(dir: &Path, certificates_only: bool, days: Option<u32>) -> anyhow::Result<RotationStep> {
-    ensure!(
-        dir.join("plan.json").exists(),
-        "{} holds no plan.json: name the folder of `init` or `up`",
-        dir.display()
-    );
-    let mut plan = Plan::open(&std::path::absolute(dir)?)?;
+    let mut plan = Plan::open_existing(dir)?;
     let step = if certificates_only { RotationStep::Renewed } else { plan.advance_rotation()? };
     if matches!(step, RotationStep::Renewed | RotationStep::UseNew) {
         for (&id, member) in &mut plan.members {

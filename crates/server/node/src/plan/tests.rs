@@ -18,8 +18,8 @@ fn try_init(dir: &TempDir, machines: &str, settings: &[&str]) -> Result<Plan, St
     fs::write(&list, machines).unwrap();
     let store = Some(keelhaul_store::Location::Folder(dir.path().join("store")));
     let settings = settings.iter().map(|&text| text.into()).collect();
-    let tuning = Tuning { settings, store, ..Tuning::default() };
-    init(&list, dir.path(), 7400, &tuning).map_err(|error| format!("{error:#}"))
+    let options = Options { settings, store, ..Options::default() };
+    init(&list, dir.path(), &options).map_err(|error| format!("{error:#}"))
 }
 
 fn read(plan: &Plan, name: &str) -> Config {

@@ -5,9 +5,10 @@
 
 use axum::{
     Json, Router,
-    http::{HeaderMap, StatusCode, header::AUTHORIZATION},
+    http::{HeaderMap, StatusCode},
     routing::post,
 };
+use keelhaul_base_ledger::http::shows_token;
 use keelhaul_protocol::{Fatal, Hash, Io};
 use keelhaul_replicated_log::operator::{Order, Survey};
 use keelhaul_runtime::Handle;
@@ -21,8 +22,7 @@ pub fn routes<N: 'static>(
     answer: fn(&mut N, Option<Order>, &mut dyn Io) -> Result<Survey, Fatal>,
 ) -> Router {
     let handler = async move |headers: HeaderMap, Json(order): Json<Option<Order>>| {
-        let token = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-        if token.is_none_or(|token| !token_hashes.borrow().contains(blake3::hash(token).as_bytes())) {
+        if !shows_token(&headers, &token_hashes.borrow()) {
             return Err(StatusCode::UNAUTHORIZED);
         }
         let survey = handle.call(move |node, io| answer(node, order, io)).await;

@@ -28,9 +28,9 @@ pub struct Survivors {
 }
 
 impl Survivors {
-    pub fn find(dir: &Path, plan: &Plan) -> io::Result<Self> {
+    pub fn find(plan: &Plan) -> io::Result<Self> {
         let mut survivors = Self::default();
-        survivors.search(dir, Path::new(""), plan)?;
+        survivors.search(Path::new(""), plan)?;
         for id in [Role::Archive, Role::Sequencer].into_iter().flat_map(|role| plan.nodes(role)) {
             if !survivors.running.contains(&id) && survivors.folders.iter().all(|folder| folder.node != id) {
                 survivors.others.note(id, Condition::Missing, "");
@@ -39,13 +39,14 @@ impl Survivors {
         Ok(survivors)
     }
 
-    fn search(&mut self, dir: &Path, inside: &Path, plan: &Plan) -> io::Result<()> {
-        let mut names: Vec<_> =
-            fs::read_dir(dir.join(inside))?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
+    fn search(&mut self, inside: &Path, plan: &Plan) -> io::Result<()> {
+        let mut names: Vec<_> = fs::read_dir(plan.dir.join(inside))?
+            .map(|entry| Ok(entry?.file_name()))
+            .collect::<io::Result<_>>()?;
         names.sort();
         for name in names.iter().map(|name| name.to_string_lossy()) {
             let relative = inside.join(&*name);
-            let (path, shown) = (dir.join(&relative), relative.to_string_lossy());
+            let (path, shown) = (plan.dir.join(&relative), relative.to_string_lossy());
             let is_records =
                 shown.strip_prefix(super::RECORDS_PREFIX).is_some_and(|number| number.parse::<u32>().is_ok());
             if !path.is_dir() || is_records || name == "disk" || path.join("leases").is_dir() {
@@ -57,7 +58,7 @@ impl Survivors {
             }
             self.consider(&path, &shown, name.trim_end_matches(".data").parse().ok(), plan)?;
             if relative.components().count() < DEPTH_MAX {
-                self.search(dir, &relative, plan)?;
+                self.search(&relative, plan)?;
             }
         }
         Ok(())
@@ -68,7 +69,7 @@ impl Survivors {
         let (stamp, has_disk) = (data_dir::read_stamp(path)?, path.join("disk").is_dir());
         let owner = match &stamp {
             Some(stamp) => {
-                data_dir::parse_stamp(stamp, plan.venue()).map(|(node, generation)| (node, Some(generation)))
+                data_dir::parse_stamp(stamp, &plan.venue).map(|(node, generation)| (node, Some(generation)))
             }
             None => named.filter(|_| has_disk).map(|node| (node, None)),
         };
@@ -99,7 +100,7 @@ impl Survivors {
 }
 
 /// Where a node looks for its files: where `up` and the guide put them, and beside its configuration by default.
-pub fn homes(dir: &Path, plan: &Plan, id: NodeId) -> Vec<PathBuf> {
-    let beside = (!plan.is_local()).then(|| Config::default_data_dir(&plan.config_path(id)));
-    [dir.join(format!("data/{id}"))].into_iter().chain(beside).collect()
+pub fn homes(plan: &Plan, id: NodeId) -> Vec<PathBuf> {
+    let beside = (!plan.is_local).then(|| Config::default_data_dir(&plan.config_path(id)));
+    [plan.dir.join(format!("data/{id}"))].into_iter().chain(beside).collect()
 }

@@ -12,8 +12,8 @@ use std::{
     time::Instant,
 };
 
-use anyhow::{Context, bail, ensure};
-use keelhaul_audit::{LedgerSource, RemoteLedger};
+use anyhow::{Context, bail};
+use keelhaul_audit::LedgerSource;
 use keelhaul_base_ledger::http::Client;
 use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_protocol::{
@@ -36,9 +36,9 @@ const RECORDS_PREFIX: &str = "recovery-";
 
 /// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
 pub fn rehearse(dir: &Path) -> anyhow::Result<Report> {
-    let (dir, plan) = open(dir)?;
-    let mut survivors = Survivors::find(&dir, &plan)?;
-    let (mut ledger, _) = open_ledger(&dir, &plan, &mut survivors)?;
+    let plan = Plan::open_existing(dir)?;
+    let mut survivors = Survivors::find(&plan)?;
+    let (mut ledger, _) = open_ledger(&plan, &mut survivors)?;
     let (mut sources, others) = (gather(&plan, survivors.folders, ledger.as_mut())?, survivors.others);
     Ok(with_others(keelhaul_recovery::rehearse(&mut sources).report, &others))
 }
@@ -48,14 +48,14 @@ pub fn rehearse(dir: &Path) -> anyhow::Result<Report> {
 /// If the report has a refusal, nothing was changed. Otherwise the old folders are in the folder that comes with it.
 pub fn recover(dir: &Path, take_over: bool) -> anyhow::Result<(Report, PathBuf)> {
     crate::files::keep_new_files_private();
-    let (dir, _) = open(dir)?;
+    let dir = Plan::open_existing(dir)?.dir;
     let _lock = lock_folder(&dir).context("stop the venue first")?;
     let mut plan = Plan::open(&dir)?;
-    let mut survivors = Survivors::find(&dir, &plan)?;
+    let mut survivors = Survivors::find(&plan)?;
     if let Some(id) = survivors.running.iter().find(|id| id.role != Role::Ledger) {
         bail!("{id} is running on its folder: stop the venue first");
     }
-    let (mut ledger, is_ledger_stopped) = open_ledger(&dir, &plan, &mut survivors)?;
+    let (mut ledger, is_ledger_stopped) = open_ledger(&plan, &mut survivors)?;
     let (mut sources, others) = (gather(&plan, survivors.folders, ledger.as_mut())?, survivors.others);
     let (leases, read_at) = (Leases::read(&sources.store.for_reading(0)), Instant::now());
     let rehearsal = keelhaul_recovery::rehearse(&mut sources);
@@ -75,9 +75,9 @@ pub fn recover(dir: &Path, take_over: bool) -> anyhow::Result<(Report, PathBuf)>
     write_private(&records.join("report.txt"), &report.to_string()).context(unfinished)?;
     plan.generation = recovered.generation;
     plan.write().context(unfinished)?;
-    replace_folders(&dir, &plan, &sources.folders, &records, recovered).context(unfinished)?;
-    if is_ledger_stopped && plan.is_local() {
-        restart_ledger(&dir, &plan).context(unfinished)?;
+    replace_folders(&plan, &sources.folders, &records, recovered).context(unfinished)?;
+    if is_ledger_stopped && plan.is_local {
+        restart_ledger(&plan).context(unfinished)?;
     }
     Ok((report, records))
 }
@@ -96,12 +96,6 @@ pub(crate) fn ensure_store_is_ours(plan: &Plan) -> anyhow::Result<()> {
 fn open_store(plan: &Plan) -> anyhow::Result<VenueStore> {
     plan.config(plan.nodes(Role::Archive).next().context("a cluster needs at least one archive")?)
         .open_store()
-}
-
-fn open(dir: &Path) -> anyhow::Result<(PathBuf, Plan)> {
-    ensure!(dir.join("plan.json").is_file(), "{} has no plan.json; put your copy of it there", dir.display());
-    let dir = fs::canonicalize(dir)?;
-    Plan::open(&dir).map(|plan| (dir, plan))
 }
 
 fn with_others(mut report: Report, others: &Report) -> Report {
@@ -129,26 +123,17 @@ fn gather<'a>(
 ///
 /// That of a venue on one machine stops with the venue, and is whatever its folders still hold. Any other is asked as the
 /// public would ask it, and its folders are read only if it does not answer.
-fn open_ledger(
-    dir: &Path,
-    plan: &Plan,
-    survivors: &mut Survivors,
-) -> anyhow::Result<(Box<dyn LedgerSource>, bool)> {
+fn open_ledger(plan: &Plan, survivors: &mut Survivors) -> anyhow::Result<(Box<dyn LedgerSource>, bool)> {
     let is_running = survivors.running.iter().any(|id| id.role == Role::Ledger);
     let ledgers = survivors.folders.extract_if(.., |folder| folder.node.role == Role::Ledger);
     let (stopped, copies): (Vec<_>, Vec<_>) =
-        ledgers.partition(|folder| folders::homes(dir, plan, folder.node).contains(&dir.join(&folder.name)));
+        ledgers.partition(|folder| folders::homes(plan, folder.node).contains(&plan.dir.join(&folder.name)));
     for copy in copies {
         survivors.others.note(copy.name, Condition::Unused, "a copy of the base ledger may be out of date");
     }
     let manifest = plan.manifest();
-    let client = manifest
-        .ca
-        .as_deref()
-        .into_iter()
-        .try_fold(Client::new(&manifest.ledgers), Client::with_authority)?;
-    let mut remote = RemoteLedger::new(client)?;
-    let is_stopped = match (plan.is_local(), stopped.is_empty()) {
+    let mut remote = Client::new(&manifest.ledgers, manifest.ca.as_deref())?;
+    let is_stopped = match (plan.is_local, stopped.is_empty()) {
         (true, false) => true,
         (false, true) => false,
         _ => remote.head().is_err(),
@@ -171,8 +156,8 @@ fn open_ledger(
 }
 
 /// Lets the ledger of a venue on one machine go on from the best log that survives, if it has lost most of its folders.
-fn restart_ledger(dir: &Path, plan: &Plan) -> anyhow::Result<()> {
-    let open = |id| DataDir::claim(&folders::homes(dir, plan, id)[0], &plan.config(id))?.disk();
+fn restart_ledger(plan: &Plan) -> anyhow::Result<()> {
+    let open = |id| DataDir::claim(&folders::homes(plan, id)[0], &plan.config(id))?.disk();
     let disks = plan.nodes(Role::Ledger).map(open).collect::<anyhow::Result<Vec<_>>>()?;
     let is_whole = |disk: &dyn Disk| StoppedLog::open(disk.share()).is_ok_and(|log| log.is_whole());
     if 2 * disks.iter().filter(|disk| is_whole(disk.as_ref())).count() <= disks.len() {
@@ -196,16 +181,10 @@ fn await_expiry(store: &VenueStore, before: &Leases, read_at: Instant) -> anyhow
 }
 
 /// Gives each sequencer the new log, and each archive an empty folder, which it refills from the store.
-fn replace_folders(
-    dir: &Path,
-    plan: &Plan,
-    old: &[Folder],
-    records: &Path,
-    recovered: Recovered,
-) -> anyhow::Result<()> {
+fn replace_folders(plan: &Plan, old: &[Folder], records: &Path, recovered: Recovered) -> anyhow::Result<()> {
+    let dir = &plan.dir;
     let nodes = || [Role::Archive, Role::Sequencer].into_iter().flat_map(|role| plan.nodes(role));
-    let homes =
-        || nodes().flat_map(|id| folders::homes(dir, plan, id).into_iter().map(move |home| (id, home)));
+    let homes = || nodes().flat_map(|id| folders::homes(plan, id).into_iter().map(move |home| (id, home)));
     for path in homes().map(|(_, home)| home).chain(old.iter().map(|folder| dir.join(&folder.name))) {
         if path.exists() {
             let name = path.strip_prefix(dir)?;

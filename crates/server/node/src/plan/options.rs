@@ -1,5 +1,10 @@
 //! What an operator may choose about a cluster, apart from its machines.
 
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicBool},
+};
+
 use anyhow::Context;
 use keelhaul_protocol::Role;
 use keelhaul_store::Location;
@@ -13,9 +18,12 @@ const DEFAULT_SHARDS_MAX: u16 = 16;
 /// So that a shard survives the loss of any one executor.
 const DEFAULT_COPIES_MIN: u16 = 2;
 
-/// Changes to a plan. Whatever is left out stays as it was.
+/// Changes to a plan. Whatever is left out stays as it was, or else has its default.
 #[derive(Clone, Debug, Default, clap::Args)]
-pub struct Tuning {
+pub struct Options {
+    /// The first port on each machine; each node takes two [default: 7400 for `init`, and otherwise any that are free]
+    #[arg(long, value_name = "PORT")]
+    pub base_port: Option<u16>,
     /// How many shards the executors divide the accounts into [default: half the executors, at most 16]
     #[arg(long, value_name = "N")]
     pub shards: Option<u16>,
@@ -35,33 +43,29 @@ pub struct Tuning {
     /// The operator's own certificate for the gateways.
     #[arg(skip)]
     pub public_certificate: Option<PublicCertificate>,
+    /// For a cluster on this machine: how many nodes a role has.
+    #[arg(skip)]
+    pub counts: BTreeMap<Role, u16>,
+    /// For a cluster on this machine: once this is set, waiting for nodes to be ready fails.
+    #[arg(skip)]
+    pub interrupted: Arc<AtomicBool>,
 }
 
 impl Plan {
     /// Call it once the nodes are placed. It settles the number of shards, which then stays as executors
     /// come and go.
-    pub(crate) fn tune(&mut self, tuning: &Tuning) -> anyhow::Result<()> {
-        self.shards = Some(tuning.shards.unwrap_or(self.shards()));
-        self.slot_ms = tuning.slot_ms.or(self.slot_ms);
-        self.tls |= tuning.tls;
-        if let Some(certificate) = &tuning.public_certificate {
+    pub(crate) fn tune(&mut self, options: &Options) -> anyhow::Result<()> {
+        self.shards = Some(options.shards.unwrap_or(self.shards()));
+        self.slot_ms = options.slot_ms.or(self.slot_ms);
+        self.tls |= options.tls;
+        if let Some(certificate) = &options.public_certificate {
             self.public_certificate = Some(certificate.clone());
             self.tls = true;
         }
-        if let Some(store) = &tuning.store {
+        if let Some(store) = &options.store {
             self.store = Some(store.to_string());
         }
-        tuning.settings.iter().try_for_each(|text| self.set(text).with_context(|| format!("--set {text}")))
-    }
-
-    /// Lets the next [`tune`](Self::tune) fit the shards to the executors.
-    pub(crate) fn forget_shards(&mut self) {
-        self.shards = None;
-    }
-
-    /// Keeps the store in the plan's own folder, wherever that is moved to, unless another store is named.
-    pub(crate) fn keep_store_beside(&mut self) {
-        self.is_store_beside = true;
+        options.settings.iter().try_for_each(|text| self.set(text).with_context(|| format!("--set {text}")))
     }
 
     /// The URL of the store.

@@ -1,36 +1,11 @@
-//! What to start on this machine.
+//! Which nodes to start on this machine.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::AtomicBool},
-};
+use std::collections::BTreeMap;
 
 use keelhaul_protocol::{NodeId, Role};
-use keelhaul_store::Location;
 
 use super::ports::Ports;
-use crate::{Plan, Tuning, plan::count};
-
-/// A local cluster's shape. Whatever is left out is as it was in that folder before, or else the default.
-#[derive(Clone, Debug, Default)]
-pub struct Options {
-    /// How many nodes a role has.
-    pub counts: BTreeMap<Role, u16>,
-    /// How many shards the executors divide the accounts into.
-    pub shards: Option<u16>,
-    /// The base ledger's slot.
-    pub slot_ms: Option<u64>,
-    /// The first gateway's port, which the others follow. Ports in use are skipped.
-    pub base_port: Option<u16>,
-    /// Whether to use TLS, which loopback does not need.
-    pub tls: bool,
-    /// The object store. By default it is the folder `store` in the cluster's own.
-    pub store: Option<Location>,
-    /// Changes to the roles' settings, each as `role.key=value`.
-    pub settings: Vec<String>,
-    /// Once this is set, waiting for nodes to be ready fails.
-    pub interrupted: Arc<AtomicBool>,
-}
+use crate::{Options, Plan, plan::count};
 
 /// The smallest cluster that loses nothing, and keeps serving, when any one node fails.
 fn default_count(role: Role) -> u16 {
@@ -59,18 +34,10 @@ impl Options {
             }
         }
         if count(&endpoints, Role::Executor) != count(&before, Role::Executor) {
-            plan.forget_shards();
+            plan.shards = None;
         }
         plan.place(endpoints)?;
-        let &Self { shards, slot_ms, tls, .. } = self;
-        plan.keep_store_beside();
-        plan.tune(&Tuning {
-            shards,
-            slot_ms,
-            tls,
-            store: self.store.clone(),
-            settings: self.settings.clone(),
-            public_certificate: None,
-        })
+        plan.is_local = true;
+        plan.tune(self)
     }
 }
