@@ -11,8 +11,9 @@ pub struct Settings {
     /// New transactions are refused while more than this waits to be published. The default holds 400,000,000
     /// ordinary transactions, which is more than the ledger's day, with room for the busiest broker's share.
     pub backlog_budget_bytes: u64,
-    /// A gateway lets into the log what the cluster can execute in this time, and no one request that takes over twice as long.
-    /// A very high value, such as an hour, switches admission off.
+    /// A gateway lets into the log what the cluster can execute in this time and twice its usual wait. Two and a half
+    /// times as much again is overload, and so much in one request is too large. A very high value, such as an hour,
+    /// switches admission off.
     pub window_ms: u64,
     /// The rules that the venue has vetted. Calls to any other are admitted by the longest that they can take. Without
     /// this list, every rule that the venue installs counts as vetted.
@@ -30,7 +31,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             backlog_budget_bytes: 10 << 30,
-            window_ms: 100,
+            window_ms: 80,
             vetted_rules: None,
             broker_new_entries_max: 1_000_000,
             bundle_period_us: 500,

@@ -9,7 +9,7 @@ use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{Time, log::StreamId};
 
 use super::{
-    price::{CallTimes, Size},
+    price::{self, CallTimes, Size},
     shares::Holding,
     window::Place,
 };
@@ -29,9 +29,8 @@ pub(crate) struct Reservation {
     pub(super) is_urgent: bool,
     /// When it reached the gateway, and later when it was sent on.
     pub(super) since: Time,
-    /// Once it is sent on: its price, and that of all that was then in flight.
+    /// Once it is sent on: its price, and where it is in the window.
     pub price: Duration,
-    pub(super) in_flight: Duration,
     pub(super) place: Place,
 }
 
@@ -45,7 +44,6 @@ impl Reservation {
             is_urgent,
             since,
             price: Duration::ZERO,
-            in_flight: Duration::ZERO,
             place: Place::Anywhere,
         }
     }
@@ -60,6 +58,8 @@ impl Reservation {
 pub(super) enum Class {
     /// The venue, when its next request stops an abuse.
     Urgent,
+    /// One whose next request has passed the deadline, with no sign of overload. These go in the order of their arrival.
+    Overdue,
     Ordinary,
     /// One that was lately refused for overload, or has stalled the log.
     Restrained,
@@ -76,12 +76,13 @@ pub(super) struct Turn {
 
 pub(super) struct Broker<Ticket> {
     pub queue: VecDeque<(Job<Ticket>, Reservation)>,
-    /// The calls to rules that those make.
-    pub waiting_calls: u32,
+    /// The size of those together.
+    pub waiting: Size,
     /// Its entry in the fair queue, which it has while any request waits.
     pub turn: Option<Turn>,
-    /// The price of what was sent on and has no result yet.
+    /// The price of what was sent on and has no result yet, and its calls to rules.
     pub in_flight: Duration,
+    pub calls_in_flight: u32,
     /// The memory of its requests, waiting or in flight.
     pub memory_bytes: u64,
     pub restrained_until: Time,
@@ -98,9 +99,10 @@ impl<Ticket> Broker<Ticket> {
     pub fn new(call_times: CallTimes) -> Self {
         Self {
             queue: VecDeque::new(),
-            waiting_calls: 0,
+            waiting: Size::default(),
             turn: None,
             in_flight: Duration::ZERO,
+            calls_in_flight: 0,
             memory_bytes: 0,
             restrained_until: Time::ZERO,
             gaps: BTreeMap::new(),
@@ -117,7 +119,7 @@ impl<Ticket> Broker<Ticket> {
 
     /// Adds a request at the back. An urgent one goes to the front, unless it would pass another of its stream.
     pub fn enqueue(&mut self, job: Job<Ticket>, reservation: Reservation) {
-        self.waiting_calls += reservation.size.calls;
+        self.waiting += reservation.size;
         self.memory_bytes += reservation.memory_bytes();
         if reservation.is_urgent && !self.queue.iter().any(|(other, _)| job.shares_stream_with(other)) {
             self.queue.push_front((job, reservation));
@@ -126,29 +128,39 @@ impl<Ticket> Broker<Ticket> {
         }
     }
 
-    /// The least that the calls in its queue are thought to take.
-    pub fn waiting_time(&self) -> Duration {
-        let size = Size { calls: self.waiting_calls, ..Size::default() };
-        self.call_times.price(size).min(self.call_times.steady_price(size))
+    /// What it has in flight and waiting. One request, however large, is no sign of overload, and nor is a guess. So
+    /// the next one is left out, and until its own calls are measured they are taken to be like `all` others.
+    pub fn backlog(&self, all: &CallTimes) -> Duration {
+        let Some((_, next)) = self.queue.front().filter(|_| !self.is_setting_up()) else {
+            return self.in_flight;
+        };
+        let mut size = self.waiting;
+        size -= next.size;
+        let measured = [&self.call_times, all].into_iter().find(|times| times.is_measured());
+        self.in_flight + measured.map_or(price::fixed(size), |times| times.price(size))
     }
 
-    /// Whether its next request is bulk work that moves nothing, such as opening accounts. That is in no hurry.
+    /// Whether it is the venue, and its next request is bulk work that moves nothing, such as opening accounts. That is
+    /// in no hurry.
     pub fn is_setting_up(&self) -> bool {
         let next = self.queue.front().and_then(|(job, _)| job.submission());
-        next.is_some_and(|it| {
-            it.transactions.len() > 1 && it.transactions.iter().all(|it| it.movements().is_empty())
+        next.is_some_and(|Submission { broker, transactions, .. }| {
+            *broker == BrokerId::VENUE
+                && transactions.len() > 1
+                && transactions.iter().all(|it| it.movements().is_empty())
         })
     }
 
     /// The entry that it should have in the fair queue.
-    pub fn next_turn(&self, now: Time) -> Option<Turn> {
+    pub fn next_turn(&self, overdue_before: Time, now: Time) -> Option<Turn> {
         let &(_, Reservation { broker, since, is_urgent, .. }) = self.queue.front()?;
-        let class = match (is_urgent, self.is_restrained(now)) {
-            (true, _) => Class::Urgent,
-            (false, false) => Class::Ordinary,
-            (false, true) => Class::Restrained,
+        let (class, in_flight) = match () {
+            _ if is_urgent => (Class::Urgent, self.in_flight),
+            _ if self.is_restrained(now) => (Class::Restrained, self.in_flight),
+            _ if since < overdue_before && !self.is_setting_up() => (Class::Overdue, Duration::ZERO),
+            _ => (Class::Ordinary, self.in_flight),
         };
-        Some(Turn { class, in_flight: self.in_flight, since, broker })
+        Some(Turn { class, in_flight, since, broker })
     }
 
     /// Notes that a request is refused, so that the next in its stream would be out of order.

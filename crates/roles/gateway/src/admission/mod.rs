@@ -2,15 +2,17 @@
 //!
 //! What is in the log can be neither reordered nor dropped, so the `window` keeps that queue short. It is measured in
 //! the `price` of requests, which follows what they really take. Whatever finds the window full waits here, and the
-//! `broker` that has least in flight goes next. A broker whose oldest request passes the deadline is refused, and is
-//! then *restrained* for a moment: it goes last, and its window, deadline and largest request are all smaller. The window
-//! and the deadline allow for `delays` such as a failover.
+//! `broker` that has least in flight goes next.
+//!
+//! A full window alone refuses nobody, since noise fills it too. A request that passes the deadline is *overdue*, and
+//! goes past the window, unless far more has been offered than the cluster can do soon. That is *overload*. The brokers
+//! with more than a fair share are then refused, and *restrained* for a moment: they go last, and their window, deadline
+//! and largest request are all smaller.
 //!
 //! The backlog and the state fill up too slowly for a queue to guard them, so a broker has `shares` of those.
 //! docs/shares.md describes all this as brokers see it, and journal/admission-by-measurement.md has the reasons.
 
 mod broker;
-mod delays;
 mod metrics;
 mod price;
 mod shares;
@@ -23,7 +25,7 @@ use std::{
 
 use keelhaul_clearing::{BrokerId, Operation, Transaction};
 use keelhaul_protocol::{
-    Time,
+    Role, Time, Topology,
     api::{Code, Failure, Share},
     results::RequestUsage,
     timing::{FAILOVER_MAX, Periodic, QUEUE_DEADLINE},
@@ -32,11 +34,10 @@ use keelhaul_protocol::{
 pub(crate) use self::{broker::Reservation, shares::Backlog};
 use self::{
     broker::{Broker, Class, Turn},
-    delays::Delays,
     metrics::Refusals,
     price::{AssetRules, CallTimes, Size},
     shares::Shares,
-    window::{Place, Window},
+    window::{Place, Sample, Window},
 };
 use crate::{call::Submission, job::Job, settings::Settings};
 
@@ -88,11 +89,11 @@ type Decision<Ticket> = Result<Job<Ticket>, (Job<Ticket>, Failure)>;
 pub(crate) struct Admission<Ticket> {
     pub rules: AssetRules,
     window: Window,
-    delays: Delays,
-    /// The highest price of one request.
-    request_time_max: Duration,
-    /// Those of a broker that has made no call.
-    first_call_times: CallTimes,
+    /// How much longer than the window's span the work in hand may take, before that is overload. It is also the
+    /// highest price of one request.
+    tolerance: Duration,
+    /// Those of all brokers together.
+    call_times: CallTimes,
     shares: Shares,
     /// Only the venue can make a key for another broker, so none need be forgotten.
     brokers: BTreeMap<BrokerId, Broker<Ticket>>,
@@ -104,19 +105,22 @@ pub(crate) struct Admission<Ticket> {
     suspended_until: Time,
     memory_bytes: u64,
     deadline_timer: Periodic,
+    /// Requests that came before this have passed the deadline, and were not refused.
+    overdue_before: Time,
+    /// Until then the tolerance is halved, as a request was just refused for overload.
+    overloaded_until: Time,
     reviewed_at: Time,
     refusals: Refusals,
 }
 
 impl<Ticket> Admission<Ticket> {
-    pub fn new(settings: &Settings, executors: usize) -> Self {
-        let wait = Duration::from_millis(settings.window_ms);
+    pub fn new(settings: &Settings, topology: &Topology) -> Self {
+        let margin = Duration::from_millis(settings.window_ms);
         Self {
             rules: AssetRules::new(settings.vetted_rules.clone()),
-            window: Window::new(wait),
-            delays: Delays::default(),
-            request_time_max: 2 * wait,
-            first_call_times: CallTimes::new(executors),
+            window: Window::new(margin, topology.of(Role::Gateway).count()),
+            tolerance: margin * 5 / 2,
+            call_times: CallTimes::new(topology.of(Role::Executor).count()),
             shares: Shares::new(settings),
             brokers: BTreeMap::new(),
             turns: BTreeSet::new(),
@@ -125,6 +129,8 @@ impl<Ticket> Admission<Ticket> {
             suspended_until: Time::ZERO,
             memory_bytes: 0,
             deadline_timer: Periodic::new(DEADLINE_POLL),
+            overdue_before: Time::ZERO,
+            overloaded_until: Time::ZERO,
             reviewed_at: Time::ZERO,
             refusals: Refusals::default(),
         }
@@ -134,20 +140,14 @@ impl<Ticket> Admission<Ticket> {
     pub fn push(&mut self, job: Job<Ticket>, now: Time) {
         let submission = job.submission().expect("only submissions need admission");
         let (id, is_urgent) = (submission.broker, is_urgent(submission));
-        self.brokers.entry(id).or_insert_with(|| Broker::new(self.first_call_times));
+        self.brokers.entry(id).or_insert_with(|| Broker::new(self.call_times.unmeasured()));
         let size = if is_urgent { Ok(Size::default()) } else { self.check(submission, now) };
         match size {
             Ok(size) => {
                 let reservation =
                     Reservation::new(submission, size, is_urgent, now.saturating_sub(job.waited));
                 self.memory_bytes += reservation.memory_bytes();
-                let patience = self.request_time_max + self.deadline(now);
-                let broker = self.broker(id);
-                broker.enqueue(job, reservation);
-                // Even alone it would pass the deadline, and until then its large requests would hold up the others.
-                if broker.waiting_time() > patience && id != BrokerId::VENUE && broker.queue.len() > 1 {
-                    self.restrain(id, RESTRAINT, now);
-                }
+                self.broker(id).enqueue(job, reservation);
                 self.schedule(id, now);
             }
             // It comes back in pieces, so it is not counted.
@@ -169,13 +169,13 @@ impl<Ticket> Admission<Ticket> {
         }
         let transactions = submission.transactions.iter();
         if submission.broker == BrokerId::VENUE {
-            let size = transactions.fold(Size::default(), |size, it| self.rules.add(size, &it));
+            let size = transactions.fold(Size::EMPTY_REQUEST, |size, it| self.rules.add(size, &it));
             return Ok(Size { risk: Duration::ZERO, ..size });
         }
         self.shares.check(&broker.holding)?;
         let is_restrained = broker.is_restrained(now);
-        let time_max = self.request_time_max / if is_restrained { RESTRAINED_REQUEST_DIVISOR } else { 1 };
-        let mut size = Size::default();
+        let time_max = self.tolerance / if is_restrained { RESTRAINED_REQUEST_DIVISOR } else { 1 };
+        let mut size = Size::EMPTY_REQUEST;
         for (fits, transaction) in (0..).zip(transactions) {
             size = self.rules.add(size, &transaction);
             let is_too_slow = broker.call_times.steady_price(size) > time_max;
@@ -207,7 +207,7 @@ impl<Ticket> Admission<Ticket> {
     /// Brings a broker's entry in the fair queue up to date.
     fn schedule(&mut self, id: BrokerId, now: Time) {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
-        let turn = broker.next_turn(now);
+        let turn = broker.next_turn(self.overdue_before, now);
         if turn != broker.turn {
             broker.turn.inspect(|old| _ = self.turns.remove(old));
             self.turns.extend(turn);
@@ -218,13 +218,14 @@ impl<Ticket> Admission<Ticket> {
     /// A job whose wait is over, if there is any. One that is not refused has a reservation for [`Self::finish`].
     pub fn next(&mut self, now: Time) -> Option<Decision<Ticket>> {
         if self.window.total().is_zero() {
-            self.delays.on_answered(now);
+            self.window.on_progress(now);
         }
         if let Some((id, place)) = self.next_in_turn(now) {
             return Some(Ok(self.send(id, place, now)));
         }
         if !self.turns.is_empty() && self.deadline_timer.due(now) {
             self.enforce_deadline(now);
+            return self.next(now);
         }
         self.refused.pop_front().map(Err)
     }
@@ -238,17 +239,30 @@ impl<Ticket> Admission<Ticket> {
     fn next_in_turn(&self, now: Time) -> Option<(BrokerId, Place)> {
         let risk_max =
             if now < self.suspended_until { Duration::ZERO } else { RISK_MAX - self.risk_in_flight };
+        let outside = self.window.in_flight[Place::Outside as usize];
         for turn in self.turns.iter().take(TURNS_TRIED_MAX) {
-            let place = match turn.class {
-                Class::Urgent => return Some((turn.broker, Place::Anywhere)),
-                Class::Ordinary => Place::Anywhere,
-                Class::Restrained => Place::Half,
-            };
-            let room = self.window.room(place, self.delays.of_log(now))?;
             let broker = &self.brokers[&turn.broker];
             let size = broker.queue[0].1.size;
-            let fits = broker.call_times.price(size) <= room;
-            if size.risk <= risk_max && (fits || self.window.in_flight[Place::Outside as usize].is_zero()) {
+            // Its calls in flight were priced before they turned slow, and it gets no more until it is known what they take.
+            let is_on_hold =
+                || broker.call_times.surprise() * broker.calls_in_flight > self.window.span() / 4;
+            if size.risk > risk_max || (size.calls > 0 && is_on_hold()) {
+                continue;
+            }
+            let price = broker.call_times.price(size);
+            // A slow rule may be the cause of a stall, and must not be given more calls.
+            let may_pass = || {
+                (size.calls == 0 || !self.window.is_stalled(now))
+                    && outside + price <= self.window.capacity_in(self.tolerance)
+            };
+            let place = match turn.class {
+                Class::Urgent => return Some((turn.broker, Place::Anywhere)),
+                Class::Overdue if may_pass() => return Some((turn.broker, Place::Outside)),
+                Class::Overdue | Class::Ordinary => Place::Anywhere,
+                Class::Restrained => Place::Half,
+            };
+            let fits = price <= self.window.room(place)?;
+            if fits || outside.is_zero() {
                 return Some((turn.broker, if fits { place } else { Place::Outside }));
             }
         }
@@ -259,38 +273,47 @@ impl<Ticket> Admission<Ticket> {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         let (job, reservation) = broker.queue.pop_front().expect("only a broker that waits has a turn");
         let price = broker.call_times.price(reservation.size);
-        broker.waiting_calls -= reservation.size.calls;
+        broker.waiting -= reservation.size;
         broker.in_flight += price;
+        broker.calls_in_flight += reservation.size.calls;
         self.window.in_flight[place as usize] += price;
-        self.delays.on_sent(now);
         self.risk_in_flight += reservation.size.risk;
         self.schedule(id, now);
-        let reservation =
-            Reservation { since: now, price, in_flight: self.window.total(), place, ..reservation };
+        let reservation = Reservation { since: now, price, place, ..reservation };
         Job { admitted_at: now, reservation: Some(reservation), ..job }
     }
 
-    fn deadline(&self, now: Time) -> Duration {
-        // The fair queue leaves what a stall of execution has piled up to the largest broker, which so waits longer.
-        (QUEUE_DEADLINE + 2 * self.delays.stalls(now)).min(QUEUE_TIMEOUT)
+    /// If the venue is overloaded, the most that a broker may have in flight and waiting without being to blame.
+    ///
+    /// It is overloaded when its unrestrained brokers have more than the cluster can do in the window's span, the last
+    /// stall and the tolerance. The share leaves out half of the tolerance, so that one round of refusals is enough.
+    fn overload_share(&self, now: Time) -> Option<Duration> {
+        let unrestrained = self.brokers.values().filter(|broker| !broker.is_restrained(now));
+        let backlogs: Vec<_> = unrestrained.map(|broker| broker.backlog(&self.call_times)).collect();
+        let capacity = |extra| self.window.capacity_in(self.window.span() + self.window.stall(now) + extra);
+        let tolerance = if now < self.overloaded_until { self.tolerance / 2 } else { self.tolerance };
+        let is_overloaded = backlogs.iter().sum::<Duration>() > capacity(tolerance);
+        max_min_share(backlogs, capacity(self.tolerance / 2)).filter(|_| is_overloaded)
     }
 
+    /// Decides about the requests that have passed their deadline: they are refused, or else they are overdue.
     fn enforce_deadline(&mut self, now: Time) {
-        let deadline = self.deadline(now);
-        for Turn { class, since, broker, .. } in Vec::from_iter(self.turns.iter().copied()) {
-            let is_restrained = class == Class::Restrained;
-            let deadline = match is_restrained {
-                _ if broker == BrokerId::VENUE && self.brokers[&broker].is_setting_up() => QUEUE_TIMEOUT,
-                true => QUEUE_DEADLINE / RESTRAINED_DEADLINE_DIVISOR,
-                false => deadline,
+        self.overdue_before = now.saturating_sub(QUEUE_DEADLINE);
+        let is_late = |turn: &Turn| turn.class != Class::Restrained && turn.since < self.overdue_before;
+        let share = if self.turns.iter().any(is_late) { self.overload_share(now) } else { None };
+        for Turn { class, since, broker: id, .. } in Vec::from_iter(self.turns.iter().copied()) {
+            let broker = &self.brokers[&id];
+            let patience = match class {
+                _ if broker.is_setting_up() => QUEUE_TIMEOUT,
+                Class::Restrained => QUEUE_DEADLINE / RESTRAINED_DEADLINE_DIVISOR,
+                _ if share.is_some_and(|share| broker.backlog(&self.call_times) > share) => Duration::ZERO,
+                _ => QUEUE_TIMEOUT,
             };
-            if now > since + deadline {
-                if !is_restrained {
-                    self.delays.make_no_allowance_until(now + RESTRAINT);
-                }
-                self.restrain(broker, RESTRAINT, now);
+            if now >= since + patience {
+                self.overloaded_until = now + RESTRAINT;
+                self.restrain(id, RESTRAINT, now);
             }
-            self.schedule(broker, now);
+            self.schedule(id, now);
         }
     }
 
@@ -299,7 +322,7 @@ impl<Ticket> Admission<Ticket> {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         broker.restrained_until = broker.restrained_until.max(now + time);
         broker.gaps.clear();
-        broker.waiting_calls = 0;
+        broker.waiting = Size::default();
         let queue = std::mem::take(&mut broker.queue);
         for (job, reservation) in &queue {
             job.submission().inspect(|submission| broker.add_gap(submission));
@@ -319,25 +342,27 @@ impl<Ticket> Admission<Ticket> {
         self.refused.push_back((job, failure));
     }
 
-    /// Notes that the log has committed a bundle, `delay` after it was proposed.
-    pub fn on_commit(&mut self, delay: Duration, now: Time) {
-        self.window.on_commit(delay);
-        self.delays.on_commit(delay, now);
-    }
-
     /// Ends a reservation. `usage` is what the request took, or `None` if it is not known to be sequenced.
     pub fn finish(&mut self, reservation: Reservation, usage: Option<RequestUsage>, now: Time) {
         let Reservation { broker: id, count, bytes, size, price, .. } = reservation;
-        self.window.in_flight[reservation.place as usize] -= price;
-        self.window.on_result(price, reservation.in_flight, now - reservation.since);
-        self.delays.on_answered(now);
+        let was_stalled = self.window.is_stalled(now);
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
+        let believed = usage.map(|usage| broker.call_times.add(size.calls, usage.rule_time));
+        let sample = Sample {
+            price,
+            work: price::fixed(size) + believed.unwrap_or_default(),
+            wait: now - reservation.since,
+            is_queueing: self.turns.first().is_some_and(|turn| turn.class != Class::Restrained),
+        };
+        self.window.on_result(sample, now);
+        self.window.in_flight[reservation.place as usize] -= price;
         broker.in_flight -= price;
+        broker.calls_in_flight -= size.calls;
         self.risk_in_flight -= size.risk;
         broker.memory_bytes -= reservation.memory_bytes();
         self.memory_bytes -= reservation.memory_bytes();
         if let Some(RequestUsage { rule_time, new_entries }) = usage {
-            broker.call_times.add(size.calls, rule_time);
+            self.call_times.add(size.calls, rule_time);
             broker.execution += (price::fixed(size) + rule_time).as_secs_f64();
             broker.holding.add_sequenced(count, bytes, new_entries);
             self.shares.add_backlog(bytes);
@@ -345,13 +370,17 @@ impl<Ticket> Admission<Ticket> {
                 self.suspended_until = now + SUSPENSION;
             }
             // No price would have let in a request that takes so long.
-            if id != BrokerId::VENUE && rule_time > 2 * self.request_time_max {
+            if id != BrokerId::VENUE && rule_time > 2 * self.tolerance {
                 self.restrain(id, rule_time * RESTRAINT_PER_STALL, now);
             }
         } else {
             broker.holding.add_unsequenced(bytes);
         }
         self.schedule(id, now);
+        // The result may show that what waits is far too much, and then no more of it must go.
+        if was_stalled {
+            self.enforce_deadline(now);
+        }
     }
 
     /// Lets what the brokers have used fade. It should be called several times a second.
@@ -363,21 +392,25 @@ impl<Ticket> Admission<Ticket> {
 
     /// Asserts that the totals are those of the brokers' queues, and of the reservations that are `in_flight`.
     pub fn check_invariants<'a>(&self, in_flight: impl Iterator<Item = &'a Reservation>) {
-        let mut held = BTreeMap::<_, (Duration, u64)>::new();
+        let mut held = BTreeMap::<_, (Duration, u32, u64)>::new();
         let (mut risk, mut by_place) = (Duration::ZERO, [Duration::ZERO; 3]);
         for reservation in in_flight {
-            let (price, bytes) = held.entry(reservation.broker).or_default();
+            let (price, calls, bytes) = held.entry(reservation.broker).or_default();
             *price += reservation.price;
+            *calls += reservation.size.calls;
             *bytes += reservation.memory_bytes();
             risk += reservation.size.risk;
             by_place[reservation.place as usize] += reservation.price;
         }
         for (id, broker) in &self.brokers {
-            let (price, bytes) = held.get(id).copied().unwrap_or_default();
-            let waiting: u64 = broker.queue.iter().map(|(_, reservation)| reservation.memory_bytes()).sum();
-            assert_eq!(broker.in_flight, price);
-            assert_eq!(broker.memory_bytes, bytes + waiting);
-            assert_eq!(broker.waiting_calls, broker.queue.iter().map(|(_, it)| it.size.calls).sum::<u32>());
+            let (price, calls, mut bytes) = held.get(id).copied().unwrap_or_default();
+            let mut waiting = Size::default();
+            for (_, reservation) in &broker.queue {
+                waiting += reservation.size;
+                bytes += reservation.memory_bytes();
+            }
+            assert_eq!((broker.in_flight, broker.calls_in_flight), (price, calls));
+            assert_eq!((broker.waiting, broker.memory_bytes), (waiting, bytes));
             assert_eq!(broker.turn.is_some(), !broker.queue.is_empty());
         }
         let turns: BTreeSet<_> = self.brokers.values().filter_map(|broker| broker.turn).collect();
@@ -386,6 +419,18 @@ impl<Ticket> Admission<Ticket> {
         assert_eq!(self.window.in_flight, by_place);
         assert!(self.risk_in_flight == risk && risk <= RISK_MAX);
     }
+}
+
+/// The most that each may have, if not all `demands` can be met from `supply`, and the small ones are met in full.
+fn max_min_share(mut demands: Vec<Duration>, mut supply: Duration) -> Option<Duration> {
+    demands.sort_unstable();
+    for (&demand, sharers) in demands.iter().zip((1..=demands.len() as u32).rev()) {
+        if demand > supply / sharers {
+            return Some(supply / sharers);
+        }
+        supply -= demand;
+    }
+    None
 }
 
 fn too_large(fits: u32) -> Failure {

@@ -3,26 +3,33 @@
 //! Prices only have to be right relative to each other, since the window measures how much of them the cluster gets
 //! through.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ops::{AddAssign, SubAssign},
+    time::Duration,
+};
 
 use keelhaul_clearing::{AssetId, RuleId, Transaction};
 use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashMap;
 
+use super::window::STALL_MIN;
+
 /// The price of the checks and legs of one movement, with its way through the log and onto the disks.
 const MOVEMENT_TIME: Duration = Duration::from_micros(1);
 /// Until a broker's calls are measured, each is taken to be a costly one that all the executors share.
 const COSTLY_CALL_TIME: Duration = Duration::from_micros(640);
-/// With very few executors, that guess would make an ordinary basket too large.
-/// It is low enough that a guess alone makes no request too large.
+/// With few executors it is held to this, so that a guess alone makes no request too large.
 const FIRST_CALL_TIME_MAX: Duration = Duration::from_micros(90);
 /// A broker's calls are priced at the mean of about so many of its latest.
 const CALLS_REMEMBERED: f64 = 256.0;
+/// Calls that take over so many times that mean are a *surprise*.
+const SURPRISE_FACTOR: f64 = 8.0;
 
 /// What can be known of some transactions before they run.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Size {
-    /// A transaction that moves nothing counts as one.
+    /// A transaction that moves nothing counts as one, and so does the request itself.
     pub movements: u32,
     /// Calls to rules.
     pub calls: u32,
@@ -30,9 +37,28 @@ pub(super) struct Size {
     pub risk: Duration,
 }
 
-/// The price of a request without its calls. The request itself counts as one more movement.
+impl AddAssign for Size {
+    fn add_assign(&mut self, Self { movements, calls, risk }: Self) {
+        *self =
+            Self { movements: self.movements + movements, calls: self.calls + calls, risk: self.risk + risk };
+    }
+}
+
+impl SubAssign for Size {
+    fn sub_assign(&mut self, Self { movements, calls, risk }: Self) {
+        *self =
+            Self { movements: self.movements - movements, calls: self.calls - calls, risk: self.risk - risk };
+    }
+}
+
+impl Size {
+    /// That of a request with nothing in it.
+    pub const EMPTY_REQUEST: Self = Self { movements: 1, calls: 0, risk: Duration::ZERO };
+}
+
+/// The price of a request without its calls.
 pub(super) fn fixed(size: Size) -> Duration {
-    MOVEMENT_TIME * (size.movements + 1)
+    MOVEMENT_TIME * size.movements
 }
 
 /// Which assets have a rule.
@@ -78,27 +104,51 @@ pub(super) struct CallTimes {
     first_guess: f64,
     calls: f64,
     seconds: f64,
+    /// What each call of its last request took.
+    latest: Duration,
 }
 
 impl CallTimes {
     pub fn new(executors: usize) -> Self {
         let first_guess = (COSTLY_CALL_TIME / executors.max(1) as u32).min(FIRST_CALL_TIME_MAX);
-        Self { first_guess: first_guess.as_secs_f64(), calls: 0.0, seconds: 0.0 }
+        Self { first_guess: first_guess.as_secs_f64(), calls: 0.0, seconds: 0.0, latest: Duration::ZERO }
     }
 
-    pub fn add(&mut self, calls: u32, time: Duration) {
-        if calls > 0 {
-            let kept = (-f64::from(calls) / CALLS_REMEMBERED).exp();
-            let weight = (1.0 - kept) * CALLS_REMEMBERED;
-            self.calls = self.calls * kept + weight;
-            self.seconds = self.seconds * kept + weight * time.as_secs_f64() / f64::from(calls);
-        }
+    /// Those of a broker that has made no call.
+    pub fn unmeasured(&self) -> Self {
+        Self { calls: 0.0, seconds: 0.0, latest: Duration::ZERO, ..*self }
+    }
+
+    /// Takes in what a request's calls were said to take, and returns as much of that as is believed. A machine may have
+    /// paused in one of them, so a surprise counts in full only if the next request bears it out, or no pause explains it.
+    pub fn add(&mut self, calls: u32, time: Duration) -> Duration {
+        let Some(each) = time.checked_div(calls) else { return Duration::ZERO };
+        let credible = Duration::from_secs_f64(SURPRISE_FACTOR * self.mean()).max(self.latest);
+        let believed = time.min(credible * calls).max(time.saturating_sub(STALL_MIN));
+        let kept = (-f64::from(calls) / CALLS_REMEMBERED).exp();
+        let weight = (1.0 - kept) * CALLS_REMEMBERED;
+        self.calls = self.calls * kept + weight;
+        self.seconds = self.seconds * kept + weight * believed.as_secs_f64() / f64::from(calls);
+        self.latest = each;
+        believed
     }
 
     /// The best guess at what a request will take.
     pub fn price(&self, size: Size) -> Duration {
-        let call = if self.calls > 0.0 { self.seconds / self.calls } else { self.first_guess };
-        fixed(size) + Duration::from_secs_f64(call * f64::from(size.calls))
+        fixed(size) + Duration::from_secs_f64(self.mean() * f64::from(size.calls))
+    }
+
+    pub fn is_measured(&self) -> bool {
+        self.calls > 0.0
+    }
+
+    /// What each call of its last request took, if that was a surprise, and otherwise nothing.
+    pub fn surprise(&self) -> Duration {
+        if self.latest.as_secs_f64() > SURPRISE_FACTOR * self.mean() { self.latest } else { Duration::ZERO }
+    }
+
+    fn mean(&self) -> f64 {
+        if self.is_measured() { self.seconds / self.calls } else { self.first_guess }
     }
 
     /// The price by which a request may be refused. A few calls prove little, as a machine may have paused in one of

@@ -1,17 +1,29 @@
 //! How much work a gateway may have in flight, which is between its proposal to the log and its result.
 //!
-//! The log is executed in order. So if a request is answered after a delay `d`, and the work `w` was in flight when it
-//! was sent, then the cluster gets through at least `w / d` of this gateway's work in a second. By Little's law, that
-//! rate times the wait that we will bear is the window. A cluster with room to spare answers in a tenth of that wait,
-//! so the window is ten times what is in use. A full one gives its true rate.
+//! By Little's law, that is the rate at which the cluster gets through this gateway's work, times the wait that we will
+//! bear. Both are measured, so a cluster that is far away, or runs on noisy machines, gets the room that it needs.
+//!
+//! A cluster that has stopped differs from one that is full in that nothing at all comes back. Such a *stall* says
+//! nothing of the rate, and what piles up meanwhile will be worked off.
 
 use std::time::Duration;
 
-/// The rate is never taken to be lower than this. It gives an idle gateway its window, and keeps a delay that has
-/// nothing to do with the load from closing it.
-const RATE_MIN: f64 = 0.05;
-/// A result widens the window by at most so many times its own price.
-const GROWTH: f64 = 3.0;
+use keelhaul_protocol::{Time, timing::FAILOVER_MAX};
+
+/// The window follows the results of about the shorter time. What is usual follows those of the longer.
+const SHORT_MEMORY: Duration = Duration::from_millis(200);
+const LONG_MEMORY: Duration = Duration::from_secs(2);
+/// A longer wait is never taken to be usual.
+const USUAL_WAIT_MAX: Duration = Duration::from_millis(100);
+/// The rate that is taken on trust halves in this time while results are late, and doubles while the venue is calm.
+const TRUST_HALF_LIFE: Duration = Duration::from_millis(40);
+const TRUST_MIN: f64 = 0.001;
+/// The window opens to this part of that rate, since what it lets in cannot be taken back.
+const TRUST_IN_WINDOW: f64 = 0.25;
+/// A silence as long as this, while results are awaited, is a stall.
+pub(super) const STALL_MIN: Duration = Duration::from_millis(100);
+/// A cluster that is nine tenths full needs this many times as long as a stall to work off what came meanwhile.
+const CATCH_UP_FACTOR: u32 = 10;
 
 /// Which part of the window a request takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,53 +32,142 @@ pub(super) enum Place {
     /// Restrained brokers together may hold only half of the window, and none of its last fifth. They then keep the
     /// log's queue short enough to leave room for the others, at every gateway.
     Half,
-    /// One request at a time may go that does not fit. It takes no room from the others.
+    /// What is overdue goes outside the window, and so may one request that does not fit. They take no room from others.
     Outside,
 }
 
+/// Seconds of work for each second that passed, in which the past counts for less and less.
+#[derive(Default)]
+struct Rate {
+    work: f64,
+    time: f64,
+}
+
+impl Rate {
+    fn add(&mut self, work: Duration, time: Duration, memory: Duration) {
+        let kept = (-time.div_duration_f64(memory)).exp();
+        self.work = self.work * kept + work.as_secs_f64();
+        self.time = self.time * kept + time.as_secs_f64();
+    }
+
+    fn get(&self) -> f64 {
+        if self.time > 0.0 { self.work / self.time } else { 0.0 }
+    }
+}
+
+/// What one result tells of the cluster.
+pub(super) struct Sample {
+    /// What the request was expected to take, and what it took.
+    pub price: Duration,
+    pub work: Duration,
+    /// For how long it was in flight.
+    pub wait: Duration,
+    /// Whether brokers that are not restrained are waiting for room.
+    pub is_queueing: bool,
+}
+
 pub(super) struct Window {
-    /// For how long work may wait in the log, once it is committed.
-    wait: Duration,
+    /// For how long work may wait in the log of a cluster that usually answers at once.
+    margin: Duration,
     /// The price of what is in flight, by its place.
     pub in_flight: [Duration; 3],
-    /// The seconds of this gateway's work that the cluster does in a second.
-    rate: f64,
-    /// What the log takes to commit a bundle when it has little to do.
-    commit_floor: Duration,
+    /// How fast the cluster has got through this gateway's requests: just now by their prices, and lately by their work.
+    rate: Rate,
+    usual_rate: Rate,
+    /// A cluster with room to spare shows only what it is given. But prices are real times, so it is expected to do a
+    /// second of them in a second, and this is one gateway's part. `trust` is how far that is still believed.
+    nominal_rate: f64,
+    trust: f64,
+    /// What results take while the venue is calm, and the least that any has taken.
+    usual_wait: Duration,
+    least_wait: Option<Duration>,
+    /// When a result last came, or none was awaited.
+    progress_at: Time,
+    /// The longest stall that had ended by then, as far as it may not have been worked off.
+    stall: Duration,
 }
 
 impl Window {
-    pub fn new(wait: Duration) -> Self {
-        Self { wait, in_flight: [Duration::ZERO; 3], rate: RATE_MIN, commit_floor: Duration::ZERO }
+    pub fn new(margin: Duration, gateways: usize) -> Self {
+        Self {
+            margin,
+            in_flight: [Duration::ZERO; 3],
+            rate: Rate::default(),
+            usual_rate: Rate::default(),
+            nominal_rate: 1.0 / gateways.max(1) as f64,
+            trust: 1.0,
+            usual_wait: Duration::ZERO,
+            least_wait: None,
+            progress_at: Time::ZERO,
+            stall: Duration::ZERO,
+        }
     }
 
     pub fn total(&self) -> Duration {
         self.in_flight.iter().sum()
     }
 
-    /// How much more may go in a place, unless that is overfull. The log is taken to be late by `delay`.
-    pub fn room(&self, place: Place, delay: Duration) -> Option<Duration> {
+    /// The wait that we will bear.
+    pub fn span(&self) -> Duration {
+        self.margin + 2 * self.usual_wait.max(self.least_wait.unwrap_or_default()).min(USUAL_WAIT_MAX)
+    }
+
+    /// The most of this gateway's work that the cluster may be able to do in this time.
+    pub fn capacity_in(&self, time: Duration) -> Duration {
+        time.mul_f64(self.rate.get().max(self.usual_rate.get()).max(self.trust * self.nominal_rate))
+    }
+
+    /// How much more may go in a place inside the window, unless that is overfull.
+    pub fn room(&self, place: Place) -> Option<Duration> {
         let [anywhere, half, _] = self.in_flight;
-        let size = |wait: Duration| (wait + self.commit_floor).mul_f64(self.rate);
+        let size = self.span().mul_f64(self.rate.get().max(TRUST_IN_WINDOW * self.trust * self.nominal_rate));
         if place == Place::Half {
-            let room = size(self.wait * 4 / 5).checked_sub(anywhere + half)?;
-            return Some(room.min(size(self.wait / 2).checked_sub(half)?));
+            return Some((size * 4 / 5).checked_sub(anywhere + half)?.min((size / 2).checked_sub(half)?));
         }
-        size(self.wait + delay.saturating_sub(self.commit_floor)).checked_sub(anywhere + half)
+        size.checked_sub(anywhere + half)
     }
 
-    /// A log that is far away, or has slow disks, needs more in flight to carry the same rate.
-    pub fn on_commit(&mut self, delay: Duration) {
-        if delay < self.commit_floor || self.rate == RATE_MIN {
-            self.commit_floor = delay.min(self.wait);
+    pub fn is_stalled(&self, now: Time) -> bool {
+        now - self.progress_at >= STALL_MIN
+    }
+
+    /// For how long the cluster has lately stood still.
+    pub fn stall(&self, now: Time) -> Duration {
+        let silence = now - self.progress_at;
+        if self.is_stalled(now) {
+            self.stall.max(silence).min(FAILOVER_MAX)
+        } else {
+            self.stall.saturating_sub(silence / CATCH_UP_FACTOR)
         }
     }
 
-    /// Notes that a request was answered, `delay` after it brought what was in flight to `work`.
-    pub fn on_result(&mut self, price: Duration, work: Duration, delay: Duration) {
-        // The gateway that is first into an idle log measures the rate of the whole cluster, and not its own part. So
-        // the window grows only with what is answered, as in TCP's slow start.
-        let most = self.rate + GROWTH * price.div_duration_f64(self.wait);
-        self.rate = work.div_duration_f64(delay).min(most).max(RATE_MIN);
+    /// Notes that a result has come, or that none is awaited. As an idle gateway does so all the time, a pause of the
+    /// gateway itself counts as a stall too.
+    pub fn on_progress(&mut self, now: Time) {
+        self.stall = self.stall(now);
+        self.progress_at = now;
+    }
+
+    pub fn on_result(&mut self, Sample { price, work, wait, is_queueing }: Sample, now: Time) {
+        let mut elapsed = now - self.progress_at;
+        if self.is_stalled(now) {
+            elapsed = elapsed.min(price.div_f64(self.nominal_rate));
+        }
+        self.on_progress(now);
+        self.rate.add(price, elapsed, SHORT_MEMORY);
+        self.usual_rate.add(work, elapsed, LONG_MEMORY);
+        self.least_wait = Some(self.least_wait.map_or(wait, |least| least.min(wait)));
+        // Otherwise the wait is the window's own doing, and to allow for it would only lengthen it.
+        let is_calm = !is_queueing && self.in_flight[Place::Half as usize].is_zero();
+        if is_calm {
+            let kept = (-elapsed.div_duration_f64(LONG_MEMORY)).exp();
+            self.usual_wait = self.usual_wait.mul_f64(kept) + wait.min(USUAL_WAIT_MAX).mul_f64(1.0 - kept);
+        }
+        let factor = elapsed.div_duration_f64(TRUST_HALF_LIFE).exp2();
+        if wait > self.span() / 2 {
+            self.trust = (self.trust / factor).max(TRUST_MIN);
+        } else if is_calm {
+            self.trust = (self.trust * factor).min(1.0);
+        }
     }
 }

@@ -91,7 +91,7 @@ impl<Ticket> Gateway<Ticket> {
         Self {
             id,
             cluster: ClusterView::new(id, topology, settings.backlog_budget_bytes),
-            admission: Admission::new(&settings, topology.of(Role::Executor).count()),
+            admission: Admission::new(&settings, topology),
             review_timer: Periodic::new(REVIEW_PERIOD),
             proposer: Proposer::new(id, Duration::from_micros(settings.bundle_period_us)),
             requests: HedgedRequests::default(),
@@ -208,7 +208,6 @@ impl<Ticket> Gateway<Ticket> {
             LogMessage::Committed(news) => {
                 let is_from_leader = self.cluster.sequencers.leader.is_some_and(|leader| leader.id == from);
                 if let Some(delay) = self.proposer.on_committed(news, is_from_leader, now) {
-                    self.admission.on_commit(delay, now);
                     self.commits.observe(1, delay);
                     self.stages.on_committed(news.through, now);
                 }

@@ -4,6 +4,7 @@
 use keelhaul_gateway::Settings;
 use keelhaul_protocol::{Message, Role, results::ResultMessage};
 use keelhaul_sim_world::Delivery;
+use rand::Rng;
 
 use crate::{
     GATEWAYS, Scene,
@@ -42,6 +43,40 @@ fn a_step_from_idle_to_four_fifths_of_the_capacity_is_served_whatever_the_rules_
     }
 }
 
+/// Shared machines, as the reference cluster's were on a bad day. Results take 30 ms at the least, the speed swings by a
+/// quarter, and execution often stands still. With admission off, half of the waits are over 50 ms, and up to a tenth
+/// over 200.
+#[test]
+fn a_step_to_four_fifths_of_the_capacity_is_served_on_noisy_machines() {
+    for seed in 1..=6 {
+        let run = |window_ms| {
+            let mut scene = Scene::new(seed, 2_000_000, Settings { window_ms, ..Settings::default() });
+            scene.world.set_filter(|from, _, _| {
+                if from.role == Role::Resolver { Delivery::Delay(ms(30)) } else { Delivery::Pass }
+            });
+            let mut random = scene.world.rng().clone();
+            let noise = |scene: &mut Scene, _| {
+                let mut model = scene.model.borrow_mut();
+                if random.random_ratio(1, 400) {
+                    model.slowdown = random.random_range(-0.25..0.25);
+                }
+                if random.random_ratio(1, 200) {
+                    model.pause(ms(random.random_range(2..80)));
+                }
+            };
+            // The pauses leave a capacity of 75,000.
+            let part = |brokers, rate| Load { brokers, asset: BOND, rule_us: 10, ..market(rate) };
+            let baskets = Load { size: 250, ..part(1..BROKERS, 3_000) };
+            offer(&mut scene, [part(1..2, 15_000), baskets, part(2..BROKERS, 42_000)], noise)
+        };
+        for (with, without) in run(Settings::default().window_ms).iter().zip(run(3_600_000)) {
+            println!("seed {seed}: {with:?}\n    admission off: {without:?}");
+            assert_eq!((with.refused, with.unknown), (0, 0), "seed {seed}: {with:?}");
+            assert!(with.late <= without.late + without.confirmed() / 20, "{with:?} {without:?}");
+        }
+    }
+}
+
 #[test]
 fn catching_up_after_a_failover_refuses_nothing_even_of_the_largest_broker() {
     for (capacity, stall_ms) in
@@ -66,7 +101,8 @@ fn a_log_that_is_far_away_carries_four_fifths_of_the_capacity() {
     let opening = Load { during_ms: 0..3_000, ..market(2_000) };
     let [_, summary] = offer(&mut far_scene(80_000, 110), [opening, load], |_, _| {});
     println!("110 ms from the log: {summary:?}");
-    assert!(summary.refused == 0, "{summary:?}");
+    assert_eq!((summary.refused, summary.unknown, summary.late), (0, 0, 0), "{summary:?}");
+    assert!(summary.wait_max_ms <= 130, "{summary:?}");
 }
 
 #[test]

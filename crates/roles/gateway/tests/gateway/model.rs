@@ -29,6 +29,11 @@ pub struct Model {
     /// Whether the majority is lost just after the next bundle is committed.
     pub is_doomed: bool,
     pub rate: u64,
+    /// By how much the work takes longer than the resolvers report, as when machines are shared.
+    pub slowdown: f64,
+    /// The time of a pause that the next call to a rule will be charged with.
+    unexplained: Duration,
+    resumes_at: Duration,
     /// What the leader stamps on a bundle.
     pub time: Timestamp,
     pub backlog_bytes: u64,
@@ -52,6 +57,13 @@ pub struct Model {
 impl Model {
     pub fn new(rate: u64) -> Self {
         Self { leader: Some((1, 0)), rate, ..Self::default() }
+    }
+
+    /// Execution stands still for this long. A resolver cannot tell that from a slow call.
+    pub fn pause(&mut self, time: Duration) {
+        self.queue.iter_mut().for_each(|(due, _)| *due += time);
+        self.unexplained = time;
+        self.resumes_at = self.resumes_at.max(self.clock) + time;
     }
 
     /// Appends every bundle, though a real leader would spare the log most repeats. Only those in turn are confirmed.
@@ -103,7 +115,11 @@ impl Model {
         let outcomes = self.marks[before..].iter().copied().map(outcome_of).collect();
         let work = Duration::from_secs((self.marks.len() - before) as u64) / self.rate as u32
             + usage.iter().map(|usage| usage.rule_time).sum::<Duration>();
-        let due = self.queue.back().map_or(self.clock, |&(due, _)| due) + work;
+        let due = self.queue.back().map_or(self.clock.max(self.resumes_at), |&(due, _)| due)
+            + work.mul_f64(1.0 + self.slowdown);
+        if let Some(usage) = usage.iter_mut().find(|usage| !usage.rule_time.is_zero()) {
+            usage.rule_time += std::mem::take(&mut self.unexplained);
+        }
         let (channel, number, seq) = (bundle.channel, bundle.number, self.registry.position().seq);
         self.queue.push_back((
             due,

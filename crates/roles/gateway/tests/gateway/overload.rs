@@ -104,7 +104,6 @@ fn five_brokers_who_send_many_large_requests_at_once_get_one_through_each_gatewa
 }
 
 #[test]
-#[ignore = "a known miss: until a flooder is restrained, the others wait up to 200 ms"]
 fn the_first_second_of_a_flood_keeps_nobody_else_waiting_either() {
     for (asset, rule_us, size) in [(CASH, 1, 8_000), (BOND, 40, 20), (BOND, 2_400, 1)] {
         for (count, honest_rate) in [(1, 2_000), (5, 80_000)] {
@@ -119,13 +118,11 @@ fn the_first_second_of_a_flood_keeps_nobody_else_waiting_either() {
 }
 
 #[test]
-#[ignore = "a known miss: the first second has 0.89 of the capacity in time"]
 fn a_cluster_that_is_slow_without_rules_bears_twice_its_capacity() {
     bears_twice(80_000);
 }
 
 #[test]
-#[ignore = "a known miss: even the least window takes such a cluster a second"]
 fn so_does_one_that_is_very_slow() {
     bears_twice(5_000);
 }
@@ -189,13 +186,21 @@ fn when_a_flooder_meets_a_burst_the_flooder_is_the_one_refused() {
 fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
     let mut scene = Scene::new(1, 40_000, Settings::default());
     [4_990, 8_000].into_iter().for_each(|count| scene.call(0, 0, submission(1, None, 0..count)));
-    // The time for which it waited in its socket counts, so it is refused as soon as it finds the window full.
-    let late = submission(2, Some(1), 0..10);
-    scene.world.call(gateway(0), |node: &mut Gateway, io| node.call_late(1, late, QUEUE_DEADLINE * 2, io));
+    // The time for which they waited in their socket counts, so they are refused as soon as they are found to be too many.
+    let too_many = (0..30).map(|_| (0, submission(2, None, 0..8_000)));
+    for (ticket, late) in too_many.chain([(1, submission(2, Some(1), 0..10))]) {
+        scene
+            .world
+            .call(gateway(0), |node: &mut Gateway, io| node.call_late(ticket, late, QUEUE_DEADLINE * 2, io));
+    }
+    let refused = |scene: &mut Scene, steps| -> Vec<_> {
+        let replies = (0..steps).flat_map(|_| scene.step()).filter(|&(ticket, _)| ticket > 0);
+        replies.map(|(ticket, reply)| (ticket, reply.unwrap_err().code)).collect()
+    };
+    assert_eq!(refused(&mut scene, 5), [(1, Code::Overloaded)]);
     scene.call(0, 2, submission(2, Some(11), 0..1));
     scene.call(0, 3, submission(3, Some(1), 0..1));
-    let refused = scene.step().into_iter().map(|(ticket, reply)| (ticket, reply.unwrap_err().code));
-    assert!(refused.eq([(1, Code::Overloaded), (2, Code::Overloaded)]));
+    assert_eq!(refused(&mut scene, 1), [(2, Code::Overloaded)]);
 }
 
 #[test]
@@ -229,5 +234,8 @@ fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
     let load = Load { during_ms: 1_000..SECONDS * 1_000, ..market(160_000) };
     let [_, summary] = offer(&mut scene, [market(5_000), load], |_, _| {});
     println!("120 ms from the log: {summary:?}");
-    assert!(summary.confirmed() >= 75_000 * (SECONDS - 1) * 9 / 10 && summary.unknown == 0, "{summary:?}");
+    assert!(summary.confirmed() >= 75_000 * (SECONDS - 1) * 9 / 10, "{summary:?}");
+    // In the overload's first second, what waited until the deadline is late.
+    assert!(summary.by_second[2..10].iter().all(|&served| served >= 75_000 * 9 / 10), "{summary:?}");
+    assert!(summary.unknown == 0 && summary.refusal_wait_max_ms <= 200, "{summary:?}");
 }

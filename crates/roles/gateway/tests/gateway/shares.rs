@@ -179,7 +179,7 @@ fn the_venue_can_freeze_and_revoke_when_all_else_is_refused() {
     backlogged.ask(0, revoke.clone()).unwrap();
 
     let mut overloaded = scene();
-    (0..60).for_each(|_| overloaded.call(0, 0, submit(0, transfers(CASH, 1, 8_000))));
+    (0..120).for_each(|_| overloaded.call(0, 0, submit(0, transfers(CASH, 1, 8_000))));
     overloaded.call(0, 1, freeze);
     overloaded.call(0, 1, revoke);
     let replies: Vec<_> = (0..1_000).flat_map(|_| overloaded.step()).collect();
