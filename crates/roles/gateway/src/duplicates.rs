@@ -60,6 +60,12 @@ impl DuplicateLookups {
         self.total_weight -= weight;
         *self.weights.get_mut(&broker).expect("the lookup was begun") -= weight;
     }
+
+    /// Asserts that no room is held but by these.
+    pub fn check_invariants<'a>(&self, permits: impl Iterator<Item = &'a Permit>) {
+        assert_eq!(self.total_weight, permits.map(|permit| permit.weight).sum::<usize>());
+        assert_eq!(self.total_weight, self.weights.values().sum::<usize>());
+    }
 }
 
 /// The original results of a request's first transactions, as far as they are known.

@@ -122,6 +122,10 @@ impl<Continuation> Pending<Continuation> {
 }
 
 impl<Continuation> HedgedRequests<Continuation> {
+    pub fn continuations(&self) -> impl Iterator<Item = &Continuation> {
+        self.open.values().map(|pending| &pending.continuation)
+    }
+
     pub fn is_full(&self) -> bool {
         self.open.len() >= PENDING_MAX
     }

@@ -330,6 +330,14 @@ impl<Ticket> Proposer<Ticket> {
         self.sent.drain(..).flat_map(|sent| sent.jobs).map(|job| Job { is_in_doubt: true, ..job }).collect()
     }
 
+    /// Asserts that the bundles are consecutive, and that only a committed one can have been answered.
+    pub fn check_invariants(&self) {
+        let first = self.next_number - self.sent.len() as u64;
+        assert!(self.sent.iter().map(|sent| sent.number).eq(first..self.next_number));
+        assert!((first..=self.next_number).contains(&self.first_uncommitted));
+        assert!(self.uncommitted_from(0).chain(self.sent.front()).all(|sent| !sent.jobs.is_empty()));
+    }
+
     /// Adds its metrics to a report.
     pub fn report(&self, report: Report) -> Report {
         report

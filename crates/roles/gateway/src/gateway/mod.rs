@@ -176,11 +176,6 @@ impl<Ticket> Gateway<Ticket> {
         self.keys.keyring()
     }
 
-    /// Asserts what its parts promise each other. It is for tests, since it looks at every request.
-    pub fn check_invariants(&self) {
-        self.admission.check_invariants(self.proposer.jobs().filter_map(|job| job.reservation.as_ref()));
-    }
-
     fn is_connected(&self, now: Time) -> bool {
         self.cluster.is_connected(now) && self.keys.keyring().is_some()
     }
@@ -272,6 +267,17 @@ impl<Ticket> Node for Gateway<Ticket> {
         let ping_due = self.cluster.sequencers.ping(io);
         let proposer_due = self.advance_proposer(io);
         Ok(proposer_due.min(ping_due).min(self.admission.due()).min(self.advance_requests(io)))
+    }
+
+    fn check_invariants(&self) {
+        self.admission.check_invariants(self.proposer.jobs().filter_map(|job| job.reservation.as_ref()));
+        self.proposer.check_invariants();
+        self.duplicate_lookups.check_invariants(self.requests.continuations().filter_map(|it| match it {
+            Continuation::Duplicate(_, Search { permit, .. }) | Continuation::Refusal(.., permit) => {
+                Some(permit)
+            }
+            _ => None,
+        }));
     }
 
     fn reconfigure(&mut self, topology: &Topology) {

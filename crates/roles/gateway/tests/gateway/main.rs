@@ -105,15 +105,7 @@ impl Scene {
     /// Lets a millisecond pass, and gives the replies that came.
     fn step(&mut self) -> Vec<(u64, Result<Reply, Failure>)> {
         self.world.run_for(ms(1));
-        let is_checked = self.world.now().as_millis().is_multiple_of(64);
-        let take = |index| {
-            self.world.call(gateway(index), |node: &mut Gateway, _| {
-                if is_checked {
-                    node.check_invariants();
-                }
-                node.take_replies()
-            })
-        };
+        let take = |index| self.world.call(gateway(index), |node: &mut Gateway, _| node.take_replies());
         (0..GATEWAYS).filter_map(take).flatten().collect()
     }
 
