@@ -66,13 +66,24 @@ fn a_broker_that_has_stalled_the_log_may_for_a_time_make_only_payments() {
 }
 
 #[test]
-#[ignore = "a known miss: its first slow calls stall the others for 1.1 s, and some are refused"]
+#[ignore = "a known miss: the calls that go before the first is seen to be slow hold up the others for 364 ms"]
 fn a_broker_that_behaves_and_then_makes_slow_calls_does_no_harm() {
     let polite = Load { asset: BOND, rate: 4_000, size: 1, during_ms: 0..3_000, ..attackers(1) };
     let abuse = Load { rule_us: 5_000, during_ms: 3_000..SECONDS * 1_000, ..polite.clone() };
     let [polite, _, others] = offer(&mut scene(), [polite, abuse, honest(2_000)], |_, _| {});
     assert_eq!(polite.refused, 0);
     others.assert_unharmed();
+}
+
+#[test]
+fn a_broker_whose_calls_turn_slow_stalls_the_others_once_and_briefly() {
+    let polite = Load { asset: BOND, rate: 4_000, size: 1, during_ms: 0..3_000, ..attackers(1) };
+    let abuse = Load { rule_us: 5_000, during_ms: 3_000..SECONDS * 1_000, ..polite.clone() };
+    let [at_first, later] =
+        [0..3_500, 3_500..SECONDS * 1_000].map(|during_ms| Load { during_ms, ..honest(2_000) });
+    let [.., at_first, later] = offer(&mut scene(), [polite, abuse, at_first, later], |_, _| {});
+    assert!(at_first.refused + at_first.unknown == 0 && at_first.wait_max_ms <= 400, "{at_first:?}");
+    later.assert_unharmed();
 }
 
 /// Five brokers behave for two seconds, and then each of their calls takes as long as any can.
