@@ -4,6 +4,11 @@
 set -euo pipefail
 attacker=$(realpath "${KEELHAUL:-$(dirname "$0")/../target/release/keelhaul}")
 victim=$(realpath "${VICTIM:-$attacker}")
-source "$(dirname "$0")/with-cluster.sh"
-start_cluster "$victim"
+dir=$(mktemp -d)
+ulimit -n "$(ulimit -Hn)"
+# shellcheck disable=SC2086
+"$victim" up --dir "$dir" ${UP:-} >/dev/null &
+up=$!
+trap 'kill $up; wait $up || true; rm -rf "$dir"' EXIT
+until [ -f "$dir/cluster.json" ]; do kill -0 $up; sleep 0.2; done
 "$attacker" attack --cluster "$dir/cluster.json" --program "$victim" "$@"

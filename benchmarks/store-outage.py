@@ -10,7 +10,6 @@ It prints a line for each minute, and fails if a transaction was refused or the 
 import argparse
 import asyncio
 import filecmp
-import json
 import os
 import subprocess
 import tempfile
@@ -19,6 +18,7 @@ import time
 from pathlib import Path
 
 import duckdb
+from venue import Venue, summary
 
 CREDENTIALS = {"AWS_ACCESS_KEY_ID": "keelhaul", "AWS_SECRET_ACCESS_KEY": "for-benchmarks"}
 # A slow store waits this long before each request, and then moves this much a second on each connection.
@@ -64,29 +64,21 @@ class Proxy:
         back.close()
 
 
-class Venue:
-    def __init__(self, arguments, folder):
-        self.arguments = arguments
-        self.folder = folder
+class StoredVenue(Venue):
+    def __init__(self, arguments, folder, store):
+        up_flags = ["--store", store, "--executors", arguments.executors]
+        load = ["--workload", arguments.workload, "--accounts", arguments.accounts, "--rate", arguments.rate]
+        super().__init__(arguments.program, arguments.program, up_flags, load, folder / "venue")
         self.misses = 0
 
-    def run(self, *words):
-        command = [self.arguments.program, *map(str, words), "--cluster", self.folder / "venue/cluster.json"]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL).stdout
-
-    def status(self):
-        return json.loads(self.run("status", "--json"))
-
     def load_for_a_minute(self, label):
-        load = ["--workload", self.arguments.workload, "--rate", self.arguments.rate, "--seconds", 60, "--reads", 200]
-        report = json.loads(self.run("bench", "--json", "--seed", 71, "--accounts", self.arguments.accounts, *load))
+        report = self.bench("--seed", 71, "--seconds", 60, "--reads", 200)
         self.misses += report["refused"] + report["unknown"]
         status = self.status()
-        figures = {name: report[name] for name in ["refused", "unknown", "p50_ms", "p99_ms", "max_ms"]}
-        figures |= {stage: status[stage] for stage in ["executed", "anchored", "stored"]}
+        figures = {stage: status[stage] for stage in ["executed", "anchored", "stored"]}
         archives = [node["metrics"] for node in status["nodes"] if node["role"] == "archive"]
         figures["archive_mib"] = max(int(metrics.get("memory_resident_bytes", 0)) >> 20 for metrics in archives)
-        print(label, " ".join(f"{name}={value}" for name, value in figures.items()), flush=True)
+        print(label, summary(report), " ".join(f"{name}={value}" for name, value in figures.items()), flush=True)
 
     def wait_until_stored(self):
         began, goal = time.monotonic(), int(self.status()["executed"])
@@ -98,9 +90,9 @@ class Venue:
 
     def check_tables(self):
         for name, query in TABLES.items():
-            exported, read = self.folder / f"{name}.exported", self.folder / f"{name}.read"
-            self.run("export", name, exported)
-            query = query.replace("STORE", f"{self.folder}/s3/bucket/venue")
+            exported, read = self.dir / f"{name}.exported", self.dir / f"{name}.read"
+            subprocess.run([self.program, "export", name, exported, "--cluster", self.manifest], check=True)
+            query = query.replace("STORE", f"{self.dir.parent}/s3/bucket/venue")
             duckdb.sql(f"SET threads = 2; COPY ({query}) TO '{read}' (FORMAT csv, HEADER false, SEP ' ', NULL '-')")
             if not filecmp.cmp(exported, read, shallow=False):
                 raise SystemExit(f"the tables differ from the exported {name}")
@@ -109,26 +101,23 @@ class Venue:
             read.unlink()
 
 
-def rehearse(arguments, folder, processes):
+def rehearse(arguments, folder):
     port = arguments.base_port
     (folder / "s3/bucket").mkdir(parents=True)
     keys = ["--access-key", CREDENTIALS["AWS_ACCESS_KEY_ID"], "--secret-key", CREDENTIALS["AWS_SECRET_ACCESS_KEY"]]
     server = [arguments.s3_server, "--host", "127.0.0.1", "--port", str(port), *keys, folder / "s3"]
-    processes.append(subprocess.Popen(server, stdout=subprocess.DEVNULL))
     proxy = Proxy(port + 1, port)
-    store = f"s3://bucket/venue?endpoint=http://127.0.0.1:{port + 1}"
-    up = [arguments.program, "up", "--dir", folder / "venue", "--store", store, "--base-port", str(port + 2)]
-    processes.append(subprocess.Popen([*up, "--executors", str(arguments.executors)], stdout=subprocess.DEVNULL))
-    while not (folder / "venue/cluster.json").exists() and processes[-1].poll() is None:
-        time.sleep(0.1)
-
-    venue = Venue(arguments, folder)
-    for fault, minutes in (None, 2), (arguments.fault, arguments.minutes), (None, 2):
-        proxy.fault = fault
-        for _ in range(minutes):
-            venue.load_for_a_minute(fault or "healthy")
-    venue.wait_until_stored()
-    venue.check_tables()
+    with subprocess.Popen(server, stdout=subprocess.DEVNULL) as s3:
+        try:
+            with StoredVenue(arguments, folder, f"s3://bucket/venue?endpoint=http://127.0.0.1:{port + 1}") as venue:
+                for fault, minutes in (None, 2), (arguments.fault, arguments.minutes), (None, 2):
+                    proxy.fault = fault
+                    for _ in range(minutes):
+                        venue.load_for_a_minute(fault or "healthy")
+                venue.wait_until_stored()
+                venue.check_tables()
+        finally:
+            s3.terminate()
     if venue.misses:
         raise SystemExit(f"{venue.misses} transactions were refused or had no answer")
 
@@ -145,15 +134,10 @@ def main():
     parser.add_argument("--executors", type=int, default=2)
     parser.add_argument("--base-port", type=int, default=27_700)
     parser.add_argument("--dir", type=Path, help="the folder to work in, which is kept")
-    arguments, processes = parser.parse_args(), []
+    arguments = parser.parse_args()
     os.environ.update(CREDENTIALS)
     with tempfile.TemporaryDirectory() as folder:
-        try:
-            rehearse(arguments, arguments.dir or Path(folder), processes)
-        finally:
-            for process in reversed(processes):
-                process.terminate()
-                process.wait()
+        rehearse(arguments, arguments.dir or Path(folder))
 
 
 if __name__ == "__main__":

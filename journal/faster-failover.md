@@ -79,7 +79,7 @@ archives on 4 cores, saw needless elections at a step from idle to 80,000, and n
 
 The election itself ends 60 to 85 ms after the fault. Most of the rest is working off what piled up, which takes about as long again.
 
-**Every cut, on processes.** `tools/cut-links --rate 10000` made 294 cuts, with two whole clusters on each of two machines of 8 cores. The median of their longest waits was 54 ms, and 288 stayed within 200.
+**Every cut, on processes.** `benchmarks/faults.py --rate 10000 PROGRAM cuts` made 294 cuts, with two whole clusters on each of two machines of 8 cores. The median of their longest waits was 54 ms, and 288 stayed within 200.
 Four of the other six cut links that carry nothing, such as between two gateways, so those were the crowded machines; two of them had 130 and 198 refusals. The last two may be real: 481 ms for a
 gateway that could not send to any sequencer, and 232 for a resolver cut from all executors.
 

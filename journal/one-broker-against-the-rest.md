@@ -6,7 +6,7 @@
 attacked a gateway with one key. But calls differ hugely in cost, and every queue behind the door (tokio's, a
 resolver's, an archive's) is first come, first served.
 
-`keelhaul up --dir D --slot-ms 600`, then `tools/flood D/cluster.json`: another broker's worst wait over 3 s, for a submission, a
+`keelhaul up --dir D --slot-ms 600`, then `experiments/floods/flood D/cluster.json`: another broker's worst wait over 3 s, for a submission, a
 query or one entry of the log, and the gateway's memory. One run each, of development builds, on a very busy shared machine. The
 floods ran in this order on one cluster, so memory may be left from the row before.
 

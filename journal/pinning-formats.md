@@ -48,7 +48,7 @@ gateways, and a level 2 at which an empty sweep fails. Every node was replaced i
 | | a second | refused or unknown | p50 | p99 | longest |
 |---|---|---|---|---|---|
 | 31 nodes on 8 machines | 40,000 | 0 | 13.8 ms | 47 ms | 101 ms |
-| 20 nodes on one busy machine, by `tools/rolling-upgrade` | 10,000 | 0 | 6.1 ms | 36 ms | 173 ms |
+| 20 nodes on one busy machine, by `benchmarks/rolling-upgrade.py` | 10,000 | 0 | 6.1 ms | 36 ms | 173 ms |
 
 In the second, the level was refused while one gateway was old, and the results equalled the new program's replay. Afterwards an old gateway, resolver, executor, archive and poster
 each stopped with the message, and so did the old audit and replay.

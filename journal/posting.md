@@ -52,7 +52,7 @@ does not delay headers. If both restart at the end of a segment, bodies stop for
 | audit against the ledger's pace | 5 times | 8.8 times (59 s of real time) | followed it, to the cluster's root |
 
 The first column is `cargo run --release -p keelhaul-audit --example settlement -- --seed 77`. For the second, `keelhaul submit`
-sent the file in 26 s while `tools/settlement_run.py` watched, and the last transaction was final 526 s after it was executed.
+sent the file in 26 s while `benchmarks/settlement.py` watched, and the last transaction was final 526 s after it was executed.
 One poster was killed about six minutes in, and no slot was missed. No rewrite happened in that run.
 Each poster held 86 MB when we looked, halfway.
 

@@ -32,7 +32,7 @@ When packets vanish, TCP doubles its pause before each retry, so a healed link c
 every link would notice, but 64 executors have 2,016 links, and they should be quiet when idle. We set `TCP_USER_TIMEOUT` to 2 s instead,
 and start a new dial every 200 ms without waiting for the last to fail.
 
-    unshare --net tools/heal-time target/debug/keelhaul [--plain-tcp]
+    unshare --net experiments/healing-links/heal-time target/debug/keelhaul [--plain-tcp]
 
 | every link cut for | 1 s | 4 s | 8 s | 15 s |
 |---|---|---|---|---|

@@ -21,7 +21,7 @@ way to one that is far behind: both come from [giving way to a laggard](bugs-fou
 With only the first three rules, a resolver that was slow but never silent kept the duty. All figures here are from single runs on
 18 cores that other work kept very busy. The fault begins 2.5 s into a run of 8 s.
 
-    tools/slow-node target/release/keelhaul resolver creep:150 starve:20 starve:50 starve:8 pause --workload plain --rate 100000
+    benchmarks/faults.py --workload plain --rate 100000 target/release/keelhaul slow resolver creep:150 starve:20 starve:50 starve:8 pause
 
 | fault | before | after |
 |---|---|---|
@@ -63,7 +63,7 @@ to four takeovers in 8 s for silence or being stuck. Often a spare that was behi
 
 ## The other roles
 
-    tools/slow-node target/release/keelhaul sequencer creep:150 starve:20 --rate 20000      # and gateway, and archive
+    benchmarks/faults.py --rate 20000 target/release/keelhaul slow sequencer creep:150 starve:20      # and gateway, and archive
 
 | role | before | after |
 |---|---|---|

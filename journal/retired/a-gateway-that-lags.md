@@ -38,7 +38,7 @@ The crowded machine had calmed down before the code was ready. So we stopped one
 In two runs it moved within 2 s, and the seconds after that had 25 to 40 ms. **In the third it never moved.** The threshold was too high, so it is now 1.25 times and 1 ms.
 That was measured only on one machine, with two gateways, alternately and three times each:
 
-    tools/slow-node target/release/keelhaul gateway starve:20 starve:8 none --seconds 10
+    benchmarks/faults.py target/release/keelhaul slow gateway starve:20 starve:8 none --seconds 10
 
 | p99 of the last four seconds, in ms | `e485398` | `c3ad3c7` |
 |---|---|---|

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times the stages of settlement on a running cluster, then measures its entries on the base ledger.
 
-Usage: settlement_run.py CLUSTER_JSON TRANSACTIONS. Start it just before submitting that many.
+Usage: benchmarks/settlement.py CLUSTER_JSON TRANSACTIONS. Start it just before submitting that many.
 """
 
 import base64

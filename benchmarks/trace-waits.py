@@ -1,30 +1,26 @@
 #!/usr/bin/env python3
 """Offers a steady load to a cluster on this machine, and prints where the waits went: on average, and in the slowest.
 
-    tools/trace-waits target/release/keelhaul --rate 80000 [--seconds 20]
+    benchmarks/trace-waits.py target/release/keelhaul --rate 80000 [--seconds 20]
 
 docs/operations.md says what each stage is.
 """
 
 import argparse
-import json
 import re
-import subprocess
-import urllib.request
 from collections import Counter
-from pathlib import Path
 
-from local_cluster import add_arguments, cluster, set_up_bench
+from venue import add_load_arguments, loaded_venue, metrics_page
 
 STAGES = ["queue", "commit", "executors", "resolver", "delivery"]
 
 
-def totals(nodes):
+def totals(venue):
     """The gateways' series, summed."""
     sums = Counter()
-    for node in (node for node in nodes if node.role == "gateway"):
-        page = urllib.request.urlopen(f"http://127.0.0.1:{node.port}/metrics").read().decode()
-        for name, labels, value in re.findall(rf'^keelhaul_(\w+){{(.*node="{node.name}".*)}} (\S+)$', page, re.M):
+    for node in venue.of("gateway"):
+        series = rf'^keelhaul_(\w+){{(.*node="{node["name"]}".*)}} (\S+)$'
+        for name, labels, value in re.findall(series, metrics_page(node), re.M):
             stage = re.search(r'stage="(\w+)"', labels)
             sums[name, stage and stage[1]] += float(value)
     return sums
@@ -37,21 +33,18 @@ def print_stages(title, sums, series, count):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("program")
     parser.add_argument("--seconds", default="20")
     parser.add_argument("--tick-ms", default="1")
     parser.add_argument("--delay-ms", default="0", help="hold every message between nodes for this long")
-    add_arguments(parser)
+    add_load_arguments(parser)
     flags = parser.parse_args()
-    with cluster(flags) as (folder, nodes):
-        for node in nodes:
-            node.configure(f"{node.original}\n[faults]\ndelay_ms = {flags.delay_ms}\n")
-        bench = set_up_bench(flags, folder)
-        before = totals(nodes)
-        load = ["--rate", str(flags.rate), "--seconds", flags.seconds, "--tick-ms", flags.tick_ms]
-        report = json.loads(subprocess.run(bench + load, capture_output=True, check=False).stdout)
-        sums = totals(nodes) - before
-        for line in Path(folder, "logs/gateway-0.log").read_text().splitlines():
+    with loaded_venue(flags) as venue:
+        for node in venue.nodes:
+            venue.set_faults(node, f"[faults]\ndelay_ms = {flags.delay_ms}\n")
+        before = totals(venue)
+        report = venue.bench("--rate", flags.rate, "--seconds", flags.seconds, "--tick-ms", flags.tick_ms)
+        sums = totals(venue) - before
+        for line in (venue.dir / "logs/gateway-0.log").read_text().splitlines():
             if "slowest request" in line:
                 print(line[line.index("total=") :])
     names = "rate", "p50_ms", "p99_ms", "max_ms", "worst_second_p99_ms", "refused", "executions_per_tx"
