@@ -12,7 +12,7 @@ second handle to the disk. On a simulated disk a job is done on the node's own t
 
 - The [block writer](../crates/roles/archive/src/block_writer.rs) writes and syncs blocks. A block is called durable when its sync has returned, as
   before. The end of a segment no longer waits for a sync, so a checkpoint now has to.
-- The [compactor](../crates/roles/archive/src/compaction/mod.rs) makes checkpoints. Manifests and headers are still synced on the archive's thread.
+- The [compactor](../crates/roles/archive/src/compaction.rs) makes checkpoints. Manifests and headers are still synced on the archive's thread.
 - Executors are fed from the newest 16 MiB of writes, in memory, which saves a read, a checksum and two copies.
 - Splitting finds the ends of a balance's three varints at once, and BLAKE3 is given 64 KiB at a time.
 

@@ -17,8 +17,8 @@ and nearly the same program then peaked at 4,000,000 and at 1,500,000. So we tru
 | An archive had one reply of 3 MiB on its way at a time, which is about 3,000,000 transactions a second. Above that it fell behind, until the resolvers' buffers were full and they stopped. | [Four full replies](../crates/roles/resolver/src/block_buffer.rs) may be on their way. | At 3,300,000 a second and more, the resolvers sent 159 bytes a transaction, which is all three copies, where it had been 46 to 84. |
 | A sequencer's thread stood still about three times a second, for 8 ms on average, clearing a huge page for its cache. The first touch of 2 MiB took 4.1 to 4.7 ms as one page, and 0.8 to 1.1 ms as 512. | [No huge pages](../crates/server/node/src/process/kernel.rs) in gateways, sequencers and archives. | `perf sched` no longer shows those stops. |
 | On shared cores, a thread that woke waited for the rest of an executor's slice. | Gateways, sequencers and resolvers ask for slices of 0.3 ms. | A sequencer's time in the run queue fell from 0.12 of a core to 0.04, in one pair of runs, of which the second had lower priorities for background work too. With the row above, the small cluster's p99 was 52 and 34 ms against 110 and 71. |
-| All archives begin a checkpoint at the same seal. Beside syncs of 4 MiB, a log's fsync had a p99 of 6.2 and 2.5 ms on two machines, and beside 512 KiB 4.5 and 1.7. | Checkpoints are [spread out](../crates/roles/archive/src/compaction/mod.rs) unless they are behind, and syncs are of 1 MiB. | The compactor takes a tenth of a core at the close, in place of bursts on a whole one. |
-| Writing history took 0.7 to 0.9 of a core of four. Its niceness did nothing, as Linux shares the cores equally among services first. | It [rests](../crates/roles/history/src/background.rs) two thirds of the time, until it is 4,000,000 transactions behind. | A third of a core for the writer, and as much for the merger. |
+| All archives begin a checkpoint at the same seal. Beside syncs of 4 MiB, a log's fsync had a p99 of 6.2 and 2.5 ms on two machines, and beside 512 KiB 4.5 and 1.7. | Checkpoints are spread out unless they are behind, and syncs are of 1 MiB. | The compactor takes a tenth of a core at the close, in place of bursts on a whole one. |
+| Writing history took 0.7 to 0.9 of a core of four. Its niceness did nothing, as Linux shares the cores equally among services first. | It rests two thirds of the time, until it is 4,000,000 transactions behind. | A third of a core for the writer, and as much for the merger. |
 | A fifth of the load's time went to raising numbers to powers. | The same draws, with one power in place of three. | See the table of costs. |
 
 ## What did not help

@@ -26,8 +26,7 @@ impl<K, V> Default for PagedMap<K, V> {
 impl<K: Copy + Ord + Default, V: Copy> PagedMap<K, V> {
     pub fn get(&self, key: K) -> Option<V> {
         let (_, page) = self.pages.range(..=key).next_back()?;
-        let place = page.binary_search_by_key(&key, |&(key, _)| key).ok()?;
-        Some(page[place].1)
+        Some(page[search(page, key).ok()?].1)
     }
 
     /// Adds or replaces an entry. The default key must be the least of all keys.
@@ -37,7 +36,7 @@ impl<K: Copy + Ord + Default, V: Copy> PagedMap<K, V> {
         }
         let (_, page) = self.pages.range_mut(..=key).next_back().expect("the first page has the least key");
         let page = Arc::make_mut(page);
-        match page.binary_search_by_key(&key, |&(key, _)| key) {
+        match search(page, key) {
             Ok(place) => page[place].1 = value,
             Err(place) => {
                 if page.len() == page.capacity() {
@@ -60,6 +59,13 @@ impl<K: Copy + Ord + Default, V: Copy> PagedMap<K, V> {
     pub fn into_entries(self) -> impl Iterator<Item = (K, V)> {
         self.pages.into_values().flat_map(|page| (0..page.len()).map(move |place| page[place]))
     }
+}
+
+/// A new id is nearly always among the latest, so the page's end is searched first, which spares the cache misses.
+fn search<K: Copy + Ord, V>(page: &[(K, V)], key: K) -> Result<usize, usize> {
+    let start = page.len().checked_sub(4).filter(|&start| page[start].0 <= key).unwrap_or(0);
+    let found = page[start..].binary_search_by_key(&key, |&(key, _)| key);
+    found.map(|place| start + place).map_err(|place| start + place)
 }
 
 /// Where pages were split depends on the order of insertion, so only the entries are compared.

@@ -108,25 +108,19 @@ impl PageTable {
         &mut directory[path.page].get_or_insert_default()[path.slot]
     }
 
-    /// The open accounts of some partitions from `first` on, in order of id.
-    pub fn open(
-        &self,
-        partitions: std::ops::Range<u16>,
-        first: AccountId,
-    ) -> impl Iterator<Item = (AccountId, &Slot)> {
+    /// The open accounts of some partitions, in order of id.
+    pub fn open(&self, partitions: std::ops::Range<u16>) -> impl Iterator<Item = (AccountId, &Slot)> {
         let directories = entries(&self.regions, 0)
             .flat_map(|(number, region)| entries(&region[..], number * REGION_DIRECTORIES));
-        let first_directory = first.0 as usize / PAGE_SLOTS / DIRECTORY_PAGES;
         let (from, to) = (usize::from(partitions.start), usize::from(partitions.end));
         directories
-            .skip_while(move |&(number, _)| number < first_directory)
             .flat_map(move |(number, directory)| {
                 entries(&directory[from..to], number * DIRECTORY_PAGES + from)
             })
             .flat_map(|(number, page)| {
                 AccountId((number * PAGE_SLOTS) as u32).range(PAGE_SLOTS as u32).zip(page)
             })
-            .filter(move |(account, slot)| *account >= first && slot.record.is_some())
+            .filter(|(_, slot)| slot.record.is_some())
     }
 }
 

@@ -127,7 +127,7 @@ impl State {
 
     /// Every balance above 0, in order of account and then of asset.
     pub fn balances(&self) -> impl Iterator<Item = (AccountId, AssetId, Amount)> {
-        self.accounts.open(0..PARTITIONS, AccountId(0)).flat_map(|(account, slot)| {
+        self.accounts.open(0..PARTITIONS).flat_map(|(account, slot)| {
             listed_balances(slot).into_iter().map(move |(asset, amount)| (account, asset, amount))
         })
     }
@@ -151,7 +151,7 @@ impl State {
 
     /// Writes that rebuild the accounts' records and authorities, and none of their balances.
     pub fn account_record_writes(&self) -> impl Iterator<Item = Write> {
-        let accounts = self.accounts.open(0..PARTITIONS, AccountId(0));
+        let accounts = self.accounts.open(0..PARTITIONS);
         let records = accounts
             .filter_map(|(first, slot)| Some(Write::Accounts { first, count: 1, record: slot.record? }));
         records.chain(self.authorities.iter().map(|(&(account, broker), &record)| Write::Authority {
@@ -161,9 +161,9 @@ impl State {
         }))
     }
 
-    /// Writes that rebuild a partition's accounts from `first` on. Each account's writes begin with its record.
-    pub fn partition_writes_from(&self, partition: u16, first: AccountId) -> impl Iterator<Item = Write> {
-        self.accounts.open(partition..partition + 1, first).flat_map(|(account, slot)| {
+    /// Writes that rebuild a partition's accounts. Each account's writes begin with its record.
+    pub fn partition_writes(&self, partition: u16) -> impl Iterator<Item = Write> {
+        self.accounts.open(partition..partition + 1).flat_map(|(account, slot)| {
             let record = slot.record.map(|record| Write::Accounts { first: account, count: 1, record });
             let brokers = slot.has_authorities.then(|| self.authorities(account)).into_iter().flatten();
             let authorities = brokers.map(move |(broker, record)| Write::Authority {
@@ -179,9 +179,8 @@ impl State {
 
     /// Writes that rebuild all of it from genesis. Equal states give equal writes.
     pub fn writes(&self) -> impl Iterator<Item = Write> {
-        self.catalog_writes().chain(
-            self.shard.partitions().flat_map(|partition| self.partition_writes_from(partition, AccountId(0))),
-        )
+        self.catalog_writes()
+            .chain(self.shard.partitions().flat_map(|partition| self.partition_writes(partition)))
     }
 
     #[inline]

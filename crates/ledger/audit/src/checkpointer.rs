@@ -4,7 +4,7 @@
 
 use std::{io, ops::Range};
 
-use keelhaul_clearing::{AccountId, PARTITIONS, Packer, Seq, Write};
+use keelhaul_clearing::{PARTITIONS, Packer, Seq, Write};
 use keelhaul_disk::Disk;
 use keelhaul_protocol::ledger::EntryRef;
 
@@ -59,7 +59,7 @@ impl Checkpointer {
         let Some((partitions, writes)) = &mut self.draft else { return false };
         let goal = writes.size_bytes() + STEP_BYTES;
         for partition in partitions {
-            let of_partition = auditor.serial.state().partition_writes_from(partition, AccountId(0));
+            let of_partition = auditor.serial.state().partition_writes(partition);
             of_partition.for_each(|write| writes.push_write(&write));
             if writes.size_bytes() >= goal {
                 return true;

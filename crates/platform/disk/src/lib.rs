@@ -2,12 +2,13 @@
 //!
 //! A role reaches its files only through [`Disk`], so the same code runs on a [`FileDisk`] and on a
 //! [`SimulatedDisk`] that loses power, fills up and flips bits on demand. A [`Worker`] takes slow work off the
-//! role's thread, and a [`DiskWatch`] warns before the disk is full.
+//! role's thread, a [`Task`] does so at a low priority, and a [`DiskWatch`] warns before the disk is full.
 
 mod file;
 mod overlay;
 pub mod record;
 mod simulated;
+mod task;
 mod watch;
 mod worker;
 
@@ -16,6 +17,7 @@ use std::io;
 pub use file::FileDisk;
 pub use overlay::OverlayDisk;
 pub use simulated::{DiskImage, SimulatedDisk};
+pub use task::{Task, pause, yield_to_main_job};
 pub use watch::DiskWatch;
 pub use worker::Worker;
 

@@ -22,7 +22,7 @@ pub struct Worker<T> {
     name: &'static str,
     /// The way to its thread, which is started with the first job on a real disk.
     thread: Option<Sender<Job>>,
-    result: Option<Receiver<T>>,
+    pub(crate) result: Option<Receiver<T>>,
     /// A job on a simulated disk, and how many more polls it waits for.
     delayed: Option<(Job, u32)>,
     jobs_started: usize,

@@ -8,6 +8,28 @@ use keelhaul_disk::{
 };
 
 #[test]
+fn a_task_rests_between_its_steps_and_can_be_given_up_there() {
+    use std::time::Duration;
+
+    let (rest, mut task) = (Duration::from_secs(1), keelhaul_disk::Task::new("test", true));
+    let job = || async move { keelhaul_disk::pause(rest).await };
+    task.start(job());
+    assert_eq!((task.poll(Duration::ZERO), task.due(Duration::ZERO)), (None, rest));
+    assert!(task.poll(rest / 2).is_none() && task.poll(rest).or_else(|| task.poll(rest)).is_some());
+    task.start(job());
+    assert!(task.abandon().is_none() && !task.is_busy());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_task_runs_at_a_lower_priority_than_its_node() {
+    let niceness = || rustix::process::nice(0).unwrap();
+    let (before, mut task) = (niceness(), keelhaul_disk::Task::new("test", false));
+    task.start(async move { niceness() });
+    assert_eq!((task.abandon(), niceness()), (Some((before + 10).min(19)), before));
+}
+
+#[test]
 fn both_disks_keep_the_same_contract() -> std::io::Result<()> {
     let folder = tempfile::tempdir()?;
     let disks: [Box<dyn Disk>; 2] = [Box::new(FileDisk::open(&folder)?), Box::new(SimulatedDisk::new())];

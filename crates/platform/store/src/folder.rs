@@ -1,37 +1,139 @@
-//! Writing an object into a folder.
+//! A store that is a folder.
 //!
-//! `object_store` could do this, but it makes every missing folder on the way to the object, the store's own too. If
-//! that went away just as a write began, a second, empty store would take its place.
+//! `object_store` has one, but it makes every missing folder on the way to an object, the store's own too. If that went
+//! away just as a write began, a second, empty store would take its place.
 
 use std::{
     fs::{self, DirBuilder, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    ops::Range,
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
-use crate::venue::OWNER_FOLDER;
+use bytes::Bytes;
+
+use crate::{Object, Store, venue::OWNER_FOLDER};
+
+/// A folder leaves a twentieth of its file system free, up to a limit. The nodes' own files may share the disk, and
+/// they matter more: the store can wait, but the log cannot.
+const RESERVE_DIVISOR: u64 = 20;
+const RESERVE_BYTES_MAX: u64 = 1 << 30;
+/// A file with this in its name is a draft, and no object yet.
+const DRAFT_MARK: char = '#';
+
+pub struct Folder(pub PathBuf);
 
 /// What a write does about an object that is there already.
 #[derive(Clone, Copy)]
-pub enum IfPresent {
+enum IfPresent {
     Replace,
     Keep,
 }
 
-/// Writes an object durably, and so that it appears whole or not at all. Says whether it took the key.
-pub fn write(root: &Path, key: &str, bytes: &[u8], if_present: IfPresent) -> io::Result<bool> {
-    // The caller has seen the owner's marks, but the mount may have gone since.
-    if !key.starts_with(OWNER_FOLDER) && !root.join(OWNER_FOLDER).is_dir() {
-        return Err(io::Error::other("no venue has marked the folder as its store"));
+impl Folder {
+    /// Does something with a key's file. A folder that is gone is a store that is away, and not one that is empty.
+    fn with_file<T>(&self, key: &str, call: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        let check_root = || match self.0.is_dir() {
+            true => Ok(()),
+            false => Err(io::Error::other(format!("the store's folder {} is missing", self.0.display()))),
+        };
+        // A key that has been parsed cannot lead out of the folder.
+        let path = self.0.join(object_store::path::Path::parse(key).map_err(io::Error::other)?.as_ref());
+        let answer = check_root().and_then(|()| call(&path));
+        check_root()?;
+        answer.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
     }
-    let path = root.join(key);
+
+    /// Writes an object durably, and so that it appears whole or not at all. Says whether it took the key.
+    fn write(&self, key: &str, bytes: &[u8], if_present: IfPresent) -> io::Result<bool> {
+        self.with_file(key, |path| {
+            self.check_room(bytes.len())?;
+            // The caller has seen the owner's marks, but the mount may have gone since.
+            if !key.starts_with(OWNER_FOLDER) && !self.0.join(OWNER_FOLDER).is_dir() {
+                return Err(io::Error::other("no venue has marked the folder as its store"));
+            }
+            place(&self.0, path, bytes, if_present).map_err(io::Error::other)
+        })
+    }
+
+    fn check_room(&self, size: usize) -> io::Result<()> {
+        let disk = rustix::fs::statvfs(&self.0).map_err(io::Error::other)?;
+        let reserved = (disk.f_blocks * disk.f_frsize / RESERVE_DIVISOR).min(RESERVE_BYTES_MAX);
+        if disk.f_bavail * disk.f_frsize >= reserved + size as u64 {
+            return Ok(());
+        }
+        let reason = format!("the disk is full, but for {} MiB in reserve", reserved >> 20);
+        Err(io::Error::new(ErrorKind::StorageFull, reason))
+    }
+
+    /// Adds the objects at or below a path, of which there are none if it has been deleted meanwhile.
+    fn gather(&self, path: &Path, objects: &mut Vec<Object>) -> io::Result<()> {
+        unless_missing(fs::metadata(path).and_then(|found| {
+            if found.is_dir() {
+                return fs::read_dir(path)?.try_for_each(|entry| self.gather(&entry?.path(), objects));
+            }
+            let key = path
+                .strip_prefix(&self.0)
+                .ok()
+                .and_then(Path::to_str)
+                .filter(|key| found.is_file() && !key.contains(DRAFT_MARK));
+            objects.extend(key.map(|key| Object { key: key.to_owned(), size: found.len() }));
+            Ok(())
+        }))
+    }
+}
+
+impl Store for Folder {
+    fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        self.write(key, &bytes, IfPresent::Replace).map(drop)
+    }
+
+    fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool> {
+        self.write(key, &bytes, IfPresent::Keep)
+    }
+
+    fn get(&self, key: &str) -> io::Result<Bytes> {
+        self.with_file(key, |path| fs::read(path).map(Bytes::from))
+    }
+
+    fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.with_file(key, |path| File::open(path)?.read_exact_at(&mut bytes, range.start))?;
+        Ok(bytes.into())
+    }
+
+    fn size(&self, key: &str) -> io::Result<u64> {
+        self.with_file(key, |path| Ok(path.metadata()?.len()))
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
+        let mut objects = Vec::new();
+        self.with_file(folder, |path| self.gather(path, &mut objects))?;
+        objects.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+        Ok(objects)
+    }
+
+    fn delete(&self, key: &str) -> io::Result<()> {
+        self.with_file(key, |path| unless_missing(fs::remove_file(path)))
+    }
+
+    fn is_simulated(&self) -> bool {
+        false
+    }
+}
+
+fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn place(root: &Path, path: &Path, bytes: &[u8], if_present: IfPresent) -> io::Result<bool> {
     let folder = path.parent().unwrap_or(root);
     make_below(root, folder)?;
-    let (mut file, draft) = create_draft(&path)?;
+    let (mut file, draft) = create_draft(path)?;
     let placed = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(|()| match if_present {
-        IfPresent::Replace => fs::rename(&draft, &path),
-        IfPresent::Keep => fs::hard_link(&draft, &path),
+        IfPresent::Replace => fs::rename(&draft, path),
+        IfPresent::Keep => fs::hard_link(&draft, path),
     });
     // Once a draft has been renamed, its name may be another writer's.
     if placed.is_err() || matches!(if_present, IfPresent::Keep) {
@@ -53,13 +155,12 @@ fn make_below(root: &Path, folder: &Path) -> io::Result<()> {
     }
 }
 
-/// `object_store` takes a name that ends in `#` and a number for a draft, and does not list it.
 fn create_draft(path: &Path) -> io::Result<(File, PathBuf)> {
     let mut number = 0;
     loop {
         number += 1;
         let mut draft = path.as_os_str().to_owned();
-        draft.push(format!("#{number}"));
+        draft.push(format!("{DRAFT_MARK}{number}"));
         match File::options().write(true).create_new(true).mode(0o600).open(&draft) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             file => return Ok((file?, draft.into())),

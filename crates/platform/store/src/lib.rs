@@ -7,19 +7,21 @@
 //! Every call blocks, for seconds if the store is in trouble. So a role calls it from a worker's thread, never
 //! from its own, and treats every error as passing: it tries again later, and goes on with its other work.
 
-mod backend;
+mod bucket;
 mod folder;
 mod location;
 mod memory;
 mod venue;
 
-use std::{io, ops::Range, sync::Arc};
+use std::{fs::DirBuilder, io, ops::Range, os::unix::fs::DirBuilderExt, sync::Arc, thread};
 
-pub use backend::{make, open};
 use bytes::Bytes;
 pub use location::Location;
 pub use memory::{Condition, MemoryStore};
 pub use venue::{Owner, Proof, Standing, VenueStore};
+
+/// A distant store answers in tens of milliseconds, so this many calls wait for it side by side.
+pub const PARALLEL_CALLS: usize = 16;
 
 /// A store that many threads use.
 pub type SharedStore = Arc<dyn Store>;
@@ -55,4 +57,51 @@ pub trait Store: Send + Sync {
     fn delete(&self, key: &str) -> io::Result<()>;
     /// Whether it belongs to a simulation, in which nothing may happen on another thread.
     fn is_simulated(&self) -> bool;
+}
+
+/// Opens a store. Nothing is read or written yet, so this succeeds while the store is away.
+pub fn open(location: &Location) -> io::Result<SharedStore> {
+    match location {
+        Location::Folder(path) => Ok(Arc::new(folder::Folder(path.clone()))),
+        Location::S3 { bucket, prefix, endpoint, region } => {
+            bucket::open(bucket, prefix, endpoint.as_deref(), region.as_deref())
+        }
+    }
+}
+
+/// As [`open`], but first makes the store's folder, if it is one and is missing.
+pub fn make(location: &Location) -> io::Result<SharedStore> {
+    if let Location::Folder(path) = location {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        path.ancestors().for_each(|folder| _ = folder::sync(folder));
+    }
+    open(location)
+}
+
+/// Does something for each item, several at a time unless the store is simulated, and gives the results in order.
+pub fn in_parallel<'a, K: Sync, T: Send>(
+    store: &dyn Store,
+    items: &'a [K],
+    call: impl Fn(&'a K) -> T + Sync,
+) -> impl Iterator<Item = T> {
+    items.chunks(if store.is_simulated() { 1 } else { PARALLEL_CALLS }).flat_map(move |items| {
+        thread::scope(|scope| {
+            let others: Vec<_> = items[1..].iter().map(|item| scope.spawn(|| call(item))).collect();
+            let others = others.into_iter().map(|other| other.join().expect("a call does not panic"));
+            [call(&items[0])].into_iter().chain(others).collect::<Vec<_>>()
+        })
+    })
+}
+
+/// Whether a read failed because the object is damaged, cut short or missing, and not because the store did.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::InvalidData | io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
+    )
+}
+
+/// Gives nothing for an object that [is damaged](is_damage), and an error only if the store fails.
+pub fn if_intact<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    read.map(Some).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
 }

@@ -11,12 +11,11 @@ use std::{
     fmt, io,
     ops::Range,
     sync::{Arc, OnceLock},
-    thread,
 };
 
 use bytes::Bytes;
 
-use crate::{MemoryStore, Object, SharedStore, Store};
+use crate::{MemoryStore, Object, SharedStore, Store, in_parallel};
 
 pub(crate) const OWNER_FOLDER: &str = "owner";
 /// A generation is marked this many times, so that the loss of one object does not disown the store.
@@ -148,17 +147,21 @@ impl VenueStore {
     /// Writes several objects at once, in no order, and asks whose the store is only before and after them all.
     pub fn put_all(&self, objects: Vec<(String, Bytes)>) -> io::Result<()> {
         self.write(|store| {
-            if store.is_simulated() {
-                return objects.into_iter().try_for_each(|(key, bytes)| store.put(&key, bytes));
-            }
-            thread::scope(|scope| {
-                let begin = |(key, bytes): (String, Bytes)| {
-                    thread::Builder::new().spawn_scoped(scope, move || store.put(&key, bytes))
-                };
-                let puts: Vec<_> = objects.into_iter().map(begin).collect();
-                puts.into_iter().try_for_each(|put| put?.join().expect("a store does not panic"))
-            })
+            in_parallel(store, &objects, |(key, bytes)| store.put(key, bytes.clone())).collect()
         })
+    }
+
+    /// As [`Self::put_all`], but one after another, and only up to the first whose key is taken. Says how many it wrote.
+    pub fn create_in_order(&self, objects: Vec<(String, Bytes)>) -> io::Result<usize> {
+        self.write(|store| {
+            let created = objects.into_iter().map(|(key, bytes)| store.create(&key, bytes));
+            created.take_while(|it| !matches!(it, Ok(false))).map(|it| it.map(usize::from)).sum()
+        })
+    }
+
+    /// What is stored for an object of the [private](Self::private) view.
+    pub fn with_proof(&self, name: &str, bytes: &[u8]) -> Bytes {
+        [bytes, &self.prove(name, bytes)].concat().into()
     }
 
     /// Asks the store whose it is. An error means that it is away.
@@ -302,7 +305,7 @@ impl Private {
     }
 
     fn with_proof(&self, key: &str, bytes: &[u8]) -> Bytes {
-        [bytes, &self.store.prove(&self.name(key), bytes)].concat().into()
+        self.store.with_proof(&self.name(key), bytes)
     }
 }
 

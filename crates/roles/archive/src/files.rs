@@ -27,6 +27,11 @@ impl Files {
         Self { disk, block_writer: BlockWriter::new(), read_bytes: 0 }
     }
 
+    /// Another handle, for a job on another thread.
+    pub fn share(&self) -> Self {
+        Self::new(self.disk.share())
+    }
+
     /// The records that begin within the first `reach_bytes` of an extent, up to any damage.
     pub fn intact(&mut self, extent: Extent, reach_bytes: u64) -> io::Result<Vec<u8>> {
         let available = extent.end.saturating_sub(extent.offset);

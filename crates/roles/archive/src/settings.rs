@@ -33,7 +33,7 @@ impl Default for Settings {
             history_ms: 15 * 60 * 1000,
             history_batches: 300,
             checkpoint_grace_ms: 5000,
-            compaction_bytes: 512 << 20,
+            compaction_bytes: 256 << 20,
             segment_bytes: 32 << 20,
             segment_batches: 256,
         }

@@ -34,8 +34,6 @@ use keelhaul_speculation::AccessPatterns;
 
 /// Other executors' reads wait this long at most, or for one rule.
 const SPECULATION_SLICE: Duration = Duration::from_millis(1);
-/// Accounts hashed in one turn: a fraction of the slice above, as nobody waits for a root.
-const HASHING_SLICE: usize = 100;
 /// Folding and hashing give way to chunks until they are this late. Then the two take turns.
 const UPKEEP_DELAY_MAX: Duration = Duration::from_millis(200);
 /// More than the resolvers give one executor at a time.
@@ -75,6 +73,13 @@ impl Executor {
             status: Periodic::new(timing::EXECUTOR_HEARTBEAT_PERIOD),
             rebalance: Periodic::new(REBALANCE_PERIOD),
         }
+    }
+
+    /// Has its shard hashed on a background thread, as on a real machine.
+    #[must_use]
+    pub fn with_hashing_thread(mut self) -> Self {
+        self.shard_follower.is_simulated = false;
+        self
     }
 
     fn reload(&mut self, shard: Shard) {
@@ -188,7 +193,7 @@ impl Executor {
         let delay = if self.jobs.iter().any(Job::is_runnable) { UPKEEP_DELAY_MAX } else { Duration::ZERO };
         if held.next_work().is_some_and(|due| due + delay <= io.now()) {
             io.flush();
-            roots = held.work(HASHING_SLICE);
+            roots = held.work(io.now());
             self.root_publisher.prove(held, io);
         }
         let next = held.next_work().unwrap_or(Time::MAX);
@@ -242,6 +247,15 @@ impl Node for Executor {
         }
         let wake = self.speculate(io).min(self.maintain_shard(io));
         Ok(wake.min(self.shard_follower.poll(io)).min(self.status.next()))
+    }
+
+    fn check_invariants(&self) {
+        let held = self.shard_follower.loaded();
+        assert!(
+            self.jobs.len() <= if held.is_some() { JOBS_MAX } else { 0 },
+            "a job lasts no longer than its shard"
+        );
+        held.inspect(|held| held.check_invariants());
     }
 
     fn report(&self) -> Report {

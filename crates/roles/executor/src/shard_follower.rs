@@ -27,6 +27,8 @@ pub(crate) struct ShardFollower {
     shard: VersionedShard,
     /// When a page or a delta last came.
     pub fed_at: Time,
+    /// Whether its shards are hashed without a thread.
+    pub is_simulated: bool,
 }
 
 impl ShardFollower {
@@ -37,8 +39,9 @@ impl ShardFollower {
             loader: Some(CheckpointLoader::new(shard, archives.clone())),
             preferred: archives.current(),
             archives,
-            shard: VersionedShard::new(shard, Default::default()),
+            shard: VersionedShard::new(shard, Default::default(), true),
             fed_at: Time::ZERO,
+            is_simulated: true,
         }
     }
 
@@ -47,6 +50,7 @@ impl ShardFollower {
         *self = Self {
             preferred: self.preferred,
             fed_at: self.fed_at,
+            is_simulated: self.is_simulated,
             ..Self::new(shard, self.archives.clone())
         };
     }
@@ -74,9 +78,9 @@ impl ShardFollower {
         }
         self.fed_at = now;
         if page.page == 0 {
-            self.shard = VersionedShard::new(shard, page.position);
+            self.shard = VersionedShard::new(shard, page.position, self.is_simulated);
         }
-        page.writes.iter().for_each(|write| self.shard.load(&write));
+        self.shard.load(page.writes.iter());
         if page.last {
             tracing::info!(shard = shard.index, seq = page.position.seq.0, "loaded a checkpoint");
             self.loader = None;

@@ -2,12 +2,13 @@
 //!
 //! Recent writes wait in a queue, where the balances that hash alike are *chained* newest first, so a reader
 //! gets the last value from before its own transaction. As they age they are folded into the *base*, which
-//! stops at every seal to be hashed. So hashing sees a still picture while reads keep moving. Nothing is ever
+//! stops at every seal to be hashed in the background. So hashing sees a still picture while reads keep moving. Nothing is ever
 //! unlinked: a chain ends where it leads out of the queue.
 
-use std::{collections::VecDeque, hash::BuildHasher, time::Duration};
+use std::{collections::VecDeque, hash::BuildHasher, sync::Arc, time::Duration};
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Seq, Write};
+use keelhaul_disk::Task;
 use keelhaul_protocol::{
     Shard, Time,
     archive::{Delta, Position, ShardRoots},
@@ -21,6 +22,8 @@ use rustc_hash::FxBuildHasher;
 const VERSION_RETENTION: Duration = Duration::from_millis(150);
 /// Past this many waiting writes, none waits for its age and no more are asked for.
 const QUEUE_MAX: usize = 200_000;
+/// Balances folded in one turn, which take a tenth of a millisecond.
+const FOLD_BALANCES: usize = 800;
 /// Their heads stay in the cache, and even a full queue has only six versions in each.
 const CHAINS: usize = 1 << 15;
 
@@ -44,8 +47,11 @@ struct Mark {
 
 pub(crate) struct VersionedShard {
     shard: Shard,
-    base: State,
-    commitment: Commitment,
+    /// The hasher shares it while it works, and nothing is folded meanwhile.
+    base: Arc<State>,
+    /// The hasher takes it, and gives it back.
+    commitment: Option<Commitment>,
+    hasher: Task<Commitment>,
     /// The last seal of a batch that the base has reached.
     seal: Position,
     /// Where the checkpoint stands that it was loaded from.
@@ -63,8 +69,8 @@ pub(crate) struct VersionedShard {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// The base stands at a seal, and its tree is being brought up to date.
-    Hashing { since: Time },
+    /// The base stands at a seal, and its tree is being brought up to date. That is next looked at when it is `due`.
+    Hashing { due: Time },
     /// The base still stands there, and the tree matches it.
     Hashed,
     /// The base has moved on.
@@ -73,14 +79,15 @@ enum Phase {
 
 impl VersionedShard {
     /// An empty shard, to be filled from the checkpoint at `position`.
-    pub fn new(shard: Shard, position: Position) -> Self {
+    pub fn new(shard: Shard, position: Position, is_simulated: bool) -> Self {
         Self {
             shard,
-            base: State::genesis(shard),
-            commitment: Commitment::new(shard),
+            base: Arc::new(State::genesis(shard)),
+            commitment: Some(Commitment::new(shard)),
+            hasher: Task::new("hasher", is_simulated),
             seal: position,
             loaded_at: position,
-            phase: Phase::Hashing { since: Time::ZERO },
+            phase: Phase::Hashing { due: Time::ZERO },
             head: position,
             queue: VecDeque::new(),
             front: 1,
@@ -90,11 +97,9 @@ impl VersionedShard {
         }
     }
 
-    /// Takes one write of the checkpoint.
-    pub fn load(&mut self, write: &Write) {
-        self.catalog.apply(write);
-        self.base.apply(write);
-        self.commitment.touch(write);
+    /// Takes some writes of the checkpoint.
+    pub fn load(&mut self, writes: impl Iterator<Item = Write>) {
+        apply(&mut self.base, &mut self.commitment, writes.inspect(|write| self.catalog.apply(write)));
     }
 
     /// Takes the next delta.
@@ -143,7 +148,7 @@ impl VersionedShard {
 
     /// The newest value from before transaction `before`, or the oldest that is left.
     pub fn read(&self, key: Key, before: Seq) -> Cell {
-        let (record, folded) = keelhaul_speculation::read_cell(&self.base, key)?;
+        let (record, folded) = keelhaul_speculation::read_cell(&*self.base, key)?;
         Some((record, self.version(key, before).unwrap_or(folded)))
     }
 
@@ -165,50 +170,55 @@ impl VersionedShard {
     /// When [`Self::work`] next has something to do.
     pub fn next_work(&self) -> Option<Time> {
         match self.phase {
+            Phase::Hashing { due } => Some(due),
             _ if self.is_full() => Some(Time::ZERO),
-            Phase::Hashing { since } => Some(since),
             _ => self.marks.front().map(|mark| mark.fold_at),
         }
     }
 
-    /// Folds or hashes about `budget` accounts, and gives the roots if that finished a batch.
-    pub fn work(&mut self, budget: usize) -> Option<ShardRoots> {
+    /// Folds some writes or sees to the hashing, and gives the roots if that finished a batch.
+    pub fn work(&mut self, now: Time) -> Option<ShardRoots> {
         if !matches!(self.phase, Phase::Hashing { .. }) {
-            self.fold(budget * 8);
+            self.fold();
             return None;
         }
-        self.commitment.update(&self.base, budget).then(|| {
-            self.phase = Phase::Hashed;
-            let (partitions, catalog) = (self.commitment.partition_roots(), self.commitment.catalog_root());
-            ShardRoots {
-                batch: self.seal.batch,
-                log_hash: self.seal.hash,
-                shard: self.shard,
-                partitions,
-                catalog,
-            }
-        })
+        if let Some(mut commitment) = self.commitment.take() {
+            let base = self.base.clone();
+            self.hasher.start(async move {
+                assert!(commitment.update(&base, usize::MAX), "all is hashed");
+                commitment
+            });
+        }
+        self.commitment = self.hasher.poll(now);
+        self.phase =
+            if self.hasher.is_busy() { Phase::Hashing { due: self.hasher.due(now) } } else { Phase::Hashed };
+        let (commitment, Position { batch, hash, .. }) = (self.commitment.as_ref()?, self.seal);
+        let (partitions, catalog) = (commitment.partition_roots(), commitment.catalog_root());
+        Some(ShardRoots { batch, log_hash: hash, shard: self.shard, partitions, catalog })
     }
 
-    fn fold(&mut self, budget: usize) {
+    fn fold(&mut self) {
         let Some(mark) = self.marks.front() else { return };
         let mut spent = 0;
         let affordable = self.queue.range(..(mark.slot - self.front) as usize).take_while(|version| {
-            let within_budget = spent < budget;
+            let within_budget = spent < FOLD_BALANCES;
             spent += self.weight(&version.write);
             within_budget
         });
         let count = affordable.count();
         if count > 0 {
-            let writes = self.queue.drain(..count).map(|version| version.write);
-            self.base.apply_all(writes.inspect(|write| self.commitment.touch(write)));
+            apply(
+                &mut self.base,
+                &mut self.commitment,
+                self.queue.drain(..count).map(|version| version.write),
+            );
             (self.front, self.phase) = (self.front + count as Slot, Phase::Folding);
         }
         if self.front < mark.slot {
             return;
         }
         if mark.position.batch > self.seal.batch {
-            (self.seal, self.phase) = (mark.position, Phase::Hashing { since: mark.fold_at });
+            (self.seal, self.phase) = (mark.position, Phase::Hashing { due: mark.fold_at });
         }
         self.marks.pop_front();
     }
@@ -225,9 +235,27 @@ impl VersionedShard {
 
     /// A balance's path as of the last seal, while the base still stands there.
     pub fn prove(&self, account: AccountId, asset: AssetId) -> Option<(BatchNumber, PartitionPath)> {
-        (self.phase == Phase::Hashed)
-            .then(|| (self.seal.batch, self.commitment.prove(&self.base, account, asset)))
+        let commitment = self.commitment.as_ref().filter(|_| self.phase == Phase::Hashed)?;
+        Some((self.seal.batch, commitment.prove(&self.base, account, asset)))
     }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.commitment.is_none(), self.hasher.is_busy());
+        assert!(self.commitment.is_some() || matches!(self.phase, Phase::Hashing { .. }));
+        assert!(self.loaded_at.index <= self.seal.index && self.seal.index <= self.head.index);
+        assert!(
+            self.marks.front().is_none_or(|oldest| oldest.slot >= self.front),
+            "no delta is folded past its end"
+        );
+        let last = self.marks.back().map_or((self.front, self.head), |mark| (mark.slot, mark.position));
+        assert_eq!(last, (self.end(), self.head), "every queued write belongs to a delta");
+        assert!(!self.marks.is_empty() || self.seal.batch == self.head.batch, "the base stops at every seal");
+    }
+}
+
+fn apply(base: &mut Arc<State>, commitment: &mut Option<Commitment>, writes: impl Iterator<Item = Write>) {
+    let (base, commitment) = Arc::get_mut(base).zip(commitment.as_mut()).expect("the hasher is idle");
+    base.apply_all(writes.inspect(|write| commitment.touch(write)));
 }
 
 fn chain(key: Key) -> usize {
@@ -249,9 +277,9 @@ mod tests {
     }
 
     fn shard_after(deltas: &[Delta]) -> VersionedShard {
-        let mut versions = VersionedShard::new(Shard::WHOLE, Position::default());
-        versions.load(&Write::Accounts { first: KEY.0, count: 1, record: Account::default() });
-        while versions.work(100).is_none() {}
+        let mut versions = VersionedShard::new(Shard::WHOLE, Position::default(), true);
+        versions.load([Write::Accounts { first: KEY.0, count: 1, record: Account::default() }].into_iter());
+        while versions.work(Time::ZERO).is_none() {}
         deltas.iter().for_each(|delta| versions.push(delta, Time::ZERO));
         versions
     }
@@ -273,7 +301,7 @@ mod tests {
     #[test]
     fn a_batch_is_hashed_as_it_was_at_its_seal_while_later_writes_are_readable() {
         let first_roots = |versions: &mut VersionedShard| {
-            std::iter::repeat_with(|| versions.work(1)).find_map(|roots| roots)
+            std::iter::repeat_with(|| versions.work(Time::ZERO)).find_map(|roots| roots)
         };
         let mut ahead = shard_after(&[delta(10, 1, 100), delta(20, 1, 200)]);
         assert_eq!(first_roots(&mut ahead), first_roots(&mut shard_after(&[delta(10, 1, 100)])));

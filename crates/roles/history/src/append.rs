@@ -1,96 +1,134 @@
-//! Storing the next range of the sequence: its two files, and its run of the index.
+//! Storing the next ranges of the sequence: for each, its two files and its run of the index.
 //!
 //! Where a range ends follows from the log alone, so any two writers make the same bytes, and have nothing to agree on.
 //! A node that finds the file of transactions there already, because a rival was quicker or because it crashed halfway
 //! itself, reads the file and makes the rest from it. So no row is stored twice, whoever stops whenever.
+//!
+//! A writer that is behind takes several ranges at once. They are encoded side by side, and share their round trips to
+//! the store, so the further it is behind, the faster it goes.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::Hash;
-use keelhaul_store::Store;
+use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
 
 use crate::{
     Sizes,
     index::{
         Manifest, Span,
-        brokers::{self, Brokers, Gatherer},
+        brokers::{Brokers, Gatherer, Opening},
         catalog::{Catalog, commit},
         fingerprint,
         lines::{Lines, UnsortedLines},
         references::{self, References},
-        sorted::SortedWriter,
+        sorted::encode_table,
     },
     parquet_file::Files,
-    snapshot::Snapshot,
     tables::{legs, transactions},
     tail::Tail,
 };
 
+/// How many full files, or their worth of small ones, are encoded at once. Each takes a core, and about 50 MB.
+const FULL_FILES_MAX: u64 = 4;
+
 /// A range, encoded but not stored.
 struct Draft {
     run: Manifest,
-    transactions: Bytes,
-    legs: Bytes,
-    lines: UnsortedLines,
-    references: Vec<references::Row>,
-    brokers: Vec<brokers::Row>,
+    transactions: (String, Bytes),
+    /// Its file of legs, and the parts of its run.
+    others: Vec<(String, Bytes)>,
 }
 
 /// Whether the next range has its file of transactions already.
 pub(crate) fn is_begun(store: &dyn Store, catalog: &Catalog) -> io::Result<bool> {
-    match store.size(&transactions::key(Seq(catalog.stored().0 + 1))) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        other => other.map(|_| true),
+    Ok(if_intact(store.size(&transactions::key(Seq(catalog.stored().0 + 1))))?.is_some())
+}
+
+/// What decides where the next files end, and which of them may be stored.
+pub(crate) struct Ends {
+    /// Where the log ends its next few ranges.
+    pub ranges: Vec<Seq>,
+    /// Nothing after this may be stored yet.
+    pub limit: Seq,
+}
+
+impl Ends {
+    /// The furthest that the file after `stored` goes, if it may be stored: to where the log ends its range, to where the
+    /// file has enough rows, or to where the tail became full, so that every rival's tail can hold it too.
+    pub fn of_file(&self, stored: Seq, tail: &Tail, sizes: Sizes) -> Option<Seq> {
+        let ends = self.ranges.iter().copied().find(|&end| end > stored).into_iter();
+        let end = ends
+            .chain(tail.filled_at(stored, sizes.tail_bytes))
+            .fold(Seq(stored.0 + sizes.file_transactions), Seq::min);
+        (end <= self.limit.min(tail.end())).then_some(end)
     }
 }
 
-/// The furthest that the file which begins with `first` goes: to where the log ends its range, to where the file has
-/// enough rows, or to where the tail became full, so that every rival's tail can hold it too.
-pub(crate) fn end_of_file(first: Seq, range_end: Option<Seq>, tail: &Tail, sizes: Sizes) -> Seq {
-    let ends = [range_end, tail.filled_at(sizes.tail_bytes)].into_iter().flatten();
-    ends.fold(Seq(first.0 + sizes.file_transactions - 1), Seq::min)
-}
-
-/// Stores the tail up to `end`, or less if that has too many legs. It gives `None` if another was quicker to begin.
-pub(crate) fn append(snapshot: &Snapshot, end: Seq, sizes: Sizes) -> io::Result<Option<Manifest>> {
-    let mut draft = encode(snapshot, end, sizes.file_transactions * Sizes::LEGS_PER_TRANSACTION);
-    let (key, file) = (transactions::key(draft.run.span.first), std::mem::take(&mut draft.transactions));
-    snapshot.files.store.create(&key, file)?.then(|| complete(snapshot, draft, sizes)).transpose()
+/// Stores some of the files that are ready, and gives the runs that it added. There are none if another was quicker.
+pub(crate) fn append(
+    store: &VenueStore,
+    catalog: &Catalog,
+    tail: &Tail,
+    ends: &Ends,
+    sizes: Sizes,
+) -> io::Result<Vec<Manifest>> {
+    let (mut plans, mut planned, mut weight) = (Vec::new(), catalog.clone(), 0);
+    let legs_max = sizes.file_transactions * Sizes::LEGS_PER_TRANSACTION;
+    while plans.len() < PARALLEL_CALLS
+        && weight <= (FULL_FILES_MAX - 1) * legs_max
+        && let Some(end) = ends.of_file(planned.stored(), tail, sizes)
+    {
+        let (next, leg_count) = plan(&planned, tail, end, legs_max);
+        weight += leg_count.max((next.stored().0 - planned.stored().0) * Sizes::LEGS_PER_TRANSACTION);
+        planned = next.clone();
+        plans.push((next, leg_count));
+    }
+    let mut drafts: Vec<_> = in_parallel(store, &plans, |plan| encode(store, plan, tail, sizes)).collect();
+    drafts.truncate(store.create_in_order(drafts.iter().map(|draft| draft.transactions.clone()).collect())?);
+    complete(store, drafts)
 }
 
 /// Finishes a range that was begun. It needs nothing but the store, so it also rebuilds an index that was lost.
-pub(crate) fn finish(files: Files, catalog: Catalog, sizes: Sizes) -> io::Result<Manifest> {
-    let tail = transactions::read_all(&files, Seq(catalog.stored().0 + 1))?;
-    let last = tail.end();
-    let snapshot = Snapshot { files, catalog, tail: tail.through(last) };
-    complete(&snapshot, encode(&snapshot, last, u64::MAX), sizes)
+pub(crate) fn finish(files: &Files, catalog: &Catalog, sizes: Sizes) -> io::Result<Vec<Manifest>> {
+    let tail = transactions::read_all(files, Seq(catalog.stored().0 + 1))?;
+    let planned = plan(catalog, &tail, tail.end(), u64::MAX);
+    complete(&files.store, vec![encode(&files.store, &planned, &tail, sizes)])
 }
 
-/// Encodes the tail up to `end`, or until it has `legs_max` legs.
-fn encode(snapshot: &Snapshot, end: Seq, legs_max: u64) -> Draft {
-    let first = Seq(snapshot.catalog.stored().0 + 1);
-    let mut terms = (*snapshot.catalog.terms).clone();
-    let mut date = snapshot.catalog.dates().next_back().map(|(_, date)| date).unwrap_or_default();
+/// The catalog with one more run, which has no parts yet, and how many legs that has. It goes up to `end`, or until it has
+/// `legs_max` legs.
+fn plan(catalog: &Catalog, tail: &Tail, end: Seq, legs_max: u64) -> (Catalog, u64) {
+    let (first, mut terms, mut leg_count) = (Seq(catalog.stored().0 + 1), catalog.terms.clone(), 0);
+    let mut date = catalog.dates().next_back().map(|(_, date)| date).unwrap_or_default();
+    let mut run = Manifest { files: vec![first], ..Manifest::default() };
+    for entry in tail.entries(Span { first, last: end }) {
+        if let Some((asset, listed)) = entry.listed() {
+            Arc::make_mut(&mut terms).insert(asset, listed);
+            run.listed.push((asset, listed));
+        }
+        if std::mem::replace(&mut date, entry.date) != entry.date {
+            run.dates.push((entry.seq, date));
+        }
+        run.opened.extend(Opening::of(&entry));
+        entry.for_each_leg(|asset| terms.get(&asset).copied(), |_| leg_count += 1);
+        if entry.seq == end || leg_count >= legs_max {
+            (run.span, run.last_entry) = (Span { first, last: entry.seq }, fingerprint(&entry));
+            break;
+        }
+    }
+    (catalog.with([run]), leg_count)
+}
+
+/// Encodes the last run of a catalog.
+fn encode(store: &VenueStore, (catalog, leg_count): &(Catalog, u64), tail: &Tail, sizes: Sizes) -> Draft {
+    let mut run = Manifest::clone(catalog.runs.last().expect("a run was planned"));
+    let (span, mut references, mut lines) = (run.span, Vec::new(), UnsortedLines::with_capacity(*leg_count));
     let (mut transactions, mut legs) = (transactions::Writer::new(), legs::Writer::new());
-    let mut lines = UnsortedLines::default();
-    let (mut references, mut listed, mut dates) = (Vec::new(), Vec::new(), Vec::new());
-    let mut brokers = Gatherer::new(&snapshot.catalog.carriers);
-    let (mut last, mut last_entry) = (snapshot.catalog.stored(), Hash::default());
-    for entry in snapshot.unstored(|_| true) {
-        assert_eq!(entry.seq.0, last.0 + 1, "the tail follows the store without a gap");
-        last = entry.seq;
+    let mut brokers = Gatherer::new(&catalog.carriers);
+    for entry in tail.entries(span) {
         if transactions.push(&entry) {
             references.extend(entry.reference.map(|reference| references::row_of(reference, entry.seq)));
-        }
-        if let Some((asset, its_terms)) = entry.listed() {
-            terms.insert(asset, its_terms);
-            listed.push((asset, its_terms));
-        }
-        if entry.date != date {
-            date = entry.date;
-            dates.push((entry.seq, date));
         }
         brokers.note_entry(&entry);
         let take = |leg| {
@@ -98,52 +136,20 @@ fn encode(snapshot: &Snapshot, end: Seq, legs_max: u64) -> Draft {
             brokers.note_leg(&entry, &leg);
             lines.push(&entry, leg);
         };
-        entry.for_each_leg(|asset| terms.get(&asset).copied(), take);
-
-        if last == end || lines.leg_count() as u64 >= legs_max {
-            last_entry = fingerprint(&entry);
-            break;
-        }
+        entry.for_each_leg(|asset| catalog.terms.get(&asset).copied(), take);
     }
-    assert!(last_entry != Hash::default(), "the tail holds what is to be stored");
-    let (span, files) = (Span { first, last }, vec![first]);
-    let (brokers, opened) = brokers.finish();
-    let run = Manifest {
-        span,
-        last_entry,
-        level: 0,
-        files,
-        listed,
-        dates,
-        opened,
-        lines: Vec::new(),
-        references: Vec::new(),
-        brokers: Vec::new(),
-    };
-    let store = &snapshot.files.store;
-    Draft {
-        run,
-        transactions: transactions.finish(store, first),
-        legs: legs.finish(store, first),
-        lines,
-        references,
-        brokers,
-    }
+    let (transactions, mut others) =
+        (transactions.finish(store, span.first), vec![legs.finish(store, span.first)]);
+    references.sort_unstable();
+    run.lines = encode_table::<Lines, _>(store, span, sizes, lines.into_sorted(), &mut others);
+    run.references = encode_table::<References, _>(store, span, sizes, references, &mut others);
+    run.brokers = encode_table::<Brokers, _>(store, span, sizes, brokers.finish(), &mut others);
+    Draft { run, transactions, others }
 }
 
-/// Stores all that follows from a range's file of transactions.
-fn complete(snapshot: &Snapshot, draft: Draft, sizes: Sizes) -> io::Result<Manifest> {
-    let Draft { mut run, legs, lines, mut references, brokers, .. } = draft;
-    let (files, span, layout) = (&snapshot.files, run.span, sizes.layout());
-    let mut objects = vec![(legs::key(span.first), legs)];
-    run.lines =
-        SortedWriter::<Lines, _>::new(files, span, layout).encode_all(lines.into_sorted(), &mut objects);
-    references.sort_unstable();
-    run.references =
-        SortedWriter::<References, _>::new(files, span, layout).encode_all(references, &mut objects);
-    run.brokers = SortedWriter::<Brokers, _>::new(files, span, layout).encode_all(brokers, &mut objects);
-    // The log ends a range in every slot, so a store that takes longer over one is never caught up with.
-    files.store.put_all(objects)?;
-    commit(&files.store, &run)?;
-    Ok(run)
+/// Stores all that follows from the ranges' files of transactions.
+fn complete(store: &VenueStore, drafts: Vec<Draft>) -> io::Result<Vec<Manifest>> {
+    store.put_all(drafts.iter().flat_map(|draft| draft.others.clone()).collect())?;
+    let runs: Vec<_> = drafts.into_iter().map(|draft| draft.run).collect();
+    commit(store, &runs).map(|()| runs)
 }

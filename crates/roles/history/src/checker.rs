@@ -16,18 +16,17 @@ use std::{
 };
 
 use keelhaul_clearing::Seq;
-use keelhaul_disk::Worker;
+use keelhaul_disk::Task;
 use keelhaul_protocol::{Time, history::ExecutedBundle};
-use keelhaul_store::Store;
+use keelhaul_store::{Store, if_intact, is_damage};
 use tracing::{error, warn};
 
 use crate::{
-    background,
     index::{
         Span,
         catalog::{self, Catalog},
     },
-    parquet_file::{Files, is_damage},
+    parquet_file::Files,
     tables::{self, legs, transactions},
     tail::Tail,
 };
@@ -71,7 +70,7 @@ impl Round {
 
 pub(crate) struct Checker {
     files: Files,
-    worker: Worker<io::Result<(String, Finding)>>,
+    task: Task<io::Result<(String, Finding)>>,
     /// They take turns: one goes through what the archive has pruned, and one through what it can still make again.
     rounds: [Round; 2],
     is_recent_round: bool,
@@ -86,8 +85,8 @@ pub(crate) struct Checker {
 impl Checker {
     pub fn new(files: Files) -> Self {
         Self {
+            task: Task::new("history-checker", files.store.is_simulated()),
             files,
-            worker: Worker::new("history-checker"),
             rounds: Default::default(),
             is_recent_round: false,
             resume_at: Time::ZERO,
@@ -95,10 +94,6 @@ impl Checker {
             lost: BTreeSet::new(),
             damage_count: 0,
         }
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.worker.is_busy()
     }
 
     /// The transaction that it must be fed next, if any.
@@ -113,9 +108,9 @@ impl Checker {
         }
     }
 
-    /// Takes in the worker's result, and says whether the store has changed. The archive holds what is `held`.
+    /// Takes in the job's result, and says whether the store has changed. The archive holds what is `held`.
     pub fn poll(&mut self, catalog: &Catalog, held: &Range<Seq>, now: Time) -> bool {
-        let Some(result) = self.worker.poll() else { return false };
+        let Some(result) = self.task.poll(now) else { return false };
         self.resume_at = now + REST_MIN;
         // If the store fails, the writer says so, and the next round comes back to the object.
         let Ok((key, finding)) = result else { return false };
@@ -133,7 +128,7 @@ impl Checker {
             }
             Finding::BadTransactions(first) => match catalog.file_span(first) {
                 Some(span) if held.contains(&first) => {
-                    self.remake = Some((span, Tail::after(Seq(first.0 - 1))))
+                    self.remake = Some((span, Tail::empty_after(Seq(first.0 - 1))))
                 }
                 _ if self.lost.insert(transactions::key(first)) => {
                     error!(
@@ -148,27 +143,28 @@ impl Checker {
         false
     }
 
-    /// Gives the worker its next job, if it is time for one.
-    pub fn advance(&mut self, catalog: &Catalog, held: &Range<Seq>, now: Time) -> io::Result<()> {
+    /// Starts the next job if it is time for one, and says when to be called again.
+    pub fn advance(&mut self, catalog: &Catalog, held: &Range<Seq>, now: Time) -> Time {
         self.remake.take_if(|(span, tail)| tail.end() < span.last && tail.end().0 + 1 < held.start.0);
-        if self.worker.is_busy() || now < self.resume_at || self.wanted().is_some() {
-            return Ok(());
+        if !self.task.is_busy() && now >= self.resume_at && self.wanted().is_none() {
+            let files = Files::new(self.files.store.clone());
+            if let Some((span, tail)) = self.remake.take() {
+                self.task.start(async move {
+                    let mut writer = transactions::Writer::new();
+                    tail.entries(span).for_each(|entry| _ = writer.push(&entry));
+                    let (key, file) = writer.finish(&files.store, span.first);
+                    files.store.put(&key, file).map(|()| (key, Finding::Mended))
+                });
+            } else if let Some(key) = self.next_key(catalog, held) {
+                let (catalog, held) = (catalog.clone(), held.clone());
+                self.task
+                    .start(async move { check(&files, &catalog, &held, &key).map(|finding| (key, finding)) });
+            }
         }
-        let (files, is_simulated) = (Files::new(self.files.store.clone()), self.files.store.is_simulated());
-        if let Some((span, tail)) = self.remake.take() {
-            return self.worker.start_job(is_simulated, move || {
-                let (key, mut writer) = (transactions::key(span.first), transactions::Writer::new());
-                let bundles = tail.through(span.last);
-                let entries = bundles.iter().flat_map(|unstored| unstored.bundle.entries());
-                entries
-                    .filter(|entry| (span.first..=span.last).contains(&entry.seq))
-                    .for_each(|entry| _ = writer.push(&entry));
-                files
-                    .store
-                    .put(&key, writer.finish(&files.store, span.first))
-                    .map(|()| (key, Finding::Mended))
-            });
-        }
+        self.task.due(now)
+    }
+
+    fn next_key(&mut self, catalog: &Catalog, held: &Range<Seq>) -> Option<String> {
         let end = Seq(catalog.stored().0 + 1);
         let mut take_turn = || {
             self.is_recent_round ^= true;
@@ -176,14 +172,7 @@ impl Checker {
             self.rounds[usize::from(self.is_recent_round)].next_key(catalog, part)
         };
         // A round that has nothing to check leaves its turn to the other.
-        let Some(key) = self.files.take_suspect().or_else(&mut take_turn).or_else(take_turn) else {
-            return Ok(());
-        };
-        let (catalog, held) = (catalog.clone(), held.clone());
-        self.worker.start_job(is_simulated, move || {
-            background::begin(is_simulated, false);
-            check(&files, &catalog, &held, &key).map(|finding| (key, finding))
-        })
+        self.files.take_suspect().or_else(&mut take_turn).or_else(take_turn)
     }
 }
 
@@ -192,7 +181,7 @@ fn check(files: &Files, catalog: &Catalog, held: &Range<Seq>, key: &str) -> io::
     if let Some(run) = run.filter(|run| run.span.manifest_key() == key) {
         return match files.store.private().get(key) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                catalog::commit(&files.store, run).map(|()| Finding::Mended)
+                catalog::commit(&files.store, &[(**run).clone()]).map(|()| Finding::Mended)
             }
             other => other.map(|bytes| Finding::Intact(bytes.len() as u64)),
         };
@@ -219,22 +208,20 @@ fn check(files: &Files, catalog: &Catalog, held: &Range<Seq>, key: &str) -> io::
     };
     // Most of a run still serves, so it stays unless it can be made again.
     for &first in &run.files {
-        match files.check(&transactions::key(first)) {
-            Err(error) if is_damage(&error) => return Ok(Finding::BadTransactions(first)),
-            other => other?,
-        };
+        if if_intact(files.check(&transactions::key(first)))?.is_none() {
+            return Ok(Finding::BadTransactions(first));
+        }
     }
     files.store.delete(&run.span.manifest_key()).map(|()| Finding::Mended)
 }
 
 fn remake_legs(files: &Files, catalog: &Catalog, span: Span) -> io::Result<Finding> {
-    let tail = match transactions::read_all(files, span.first) {
-        Err(error) if is_damage(&error) => return Ok(Finding::BadTransactions(span.first)),
-        other => other?,
-    };
+    let tail = if_intact(transactions::read_all(files, span.first))?.filter(|tail| tail.end() >= span.last);
+    let Some(tail) = tail else { return Ok(Finding::BadTransactions(span.first)) };
     let mut writer = legs::Writer::new();
-    for entry in tail.through(span.last).iter().flat_map(|unstored| unstored.bundle.entries()) {
+    for entry in tail.entries(span) {
         entry.for_each_leg(|asset| catalog.terms.get(&asset).copied(), |leg| writer.push(&entry, &leg));
     }
-    files.store.put(&legs::key(span.first), writer.finish(&files.store, span.first)).map(|()| Finding::Mended)
+    let (key, file) = writer.finish(&files.store, span.first);
+    files.store.put(&key, file).map(|()| Finding::Mended)
 }

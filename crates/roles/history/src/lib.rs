@@ -19,7 +19,6 @@
 //! docs/history.md describes the store's layout, and journal/history-in-the-store.md the reasons for it.
 
 mod append;
-mod background;
 mod checker;
 mod index;
 mod merger;
@@ -41,20 +40,18 @@ use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     history::{ExecutedBundle, StatementQuery},
 };
-use keelhaul_store::{MemoryStore, VenueStore};
+use keelhaul_store::{MemoryStore, PARALLEL_CALLS, VenueStore};
 pub use readers::Asker;
 pub use salvage::Tables;
 pub use settings::Sizes;
 
 use crate::{
-    checker::Checker, index::fingerprint, merger::Merger, parquet_file::Files, readers::Readers,
-    snapshot::Snapshot, tail::Tail, writer::Writer,
+    append::Ends, checker::Checker, index::fingerprint, merger::Merger, parquet_file::Files,
+    readers::Readers, snapshot::Snapshot, tail::Tail, writer::Writer,
 };
 
 /// How soon an answer is noticed. A broker is waiting for it.
 const READER_POLL_PERIOD: Duration = Duration::from_millis(1);
-/// How soon the end of other work is noticed.
-const WORKER_POLL_PERIOD: Duration = Duration::from_millis(5);
 
 /// The store that a historian uses, and how.
 #[derive(Clone)]
@@ -98,8 +95,7 @@ impl Historian {
         let files = Files::new(store);
         Self {
             writer: Writer::new(files.clone(), rank, slot, sizes),
-            // A merge reads everything once, and would only push out of the caches what statements need.
-            merger: Merger::new(files.uncached(), slot, sizes),
+            merger: Merger::new(files.clone(), slot, sizes),
             checker: Checker::new(files.clone()),
             readers: Readers::new(),
             held: Seq(1)..Seq(u64::MAX),
@@ -136,9 +132,8 @@ impl Historian {
         wanted.into_iter().flatten().find(|seq| self.held.contains(seq))
     }
 
-    /// Learns which transactions the archive holds. Until it does, it works as fast as it can.
+    /// Learns which transactions the archive holds.
     pub fn set_held(&mut self, held: Range<Seq>) {
-        self.writer.newest = Seq(held.end.0 - 1);
         self.held = held;
     }
 
@@ -169,7 +164,7 @@ impl Historian {
     /// Whether it can be expected to answer a question: the store works, and neither that nor the archive is far ahead.
     pub fn can_answer(&self, lookup: &Lookup) -> bool {
         let is_within_reach = |reach| reach <= self.tail.end() || self.has_room();
-        self.writer.failure().is_none()
+        !self.writer.is_failing()
             && self.writer.stored() < self.held.end
             && readers::reach(lookup).is_some_and(is_within_reach)
     }
@@ -221,13 +216,15 @@ impl Historian {
         }
         self.writer.poll(&mut self.tail, now);
         let is_confirmed = self.unconfirmed().is_none();
-        let first = Seq(self.writer.stored().0 + 1);
-        let end = append::end_of_file(first, range_end(first), &self.tail, self.sizes);
-        let is_ready = is_confirmed && end <= limit.min(self.tail.end());
-        let mut due = self.writer.advance(&self.tail, is_ready.then_some(end), is_confirmed, now)?;
+        let ranges = std::iter::successors(Some(self.writer.stored()), |end| range_end(Seq(end.0 + 1)));
+        let ends =
+            is_confirmed.then(|| Ends { ranges: ranges.skip(1).take(PARALLEL_CALLS).collect(), limit });
+        let mut due = self.writer.advance(&self.tail, ends, now);
         if let Some(catalog) = self.writer.catalog().filter(|_| is_confirmed) {
-            self.checker.advance(catalog, &self.held, now)?;
-            self.merger.advance(catalog, self.writer.is_active(), now)?;
+            due = due.min(self.checker.advance(catalog, &self.held, now));
+            if self.writer.is_active() {
+                self.merger.start_jobs(catalog, now);
+            }
             let snapshot = |last| Snapshot {
                 files: self.files.clone(),
                 catalog: catalog.clone(),
@@ -235,12 +232,13 @@ impl Historian {
             };
             self.readers.advance(self.tail.end(), snapshot, now)?;
         }
-        if self.readers.is_busy() {
-            due = due.min(now + READER_POLL_PERIOD);
-        } else if self.writer.is_busy() || self.merger.is_busy() || self.checker.is_busy() {
-            due = due.min(now + WORKER_POLL_PERIOD);
-        }
-        Ok(due)
+        Ok(due.min(if self.readers.is_busy() { now + READER_POLL_PERIOD } else { self.merger.due(now) }))
+    }
+
+    /// Panics unless its parts agree with each other.
+    pub fn check_invariants(&self) {
+        assert!(self.stored() <= self.writer.stored() && self.writer.stored() <= self.tail.end());
+        assert!(self.writer.catalog().is_some() || self.tail.size_bytes() == 0, "the tail follows the store");
     }
 
     /// Adds its metrics to a node's. A store that fails does not make the node unready, as all else goes on.
@@ -251,7 +249,7 @@ impl Historian {
             .gauge(
                 "history_store_failing",
                 "Whether the last write to the store failed.",
-                self.writer.failure().is_some(),
+                self.writer.is_failing(),
             )
             .gauge(
                 "history_writing",

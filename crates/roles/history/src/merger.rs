@@ -2,143 +2,111 @@
 
 use std::{collections::BTreeMap, io, time::Duration};
 
-use keelhaul_disk::Worker;
+use keelhaul_disk::{Task, pause};
 use keelhaul_protocol::{Time, timing::LogLimiter};
 use keelhaul_store::Store;
 use tracing::warn;
 
 use crate::{
-    Sizes, background,
+    Sizes,
     index::{
         Span,
         catalog::Catalog,
-        merge::{Merge, candidates, span_of},
+        merge::{merge, span_of},
     },
     parquet_file::Files,
 };
 
-/// A large merge takes hours, so it goes in steps of about this many rows, and small ones go first.
-const STEP_ROWS: usize = 1 << 21;
 /// A question to the store is answered or given up within this time.
 const SWEEP_DELAY_MIN: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-enum Done {
-    Step(Box<Merge>),
-    Merged(Span),
-    Swept,
+/// The merging of one level's runs. A large merge takes hours, so the smaller ones go on beside it.
+struct Level {
+    task: Task<io::Result<()>>,
+    /// The last merge that was begun, and from when it may be begun again.
+    last: (Span, Time),
 }
 
 pub(crate) struct Merger {
     files: Files,
     sizes: Sizes,
-    worker: Worker<io::Result<Done>>,
-    /// The merges that have begun, and `None` for those that are committed but not yet in the catalog.
-    merges: BTreeMap<Span, Option<Box<Merge>>>,
-    /// What is committed and still not in the catalog by this time has been deleted since, and is merged again.
-    expected_by: Time,
+    levels: BTreeMap<u8, Level>,
+    sweeper: Task<io::Result<()>>,
     /// A replaced run stays this long, for the nodes that have yet to learn of its replacement.
     sweep_delay: Duration,
-    /// A catalog whose replaced runs may go, and from when.
-    sweep: Option<(Catalog, Time)>,
-    /// Whether the store may hold replaced runs that no planned sweep will delete.
-    has_garbage: bool,
-    retry_at: Time,
+    /// The merged runs whose inputs have been swept, or will be.
+    swept: Vec<Span>,
     failures: LogLimiter,
     pub merge_count: u64,
 }
 
 impl Merger {
     pub fn new(files: Files, slot: Duration, sizes: Sizes) -> Self {
-        // Simulations last seconds, and have no reader that takes any time.
-        let sweep_delay = if files.store.is_simulated() { slot } else { slot.max(SWEEP_DELAY_MIN) };
+        let is_simulated = files.store.is_simulated();
         Self {
             files,
             sizes,
-            worker: Worker::new("history-merger"),
-            merges: BTreeMap::new(),
-            expected_by: Time::ZERO,
-            sweep_delay,
-            sweep: None,
-            has_garbage: true,
-            retry_at: Time::ZERO,
+            levels: BTreeMap::new(),
+            sweeper: Task::new("history-sweeper", is_simulated),
+            // Simulations last seconds, and have no reader that takes any time.
+            sweep_delay: if is_simulated { slot } else { slot.max(SWEEP_DELAY_MIN) },
+            swept: Vec::new(),
             failures: LogLimiter::default(),
             merge_count: 0,
         }
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.worker.is_busy()
-    }
-
-    /// Takes in the worker's result, and says whether that changed the catalog.
+    /// Keeps the jobs going, and says whether one has changed the catalog.
     pub fn poll(&mut self, now: Time) -> bool {
-        match self.worker.poll() {
-            Some(Ok(Done::Step(merge))) => drop(self.merges.insert(merge.span(), Some(merge))),
-            Some(Ok(Done::Merged(span))) => {
-                self.merges.insert(span, None);
-                self.expected_by = now + self.sweep_delay;
-                self.merge_count += 1;
-                return true;
-            }
-            Some(Err(error)) => {
-                if let Some(suppressed) = self.failures.admit(now) {
-                    warn!(%error, suppressed, "cannot merge or tidy the store's index; trying again");
-                }
-                self.has_garbage = true;
-                self.retry_at = now + RETRY_DELAY.min(self.sweep_delay);
-            }
-            Some(Ok(Done::Swept)) | None => {}
+        let (merged_before, mut failure) = (self.merge_count, self.sweeper.poll(now).and_then(Result::err));
+        for level in self.levels.values_mut() {
+            let Some(outcome) = level.task.poll(now) else { continue };
+            // What is committed and still not in the catalog by then has been deleted since.
+            level.last.1 = now + self.sweep_delay;
+            self.merge_count += u64::from(outcome.is_ok());
+            failure = failure.or(outcome.err());
         }
-        false
+        if self.merge_count > merged_before || failure.is_some() {
+            self.swept.clear();
+        }
+        if let Some(error) = failure
+            && let Some(suppressed) = self.failures.admit(now)
+        {
+            warn!(%error, suppressed, "cannot merge or tidy the store's index; trying again");
+        }
+        self.merge_count > merged_before
     }
 
-    /// Gives the worker its next job, if it has none. Only the node that `is_active` as the writer has any.
-    pub fn advance(&mut self, catalog: &Catalog, is_active: bool, now: Time) -> io::Result<()> {
-        if self.worker.is_busy() || now < self.retry_at {
-            return Ok(());
+    /// Starts the jobs that a catalog calls for.
+    pub fn start_jobs(&mut self, catalog: &Catalog, now: Time) {
+        let merged: Vec<_> = catalog.runs.iter().filter(|run| run.level > 0).map(|run| run.span).collect();
+        if !self.sweeper.is_busy() && merged != self.swept {
+            let (store, catalog, delay) = (self.files.store.clone(), catalog.clone(), self.sweep_delay);
+            self.swept = merged;
+            self.sweeper.start(async move {
+                pause(delay).await;
+                catalog.sweep(&store)
+            });
         }
-        let (files, layout) = (self.files.clone(), self.sizes.layout());
-        let is_simulated = files.store.is_simulated();
-        let wanted: Vec<_> = candidates(catalog, self.sizes.fanout).collect();
-        let known = self.merges.len();
-        self.merges.retain(|&span, _| wanted.iter().any(|inputs| span_of(inputs) == span));
-        self.merges.retain(|_, merge| merge.is_some() || now < self.expected_by);
-        // A rival may have merged and then stopped before it could sweep.
-        self.has_garbage |= self.merges.len() < known || !is_active;
-        if !is_active {
-            return Ok(());
+        // The oldest runs of each level that has enough in a row.
+        for runs in
+            catalog.runs.chunk_by(|a, b| a.level == b.level).filter_map(|it| it.get(..self.sizes.fanout))
+        {
+            let task = || Task::new("history-merger", self.files.store.is_simulated());
+            let level = self
+                .levels
+                .entry(runs[0].level)
+                .or_insert_with(|| Level { task: task(), last: Default::default() });
+            if !level.task.is_busy() && (level.last.0 != span_of(runs) || now >= level.last.1) {
+                level.last.0 = span_of(runs);
+                // A merge reads everything once, and would only push out of the caches what statements need.
+                level.task.start(merge(self.files.uncached(), runs.to_vec(), self.sizes));
+            }
         }
-        if self.has_garbage && self.sweep.is_none() {
-            self.has_garbage = false;
-            self.sweep = Some((catalog.clone(), now + self.sweep_delay));
-        }
-        // A store that has lost runs no longer has what replaced the others.
-        self.sweep.take_if(|(old, _)| old.stored() > catalog.stored());
-        if let Some((old, _)) = self.sweep.take_if(|&mut (_, due)| now >= due) {
-            return self
-                .worker
-                .start_job(is_simulated, move || old.sweep(&files.store).map(|()| Done::Swept));
-        }
-        let is_open = |inputs: &&[_]| !matches!(self.merges.get(&span_of(inputs)), Some(None));
-        let Some(inputs) = wanted.iter().copied().filter(is_open).min_by_key(|inputs| inputs[0].level) else {
-            return Ok(());
-        };
-        // Another merge of the same size has come due before this one is done.
-        let is_behind = wanted.iter().filter(|other| other[0].level == inputs[0].level).count() > 1;
-        let (span, inputs) = (span_of(inputs), inputs.to_vec());
-        let begun = self.merges.remove(&span).flatten();
-        self.worker.start_job(is_simulated, move || {
-            background::begin(is_simulated, is_behind);
-            let merge = match begun {
-                Some(merge) => *merge,
-                None => {
-                    // The store may have lost files since the last merge, and been given others under their names.
-                    files.forget();
-                    Merge::begin(&files, &inputs, layout)?
-                }
-            };
-            Ok(merge.step(STEP_ROWS)?.map_or(Done::Merged(span), |merge| Done::Step(Box::new(merge))))
-        })
+    }
+
+    /// When it should next be polled.
+    pub fn due(&self, now: Time) -> Time {
+        self.levels.values().map(|level| level.task.due(now)).fold(self.sweeper.due(now), Time::min)
     }
 }

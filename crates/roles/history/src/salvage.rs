@@ -4,11 +4,11 @@ use std::io;
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::history::ExecutedBundle;
-use keelhaul_store::{Object, Store, VenueStore};
+use keelhaul_store::{Object, Store, VenueStore, if_intact};
 
 use crate::{
     index::{FOLDER, MANIFESTS, Span},
-    parquet_file::{Files, is_damage},
+    parquet_file::Files,
     tables::{first_of, transactions},
 };
 
@@ -23,10 +23,6 @@ pub struct Tables {
     last_intact: Seq,
     /// The first transaction of each stretch that is missing or damaged.
     holes: Vec<Seq>,
-}
-
-fn if_intact<T>(read: io::Result<T>) -> io::Result<Option<T>> {
-    read.map(Some).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
 }
 
 impl Tables {

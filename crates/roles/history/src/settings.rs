@@ -1,7 +1,5 @@
 //! The sizes of files, and of what is held in memory.
 
-use crate::index::sorted::Layout;
-
 /// The historian's sizes. Nodes that share a store must agree on them, so only simulations change them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sizes {
@@ -11,8 +9,9 @@ pub struct Sizes {
     pub(crate) tail_bytes: usize,
     /// How many runs are merged into one.
     pub(crate) fanout: usize,
-    group_rows: usize,
-    part_groups: usize,
+    /// How the index's tables are cut into row groups and files.
+    pub(crate) group_rows: usize,
+    pub(crate) part_groups: usize,
 }
 
 impl Default for Sizes {
@@ -34,9 +33,5 @@ impl Sizes {
     /// Tiny files and early merges, so that a few thousand transactions reach every path.
     pub fn small() -> Self {
         Self { file_transactions: 400, tail_bytes: 256 << 10, fanout: 3, group_rows: 64, part_groups: 16 }
-    }
-
-    pub(crate) fn layout(&self) -> Layout {
-        Layout { group_rows: self.group_rows, part_groups: self.part_groups }
     }
 }

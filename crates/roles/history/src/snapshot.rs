@@ -1,24 +1,21 @@
 //! What a worker is given: all history up to some transaction, partly in the store and partly in memory.
 
-use std::{io, sync::Arc, thread};
+use std::{io, sync::Arc};
 
 use keelhaul_clearing::{AssetId, BrokerId, Seq, Terms};
 use keelhaul_protocol::{
     history::{Entry, ExecutedBundle},
     log::Reference,
 };
-use keelhaul_store::Store;
+use keelhaul_store::in_parallel;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    index::{Manifest, brokers, catalog::Catalog, references},
-    parquet_file::{Files, damaged},
+    index::{Manifest, Span, brokers, catalog::Catalog, references},
+    parquet_file::{FileReader, Files, damaged},
     tables::transactions,
     tail::Unstored,
 };
-
-/// How many threads one question may use to wait for the store.
-const PARALLEL_READS_MAX: usize = 16;
 
 pub(crate) struct Snapshot {
     pub files: Files,
@@ -50,26 +47,18 @@ impl Snapshot {
         runs: &[Arc<Manifest>],
         read: impl Fn(&Manifest) -> io::Result<T> + Sync,
     ) -> io::Result<Vec<T>> {
-        let read_all =
-            |runs: &[Arc<Manifest>]| runs.iter().map(|run| read(run)).collect::<io::Result<Vec<T>>>();
-        if self.files.store.is_simulated() || runs.len() < 2 {
-            return read_all(runs);
-        }
-        thread::scope(|scope| {
-            let share = runs.len().div_ceil(PARALLEL_READS_MAX);
-            let spawn = |runs| thread::Builder::new().spawn_scoped(scope, move || read_all(runs));
-            let threads: Vec<_> = runs.chunks(share).map(spawn).collect::<io::Result<_>>()?;
-            let mut found = Vec::new();
-            for thread in threads {
-                found.extend(thread.join().expect("a read does not panic")?);
-            }
-            Ok(found)
-        })
+        in_parallel(&self.files.store, runs, |run| read(run)).collect()
     }
 
     /// Up to `limit` transactions from a stored one on, and at least that one.
     pub fn stored_entries(&self, from: Seq, limit: usize) -> io::Result<Vec<ExecutedBundle>> {
-        transactions::read(&transactions::open(&self.files, self.catalog.file_of(from))?, from, limit)
+        transactions::read(&self.file_of(from)?.0, from, limit)
+    }
+
+    /// The file that holds a stored transaction, and the span that the index was made from.
+    fn file_of(&self, seq: Seq) -> io::Result<(FileReader, Span)> {
+        let span = self.catalog.file_span(seq).expect("the transaction is stored");
+        Ok((transactions::open(&self.files, span.first)?, span))
     }
 
     /// The first transaction that has a reference.
@@ -108,10 +97,8 @@ impl Snapshot {
 
     /// Fails unless the file of a stored transaction has all the rows that the index was made from.
     fn check_file_is_whole(&self, seq: Seq) -> io::Result<()> {
-        let first = self.catalog.file_of(seq);
-        let file = transactions::open(&self.files, first)?;
-        let next = Seq(first.0 + file.row_count());
-        if next <= self.catalog.stored() && self.catalog.file_of(next) == first {
+        let (file, span) = self.file_of(seq)?;
+        if span.first.0 + file.row_count() <= span.last.0 {
             return Err(damaged(
                 file.key(),
                 "a shorter one replaced it; is the store's If-None-Match atomic?",

@@ -6,7 +6,9 @@ use std::{
 };
 
 use keelhaul_clearing::{AccountId, Operation, Seq};
-use keelhaul_protocol::history::ExecutedBundle;
+use keelhaul_protocol::history::{Entry, ExecutedBundle};
+
+use crate::index::Span;
 
 /// A bundle of the tail. Workers share it.
 #[derive(Debug)]
@@ -52,7 +54,7 @@ impl Unstored {
 }
 
 /// Consecutive bundles, the first of which holds the first transaction that is not stored.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Tail {
     bundles: VecDeque<Arc<Unstored>>,
     size_bytes: usize,
@@ -62,7 +64,7 @@ pub(crate) struct Tail {
 
 impl Tail {
     /// An empty one, which waits for what follows a transaction.
-    pub fn after(end: Seq) -> Self {
+    pub fn empty_after(end: Seq) -> Self {
         Self { end, ..Self::default() }
     }
 
@@ -74,10 +76,18 @@ impl Tail {
         self.size_bytes
     }
 
-    /// The transaction with which it reached a size, if it has.
-    pub fn filled_at(&self, size_bytes: usize) -> Option<Seq> {
-        // Nothing is added to a tail that is full, so only its last bundle can have filled it.
-        self.bundles.back().filter(|_| self.size_bytes >= size_bytes).map(|last| last.bundle.last())
+    /// The transaction with which what follows `stored` reached a size, if it has.
+    pub fn filled_at(&self, stored: Seq, size_bytes: usize) -> Option<Seq> {
+        // Nothing is added to a tail that is full, so only its last bundle can have filled it, and only with all the others.
+        (self.size_bytes >= size_bytes && self.bundles.front()?.bundle.last() > stored).then_some(self.end)
+    }
+
+    /// The entries of a span that it holds.
+    pub fn entries(&self, Span { first, last }: Span) -> impl Iterator<Item = Entry<'_>> {
+        assert!(self.bundles[0].bundle.first <= first && last <= self.end, "the tail holds the span");
+        let later = self.bundles.range(self.bundles.partition_point(|it| it.bundle.last() < first)..);
+        let entries = later.flat_map(|unstored| unstored.bundle.entries());
+        entries.skip_while(move |entry| entry.seq < first).take_while(move |entry| entry.seq <= last)
     }
 
     /// Adds a bundle if it holds the next transaction.
@@ -96,7 +106,7 @@ impl Tail {
         }
         // The store may have passed the tail, or have lost what lay before it.
         if self.bundles.front().is_none_or(|oldest| oldest.bundle.first.0 > stored.0 + 1) {
-            *self = Self::after(stored);
+            *self = Self::empty_after(stored);
         }
     }
 

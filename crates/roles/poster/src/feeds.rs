@@ -161,6 +161,12 @@ impl BodyFeed {
         self.archives.next_wake(now)
     }
 
+    pub fn check_invariants(&self) {
+        let encoded = self.unfetched.0 - self.transactions.len() as u64;
+        assert!(self.encoder.done().seq.0 < encoded, "the stream holds only what was fetched");
+        assert!(self.queue.headers.front().is_none_or(|first| first.number.0 == self.queue.first));
+    }
+
     fn feed(&mut self, header: &Header) -> Result<(), BodyMismatch> {
         while let Some(transaction) = self.transactions.pop_front() {
             if self.encoder.push(header, transaction)? {

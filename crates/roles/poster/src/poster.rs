@@ -236,6 +236,19 @@ impl Node for Poster {
         Ok(wake.min(self.poll_ledger(io)).min(self.announce_timer.next()))
     }
 
+    fn check_invariants(&self) {
+        self.bodies.check_invariants();
+        if let Some(SettlementProgress { released, finalized, published, anchored, .. }) = self.progress {
+            assert!(
+                [released, finalized, published, anchored].is_sorted(),
+                "no stage is ahead of the one before"
+            );
+        }
+        if let Some(LedgerView { finalized, included, tip, .. }) = &self.watcher.view {
+            assert!([finalized, included, tip].is_sorted_by_key(|marks| marks.cursor.offset));
+        }
+    }
+
     fn report(&self) -> Report {
         let encoder = &self.bodies.encoder;
         let objection = self.fork_checker.objection();

@@ -20,7 +20,7 @@ const REPLY_BYTES_MAX: usize = 3 << 20;
 /// Sending a full reply and storing it take longer than that, so an archive may have this many on their way.
 const REPLIES_IN_FLIGHT_MAX: usize = 4;
 /// Readers are in no hurry, and fewer messages leave more time for executing.
-const REPLY_GAP: Duration = Duration::from_millis(8);
+const REPLY_GAP: Duration = Duration::from_millis(20);
 /// About what a block and a request take in memory, besides their packed contents.
 const BLOCK_OVERHEAD_BYTES: usize = 400;
 const REQUEST_OVERHEAD_BYTES: usize = 128;

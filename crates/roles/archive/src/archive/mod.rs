@@ -85,6 +85,7 @@ impl Archive {
         Ok(Self {
             id,
             topology: topology.clone(),
+            compactor: Compactor::new(&files),
             files,
             disk_watch,
             storage,
@@ -93,7 +94,6 @@ impl Archive {
             root_collector: RootCollector::new(topology),
             contradiction_log: LogLimiter::default(),
             server: Server::default(),
-            compactor: Compactor::new(),
             backup: Backup::new(id, &destination.store, topology.slot),
             scrub: Scrub::default(),
             refill: Refill::new(destination.store.clone()),
@@ -294,7 +294,7 @@ impl Archive {
             self.storage.checkpoints.replace(manifest, now);
             self.checkpoint_count += 1;
         }
-        Ok(self.compactor.due(now))
+        Ok(self.compactor.task.due(now))
     }
 }
 
@@ -345,6 +345,17 @@ impl Node for Archive {
         self.peers = Peers::new(self.id, topology);
         self.block_fetcher = BlockFetcher::new(self.id, topology);
         self.root_collector = RootCollector::new(topology);
+    }
+
+    fn check_invariants(&self) {
+        self.storage.check_invariants();
+        let (confirmed, snapshot) = (self.backup.confirmed, self.backup.snapshot);
+        assert!(
+            confirmed.headers <= confirmed.position.batch,
+            "no header is in the backup before its transactions"
+        );
+        assert!(self.backup.previous_snapshot <= snapshot.index);
+        self.history.historian.check_invariants();
     }
 
     fn report(&self) -> Report {

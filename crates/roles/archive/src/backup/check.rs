@@ -1,13 +1,17 @@
-//! One check of the whole backup against an archive's files, in small steps.
+//! Checking the whole backup against the archive's files, over and over, while the archive can still mend it.
 //!
-//! It reads every piece in order, then the newest snapshot, and then every page of headers. What is missing or
+//! A check reads every piece in order, then the newest snapshot, and then every page of headers. What is missing or
 //! damaged it uploads again from the archive's files, except for a snapshot, which is replaced by a fresh one. On the
 //! way it deletes what the archive has pruned.
 
-use std::{collections::VecDeque, io, ops::Range};
+use std::{
+    io,
+    sync::{Arc, Mutex, MutexGuard},
+};
 
-use keelhaul_protocol::{archive::BackupEnd, log::LogIndex, settlement::BatchNumber};
-use keelhaul_store::{SharedStore, VenueStore};
+use keelhaul_disk::{Task, pause};
+use keelhaul_protocol::{Report, Time, archive::BackupEnd, log::LogIndex, settlement::BatchNumber};
+use keelhaul_store::{SharedStore, Store, VenueStore, if_intact};
 
 use super::{
     JobError,
@@ -15,98 +19,175 @@ use super::{
     snapshot::Snapshot,
     upload::add_piece,
 };
-use crate::{files::Files, storage::segment::Segment};
+use crate::{
+    files::Files,
+    scrub::{PAUSE, STEP_PERIOD},
+    storage::{Storage, segment::Segment},
+};
 
-/// What a check has found so far.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Findings {
+/// A check rests after reading this much, when uncompressed. That makes 4 MiB a second.
+const STEP_BYTES: usize = 400 << 10;
+/// A store may charge for each object, so none counts for less.
+const OBJECT_BYTES_MIN: usize = STEP_BYTES / 8;
+
+/// What the archive and a check under way tell each other.
+#[derive(Default)]
+struct Notes {
+    /// How far the archive has pruned its history.
+    pruned: LogIndex,
     /// Objects that were missing or damaged. Several pieces in a row count as one.
-    pub damage_count: u64,
-    /// Those of them that the archive could not upload again.
-    pub hole_count: u64,
-    pub is_snapshot_damaged: bool,
+    damage_count: u64,
+    /// Those of them in the present check that the archive could not upload again.
+    hole_count: u64,
+    is_snapshot_damaged: bool,
 }
 
-pub(super) struct Check {
-    backup: SharedStore,
+fn lock(notes: &Mutex<Notes>) -> MutexGuard<'_, Notes> {
+    notes.lock().expect("nothing panics while it holds the notes")
+}
+
+pub(super) struct Checker {
     store: VenueStore,
-    /// The archive's segments when the check began, and the backup's end and newest snapshot then.
+    task: Task<Result<(), JobError>>,
+    notes: Arc<Mutex<Notes>>,
+    resume_at: Time,
+    check_count: u64,
+    /// As many as the last whole check found, or more if a later one has.
+    hole_count: u64,
+}
+
+impl Checker {
+    pub fn new(store: VenueStore) -> Self {
+        let task = Task::new("backup-checker", store.is_simulated());
+        Self { store, task, notes: Arc::default(), resume_at: Time::ZERO, check_count: 0, hole_count: 0 }
+    }
+
+    /// Whether it has found the newest snapshot damaged, since this was last asked.
+    pub fn take_snapshot_damage(&mut self) -> bool {
+        std::mem::take(&mut lock(&self.notes).is_snapshot_damaged)
+    }
+
+    /// Keeps the checks going, and says when to be called again. A new one reaches to `end` and `snapshot`.
+    pub fn advance(
+        &mut self,
+        (end, snapshot): (BackupEnd, LogIndex),
+        storage: &Storage,
+        files: &Files,
+        now: Time,
+    ) -> io::Result<Time> {
+        if storage.position().index < end.position.index || end == BackupEnd::default() {
+            return Ok(Time::MAX);
+        }
+        // An archive that could not refill all of its history has not pruned the rest, and it must stay.
+        lock(&self.notes).pruned = if storage.is_short { LogIndex(0) } else { storage.floor().index };
+        let (outcome, hole_count) = (self.task.poll(now), lock(&self.notes).hole_count);
+        self.hole_count = self.hole_count.max(hole_count);
+        match outcome {
+            Some(Ok(())) => (self.check_count, self.hole_count) = (self.check_count + 1, hole_count),
+            // The next check begins afresh, and the uploader says what is wrong with the store.
+            Some(Err(JobError::Store(error))) => tracing::debug!(%error, "cannot check the backup"),
+            Some(Err(JobError::Fatal(error))) => return Err(error),
+            None if self.task.is_busy() => self.resume_at = now + PAUSE,
+            None if now < self.resume_at => {}
+            None => {
+                (lock(&self.notes).hole_count, self.resume_at) = (0, now + PAUSE);
+                let check = Check {
+                    backup: self.store.backup(),
+                    files: files.share(),
+                    notes: self.notes.clone(),
+                    segments: storage.segments().map(Segment::without_indexes).collect(),
+                    end,
+                    covered: BackupEnd::default(),
+                    unreadable: Vec::new(),
+                    read_bytes: 0,
+                };
+                self.task.start(check.run(self.store.clone(), snapshot));
+            }
+        }
+        Ok(self.task.due(now))
+    }
+
+    pub fn report(&self, report: Report) -> Report {
+        let damage_count = lock(&self.notes).damage_count;
+        report
+            .not_ready_if(
+                self.hole_count > 0,
+                "the backup has a hole that it cannot mend, and its log names the objects",
+            )
+            .counter("backup_checks_total", "Checks of the whole backup that ended.", self.check_count)
+            .counter("backup_damage_total", "Objects of the backup found missing or damaged.", damage_count)
+            .gauge("backup_holes", "Those that this archive could not store again.", self.hole_count)
+    }
+}
+
+struct Check {
+    backup: SharedStore,
+    /// Each object gets a fresh handle, since an old one may reach a file that has been deleted and made anew.
+    files: Files,
+    notes: Arc<Mutex<Notes>>,
+    /// The archive's segments when the check began, and the backup's end then.
     segments: Vec<Segment>,
     end: BackupEnd,
-    /// That snapshot, until its description is read.
-    snapshot: Option<LogIndex>,
-    /// The pieces that are yet to be read, once they are listed.
-    pieces: Option<VecDeque<Place>>,
     /// The backup has no gap up to here, but for those that were counted.
     covered: BackupEnd,
     /// The pieces since the last intact one, to be deleted when others have taken their place.
     unreadable: Vec<Place>,
-    /// The description, with the parts that are yet to be read.
-    unread: Option<Snapshot>,
-    pages: Range<u64>,
-    pub findings: Findings,
-    /// How much it has read from the store, when uncompressed.
-    pub read_bytes: u64,
+    /// How much it has read since it last rested.
+    read_bytes: usize,
 }
 
 impl Check {
-    pub fn new(store: &VenueStore, segments: Vec<Segment>, end: BackupEnd, snapshot: LogIndex) -> Self {
-        let pages = 0..end.headers.0 / PAGE_HEADERS;
-        Self {
-            backup: store.backup(),
-            store: store.clone(),
-            segments,
-            end,
-            snapshot: Some(snapshot).filter(|&index| index > LogIndex(0)),
-            pieces: None,
-            // The pieces are needed only for the headers that follow the pages.
-            covered: BackupEnd { headers: BatchNumber(pages.end * PAGE_HEADERS), ..BackupEnd::default() },
-            unreadable: Vec::new(),
-            unread: None,
-            pages,
-            findings: Findings::default(),
-            read_bytes: 0,
+    async fn run(mut self, store: VenueStore, snapshot: LogIndex) -> Result<(), JobError> {
+        // The pieces are needed only for the headers that follow the pages.
+        let (end, page_count) = (Place::of(&self.end), self.end.headers.0 / PAGE_HEADERS);
+        self.covered.headers = BatchNumber(page_count * PAGE_HEADERS);
+        self.pass_over_pruned()?;
+        let mut pieces = Place::list(&*self.backup)?;
+        pieces.retain(|&place| place <= end);
+        // The newest piece stays, since it says where the backup ends.
+        let is_unneeded =
+            |place: &mut Place| place.history < self.covered.next && place.headers <= self.covered.headers;
+        pieces.extract_if(.., is_unneeded).try_for_each(|place| self.backup.delete(&place.key()))?;
+        Snapshot::delete_before(&*self.backup, self.covered.next.0)?;
+        for place in pieces {
+            self.check_piece(place)?;
+            self.rest().await;
         }
-    }
-
-    /// Deals with one object, and says whether there may be more. The archive has `pruned` its history up to there.
-    pub fn step(&mut self, files: &mut Files, pruned: LogIndex) -> Result<bool, JobError> {
-        let Some(pieces) = &mut self.pieces else {
-            self.begin(pruned)?;
-            return Ok(true);
-        };
-        if let Some(place) = pieces.pop_front() {
-            self.check_piece(place, files, pruned)?;
-        } else if !Place::of(&self.covered).covers(Place::of(&self.end)) {
-            self.close_gap(Place::of(&self.end), files, pruned)?;
-        } else if self.snapshot.is_some() || self.unread.is_some() {
-            self.check_snapshot()?;
-        } else if let Some(page) = self.pages.next() {
-            self.check_page(page, files)?;
-        } else {
-            return Ok(false);
+        if !Place::of(&self.covered).covers(end) {
+            self.close_gap(end)?;
         }
-        Ok(true)
-    }
-
-    fn begin(&mut self, pruned: LogIndex) -> io::Result<()> {
-        self.pass_over_pruned(pruned)?;
-        let mut pieces = VecDeque::new();
-        for place in Place::list(&*self.backup)?.into_iter().filter(|&place| place <= Place::of(&self.end)) {
-            // The newest piece stays, since it says where the backup ends.
-            if place.history < self.covered.next && place.headers <= self.covered.headers {
-                self.backup.delete(&place.key())?;
-            } else {
-                pieces.push_back(place);
+        // It may have been deleted since, if the archives have pruned beyond it.
+        if snapshot > LogIndex(0)
+            && !self.is_intact(&store, snapshot).await?
+            && snapshot >= layout::start(&*self.backup)?
+        {
+            tracing::warn!("the newest snapshot is missing or damaged, so a fresh one will be stored");
+            let mut notes = lock(&self.notes);
+            (notes.damage_count, notes.is_snapshot_damaged) = (notes.damage_count + 1, true);
+        }
+        for page in 0..page_count {
+            let (key, files) = (layout::page_key(page), &mut self.files.share());
+            match if_intact(self.backup.get(&key))? {
+                Some(bytes) => _ = Stretch::of_page(page, &bytes).compare(files)?,
+                None => self.note_damage(&key, layout::put_page(&*self.backup, page, files)?),
             }
+            self.rest().await;
         }
-        self.pieces = Some(pieces);
-        Snapshot::delete_before(&*self.backup, self.covered.next.0)
+        Ok(())
+    }
+
+    /// Follows each object.
+    async fn rest(&mut self) {
+        self.read_bytes += OBJECT_BYTES_MIN;
+        if self.read_bytes >= STEP_BYTES {
+            pause(STEP_PERIOD * (std::mem::take(&mut self.read_bytes) / STEP_BYTES) as u32).await;
+        }
     }
 
     /// What any archive has pruned is no longer needed. That is marked before it is deleted, so it is never missed.
-    fn pass_over_pruned(&mut self, pruned: LogIndex) -> io::Result<()> {
-        let (start, pruned) = (layout::start(&*self.backup)?, pruned.min(self.end.next.0));
+    fn pass_over_pruned(&mut self) -> io::Result<()> {
+        let pruned = lock(&self.notes).pruned.min(self.end.next.0);
+        let start = layout::start(&*self.backup)?;
         if pruned > start {
             layout::mark_start(&*self.backup, pruned)?;
         }
@@ -114,16 +195,17 @@ impl Check {
         Ok(())
     }
 
-    fn check_piece(&mut self, place: Place, files: &mut Files, pruned: LogIndex) -> Result<(), JobError> {
+    fn check_piece(&mut self, place: Place) -> Result<(), JobError> {
         let Some(piece) = Piece::get(&*self.backup, place)? else {
             self.unreadable.push(place);
             return Ok(());
         };
-        for stretch in piece.stretches() {
-            stretch.compare(files)?;
-            self.read_bytes += stretch.bytes.len() as u64;
-        }
-        self.close_gap(piece.start, files, pruned)?;
+        piece
+            .stretches()
+            .iter()
+            .try_for_each(|stretch| stretch.compare(&mut self.files.share()).map(drop))?;
+        self.read_bytes += piece.history.len();
+        self.close_gap(piece.start)?;
         self.cover(place);
         self.covered.position = piece.end.position;
         Ok(())
@@ -135,22 +217,20 @@ impl Check {
     }
 
     /// Uploads whatever the backup lacks before a place.
-    fn close_gap(&mut self, until: Place, files: &mut Files, pruned: LogIndex) -> Result<(), JobError> {
+    fn close_gap(&mut self, until: Place) -> Result<(), JobError> {
         // Since the pieces were listed, others may have deleted those that are no longer needed, or have added some.
         if !Place::of(&self.covered).covers(until) {
-            self.pass_over_pruned(pruned)?;
+            self.pass_over_pruned()?;
             self.covered.headers = self.covered.headers.max(layout::last_in_pages(&*self.backup)?);
         }
         if !Place::of(&self.covered).covers(until) && !self.unreadable.contains(&until) {
-            self.check_piece(until, files, pruned)?;
+            self.check_piece(until)?;
         }
         if !Place::of(&self.covered).covers(until) {
-            let is_mended = self.upload(until, files)?;
+            let is_mended = self.upload(until)?;
             self.note_damage(&until.key(), is_mended);
             self.cover(until);
-            if !is_mended {
-                self.unreadable.clear();
-            }
+            self.unreadable.retain(|_| is_mended);
         }
         for place in std::mem::take(&mut self.unreadable) {
             if Piece::get(&*self.backup, place)?.is_none() {
@@ -161,12 +241,12 @@ impl Check {
     }
 
     /// The last piece that it makes has the key that the one before `until` had. False if the files cannot give all.
-    fn upload(&self, until: Place, files: &mut Files) -> io::Result<bool> {
+    fn upload(&self, until: Place) -> io::Result<bool> {
         let (next, headers) = (self.covered.next.min(until.history), self.covered.headers.min(until.headers));
         let mut end = BackupEnd { next, headers, ..self.covered };
         while Place::of(&end) != until {
             let segment = self.segments.iter().find(|segment| segment.start.index == end.next.0);
-            match add_piece(&*self.backup, files, segment, end, until)? {
+            match add_piece(&*self.backup, &mut self.files.share(), segment, end, until)? {
                 Some(later) => end = later,
                 None => return Ok(false),
             }
@@ -174,55 +254,26 @@ impl Check {
         Ok(true)
     }
 
-    fn check_snapshot(&mut self) -> io::Result<()> {
-        let is_intact = if let Some(index) = self.snapshot.take() {
-            // It may have been deleted since, if the archives have pruned beyond it.
-            self.unread = Snapshot::get(&*self.backup, index)?;
-            match &self.unread {
-                Some(snapshot) => snapshot.is_published(&self.store)?,
-                None => index < layout::start(&*self.backup)?,
+    async fn is_intact(&mut self, store: &VenueStore, snapshot: LogIndex) -> io::Result<bool> {
+        let Some(snapshot) = Snapshot::get(&*self.backup, snapshot)? else { return Ok(false) };
+        for part in &snapshot.parts {
+            if snapshot.read(store, part)?.is_none() {
+                return Ok(false);
             }
-        } else if let Some(mut snapshot) = self.unread.take()
-            && let Some(part) = snapshot.parts.pop()
-        {
-            self.read_bytes += keelhaul_snapshot::PART_BYTES as u64;
-            let is_intact = snapshot.read(&self.store, &part)?.is_some()
-                || snapshot.position.index < layout::start(&*self.backup)?;
-            self.unread = Some(snapshot);
-            is_intact
-        } else {
-            true
-        };
-        if !is_intact {
-            tracing::warn!("the newest snapshot is missing or damaged, so a fresh one will be stored");
-            self.findings.damage_count += 1;
-            self.findings.is_snapshot_damaged = true;
-            self.unread = None;
+            self.read_bytes += keelhaul_snapshot::PART_BYTES;
+            self.rest().await;
         }
-        Ok(())
+        snapshot.is_published(store)
     }
 
-    fn check_page(&mut self, page: u64, files: &mut Files) -> Result<(), JobError> {
-        let key = layout::page_key(page);
-        match layout::if_intact(self.backup.get(&key))? {
-            Some(bytes) => {
-                _ = Stretch::of_headers(BatchNumber(page * PAGE_HEADERS), &bytes).compare(files)?
-            }
-            None => self.note_damage(&key, layout::put_page(&*self.backup, page, files)?),
-        }
-        Ok(())
-    }
-
-    fn note_damage(&mut self, key: &str, is_mended: bool) {
-        self.findings.damage_count += 1;
-        self.findings.hole_count += u64::from(!is_mended);
+    fn note_damage(&self, key: &str, is_mended: bool) {
+        let mut notes = lock(&self.notes);
+        notes.damage_count += 1;
+        notes.hole_count += u64::from(!is_mended);
         if is_mended {
             tracing::warn!(key, "an object of the backup was missing or damaged, and is stored again");
         } else {
-            tracing::error!(
-                key,
-                "an object of the backup is missing or damaged, and this archive lacks it too"
-            );
+            tracing::error!(key, "an object of the backup is missing or damaged, and so is this archive's");
         }
     }
 }

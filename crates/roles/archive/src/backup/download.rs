@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex, settlement::BatchNumber};
-use keelhaul_store::{SharedStore, VenueStore};
+use keelhaul_store::{SharedStore, VenueStore, if_intact, in_parallel};
 
 use super::{
     JobError,
@@ -56,10 +56,10 @@ impl Download<'_> {
             wanted.extend((!self.holds(layout::page_extent(page))?).then_some(page));
         }
         let backup = self.backup.clone();
-        let read = |&page: &u64| layout::if_intact(backup.get(&layout::page_key(page)));
-        for (&page, bytes) in wanted.iter().zip(layout::read_all(&*backup, &wanted, read)) {
+        let read = |&page: &u64| if_intact(backup.get(&layout::page_key(page)));
+        for (&page, bytes) in wanted.iter().zip(in_parallel(&*backup, &wanted, read)) {
             match bytes? {
-                Some(bytes) => self.write(&Stretch::of_headers(BatchNumber(page * PAGE_HEADERS), &bytes))?,
+                Some(bytes) => self.write(&Stretch::of_page(page, &bytes))?,
                 None => tracing::warn!(page, "passing over a page of headers that is missing or damaged"),
             }
         }
@@ -80,7 +80,7 @@ impl Download<'_> {
 
         let backup = self.backup.clone();
         for (end, piece) in
-            wanted.iter().zip(layout::read_all(&*backup, &wanted, |&end| Piece::get(&*backup, end)))
+            wanted.iter().zip(in_parallel(&*backup, &wanted, |&end| Piece::get(&*backup, end)))
         {
             match piece? {
                 Some(piece) => self.take(piece)?,

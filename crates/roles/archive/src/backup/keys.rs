@@ -6,12 +6,9 @@
 
 use std::{io, time::Duration};
 
-use keelhaul_disk::Worker;
-use keelhaul_protocol::{Hash, Time, keys::KeyGrant};
-use keelhaul_sequencing::Registry;
-use keelhaul_store::{Object, SharedStore, Store, VenueStore};
-
-use super::{SLOW_POLL_PERIOD, layout};
+use keelhaul_disk::pause;
+use keelhaul_protocol::{Hash, keys::KeyGrant};
+use keelhaul_store::{Object, SharedStore, Store, VenueStore, if_intact};
 
 const FOLDER: &str = "keys";
 const RETRY_PERIOD: Duration = Duration::from_secs(1);
@@ -23,63 +20,29 @@ type Change = (Hash, Option<KeyGrant>);
 pub fn stored_keys(store: &VenueStore) -> io::Result<Vec<Result<Change, String>>> {
     let objects = store.private();
     let read = |Object { key, .. }| {
-        let bytes = layout::if_intact(objects.get(&key))?;
+        let bytes = if_intact(objects.get(&key))?;
         Ok(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or(key))
     };
     objects.list(FOLDER)?.into_iter().map(read).collect()
 }
 
-fn store_missing(objects: &dyn Store, changes: Vec<Change>) -> io::Result<()> {
+/// Goes on until the store has all these changes. The uploader of the pieces reports a store that fails.
+pub(super) async fn store_keys(objects: SharedStore, changes: Vec<Change>) {
+    while store_missing(&*objects, &changes).is_err() {
+        pause(RETRY_PERIOD).await;
+    }
+}
+
+fn store_missing(objects: &dyn Store, changes: &[Change]) -> io::Result<()> {
     let stored = objects.list(FOLDER)?;
-    for change @ (id, grant) in &changes {
-        let key = format!(
-            "{FOLDER}/{}.{}",
-            blake3::Hash::from(*id),
-            if grant.is_some() { "added" } else { "revoked" }
-        );
+    for change @ (id, grant) in changes {
+        let event = if grant.is_some() { "added" } else { "revoked" };
+        let key = format!("{FOLDER}/{}.{event}", blake3::Hash::from(*id));
         if stored.binary_search_by(|object| object.key.cmp(&key)).is_err() {
-            objects
-                .put(&key, postcard::to_stdvec(change).expect("encoding into memory cannot fail").into())?;
+            objects.put(&key, postcard::to_stdvec(change).map_err(io::Error::other)?.into())?;
         }
     }
     Ok(())
-}
-
-pub(super) struct KeyUploader {
-    objects: SharedStore,
-    worker: Worker<io::Result<u64>>,
-    /// The version of the keys up to which the store has all changes.
-    stored_version: u64,
-    retry_at: Time,
-}
-
-impl KeyUploader {
-    pub fn new(store: &VenueStore) -> Self {
-        Self {
-            objects: store.private(),
-            worker: Worker::new("keys"),
-            stored_version: 0,
-            retry_at: Time::ZERO,
-        }
-    }
-
-    /// Keeps the worker going, and says when to be called again.
-    pub fn advance(&mut self, registry: &Registry, now: Time) -> io::Result<Time> {
-        match self.worker.poll() {
-            Some(Ok(version)) => self.stored_version = version,
-            // The uploader of the pieces reports a store that fails.
-            Some(Err(_)) => self.retry_at = now + RETRY_PERIOD,
-            None => {}
-        }
-        let version = registry.keys_version();
-        if version > self.stored_version && now >= self.retry_at && !self.worker.is_busy() {
-            let (objects, changes) = (self.objects.clone(), registry.keys());
-            self.worker.start_job(objects.is_simulated(), move || {
-                store_missing(&*objects, changes).map(|()| version)
-            })?;
-        }
-        Ok(if self.worker.is_busy() { now + SLOW_POLL_PERIOD } else { Time::MAX })
-    }
 }
 
 #[test]

@@ -9,7 +9,7 @@
 //! Each piece begins where another ends, so a missing one shows as a gap. Two archives that upload at once may make
 //! pieces that overlap, which does no harm, since their files are alike to the byte.
 
-use std::{io, thread};
+use std::io;
 
 use bytes::Bytes;
 use keelhaul_protocol::{
@@ -17,7 +17,7 @@ use keelhaul_protocol::{
     log::LogIndex,
     settlement::BatchNumber,
 };
-use keelhaul_store::Store;
+use keelhaul_store::{Store, if_intact};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::JobError;
@@ -36,8 +36,6 @@ pub(super) const PAGE_HEADERS: u64 = 256;
 const VERSION: u8 = 2;
 /// The fastest usual level. Higher ones save little more of a history file.
 const COMPRESSION_LEVEL: i32 = 1;
-/// A distant store answers in tens of milliseconds, and a day's backup has 86,400 pieces.
-pub(super) const PARALLEL_READS: usize = 16;
 
 /// A place in the backup: a history file with an offset in that, and the last batch that has its header.
 /// Places are in the order of their keys.
@@ -98,9 +96,10 @@ impl Piece {
     /// Its history and its headers, each with where it belongs in an archive's files.
     pub fn stretches(&self) -> [Stretch<'_>; 2] {
         let (segment, offset) = self.start.history;
+        let headers_offset = batches::headers_through(self.start.headers).end;
         [
             Stretch { file: ArchiveFile::History(segment), offset, bytes: &self.history },
-            Stretch::of_headers(self.start.headers, &self.headers),
+            Stretch { file: ArchiveFile::Headers, offset: headers_offset, bytes: &self.headers },
         ]
     }
 }
@@ -113,8 +112,8 @@ pub(super) struct Stretch<'a> {
 }
 
 impl<'a> Stretch<'a> {
-    pub fn of_headers(after: BatchNumber, bytes: &'a [u8]) -> Self {
-        Self { file: ArchiveFile::Headers, offset: batches::headers_through(after).end, bytes }
+    pub fn of_page(page: u64, bytes: &'a [u8]) -> Self {
+        Self { file: ArchiveFile::Headers, offset: page_extent(page).offset, bytes }
     }
 
     /// Says whether an archive's file holds all these records already. Each carries the log's hash, so if the file has
@@ -197,34 +196,6 @@ pub(super) fn get<T: DeserializeOwned>(backup: &dyn Store, key: &str) -> io::Res
     match zstd::decode_all(&object[..])?.strip_prefix(&[VERSION]).map(postcard::from_bytes) {
         Some(Ok(value)) => Ok(Some(value)),
         _ => Err(io::Error::other(format!("{key} in the backup is of another version's format"))),
-    }
-}
-
-/// Reads many objects, several at a time, and gives the results in order.
-pub(super) fn read_all<K: Sync, T: Send>(
-    store: &dyn Store,
-    keys: &[K],
-    read: impl Fn(&K) -> T + Sync,
-) -> impl Iterator<Item = T> {
-    let is_simulated = store.is_simulated();
-    keys.chunks(PARALLEL_READS).flat_map(move |keys| {
-        if is_simulated {
-            return keys.iter().map(&read).collect::<Vec<_>>();
-        }
-        thread::scope(|scope| {
-            let reads: Vec<_> = keys.iter().map(|key| scope.spawn(|| read(key))).collect();
-            reads.into_iter().map(|read| read.join().expect("a read does not panic")).collect()
-        })
-    })
-}
-
-/// Tells an object that is missing or damaged from a store that fails.
-pub(super) fn if_intact<T>(read: io::Result<T>) -> io::Result<Option<T>> {
-    match read {
-        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) => {
-            Ok(None)
-        }
-        other => other.map(Some),
     }
 }
 

@@ -11,11 +11,10 @@
 //! 3. The backup counts only as far as this archive has *confirmed* it, by finding its hash in its own files. One
 //!    that finds another hash stops.
 //!
-//! The `uploader` adds to it, the `checker` finds and mends its damage, and a `refill` reads it back. A recovery
+//! The `uploader` adds to it, a `check` finds and mends its damage, and a `refill` reads it back. A recovery
 //! reads it through `salvage`, and makes the next generation's with `rewrite`.
 
 mod check;
-mod checker;
 mod download;
 mod keys;
 mod layout;
@@ -30,20 +29,19 @@ mod uploader;
 use std::{collections::VecDeque, io, time::Duration};
 
 use keelhaul_clearing::Seq;
+use keelhaul_disk::Task;
 use keelhaul_protocol::{
     NodeId, Report, Time,
     archive::{BackupEnd, Position},
     log::LogIndex,
 };
-use keelhaul_store::VenueStore;
+use keelhaul_store::{Store, VenueStore};
 
 pub(crate) use self::refill::{Refill, Refilled};
-use self::{checker::Checker, keys::KeyUploader, snapshot_uploader::SnapshotUploader, uploader::Uploader};
+use self::{check::Checker, snapshot_uploader::SnapshotUploader, uploader::Uploader};
 pub use self::{keys::stored_keys, rewrite::NewBackup, salvage::check_snapshots};
 use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Storage};
 
-/// How often a worker is looked at if nobody waits for it.
-const SLOW_POLL_PERIOD: Duration = Duration::from_millis(5);
 /// The backup's lag is measured to within this.
 const LAG_STEP: Duration = Duration::from_secs(1);
 
@@ -71,7 +69,10 @@ pub(crate) struct Backup {
     uploader: Uploader,
     snapshots: SnapshotUploader,
     checker: Checker,
-    keys: KeyUploader,
+    store: VenueStore,
+    keys_task: Task<()>,
+    /// The version of the API keys that is stored, or on its way.
+    keys_version: u64,
     /// How far the backup is known to hold this archive's own history.
     pub confirmed: BackupEnd,
     /// An end that the archive is yet to reach. A later one does not replace it, or it might never be reached.
@@ -91,7 +92,9 @@ impl Backup {
             uploader: Uploader::new(id, store.backup(), slot),
             snapshots: SnapshotUploader::new(id, store.clone()),
             checker: Checker::new(store.clone()),
-            keys: KeyUploader::new(store),
+            store: store.clone(),
+            keys_task: Task::new("keys", store.is_simulated()),
+            keys_version: 0,
             confirmed: BackupEnd::default(),
             awaited: None,
             snapshot: Position::default(),
@@ -121,7 +124,7 @@ impl Backup {
     ) -> Result<(), ReadError> {
         self.uploader.poll(now);
         self.snapshots.poll(now);
-        if self.checker.poll(now)? {
+        if self.checker.take_snapshot_damage() {
             self.snapshots.replace(self.snapshot.index);
         }
         self.measure_lag(storage.position().seq, now);
@@ -165,11 +168,16 @@ impl Backup {
         now: Time,
     ) -> io::Result<Time> {
         let may_upload = self.covers(&storage.checkpoints.newest.position);
+        self.keys_task.poll(now);
+        if !self.keys_task.is_busy() && storage.registry.keys_version() > self.keys_version {
+            self.keys_version = storage.registry.keys_version();
+            self.keys_task.start(keys::store_keys(self.store.private(), storage.registry.keys()));
+        }
         let due = [
-            self.snapshots.advance(may_upload, storage, files, now)?,
+            self.snapshots.advance(may_upload, storage, files, now),
             self.uploader.advance(self.confirmed, storage, files, peers, now)?,
             self.checker.advance((self.confirmed, self.snapshot.index), storage, files, now)?,
-            self.keys.advance(&storage.registry, now)?,
+            self.keys_task.due(now),
         ];
         Ok(due.into_iter().fold(Time::MAX, Time::min))
     }

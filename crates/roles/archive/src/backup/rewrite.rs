@@ -18,7 +18,7 @@ use keelhaul_store::VenueStore;
 
 use super::{
     layout::{self, Place},
-    snapshot::SnapshotWriter,
+    snapshot::Snapshot,
     upload::add_piece,
 };
 use crate::{
@@ -126,7 +126,7 @@ impl NewBackup {
         registry.restart_at(position);
         let mut checkpoint = Manifest { position, batch: Some(batch), ..Manifest::default() };
         compaction::write_whole(&mut checkpoint, state, registry, &mut self.files)?;
-        SnapshotWriter::new(self.store, checkpoint).expect("it follows a batch").finish(&mut self.files)?;
+        Snapshot::upload(&self.store, &checkpoint, &mut self.files)?;
         Ok(position)
     }
 }

@@ -3,10 +3,10 @@
 use std::io;
 
 use keelhaul_protocol::{archive::Position, log::LogIndex};
-use keelhaul_store::{Store, VenueStore};
+use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
 
 use super::{
-    layout::{self, PAGE_HEADERS, PARALLEL_READS, Piece, Place},
+    layout::{self, PAGE_HEADERS, Piece, Place},
     snapshot::Snapshot,
 };
 use crate::{
@@ -29,7 +29,7 @@ impl Pieces {
 
     fn get(&self, store: &VenueStore) -> io::Result<Vec<Option<Piece>>> {
         let backup = store.backup();
-        layout::read_all(&*backup, &self.0, |&end| Piece::get(&*backup, end)).collect()
+        in_parallel(&*backup, &self.0, |&end| Piece::get(&*backup, end)).collect()
     }
 }
 
@@ -43,7 +43,7 @@ pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
     let (backup, mut remains) = (store.backup(), Remains::new(Origin::Backup(store.clone())));
     remains.checkpoints = list_snapshots(&*backup)?;
     let (places, mut covered) = (Place::list(&*backup)?, (layout::start(&*backup)?, 0));
-    for pieces in places.chunks(PARALLEL_READS).map(|places| Pieces(places.to_vec())) {
+    for pieces in places.chunks(PARALLEL_CALLS).map(|places| Pieces(places.to_vec())) {
         for (place, piece) in pieces.0.iter().zip(pieces.get(store)?) {
             let Some(piece) = piece else {
                 // A live venue may just have pruned it.
@@ -66,8 +66,8 @@ pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
     // The pages may have outlived all the pieces.
     let expected = places.iter().map(|place| place.headers.0 / PAGE_HEADERS).max().unwrap_or(0);
     let pages: Vec<_> = (0..expected.max(layout::page_count(&*backup)?)).collect();
-    let read = |&page: &u64| layout::if_intact(backup.get(&layout::page_key(page)));
-    for (&page, bytes) in pages.iter().zip(layout::read_all(&*backup, &pages, read)) {
+    let read = |&page: &u64| if_intact(backup.get(&layout::page_key(page)));
+    for (&page, bytes) in pages.iter().zip(in_parallel(&*backup, &pages, read)) {
         match bytes? {
             Some(bytes) => remains.take_headers(layout::page_extent(page).offset, &bytes),
             None => remains.flaws.push(format!("{} is missing or damaged", layout::page_key(page))),
@@ -99,9 +99,8 @@ pub fn check_snapshots(store: &VenueStore) -> io::Result<Vec<String>> {
             damaged.push(index);
             continue;
         };
-        let parts = layout::read_all(store, &snapshot.parts, |part| {
-            snapshot.read(store, part).map(|it| it.is_some())
-        });
+        let parts =
+            in_parallel(store, &snapshot.parts, |part| snapshot.read(store, part).map(|it| it.is_some()));
         if parts.collect::<io::Result<Vec<_>>>()?.contains(&false) || !snapshot.is_published(store)? {
             damaged.push(index);
         }

@@ -12,25 +12,17 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use keelhaul_clearing::{Packed, Write};
-use keelhaul_protocol::{
-    archive::{ArchiveFile, Position},
-    log::LogIndex,
-};
+use keelhaul_protocol::{archive::Position, log::LogIndex};
 use keelhaul_snapshot::{self as public, PART_BYTES, SnapshotSource};
-use keelhaul_store::{SharedStore, Store, VenueStore};
+use keelhaul_store::{SharedStore, Store, VenueStore, if_intact, in_parallel};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    JobError,
-    layout::{self, if_intact},
-};
+use super::{JobError, layout};
 use crate::{
     files::Files,
-    records,
     storage::{
         batches::Batch,
-        checkpoint::{Chunk, Manifest, Section},
+        checkpoint::{Manifest, Section},
     },
 };
 
@@ -54,11 +46,8 @@ pub(crate) enum Part {
     Registry(String),
 }
 
-/// One record of a state file.
-pub(crate) enum Record {
-    Writes(Section, Packed<Write>),
-    Registry(Bytes),
-}
+/// What a part holds: chunks of the state, or else pages of the registry.
+type Contents = (Vec<public::Chunk>, Vec<Bytes>);
 
 fn key(index: LogIndex) -> String {
     format!("{FOLDER}/{:020}", index.0)
@@ -97,18 +86,13 @@ impl Snapshot {
         Ok(if_intact(source.newest_through(manifest.batch()))?.flatten() == Some(manifest))
     }
 
-    /// The records in one of its parts, unless that is missing or damaged.
-    pub fn read(&self, store: &VenueStore, part: &Part) -> io::Result<Option<Vec<Record>>> {
-        let record = |chunk| match chunk {
-            public::Chunk::Catalog(writes) => Record::Writes(Section::Catalog, writes),
-            public::Chunk::Partition(number, writes) => Record::Writes(Section::Partition(number), writes),
-        };
+    /// What one of its parts holds, unless that is missing or damaged.
+    pub fn read(&self, store: &VenueStore, part: &Part) -> io::Result<Option<Contents>> {
         let source: SharedStore = Arc::new(store.clone());
         Ok(match part {
             Part::State(part) => if_intact(public::read_chunks(&source, self.batch.header.number, part))?
-                .map(|chunks| chunks.into_iter().map(record).collect()),
-            Part::Registry(key) => layout::get::<Vec<Bytes>>(&*store.backup(), key)?
-                .map(|pages| pages.into_iter().map(Record::Registry).collect()),
+                .map(|chunks| (chunks, Vec::new())),
+            Part::Registry(key) => layout::get(&*store.backup(), key)?.map(|pages| (Vec::new(), pages)),
         })
     }
 
@@ -126,82 +110,51 @@ impl Snapshot {
             published_bytes: self.batch.total_bytes,
             ..Manifest::default()
         };
-        let file = ArchiveFile::State(self.position.index);
-        for part in layout::read_all(store, &self.parts, |part| self.read(store, part)) {
-            let Some(part) = part? else { return Ok(None) };
-            for record in part {
-                let (offset, mut bytes) = (manifest.state().end, Vec::new());
-                let section = match record {
-                    Record::Writes(section, writes) => {
-                        records::append(&mut bytes, file, offset, &writes);
-                        section
-                    }
-                    Record::Registry(page) => {
-                        records::append(&mut bytes, file, offset, &page);
-                        Section::Registry
-                    }
-                };
-                files.write(file, offset, &bytes).map_err(JobError::Fatal)?;
-                manifest.chunks.push(Chunk { section, offset, end: offset + bytes.len() as u64 });
-            }
+        for part in in_parallel(store, &self.parts, |part| self.read(store, part)) {
+            let Some(contents) = part? else { return Ok(None) };
+            append(&mut manifest, contents, files).map_err(JobError::Fatal)?;
         }
-        files.sync(file).map_err(JobError::Fatal)?;
+        files.sync(manifest.state().file).map_err(JobError::Fatal)?;
         Ok(Some(manifest))
     }
-}
 
-/// A checkpoint on its way into the store. After an error it must be dropped.
-pub(crate) struct SnapshotWriter {
-    store: VenueStore,
-    checkpoint: Manifest,
-    batch: Batch,
-    chunks_done: usize,
-    state: public::Writer,
-    registry: Vec<Part>,
-}
-
-impl SnapshotWriter {
-    /// There is none for a checkpoint from before the first batch.
-    pub fn new(store: VenueStore, checkpoint: Manifest) -> Option<Self> {
-        let batch = checkpoint.batch?;
-        let state = public::Writer::new(public::Manifest::new(batch.header));
-        Some(Self { store, checkpoint, batch, chunks_done: 0, state, registry: Vec::new() })
-    }
-
-    /// Copies about one part, and says whether there is more.
-    pub fn step(&mut self, files: &mut Files) -> io::Result<bool> {
-        let (checkpoint, mut pages) = (&self.checkpoint, Vec::<Bytes>::new());
-        let rest = &checkpoint.chunks[self.chunks_done..];
-        for chunk in rest.iter().take_while(|chunk| chunk.offset < rest[0].offset + PART_BYTES as u64) {
-            match chunk.section {
-                Section::Catalog => {
-                    self.state.push(&self.store, &public::Chunk::Catalog(checkpoint.read(files, chunk)?))?
+    /// Stores a checkpoint, which must be from after the first batch.
+    pub fn upload(store: &VenueStore, checkpoint: &Manifest, files: &mut Files) -> io::Result<()> {
+        let (position, batch) = (checkpoint.position, checkpoint.batch.expect("it follows a batch"));
+        let (mut state, mut registry) =
+            (public::Writer::new(public::Manifest::new(batch.header)), Vec::new());
+        for chunks in
+            checkpoint.chunks.chunk_by(|a, b| a.offset / PART_BYTES as u64 == b.offset / PART_BYTES as u64)
+        {
+            let mut pages = Vec::<Bytes>::new();
+            for chunk in chunks {
+                match chunk.section {
+                    Section::Catalog => {
+                        state.push(store, &public::Chunk::Catalog(checkpoint.read(files, chunk)?))?
+                    }
+                    Section::Partition(number) => state
+                        .push(store, &public::Chunk::Partition(number, checkpoint.read(files, chunk)?))?,
+                    Section::Registry => pages.push(checkpoint.read(files, chunk)?),
                 }
-                Section::Partition(number) => {
-                    let writes = checkpoint.read(files, chunk)?;
-                    self.state.push(&self.store, &public::Chunk::Partition(number, writes))?
-                }
-                Section::Registry => pages.push(checkpoint.read(files, chunk)?),
             }
-            self.chunks_done += 1;
+            if !pages.is_empty() {
+                let object = layout::encode(&pages)?;
+                let key = format!("{REGISTRY_FOLDER}/{:020}-{}", position.index.0, blake3::hash(&object));
+                store.backup().put(&key, object)?;
+                registry.push(Part::Registry(key));
+            }
         }
-        if !pages.is_empty() {
-            let object = layout::encode(&pages)?;
-            let key =
-                format!("{REGISTRY_FOLDER}/{:020}-{}", checkpoint.position.index.0, blake3::hash(&object));
-            self.store.backup().put(&key, object)?;
-            self.registry.push(Part::Registry(key));
-        }
-        Ok(self.chunks_done < checkpoint.chunks.len())
+        let parts = state.finish(store)?.state.into_iter().map(Part::State).chain(registry).collect();
+        store.backup().put(&key(position.index), layout::encode(&Self { position, batch, parts })?)
     }
+}
 
-    /// Copies what is left, and makes the snapshot count.
-    pub fn finish(mut self, files: &mut Files) -> io::Result<Snapshot> {
-        while self.step(files)? {}
-        let state = self.state.finish(&self.store)?.state;
-        let parts = state.into_iter().map(Part::State).chain(self.registry).collect();
-        let snapshot = Snapshot { position: self.checkpoint.position, batch: self.batch, parts };
-        self.store.backup().put(&key(snapshot.position.index), layout::encode(&snapshot)?)?;
-        Ok(snapshot)
-    }
+fn append(manifest: &mut Manifest, (chunks, pages): Contents, files: &mut Files) -> io::Result<()> {
+    chunks.iter().try_for_each(|chunk| match chunk {
+        public::Chunk::Catalog(writes) => manifest.append(files, Section::Catalog, writes),
+        public::Chunk::Partition(number, writes) => {
+            manifest.append(files, Section::Partition(*number), writes)
+        }
+    })?;
+    pages.iter().try_for_each(|page| manifest.append(files, Section::Registry, page))
 }

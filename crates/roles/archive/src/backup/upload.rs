@@ -3,7 +3,7 @@
 use std::io;
 
 use keelhaul_protocol::{archive::BackupEnd, settlement::BatchNumber};
-use keelhaul_store::{SharedStore, Store};
+use keelhaul_store::{SharedStore, Store, if_intact};
 
 use super::layout::{self, PAGE_HEADERS, Piece, Place};
 use crate::{
@@ -57,7 +57,7 @@ fn exists(backup: &dyn Store, end: &BackupEnd) -> io::Result<bool> {
     if *end == BackupEnd::default() {
         return Ok(find_end(backup)? == *end);
     }
-    Ok(layout::if_intact(backup.size(&Place::of(end).key()))?.is_some())
+    Ok(if_intact(backup.size(&Place::of(end).key()))?.is_some())
 }
 
 /// What a damaged piece at the end held is uploaded again.

@@ -167,7 +167,7 @@ impl Uploader {
             || until.history >= (end.next.0, end.next.1 + PIECE_BYTES)
             || now >= self.started_at + self.period;
         (is_due && (has_stalled || !has_senior)).then(|| Addition {
-            files: Files::new(files.disk.share()),
+            files: files.share(),
             segment: storage.segment(|segment_end| segment_end.index <= end.next.0).without_indexes(),
             until,
         })

@@ -26,8 +26,8 @@ use crate::{
 
 /// The newest blocks are gathered for this long, in which time most writes to hot accounts are replaced.
 const GATHER_PERIOD: Duration = Duration::from_millis(10);
-/// Over a second of writes at the top rate.
-const CACHE_BYTES_MAX: usize = 64 << 20;
+/// Half a second of writes at the top rate.
+const CACHE_BYTES_MAX: usize = 32 << 20;
 /// Ten seconds of ranges at any rate.
 const CACHE_RANGES_MAX: usize = 1024;
 

@@ -39,6 +39,17 @@ pub(crate) enum Section {
     Registry,
 }
 
+impl Section {
+    /// All but the registry, in the order of the file.
+    pub fn of_state() -> impl Iterator<Item = Self> {
+        [Self::Catalog].into_iter().chain(Shard::WHOLE.partitions().map(Self::Partition))
+    }
+
+    pub fn partition(self) -> Option<u16> {
+        if let Self::Partition(number) = self { Some(number) } else { None }
+    }
+}
+
 /// One record of a state file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Chunk {
@@ -110,6 +121,19 @@ impl Manifest {
 
     pub fn read<T: DeserializeOwned>(&self, files: &mut Files, chunk: &Chunk) -> Result<T, ReadError> {
         files.read_one(Extent { offset: chunk.offset, end: chunk.end, ..self.state() })
+    }
+
+    /// Adds a chunk to the state file.
+    pub fn append(
+        &mut self,
+        files: &mut Files,
+        section: Section,
+        contents: &impl Serialize,
+    ) -> io::Result<()> {
+        let (Extent { file, end: offset, .. }, mut bytes) = (self.state(), Vec::new());
+        records::append(&mut bytes, file, offset, contents);
+        self.chunks.push(Chunk { section, offset, end: offset + bytes.len() as u64 });
+        files.write(file, offset, &bytes)
     }
 
     /// Reads one page of a shard's part of the state.

@@ -59,13 +59,6 @@ struct Floors {
     is_short: bool,
 }
 
-/// The end of a segment, where a checkpoint can be taken.
-#[derive(Clone)]
-pub(crate) struct Candidate {
-    pub position: Position,
-    pub registry: Registry,
-}
-
 pub(crate) struct Storage {
     pub settings: Settings,
     pub registry: Registry,
@@ -77,7 +70,8 @@ pub(crate) struct Storage {
     pub writes_floor: LogIndex,
     /// Whether the history starts too late, because a refill met a hole in the backup.
     pub is_short: bool,
-    pub candidates: VecDeque<Candidate>,
+    /// The registry at some ends of segments, where a checkpoint can be taken.
+    pub candidates: VecDeque<Registry>,
     pub tail: Tail,
     /// The newest blocks' changes, up to half a segment of them, so that executors are fed without the disk.
     pub recent: VecDeque<WritesRecord>,
@@ -172,6 +166,32 @@ impl Storage {
             }
         }
         Ok(self.position() != before)
+    }
+
+    pub fn check_invariants(&self) {
+        let (position, checkpoint) = (self.position(), self.checkpoints.newest.position);
+        assert_eq!(
+            self.tail.segment.end.position, position,
+            "the registry and the files take the same blocks"
+        );
+        let joints =
+            self.finished.iter().map(|it| it.end.position).zip(self.segments().skip(1).map(|it| it.start));
+        assert!(joints.into_iter().all(|(end, start)| end == start), "the segments have no gap");
+        let (floor, oldest) = (self.floor().index, self.checkpoints.oldest().position.index);
+        let stages = [
+            floor.max(self.writes_floor),
+            oldest,
+            checkpoint.index,
+            self.durable,
+            self.syncing,
+            position.index,
+        ];
+        assert!(
+            stages.is_sorted(),
+            "a checkpoint keeps its blocks, and is made only of those that are durable"
+        );
+        assert!([checkpoint.batch, self.batches.rooted(), position.batch].is_sorted());
+        assert!(self.recent.back().is_none_or(|newest| newest.end == position));
     }
 
     pub fn position(&self) -> Position {
@@ -324,7 +344,7 @@ impl Storage {
     fn finish_segment(&mut self, files: &mut Files, now: Time) -> io::Result<()> {
         self.finished.push_back(self.tail.finish(files, now)?);
         self.candidates.truncate(CANDIDATES_MAX - 1);
-        self.candidates.push_back(Candidate { position: self.position(), registry: self.registry.clone() });
+        self.candidates.push_back(self.registry.clone());
         Ok(())
     }
 

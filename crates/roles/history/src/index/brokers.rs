@@ -4,11 +4,10 @@
 //! that broker submitted a transaction, or was a party to one. The venue sees everything and needs no rows, so those
 //! under its number stand for the entries that every broker sees.
 
-use std::{collections::BTreeMap, io};
+use std::io;
 
 use keelhaul_clearing::{AccountId, BrokerId, Operation, Seq, SettledLeg, Status};
 use keelhaul_protocol::history::{Audience, Entry};
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -21,6 +20,7 @@ use crate::parquet_file::{Column, Files, Key, Kind};
 pub(crate) const BLOCK_LENGTH: u64 = 4_096;
 
 const EVERYONE: BrokerId = BrokerId::VENUE;
+const NOTED_ACCOUNTS: usize = 256;
 
 pub(crate) const WIDTH: usize = 2;
 pub(crate) type Row = [i64; WIDTH];
@@ -57,83 +57,87 @@ impl Opening {
     }
 }
 
-/// Who carries each account.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Carriers(BTreeMap<AccountId, Opening>);
+/// Who carries each account: all openings, in order of account.
+#[derive(Debug, Default)]
+pub(crate) struct Carriers(Vec<Opening>);
 
 impl Carriers {
+    pub fn new(openings: impl Iterator<Item = Opening>) -> Self {
+        let mut openings = Vec::from_iter(openings);
+        openings.sort_by_key(|opening| opening.first);
+        Self(openings)
+    }
+
     pub fn opening_count(&self) -> usize {
         self.0.len()
     }
 
-    pub fn extend(&mut self, openings: impl IntoIterator<Item = Opening>) {
-        self.0.extend(openings.into_iter().map(|opening| (opening.first, opening)));
-    }
-
     fn of(&self, account: AccountId) -> Option<BrokerId> {
-        let (_, opening) = self.0.range(..=account).next_back()?;
+        let opening = self.0[..self.0.partition_point(|opening| opening.first <= account)].last()?;
         (account.0 - opening.first.0 < opening.count).then_some(opening.broker)
     }
 }
 
 /// Gathers the rows of one range.
 pub(crate) struct Gatherer<'a> {
-    /// Who carried each account before the range, and the accounts that were opened in it.
-    carriers: (&'a Carriers, Carriers),
-    rows: FxHashSet<(BrokerId, u64)>,
+    /// Who carries each account at the end of the range.
+    carriers: &'a Carriers,
+    /// For each broker, the last block in which it has a row.
+    last_blocks: Vec<u64>,
+    /// Some accounts, with the last block in which each was noted. Most come up again at once, which this spares a search.
+    noted: [(AccountId, u64); NOTED_ACCOUNTS],
+    rows: Vec<Row>,
 }
 
 impl<'a> Gatherer<'a> {
     pub fn new(carriers: &'a Carriers) -> Self {
-        Self { carriers: (carriers, Carriers::default()), rows: FxHashSet::default() }
+        Self {
+            carriers,
+            last_blocks: vec![0; usize::from(u16::MAX) + 1],
+            noted: [(AccountId(0), 0); _],
+            rows: Vec::new(),
+        }
     }
 
     pub fn note_entry(&mut self, entry: &Entry) {
-        self.carriers.1.extend(Opening::of(entry));
-        self.note(entry.transaction.by, entry.seq);
+        self.note(Some(entry.transaction.by), entry.seq);
         match entry.audience() {
             Audience::Nobody => {}
-            Audience::Parties => {
-                for account in
-                    entry.transaction.named_accounts().flat_map(|(first, count)| first.range(count))
-                {
-                    self.note_account(account, entry.seq);
-                }
-            }
-            Audience::Everyone => {
-                _ = self.rows.insert((EVERYONE, entry.seq.0.next_multiple_of(BLOCK_LENGTH)))
-            }
+            Audience::Parties => entry.transaction.named_accounts().for_each(|(first, count)| {
+                first.range(count).for_each(|account| self.note_account(account, entry.seq));
+            }),
+            Audience::Everyone => self.add_row(EVERYONE, entry.seq),
         }
     }
 
     pub fn note_leg(&mut self, entry: &Entry, leg: &SettledLeg) {
-        // Most legs stay between the accounts that the entry names, and this is quicker than looking them up again.
-        let is_named = |account: AccountId| {
-            entry.transaction.named_accounts().any(|(first, count)| account.0.wrapping_sub(first.0) < count)
-        };
-        for account in leg.accounts().filter(|&account| account != AccountId::FEES && !is_named(account)) {
-            self.note_account(account, entry.seq);
-        }
+        leg.accounts().for_each(|account| self.note_account(account, entry.seq));
     }
 
     fn note_account(&mut self, account: AccountId, seq: Seq) {
-        if let Some(broker) = self.carriers.0.of(account).or_else(|| self.carriers.1.of(account)) {
-            self.note(broker, seq);
+        let noted = (account, seq.0.next_multiple_of(BLOCK_LENGTH));
+        if std::mem::replace(&mut self.noted[account.0 as usize % NOTED_ACCOUNTS], noted) != noted {
+            self.note(self.carriers.of(account), seq);
         }
     }
 
-    fn note(&mut self, broker: BrokerId, seq: Seq) {
-        if broker != BrokerId::VENUE {
-            self.rows.insert((broker, seq.0.next_multiple_of(BLOCK_LENGTH)));
+    fn note(&mut self, broker: Option<BrokerId>, seq: Seq) {
+        if let Some(broker) = broker.filter(|&broker| broker != BrokerId::VENUE) {
+            self.add_row(broker, seq);
         }
     }
 
-    /// The sorted rows, and the accounts that were opened.
-    pub fn finish(self) -> (Vec<Row>, Vec<Opening>) {
-        let mut rows: Vec<_> =
-            self.rows.iter().map(|&(broker, last)| [broker.0.into(), last.cast_signed()]).collect();
-        rows.sort_unstable();
-        (rows, self.carriers.1.0.into_values().collect())
+    fn add_row(&mut self, broker: BrokerId, seq: Seq) {
+        let block = seq.0.next_multiple_of(BLOCK_LENGTH);
+        if std::mem::replace(&mut self.last_blocks[usize::from(broker.0)], block) != block {
+            self.rows.push([broker.0.into(), block.cast_signed()]);
+        }
+    }
+
+    /// The sorted rows.
+    pub fn finish(mut self) -> Vec<Row> {
+        self.rows.sort_unstable();
+        self.rows
     }
 }
 

@@ -33,12 +33,6 @@ impl Catalog {
         self.runs.iter().flat_map(|run| run.dates.iter().copied())
     }
 
-    /// The first transaction of the file that holds a stored one.
-    pub fn file_of(&self, seq: Seq) -> Seq {
-        let files = &self.runs[self.runs.partition_point(|run| run.span.last < seq)].files;
-        files[files.partition_point(|&first| first <= seq) - 1]
-    }
-
     /// The transactions of the file that holds one, unless that is not stored.
     pub fn file_span(&self, seq: Seq) -> Option<Span> {
         let run = self.runs.get(self.runs.partition_point(|run| run.span.last < seq))?;
@@ -71,13 +65,17 @@ impl Catalog {
         Ok(self.followed_by(fresh.runs))
     }
 
-    /// This catalog and the run that comes next, which spares its maker a listing.
-    pub fn with(&self, run: Manifest) -> Self {
-        assert_eq!(run.span.first.0, self.stored().0 + 1, "runs follow each other without a gap");
-        self.followed_by(self.runs.iter().cloned().chain([Arc::new(run)]).collect())
+    /// This catalog and the runs that come next.
+    pub fn with(&self, later: impl IntoIterator<Item = Manifest>) -> Self {
+        self.followed_by(self.runs.iter().cloned().chain(later.into_iter().map(Arc::new)).collect())
     }
 
     fn followed_by(&self, runs: Vec<Arc<Manifest>>) -> Self {
+        let is_gapless = runs.windows(2).all(|pair| pair[0].span.last.0 + 1 == pair[1].span.first.0);
+        assert!(
+            is_gapless && runs.first().is_none_or(|run| run.span.first == Seq(1)),
+            "runs follow each other"
+        );
         let mut fresh = Self { runs, ..Self::default() };
         // Assets are only ever added, so if their number has not changed, neither have they.
         let listed = fresh.runs.iter().flat_map(|run| &run.listed);
@@ -85,18 +83,21 @@ impl Catalog {
         fresh.terms = if is_same { self.terms.clone() } else { Arc::new(listed.copied().collect()) };
         // The same holds for accounts.
         let opened = fresh.runs.iter().flat_map(|run| &run.opened);
-        if opened.clone().count() == self.carriers.opening_count() {
-            fresh.carriers = self.carriers.clone();
-        } else {
-            Arc::make_mut(&mut fresh.carriers).extend(opened.copied());
-        }
+        let is_same = opened.clone().count() == self.carriers.opening_count();
+        fresh.carriers =
+            if is_same { self.carriers.clone() } else { Arc::new(Carriers::new(opened.copied())) };
         fresh
     }
 
     /// Deletes what this catalog's runs have replaced. Whoever reads the store must have had time to learn of them.
-    pub fn sweep(&self, store: &dyn Store) -> io::Result<()> {
-        let is_replaced =
-            |span: Span| self.runs.iter().any(|run| run.span != span && run.span.contains(span));
+    pub fn sweep(&self, store: &VenueStore) -> io::Result<()> {
+        // A store that has lost runs since no longer has what replaced the others.
+        let fresh = self.refreshed(store)?;
+        let is_replaced = |span: Span| {
+            [self, &fresh]
+                .iter()
+                .all(|it| it.runs.iter().any(|run| run.span != span && run.span.contains(span)))
+        };
         for object in store.list(FOLDER)? {
             if Span::of_key(&object.key).is_some_and(is_replaced) {
                 store.delete(&object.key)?;
@@ -106,7 +107,8 @@ impl Catalog {
     }
 }
 
-/// Makes a run count. All its parts must be stored.
-pub(crate) fn commit(store: &VenueStore, run: &Manifest) -> io::Result<()> {
-    store.private().put(&run.span.manifest_key(), encode(run).into())
+/// Makes runs count. All their parts must be stored.
+pub(crate) fn commit(store: &VenueStore, runs: &[Manifest]) -> io::Result<()> {
+    let keyed = runs.iter().map(|run| (run.span.manifest_key(), encode(run)));
+    store.put_all(keyed.map(|(key, bytes)| (key.clone(), store.with_proof(&key, &bytes))).collect())
 }

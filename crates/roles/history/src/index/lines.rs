@@ -99,19 +99,18 @@ pub(crate) fn sides(
 }
 
 /// The lines of one range, in the order of the sequence. They are kept as legs, which take a third of the room.
-#[derive(Default)]
 pub(crate) struct UnsortedLines(Vec<(Seq, Timestamp, SettledLeg)>);
 
 impl UnsortedLines {
     /// Legs are copied this many at a time before they are used, so that their cache misses overlap.
     const GATHERED: usize = 256;
 
-    pub fn push(&mut self, entry: &Entry, leg: SettledLeg) {
-        self.0.push((entry.seq, entry.time, leg));
+    pub fn with_capacity(leg_count: u64) -> Self {
+        Self(Vec::with_capacity(leg_count as usize))
     }
 
-    pub fn leg_count(&self) -> usize {
-        self.0.len()
+    pub fn push(&mut self, entry: &Entry, leg: SettledLeg) {
+        self.0.push((entry.seq, entry.time, leg));
     }
 
     pub fn into_sorted(self) -> impl Iterator<Item = Row> {

@@ -27,7 +27,7 @@ pub(crate) const FOLDER: &str = "index";
 pub(crate) const MANIFESTS: &str = "index/manifests";
 
 /// The transactions that a run covers, both ends included. All its objects are named after it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub first: Seq,
     pub last: Seq,
@@ -60,7 +60,7 @@ impl fmt::Display for Span {
 }
 
 /// Describes a sorted run.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub span: Span,
     /// The [`fingerprint`] of its last transaction.

@@ -3,19 +3,16 @@
 use std::io;
 
 use bytes::Bytes;
+use keelhaul_store::VenueStore;
 
 use super::{Manifest, Span};
-use crate::parquet_file::{Column, FileReader, FileWriter, Files, Key, Rows};
-
-/// How a table's rows are cut up.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Layout {
-    pub group_rows: usize,
-    pub part_groups: usize,
-}
+use crate::{
+    Sizes,
+    parquet_file::{Column, FileReader, FileWriter, Files, Key, Rows},
+};
 
 /// One of the index's tables. A value of the type follows the rows as they are written.
-pub(crate) trait Table<const WIDTH: usize>: Default {
+pub(crate) trait Table<const WIDTH: usize>: Default + Send {
     const NAME: &str;
     /// The first two are the key.
     const COLUMNS: &[Column];
@@ -41,10 +38,25 @@ pub(crate) fn key_of<const WIDTH: usize>(row: &[i64; WIDTH]) -> Key {
     (row[0], row[1])
 }
 
-pub(crate) struct SortedWriter<T, const WIDTH: usize> {
-    files: Files,
+/// Adds a whole table's parts to the `objects` that the caller will store, and gives the first key of each.
+pub(crate) fn encode_table<T: Table<WIDTH>, const WIDTH: usize>(
+    store: &VenueStore,
     span: Span,
-    layout: Layout,
+    sizes: Sizes,
+    rows: impl IntoIterator<Item = [i64; WIDTH]>,
+    objects: &mut Vec<(String, Bytes)>,
+) -> Vec<Key> {
+    let mut writer = SortedWriter::<T, WIDTH>::new(store, span, sizes);
+    rows.into_iter().for_each(|row| writer.push(row));
+    let parts = writer.finish();
+    objects.append(&mut writer.unstored);
+    parts
+}
+
+pub(crate) struct SortedWriter<T, const WIDTH: usize> {
+    store: VenueStore,
+    span: Span,
+    sizes: Sizes,
     table: T,
     file: FileWriter,
     rows: Rows<WIDTH, 0>,
@@ -54,34 +66,27 @@ pub(crate) struct SortedWriter<T, const WIDTH: usize> {
     /// The first key of each part, including the one that is being filled.
     parts: Vec<Key>,
     /// The parts that are complete and not yet stored, under their keys.
-    unstored: Vec<(String, Bytes)>,
+    pub unstored: Vec<(String, Bytes)>,
 }
 
 impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
-    pub fn new(files: &Files, span: Span, layout: Layout) -> Self {
+    pub fn new(store: &VenueStore, span: Span, sizes: Sizes) -> Self {
         Self {
-            files: files.clone(),
+            store: store.clone(),
             span,
-            layout,
+            sizes,
             table: T::default(),
             file: FileWriter::new(T::COLUMNS),
             rows: Rows::default(),
-            rows_max: layout.group_rows,
+            rows_max: sizes.group_rows,
             last_key: None,
             parts: Vec::new(),
             unstored: Vec::new(),
         }
     }
 
-    /// Adds the next row, and stores a part that is full. After an error the writer must be dropped.
     #[inline]
-    pub fn push(&mut self, row: [i64; WIDTH]) -> io::Result<()> {
-        self.add(row);
-        self.store_parts()
-    }
-
-    #[inline]
-    fn add(&mut self, row: [i64; WIDTH]) {
+    pub fn push(&mut self, row: [i64; WIDTH]) {
         let key = Some(key_of(&row));
         assert!(self.last_key <= key, "rows come in order of key");
         // Rows of one key stay in one row group, so that a search for that key finds them all.
@@ -95,7 +100,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
 
     fn begin_group(&mut self, next: &[i64; WIDTH]) {
         self.file.write_group(&mut self.rows);
-        if self.file.group_count() == self.layout.part_groups {
+        if self.file.group_count() == self.sizes.part_groups {
             self.end_part();
         }
         if self.file.group_count() == 0 {
@@ -103,50 +108,23 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
         }
         let preamble = self.table.preamble(next);
         // However long the preamble, it is at most a quarter of the row group.
-        self.rows_max = self.layout.group_rows.max(4 * preamble.len());
+        self.rows_max = self.sizes.group_rows.max(4 * preamble.len());
         preamble.into_iter().for_each(|row| self.rows.push(row, []));
     }
 
     fn end_part(&mut self) {
         let file = std::mem::replace(&mut self.file, FileWriter::new(T::COLUMNS));
         let key = self.span.part_key(T::NAME, self.parts.len() - 1);
-        let bytes = file.finish(&self.files.store, &key);
-        self.unstored.push((key, bytes));
+        self.unstored.push(file.finish(&self.store, key));
     }
 
-    fn end_table(&mut self) {
+    /// Completes the last part, and gives the first key of each.
+    pub fn finish(&mut self) -> Vec<Key> {
         self.file.write_group(&mut self.rows);
         if self.file.group_count() > 0 {
             self.end_part();
         }
-    }
-
-    /// Whoever else has written a part wrote the same rows, so it replaces nothing but damage.
-    #[inline]
-    fn store_parts(&mut self) -> io::Result<()> {
-        if self.unstored.is_empty() {
-            return Ok(());
-        }
-        self.files.store.put_all(std::mem::take(&mut self.unstored))
-    }
-
-    /// Adds a whole table's parts to the `objects` that the caller will store, and gives the first key of each.
-    pub fn encode_all(
-        mut self,
-        rows: impl IntoIterator<Item = [i64; WIDTH]>,
-        objects: &mut Vec<(String, Bytes)>,
-    ) -> Vec<Key> {
-        rows.into_iter().for_each(|row| self.add(row));
-        self.end_table();
-        objects.append(&mut self.unstored);
-        self.parts
-    }
-
-    /// Stores what is left, and gives the first key of each part.
-    pub fn finish(&mut self) -> io::Result<Vec<Key>> {
-        self.end_table();
-        self.store_parts()?;
-        Ok(std::mem::take(&mut self.parts))
+        std::mem::take(&mut self.parts)
     }
 }
 

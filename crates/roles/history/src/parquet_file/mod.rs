@@ -13,7 +13,10 @@ mod writer;
 use std::{io, ops::Range};
 
 use keelhaul_protocol::Hash;
-use parquet::data_type::ByteArray;
+use parquet::{
+    basic::{Compression, ZstdLevel},
+    data_type::ByteArray,
+};
 pub(crate) use reader::{FileReader, Files};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(crate) use writer::FileWriter;
@@ -27,7 +30,7 @@ const PROOF_DIGITS: usize = 2 * size_of::<keelhaul_store::Proof>();
 /// A file ends in its footer's size and four letters.
 const TRAILER_BYTES: usize = 8;
 /// The first byte of whatever [`encode`] makes. It changes whenever a reader of this version would misread a file.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// Stands for SQL's null in a column of integers. No column's own values come near it.
 pub(crate) const NULL: i64 = i64::MIN;
@@ -52,6 +55,14 @@ pub(crate) enum Kind {
     Text,
     /// Text that hardly repeats.
     UniqueText,
+}
+
+impl Kind {
+    /// Small differences are packed tightly already, and to compress a column has a high fixed cost.
+    fn compression(self) -> Compression {
+        let is_packed = matches!(self, Self::Rising | Self::Time);
+        if is_packed { Compression::UNCOMPRESSED } else { Compression::ZSTD(ZstdLevel::default()) }
+    }
 }
 
 /// A column's description.
@@ -142,15 +153,6 @@ pub(crate) fn decode<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> io::Result
     value.ok_or_else(|| {
         io::Error::other(format!("{key} in the store was written by a version with another format"))
     })
-}
-
-/// Whether a read failed because the object is damaged or missing, and not because the store did.
-pub(crate) fn is_damage(error: &io::Error) -> bool {
-    // A file that is cut short has no bytes where a directory that was read before says.
-    matches!(
-        error.kind(),
-        io::ErrorKind::InvalidData | io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
-    )
 }
 
 pub(crate) fn damaged(key: &str, cause: impl std::fmt::Display) -> io::Error {

@@ -8,9 +8,8 @@ use std::{
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use keelhaul_store::{Store, VenueStore};
+use keelhaul_store::{Store, VenueStore, is_damage};
 use parquet::{
-    basic::{Compression, ZstdLevel},
     column::reader::{ColumnReader, get_column_reader},
     errors::Result,
     file::{
@@ -21,7 +20,7 @@ use parquet::{
 
 use super::{
     Column, DIRECTORY_KEY, Group, Key, NULL, Rows, TRAILER_BYTES, cache::Cache, damaged, decode,
-    footer_bytes, is_damage, proof_place, writer::schema_of,
+    footer_bytes, proof_place, writer::schema_of,
 };
 
 /// How a file begins.
@@ -210,7 +209,7 @@ impl FileReader {
         let mut rows = Rows::default();
         for (place, &size) in group.column_bytes.iter().enumerate() {
             let chunk = ColumnChunkMetaData::builder(schema.column(place))
-                .set_compression(Compression::ZSTD(ZstdLevel::default()))
+                .set_compression(self.columns[place].kind.compression())
                 .set_total_compressed_size(size.into())
                 .set_num_values(count as i64)
                 .build()?;

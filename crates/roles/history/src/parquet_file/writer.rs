@@ -6,7 +6,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use keelhaul_store::VenueStore;
 use parquet::{
-    basic::{Compression, Encoding, ZstdLevel},
+    basic::Encoding,
     column::writer::ColumnWriter,
     errors::Result,
     file::{
@@ -48,11 +48,16 @@ fn schema(columns: &[Column]) -> TypePtr {
 
 fn properties(columns: &[Column]) -> WriterProperties {
     let mut properties = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(ZstdLevel::default()))
-        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_statistics_enabled(EnabledStatistics::None)
         .set_offset_index_disabled(true)
         .set_write_batch_size(8192);
     for column in columns {
+        properties = properties.set_column_compression(column.name.into(), column.kind.compression());
+        // Only a column that follows the order of the rows lets an SQL engine pass over a row group.
+        if matches!(column.kind, Kind::Rising | Kind::Time | Kind::Date) {
+            properties =
+                properties.set_column_statistics_enabled(column.name.into(), EnabledStatistics::Chunk);
+        }
         let encoding = match column.kind {
             Kind::Rising | Kind::Time => Encoding::DELTA_BINARY_PACKED,
             Kind::Scattered | Kind::UniqueText => Encoding::PLAIN,
@@ -127,14 +132,13 @@ impl FileWriter {
                 _ => unreachable!("the schema has no other type"),
             };
             column.close()?;
-            crate::background::rest();
         }
         group.close()?;
         Ok(self.writer.flush()?)
     }
 
-    /// The whole file, as it is to be stored under `key`.
-    pub fn finish(mut self, store: &VenueStore, key: &str) -> Bytes {
+    /// The whole file, with the key that it is to be stored under.
+    pub fn finish(mut self, store: &VenueStore, key: String) -> (String, Bytes) {
         let directory = BASE64_STANDARD.encode(encode(&self.groups));
         let blank_proof = format!("{PROOF_PREFIX}{}", "0".repeat(PROOF_DIGITS));
         self.writer.append_key_value_metadata(KeyValue::new(DIRECTORY_KEY.to_owned(), directory));
@@ -142,9 +146,9 @@ impl FileWriter {
         let mut file = self.writer.into_inner().expect(IN_MEMORY);
         let footer_offset = file.len() - footer_bytes(&file).expect("it has a footer");
         let footer = &mut file[footer_offset..];
-        let (place, proof) = (proof_place(footer).expect("that has a proof"), store.prove(key, footer));
+        let (place, proof) = (proof_place(footer).expect("that has a proof"), store.prove(&key, footer));
         footer[place].copy_from_slice(blake3::Hash::from(proof).to_hex().as_bytes());
-        file.into()
+        (key, file.into())
     }
 }
 

@@ -58,8 +58,8 @@ impl Writer {
         }
     }
 
-    pub fn finish(mut self, store: &VenueStore, first: Seq) -> Bytes {
+    pub fn finish(mut self, store: &VenueStore, first: Seq) -> (String, Bytes) {
         self.file.write_group(&mut self.rows);
-        self.file.finish(store, &key(first))
+        self.file.finish(store, key(first))
     }
 }

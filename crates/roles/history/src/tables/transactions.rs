@@ -152,9 +152,9 @@ impl Writer {
         is_first
     }
 
-    pub fn finish(mut self, store: &VenueStore, first: Seq) -> Bytes {
+    pub fn finish(mut self, store: &VenueStore, first: Seq) -> (String, Bytes) {
         self.file.write_group(&mut self.rows);
-        self.file.finish(store, &key(first))
+        self.file.finish(store, key(first))
     }
 }
 
@@ -242,7 +242,7 @@ pub(crate) fn read(file: &FileReader, from: Seq, limit: usize) -> io::Result<Vec
 
 /// Every transaction of the file that begins with `first`.
 pub(crate) fn read_all(files: &Files, first: Seq) -> io::Result<Tail> {
-    let (file, mut tail) = (open(files, first)?, Tail::after(Seq(first.0 - 1)));
+    let (file, mut tail) = (open(files, first)?, Tail::empty_after(Seq(first.0 - 1)));
     while tail.end().0 + 1 < first.0 + file.row_count() {
         for bundle in read(&file, Seq(tail.end().0 + 1), usize::MAX)? {
             tail.push(bundle);

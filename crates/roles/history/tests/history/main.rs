@@ -263,6 +263,25 @@ fn one_historian_writes_while_it_can_and_the_last_of_three_still_stores_within_f
 }
 
 #[test]
+fn a_writer_that_is_behind_stores_many_ranges_in_one_visit() {
+    let mut rig = Rig::new(book(1, 3_000, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    // The set-up's ranges have so many legs that few fit in one visit.
+    rig.execute(2_000);
+    rig.run_for(10 * SLOT);
+    rig.store.set_condition(Condition::Full);
+    for _ in 0..8 {
+        rig.execute(1);
+        rig.run_for(SLOT);
+    }
+    let before = rig.metric(0, "history_files_total");
+    rig.store.set_condition(Condition::Healthy);
+    while rig.metric(0, "history_files_total") == before {
+        rig.tick();
+    }
+    assert_eq!(rig.metric(0, "history_files_total") - before, 8);
+}
+
+#[test]
 fn merging_keeps_the_index_short_and_deletes_what_it_replaced() {
     let mut rig = Rig::new(book(1, 12_000, &mut ChaCha8Rng::seed_from_u64(1)), 1);
     rig.execute(u32::MAX.into());

@@ -20,6 +20,10 @@ pub fn tune_for(role: Role) {
     if matches!(role, Role::Gateway | Role::Sequencer | Role::Resolver) {
         ask_for_slice(SHORT_SLICE);
     }
+    // No transaction waits for these, which work in bursts of seconds.
+    if matches!(role, Role::Poster | Role::Referee) {
+        keelhaul_disk::yield_to_main_job();
+    }
 }
 
 /// Since Linux 6.12, a thread that wakes takes the core from one with a longer slice, such as an executor's on the same

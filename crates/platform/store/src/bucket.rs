@@ -1,11 +1,8 @@
-//! Real stores: the `object_store` library behind a blocking interface.
+//! A store on S3: the `object_store` library behind a blocking interface.
 
 use std::{
-    fs::DirBuilder,
     io,
     ops::Range,
-    os::unix::fs::DirBuilderExt,
-    path::{Path, PathBuf},
     sync::{Arc, OnceLock, mpsc},
     time::Duration,
 };
@@ -14,39 +11,32 @@ use bytes::Bytes;
 use object_store::{
     ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    local::LocalFileSystem,
     path::Path as Key,
     prefix::PrefixStore,
 };
 use store_http as _;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{
-    Location, Object, SharedStore, Store,
-    folder::{self, IfPresent},
-};
+use crate::{Object, SharedStore, Store};
 
 /// Callers try again themselves, and must learn soon that the store is away.
 const RETRIES_MAX: usize = 2;
 const RETRY_TIME_MAX: Duration = Duration::from_secs(3);
 
-/// A folder leaves a twentieth of its file system free, up to a limit. The nodes' own files may share the disk, and
-/// they matter more: the store can wait, but the log cannot.
-const RESERVE_DIVISOR: u64 = 20;
-const RESERVE_BYTES_MAX: u64 = 1 << 30;
-
-struct Backend {
+struct Bucket {
     objects: Arc<dyn ObjectStore>,
-    folder: Option<PathBuf>,
+    /// The thread that does all buckets' I/O. It is started by whoever opens the first, since it would inherit a low
+    /// priority from a background task.
+    runtime: &'static Runtime,
 }
 
-/// Opens a store. Nothing is read or written yet, so this succeeds while the store is away.
-pub fn open(location: &Location) -> io::Result<SharedStore> {
-    let (bucket, prefix, endpoint, region) = match location {
-        Location::Folder(path) => return open_folder(path),
-        Location::S3 { bucket, prefix, endpoint, region } => (bucket, prefix, endpoint, region),
-    };
-
+pub fn open(
+    bucket: &str,
+    prefix: &str,
+    endpoint: Option<&str>,
+    region: Option<&str>,
+) -> io::Result<SharedStore> {
+    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
     #[expect(deprecated, reason = "it lacks post-quantum algorithms, but needs no C toolchain beyond cc")]
     let provider = rustls::crypto::ring::default_provider();
     // This fails only if it was done before.
@@ -62,101 +52,33 @@ pub fn open(location: &Location) -> io::Result<SharedStore> {
     // Plain HTTP is used only where the operator wrote an endpoint that begins with http://.
     let bucket =
         builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), "true").build()?;
-    Ok(Arc::new(Backend { objects: Arc::new(PrefixStore::new(bucket, prefix.as_str())), folder: None }))
-}
-
-/// As [`open`], but first makes the store's folder, if it is one and is missing.
-pub fn make(location: &Location) -> io::Result<SharedStore> {
-    if let Location::Folder(path) = location {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-        path.ancestors().for_each(|folder| _ = folder::sync(folder));
-    }
-    open(location)
-}
-
-fn open_folder(path: &Path) -> io::Result<SharedStore> {
-    let path = path.canonicalize().unwrap_or_else(|_| path.to_owned());
-    let prefix = Key::from_absolute_path(&path).map_err(io::Error::other)?;
-    let objects = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
-    Ok(Arc::new(Backend { objects: Arc::new(objects), folder: Some(path) }))
-}
-
-/// The threads that do all stores' I/O. They are started when they are first needed.
-fn runtime() -> &'static Runtime {
-    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
-    RUNTIME.get_or_init(|| {
+    let runtime = RUNTIME.get_or_init(|| {
         let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("store").enable_all().build();
         runtime.expect("a process can start a thread")
-    })
+    });
+    Ok(Arc::new(Bucket { objects: Arc::new(PrefixStore::new(bucket, prefix)), runtime }))
 }
 
-impl Backend {
+impl Bucket {
     /// Runs a request and waits for it. Unlike `block_on`, this may be called on any thread.
     fn run<T, F>(&self, key: &str, request: impl FnOnce(Arc<dyn ObjectStore>, Key) -> F) -> io::Result<T>
     where
         T: Send + 'static,
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
-        self.check_folder()?;
         let request = request(self.objects.clone(), Key::parse(key).map_err(io::Error::other)?);
         let (sender, answer) = mpsc::sync_channel(1);
-        runtime().spawn(async move { drop(sender.send(request.await)) });
-        let answer = answer.recv().map_err(io::Error::other)?;
-        // If the folder went away meanwhile, its objects only seemed to be missing.
-        self.check_folder()?;
-        Ok(answer?)
-    }
-
-    fn write_in_folder(
-        &self,
-        root: &Path,
-        key: &str,
-        bytes: &[u8],
-        if_present: IfPresent,
-    ) -> io::Result<bool> {
-        self.check_room(bytes.len())?;
-        // A key that has been parsed cannot lead out of the folder.
-        let key = Key::parse(key).map_err(io::Error::other)?;
-        folder::write(root, key.as_ref(), bytes, if_present)
-            .map_err(|error| io::Error::other(format!("cannot write {key} in {}: {error}", root.display())))
-    }
-
-    /// A folder that is gone is a store that is away. To make it again would start a second, empty store.
-    fn check_folder(&self) -> io::Result<()> {
-        match &self.folder {
-            Some(path) if !path.is_dir() => {
-                Err(io::Error::other(format!("the store's folder {} is missing", path.display())))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    fn check_room(&self, size: usize) -> io::Result<()> {
-        let Some(path) = &self.folder else { return Ok(()) };
-        self.check_folder()?;
-        let disk = rustix::fs::statvfs(path).map_err(io::Error::other)?;
-        let reserved = (disk.f_blocks * disk.f_frsize / RESERVE_DIVISOR).min(RESERVE_BYTES_MAX);
-        if disk.f_bavail * disk.f_frsize >= reserved + size as u64 {
-            return Ok(());
-        }
-        let reason =
-            format!("the disk of {} is full, but for {} MiB in reserve", path.display(), reserved >> 20);
-        Err(io::Error::new(io::ErrorKind::StorageFull, reason))
+        self.runtime.spawn(async move { drop(sender.send(request.await)) });
+        Ok(answer.recv().map_err(io::Error::other)??)
     }
 }
 
-impl Store for Backend {
+impl Store for Bucket {
     fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
-        if let Some(root) = &self.folder {
-            return self.write_in_folder(root, key, &bytes, IfPresent::Replace).map(drop);
-        }
         self.run(key, async |objects, key| objects.put(&key, bytes.into()).await.map(drop))
     }
 
     fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool> {
-        if let Some(root) = &self.folder {
-            return self.write_in_folder(root, key, &bytes, IfPresent::Keep);
-        }
         self.run(key, async |objects, key| {
             match objects.put_opts(&key, bytes.into(), PutMode::Create.into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),

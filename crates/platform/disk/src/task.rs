@@ -1,0 +1,127 @@
+//! Background work, which yields to the work that brokers wait for.
+//!
+//! Nothing paces it. Its thread has a low priority, so it gets the cores that the main job leaves, and a small share of
+//! those that it does not. If that is too little, the archives' brake slows the venue down.
+//!
+//! A job is an `async` block only so that it can be written straight through and still go in *steps*: each [`pause`]
+//! ends one. Between two steps a job can be given up, and a simulation lets the node get ahead of it, or die.
+
+use std::{
+    cell::Cell,
+    future::poll_fn,
+    pin::Pin,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use keelhaul_protocol::Time;
+
+use crate::Worker;
+
+/// At this niceness a thread gets a tenth of a core that it must share. With less, a busy executor's hashing would starve.
+#[cfg(target_os = "linux")]
+const NICENESS: i32 = 10;
+/// How soon the end of a step is noticed.
+const POLL_PERIOD: Duration = Duration::from_millis(5);
+
+thread_local! {
+    /// How long the job that has just paused on this thread asked to rest.
+    static REST: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static IS_YIELDING: Cell<bool> = const { Cell::new(false) };
+}
+
+type Job<T> = Pin<Box<dyn Future<Output = T> + Send>>;
+
+enum Step<T> {
+    Paused(Job<T>, Duration),
+    Done(T),
+}
+
+/// Does one job at a time in the background, each with a result of type `T`.
+pub struct Task<T> {
+    worker: Worker<Step<T>>,
+    is_simulated: bool,
+    /// The job between two steps, and when it goes on.
+    paused: Option<(Job<T>, Time)>,
+}
+
+impl<T: Send + 'static> Task<T> {
+    /// An idle task. Its thread will show under this name, and in a simulation it has none.
+    pub fn new(name: &'static str, is_simulated: bool) -> Self {
+        Self { worker: Worker::new(name), is_simulated, paused: None }
+    }
+
+    /// Whether a job's result is yet to be taken.
+    pub fn is_busy(&self) -> bool {
+        self.worker.is_busy() || self.paused.is_some()
+    }
+
+    /// Starts a job.
+    ///
+    /// # Panics
+    /// If it is busy.
+    pub fn start(&mut self, job: impl Future<Output = T> + Send + 'static) {
+        assert!(self.paused.is_none(), "a task has one job at a time");
+        self.take_step(Box::pin(job));
+    }
+
+    /// Keeps the job going, and gives its result if it has finished.
+    pub fn poll(&mut self, now: Time) -> Option<T> {
+        match self.worker.poll() {
+            Some(Step::Done(result)) => return Some(result),
+            Some(Step::Paused(job, rest)) => self.paused = Some((job, now + rest)),
+            None => {}
+        }
+        if let Some((job, _)) = self.paused.take_if(|(_, resume_at)| now >= *resume_at) {
+            self.take_step(job);
+        }
+        None
+    }
+
+    /// When it should next be polled.
+    pub fn due(&self, now: Time) -> Time {
+        let resume_at = self.paused.as_ref().map_or(Time::MAX, |&(_, resume_at)| resume_at);
+        if self.worker.is_busy() { now + POLL_PERIOD } else { resume_at }
+    }
+
+    /// Waits for the step under way, and gives the job up. There is a result if that step was its last.
+    pub fn abandon(&mut self) -> Option<T> {
+        self.paused = None;
+        if let Step::Done(result) = self.worker.wait()? { Some(result) } else { None }
+    }
+
+    fn take_step(&mut self, mut job: Job<T>) {
+        let is_simulated = self.is_simulated;
+        let step = move || {
+            if !is_simulated && !IS_YIELDING.replace(true) {
+                yield_to_main_job();
+            }
+            match job.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(result) => Step::Done(result),
+                Poll::Pending => Step::Paused(job, REST.take()),
+            }
+        };
+        self.worker.start_job(is_simulated, step).expect("a process can start a thread");
+    }
+}
+
+impl<T> Drop for Task<T> {
+    /// A step may take long at its priority, so it is left to end by itself.
+    fn drop(&mut self) {
+        self.worker.result = None;
+    }
+}
+
+/// Ends a step of a [`Task`]'s job. The next begins after a rest of this long.
+pub async fn pause(rest: Duration) {
+    REST.set(rest);
+    let mut has_paused = false;
+    poll_fn(|_| if std::mem::replace(&mut has_paused, true) { Poll::Ready(()) } else { Poll::Pending }).await;
+}
+
+/// Lowers the priority of this thread, and of those that it starts from now on.
+pub fn yield_to_main_job() {
+    // Elsewhere this would be the whole process's priority. If it is refused, the work is done at the usual one.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(NICENESS);
+}
