@@ -74,7 +74,6 @@ fn main() -> Result<(), Box<dyn Error>> {
     fs::write(PathBuf::from(env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
 
     let mut builder = tonic_prost_build::configure()
-        .codec_path("crate::codec::Bounded")
         .bytes(".")
         .btree_map(".")
         .type_attribute(".", "#[derive(serde::Serialize, utoipa::ToSchema)]");

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, oneshot},
     time::{Instant, sleep_until},
 };
 
@@ -38,9 +38,10 @@ impl<T: Clone + Send + 'static> Coalesced<T> {
             None => {}
         }
         // A task of its own finishes even if the caller hangs up, who could otherwise have it begun again and again.
-        let computation = tokio::spawn(async move {
+        let (done, computation) = oneshot::channel();
+        crate::spawn(async move {
             let began = Instant::now();
-            latest.insert((began, compute.await)).1.clone()
+            _ = done.send(latest.insert((began, compute.await)).1.clone());
         });
         computation.await.expect("the computation does not panic")
     }

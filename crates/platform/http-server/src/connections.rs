@@ -10,19 +10,19 @@ use std::{
     hash::Hash,
     net::SocketAddr,
     sync::{
-        Arc, Mutex, MutexGuard, OnceLock, Weak,
+        Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
+use futures_util::task::AtomicWaker;
 use keelhaul_timing::LogLimiter;
 use rustc_hash::FxHashMap;
-use tokio::sync::Notify;
 
 use crate::{
     Share,
-    scheduler::{Task, current_task},
+    scheduler::{Task, lock, move_current},
 };
 
 /// A connection is idle once it has had no request for one such period.
@@ -36,6 +36,8 @@ pub type Owner = u16;
 /// What those who connect to one port may hold.
 #[derive(Clone, Copy, Debug)]
 pub struct Budgets {
+    /// The most threads that serve them.
+    pub threads: usize,
     /// Connections that have shown no key.
     pub stranger_connections: usize,
     /// Those that have, of all owners together.
@@ -49,6 +51,7 @@ pub struct Budgets {
 impl Default for Budgets {
     fn default() -> Self {
         Self {
+            threads: 1,
             stranger_connections: 2048,
             // Twenty for each of 200 brokers.
             owned_connections: 4096,
@@ -58,7 +61,7 @@ impl Default for Budgets {
     }
 }
 
-/// One client's connection. Every request carries its own as an extension.
+/// One client's connection. A request to a [`Router`](axum::Router) carries its own as an extension.
 #[derive(Clone)]
 pub struct Connection(pub(crate) Arc<Record>);
 
@@ -72,28 +75,25 @@ pub(crate) struct Record {
     pub was_used: AtomicBool,
     held_bytes: AtomicUsize,
     is_evicted: AtomicBool,
-    evicted: Notify,
-    table: Weak<Connections>,
+    /// Of its task, which looks whether it must close whenever it runs.
+    pub waker: AtomicWaker,
+    table: Arc<Connections>,
 }
 
 impl Connection {
     /// Notes that the running request has shown a valid key, and moves it to one of that owner's shares. For the
     /// connection the first owner counts, as a proxy may carry the requests of several.
     pub fn identify(&self, owner: Owner, share: fn(Owner) -> Share) {
-        if self.0.owner.set(owner).is_ok()
-            && let Some(table) = self.0.table.upgrade()
-        {
+        if self.0.owner.set(owner).is_ok() {
             self.0.task.place().share = Share::Calls(owner);
-            table.promote(self);
+            self.0.table.promote(self);
         }
-        current_task().inspect(|task| task.place().share = share(owner));
+        move_current(|place| place.share = share(owner));
     }
 
     /// Closes it, whatever is still to be sent on it.
     pub fn close(&self, cause: &str) {
-        if let Some(table) = self.0.table.upgrade() {
-            table.lock().evict(self.0.number, cause);
-        }
+        self.0.table.lock().evict(self.0.number, cause);
     }
 
     pub(crate) fn owner(&self) -> Option<Owner> {
@@ -103,9 +103,7 @@ impl Connection {
     /// Counts memory that the client makes this node hold, until it is released.
     pub(crate) fn hold(&self, bytes: usize) {
         self.0.held_bytes.fetch_add(bytes, Relaxed);
-        if let Some(table) = self.0.table.upgrade() {
-            table.note_growth(bytes);
-        }
+        self.0.table.note_growth(bytes);
     }
 
     pub(crate) fn release(&self, bytes: usize) {
@@ -117,9 +115,9 @@ impl Connection {
         self.0.is_evicted.load(Relaxed)
     }
 
-    /// Waits until it must be closed.
-    pub(crate) async fn evicted(&self) {
-        self.0.evicted.notified().await;
+    /// Whether it is to close once it has answered what it has taken.
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.0.table.is_stopping.load(Relaxed)
     }
 
     /// 0 if it is idle, and 2 if it has a request open.
@@ -133,6 +131,7 @@ pub(crate) struct Connections {
     budgets: Budgets,
     /// How much has been held since the budgets of memory were last enforced, whether released since or not.
     growth_bytes: AtomicUsize,
+    is_stopping: AtomicBool,
     open: Mutex<Open>,
 }
 
@@ -151,7 +150,7 @@ impl Connections {
     pub fn new(budgets: Budgets) -> Arc<Self> {
         let (strangers, owned, eviction_log) = Default::default();
         let open = Open { next_number: 0, strangers, owned, started: Instant::now(), eviction_log };
-        Arc::new(Self { budgets, growth_bytes: AtomicUsize::new(0), open: Mutex::new(open) })
+        Arc::new(Self { budgets, growth_bytes: 0.into(), is_stopping: false.into(), open: open.into() })
     }
 
     /// Takes in a newcomer, which `task` will serve.
@@ -173,8 +172,8 @@ impl Connections {
             was_used: AtomicBool::new(true),
             held_bytes: AtomicUsize::new(0),
             is_evicted: AtomicBool::new(false),
-            evicted: Notify::new(),
-            table: Arc::downgrade(self),
+            waker: AtomicWaker::new(),
+            table: self.clone(),
         }));
         open.strangers.insert(number, connection.clone());
         connection
@@ -183,6 +182,12 @@ impl Connections {
     /// Forgets a connection that has ended.
     pub fn remove(&self, connection: &Connection) {
         self.lock().remove(connection.0.number);
+    }
+
+    /// Tells every connection to stop in good order, and says whether all have.
+    pub fn stop(&self) -> bool {
+        self.is_stopping.store(true, Relaxed);
+        self.lock().all().inspect(|connection| connection.0.waker.wake()).count() == 0
     }
 
     /// Closes the idle connections that are beyond the budgets. It is called once in each [`IDLE_PERIOD`].
@@ -241,7 +246,7 @@ impl Connections {
     }
 
     fn lock(&self) -> MutexGuard<'_, Open> {
-        self.open.lock().expect("nothing panics while holding it")
+        lock(&self.open)
     }
 }
 
@@ -267,7 +272,7 @@ impl Open {
     fn evict(&mut self, number: u64, cause: &str) {
         let Some(Connection(record)) = self.remove(number) else { return };
         record.is_evicted.store(true, Relaxed);
-        record.evicted.notify_one();
+        record.waker.wake();
         if let Some(suppressed) = self.eviction_log.admit(self.started.elapsed()) {
             let (address, broker) = (record.address, record.owner.get());
             tracing::warn!(%address, broker, suppressed, cause, "closed an HTTP connection");

@@ -56,8 +56,6 @@ pub(crate) struct Turn<Step> {
 #[derive(Clone, Copy)]
 pub(crate) struct Claim {
     pub share: Share,
-    /// Whether its share is heavy, and so may keep the thread for long.
-    pub is_heavy: bool,
     is_limited: bool,
 }
 
@@ -91,10 +89,6 @@ impl<Step> FairQueue<Step> {
         Self { accounts, waiting, virtual_clock, threads, limited_threads: threads.div_ceil(2) }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
-    }
-
     pub fn push(&mut self, share: Share, is_new: bool, since: Instant, step: Step) {
         let account = self.accounts.entry(share).or_insert_with(|| Account::new(since));
         if account.is_empty() {
@@ -115,8 +109,7 @@ impl<Step> FairQueue<Step> {
             }
             let is_heavy = account.debt(now) > BURST / 2;
             let is_limited = is_heavy || account.running >= self.threads.div_ceil(4);
-            (!is_limited || self.limited_threads > 0)
-                .then_some((served, Claim { share, is_heavy, is_limited }))
+            (!is_limited || self.limited_threads > 0).then_some((served, Claim { share, is_limited }))
         });
         let (served, claim) = found.ok_or(released_at)?;
         let account = self.accounts.get_mut(&claim.share).expect("it was just found");
@@ -131,7 +124,7 @@ impl<Step> FairQueue<Step> {
     }
 
     /// Charges a step the time that it took.
-    pub fn finish(&mut self, Claim { share, is_limited, .. }: Claim, time: Duration) {
+    pub fn finish(&mut self, Claim { share, is_limited }: Claim, time: Duration) {
         let account = self.accounts.get_mut(&share).expect("a share with a step has an account");
         let served = account.served.max(self.virtual_clock) + time;
         if self.waiting.remove(&(account.served, share)) {

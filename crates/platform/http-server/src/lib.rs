@@ -21,6 +21,6 @@ mod stopping;
 pub use coalesced::Coalesced;
 pub use connections::{Budgets, Connection, Owner};
 pub use fair_queue::Share;
-pub use listener::serve;
+pub use listener::{Routes, Unsent, serve};
 pub use scheduler::{is_shed, spawn, waiting_since};
 pub use stopping::Stopping;

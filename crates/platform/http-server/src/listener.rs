@@ -1,28 +1,26 @@
 //! The HTTP listener: HTTP/1.1 and HTTP/2 on one port, with or without TLS.
 
 use std::{
+    future::poll_fn,
     io,
     pin::pin,
     sync::Arc,
+    task::Poll,
     time::{Duration, Instant},
 };
 
-use axum::{BoxError, Router};
-use hyper::{
-    Request, Version,
-    body::Incoming,
-    rt::Executor,
-    service::{Service, service_fn},
-};
-use hyper_util::{rt::TokioIo, server::conn::auto::Builder, service::TowerToHyperService};
+use axum::{BoxError, Router, response::Response};
+use hyper::{Request, Version, body::Incoming, rt::Executor, service::service_fn};
+use hyper_util::{rt::TokioIo, server::conn::auto::Builder};
 use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::mpsc,
+    time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
+use tower_service::Service;
 
 use crate::{
     Share, Stopping,
@@ -47,28 +45,55 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 /// Every call is answered in a quarter of this. The rest is for clients that read slowly.
 const STOPPING_TIME_MAX: Duration = Duration::from_secs(20);
 /// When accepting fails the process is probably out of files, and trying again at once would spin.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// Anything that is to be kept until the last of an answer has left.
+pub type Unsent = Option<Arc<dyn Send + Sync>>;
+
+/// What a port serves.
+pub trait Routes: Send + Sync + 'static {
+    /// Answers one request.
+    fn answer(
+        &self,
+        request: Request<Incoming>,
+        connection: &Connection,
+    ) -> impl Future<Output = (Response, Unsent)> + Send;
+
+    /// A task that is in nobody's share. It runs only when the port looks at its sockets, as at the end of each turn, so
+    /// it finds together all that the turn has left for it. It must be quick.
+    fn between_turns(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+}
+
+impl Routes for Router {
+    async fn answer(&self, mut request: Request<Incoming>, connection: &Connection) -> (Response, Unsent) {
+        request.extensions_mut().insert(connection.clone());
+        let Ok(response) = self.clone().call(request).await;
+        (response, None)
+    }
+}
 
 /// Serves until it is `stopping`, and has answered what it took before that. `tls` is asked anew for each connection.
+/// The caller's thread only accepts connections.
 pub async fn serve(
     listener: std::net::TcpListener,
     tls: impl Fn() -> Option<Arc<ServerConfig>>,
-    routes: Router,
+    routes: impl Routes,
     budgets: Budgets,
     stopping: Stopping,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
-    let listener = TcpListener::from_std(listener)?;
-    let (connections, scheduler) = (Connections::new(budgets), Scheduler::start()?);
-    let watched = connections.clone();
+    let (listener, routes) = (TcpListener::from_std(listener)?, Arc::new(routes));
+    let (connections, scheduler) = (Connections::new(budgets), Scheduler::start(budgets.threads)?);
+    let (watched, own_routes) = (connections.clone(), routes.clone());
+    scheduler.runtime.spawn(async move { own_routes.between_turns().await });
     tokio::spawn(async move {
         loop {
-            tokio::time::sleep(IDLE_PERIOD).await;
+            sleep(IDLE_PERIOD).await;
             watched.close_idle_excess();
         }
     });
-    // Each connection holds a sender, so the channel closes with the last of them.
-    let (open, mut all_closed) = mpsc::channel::<()>(1);
     loop {
         let accepted = tokio::select! {
             biased;
@@ -76,30 +101,32 @@ pub async fn serve(
             accepted = listener.accept() => accepted,
         };
         let Ok((socket, address)) = accepted else {
-            tokio::time::sleep(ACCEPT_PAUSE).await;
+            sleep(PAUSE).await;
             continue;
         };
-        let (connections, tls, routes) = (connections.clone(), tls(), routes.clone());
-        let (stopping, open) = (stopping.clone(), open.clone());
         let task = scheduler.task(Share::Newcomers, true);
         let connection = connections.admit(address, task.clone());
+        let (connections, tls, routes) = (connections.clone(), tls(), routes.clone());
         task.start(Instant::now(), async move {
-            tokio::select! {
-                biased;
-                () = connection.evicted() => {}
-                ending = serve_socket(socket, tls, routes, connection.clone(), stopping) => {
-                    if let Err(error) = ending {
-                        tracing::debug!(%address, %error, "an HTTP connection failed");
-                    }
-                }
+            let mut serving = pin!(serve_socket(socket, tls, routes, &connection));
+            let ending = poll_fn(|context| {
+                connection.0.waker.register(context.waker());
+                if connection.is_evicted() { Poll::Ready(Ok(())) } else { serving.as_mut().poll(context) }
+            });
+            if let Err(error) = ending.await {
+                tracing::debug!(%address, %error, "an HTTP connection failed");
             }
             connections.remove(&connection);
-            drop(open);
         });
     }
-    drop((listener, open));
-    match tokio::time::timeout(STOPPING_TIME_MAX, all_closed.recv()).await {
-        Ok(_) => tracing::info!("has answered all that it took"),
+    drop(listener);
+    let all_closed = async {
+        while !connections.stop() {
+            sleep(PAUSE).await;
+        }
+    };
+    match timeout(STOPPING_TIME_MAX, all_closed).await {
+        Ok(()) => tracing::info!("has answered all that it took"),
         Err(_) => tracing::warn!(
             "closes connections whose clients have not read their answers, or have not hung up"
         ),
@@ -110,43 +137,41 @@ pub async fn serve(
 async fn serve_socket(
     socket: TcpStream,
     tls: Option<Arc<ServerConfig>>,
-    routes: Router,
-    connection: Connection,
-    stopping: Stopping,
+    routes: Arc<impl Routes>,
+    connection: &Connection,
 ) -> Result<(), BoxError> {
+    // From now on the port's threads watch it.
+    let socket = TcpStream::from_std(socket.into_std()?)?;
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
     // Unread answers must wait where they are counted, and not in the kernel. Not every kernel has the option.
     #[cfg(target_os = "linux")]
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_IN_KERNEL_BYTES_MAX);
     match tls {
-        Some(tls) => {
-            serve_requests(TlsAcceptor::from(tls).accept(socket).await?, routes, connection, stopping).await
-        }
-        None => serve_requests(socket, routes, connection, stopping).await,
+        Some(tls) => serve_requests(TlsAcceptor::from(tls).accept(socket).await?, routes, connection).await,
+        None => serve_requests(socket, routes, connection).await,
     }
 }
 
 async fn serve_requests(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    routes: Router,
-    connection: Connection,
-    stopping: Stopping,
+    routes: Arc<impl Routes>,
+    connection: &Connection,
 ) -> Result<(), BoxError> {
-    let (routes, meter) = (TowerToHyperService::new(routes), Meter::new(connection.clone()));
+    let meter = Meter::new(connection.clone());
     let socket = MeteredSocket { socket, meter: meter.clone() };
-    let service = service_fn(move |mut request: Request<Incoming>| {
-        let open_request = OpenRequest::new(&meter, request.version() == Version::HTTP_2);
-        request.extensions_mut().insert(connection.clone());
-        let response = routes.call(request);
+    let service = service_fn(move |request: Request<Incoming>| {
+        let (open_request, routes) =
+            (OpenRequest::new(&meter, request.version() == Version::HTTP_2), routes.clone());
         async move {
+            let connection = &open_request.meter.connection;
             // Each stream of HTTP/2 has a task of its own, and thousands may be queued when the connection is closed.
-            if open_request.meter.connection.is_evicted() {
+            if connection.is_evicted() {
                 return Err(io::Error::from(io::ErrorKind::ConnectionAborted));
             }
             open_request.begin();
-            let Ok(response) = response.await;
-            Ok(response.map(|body| open_request.answer(body)))
+            let (response, unsent) = routes.answer(request, connection).await;
+            Ok(response.map(|body| open_request.answer(body, unsent)))
         }
     });
     let mut server = Builder::new(StreamTasks);
@@ -159,9 +184,11 @@ async fn serve_requests(
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     let mut serving = pin!(server.serve_connection(TokioIo::new(socket), service));
+    let stopping = poll_fn(|_| if connection.is_stopping() { Poll::Ready(()) } else { Poll::Pending });
     tokio::select! {
+        biased;
         ending = &mut serving => return ending,
-        () = stopping.begun() => serving.as_mut().graceful_shutdown(),
+        () = stopping => serving.as_mut().graceful_shutdown(),
     }
     serving.await
 }

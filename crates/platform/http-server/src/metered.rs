@@ -21,8 +21,8 @@ use http_body::{Frame, SizeHint};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::{
-    Connection, Share,
-    scheduler::{self, Place, current_task},
+    Connection, Share, Unsent,
+    scheduler::{self, Place, move_current},
 };
 
 /// About what a request's task and stream take, besides its headers and body.
@@ -64,14 +64,16 @@ impl Meter {
 fn count_bytes(connection: &Connection, bytes: usize) {
     scheduler::count_bytes(bytes);
     if bytes >= BULK_BYTES && connection.owner().is_none() {
-        for task in current_task().iter().chain([&connection.0.task]) {
-            let mut place = task.place();
-            // A broker's first request may be a large one.
-            if place.share == Share::Strangers {
-                place.share = Share::BulkStrangers;
-            }
-        }
+        // A broker's first request may be a large one.
+        move_share(connection, Share::Strangers, Share::BulkStrangers);
     }
+}
+
+/// Moves the running task and its connection's to another share, if they are in the first.
+fn move_share(connection: &Connection, from: Share, to: Share) {
+    let change = |place: &mut Place| place.share = if place.share == from { to } else { place.share };
+    move_current(change);
+    change(&mut connection.0.task.place());
 }
 
 /// Counts a request from its arrival until the last of its answer has been handed to the library.
@@ -92,18 +94,13 @@ impl OpenRequest {
 
     /// Called in the request's first step. From here on a newcomer is a stranger, unless it shows a key.
     pub fn begin(&self) {
-        for task in current_task().iter().chain([&self.meter.connection.0.task]) {
-            let mut place = task.place();
-            place.is_new = false;
-            if place.share == Share::Newcomers {
-                place.share = Share::Strangers;
-            }
-        }
+        move_current(|place| place.is_new = false);
+        move_share(&self.meter.connection, Share::Newcomers, Share::Strangers);
     }
 
-    pub fn answer(self, body: Body) -> MeteredAnswer {
+    pub fn answer(self, body: Body, unsent: Unsent) -> MeteredAnswer {
         self.meter.hold_in(&self.meter.unflushed_bytes, FRAME_BYTES);
-        MeteredAnswer { body, request: self }
+        MeteredAnswer { body, request: self, unsent }
     }
 }
 
@@ -125,6 +122,7 @@ impl Drop for OpenRequest {
 pub(crate) struct MeteredAnswer {
     body: Body,
     request: OpenRequest,
+    unsent: Unsent,
 }
 
 impl HttpBody for MeteredAnswer {
@@ -140,7 +138,7 @@ impl HttpBody for MeteredAnswer {
             let connection = self.request.meter.connection.clone();
             connection.hold(piece.len() + FRAME_BYTES);
             count_bytes(&connection, piece.len());
-            Bytes::from_owner(UnsentPiece { piece, connection })
+            Bytes::from_owner(UnsentPiece { piece, connection, _unsent: self.unsent.clone() })
         };
         Poll::Ready(frame.map(|frame| Ok(frame.map_data(count))))
     }
@@ -157,6 +155,7 @@ impl HttpBody for MeteredAnswer {
 struct UnsentPiece {
     piece: Bytes,
     connection: Connection,
+    _unsent: Unsent,
 }
 
 impl AsRef<[u8]> for UnsentPiece {

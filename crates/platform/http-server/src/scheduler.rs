@@ -2,37 +2,37 @@
 //!
 //! Tokio's own queue is first come, first served, and spreads tasks over all its threads. So a flood would delay
 //! everybody, nobody could say how long a request had waited, and most of a call's cost would go into waking threads and
-//! moving memory between cores. Here tokio runs only the sockets, the timers and one *runner* for each thread.
+//! moving memory between cores. Here tokio only watches the sockets and the timers, and has no thread of its own.
+//!
+//! The first thread works in *turns*: it looks at the sockets, runs every step that waits, and sleeps out the
+//! [`PERIOD`]. Nothing can wake it meanwhile, so however many requests come, they cost one wake-up together. Each
+//! further thread is the *helper* of the one before, and joins in only while that one is [`BEHIND`].
 
 use std::{
     cell::RefCell,
-    io::{self, PipeWriter, Write},
+    future::poll_fn,
+    io,
     sync::{Arc, Mutex, MutexGuard},
+    task::{Poll, Waker},
+    thread::{self, Thread},
     time::{Duration, Instant},
 };
 
 use async_task::Runnable;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::{
-    io::AsyncReadExt,
-    net::unix::pipe,
-    runtime::Handle,
-    sync::Notify,
-    task::{coop::has_budget_remaining, yield_now},
-    time::timeout_at,
-};
+use tokio::{runtime::Runtime, task::yield_now, time::timeout_at};
 
 use crate::fair_queue::{FairQueue, Share, Turn};
 
+/// Turns begin at least this far apart, and a long one looks at the sockets this often.
+const PERIOD: Duration = Duration::from_micros(500);
+/// A thread whose turn has lasted this long gets help.
+const BEHIND: Duration = Duration::from_millis(2);
 /// A byte in either direction takes this much from its share's bucket, which so refills at 64 MB a second.
 /// That is twice what a broker needs for half the peak in JSON, with each transaction in a request of its own.
 const BYTE_TIME: Duration = Duration::from_nanos(16);
 /// A step that takes longer than this takes its time from the bucket too.
 const LONG_STEP: Duration = Duration::from_millis(1);
-/// Another runner is woken whenever steps have been waiting for this long.
-const BEHIND: Duration = Duration::from_micros(150);
-/// A runner lets tokio look at the sockets after so many steps.
-const STEPS_PER_POLL: usize = 16;
 
 thread_local! {
     static CURRENT: RefCell<Option<Step>> = const { RefCell::new(None) };
@@ -80,8 +80,9 @@ pub(crate) fn count_bytes(bytes: usize) {
     with_current(|step| (step.bytes, step.payer) = (step.bytes + bytes, step.task.place().share));
 }
 
-pub(crate) fn current_task() -> Option<Arc<Task>> {
-    with_current(|step| step.task.clone())
+/// Changes where the running task queues from now on.
+pub(crate) fn move_current(change: impl FnOnce(&mut Place)) {
+    with_current(|step| change(&mut step.task.place()));
 }
 
 /// A connection, a stream of HTTP/2, or something that one of them has spawned.
@@ -100,78 +101,53 @@ pub(crate) struct Place {
 
 impl Task {
     pub fn place(&self) -> MutexGuard<'_, Place> {
-        self.place.lock().expect("nothing panics under this lock")
+        lock(&self.place)
     }
 
     pub fn start(self: Arc<Self>, since: Instant, future: impl Future<Output = ()> + Send + 'static) {
         let task = self.clone();
-        let (runnable, handle) = async_task::spawn(future, move |runnable| task.queue(runnable, None));
+        let queue = move |runnable| task.queue(runnable, Instant::now());
+        let (runnable, handle) = async_task::spawn(future, queue);
         handle.detach();
-        self.queue(runnable, Some(since));
+        self.queue(runnable, since);
     }
 
-    fn queue(self: &Arc<Self>, runnable: Runnable, since: Option<Instant>) {
-        let (Place { share, is_new }, now) = (*self.place(), Instant::now());
-        let mut state = self.scheduler.lock();
-        if state.queue.is_empty() {
-            state.behind_since = now;
-        }
-        state.queue.push(share, is_new, since.unwrap_or(now), (runnable, self.clone()));
-        let is_first = !std::mem::replace(&mut state.has_runner, true);
-        let is_behind = state.is_behind(now);
-        drop(state);
-        if is_first {
-            self.scheduler.wake_first_runner();
-        } else if is_behind {
-            self.scheduler.add_runner();
-        }
+    fn queue(self: &Arc<Self>, runnable: Runnable, since: Instant) {
+        let Place { share, is_new } = *self.place();
+        let mut state = lock(&self.scheduler.state);
+        state.queue.push(share, is_new, since, (runnable, self.clone()));
+        state.announce();
     }
 }
 
 pub(crate) struct Scheduler {
     state: Mutex<State>,
-    /// Wakes a runner.
-    wanted: Notify,
-    /// Does the same, by way of the thread that watches the sockets.
-    doorbell: PipeWriter,
-    runtime: Handle,
+    /// It runs only between steps, on whichever thread looks at the sockets.
+    pub runtime: Runtime,
 }
 
 struct State {
     queue: FairQueue<(Runnable, Arc<Task>)>,
-    awake: usize,
-    /// Whether a runner is awake, or is being woken.
-    has_runner: bool,
-    /// When the queue was last empty, or was last given another runner.
-    behind_since: Instant,
+    /// Whether a step has been queued since a thread last found none.
+    has_news: bool,
+    /// The first thread, while it waits for that.
+    sleeper: Option<Waker>,
 }
 
 impl State {
-    /// True at most once in each [`BEHIND`].
-    fn is_behind(&mut self, now: Instant) -> bool {
-        let is_behind = !self.queue.is_empty() && now > self.behind_since + BEHIND;
-        if is_behind {
-            self.behind_since = now;
-        }
-        is_behind
+    fn announce(&mut self) {
+        self.has_news = true;
+        self.sleeper.take().into_iter().for_each(Waker::wake);
     }
 }
 
 impl Scheduler {
-    /// Starts the runners on the current runtime.
-    pub fn start() -> io::Result<Arc<Self>> {
-        let runtime = Handle::current();
-        let threads = runtime.metrics().num_workers();
-        let state = State {
-            queue: FairQueue::new(threads),
-            awake: threads,
-            has_runner: true,
-            behind_since: Instant::now(),
-        };
-        let (rings, doorbell) = io::pipe()?;
-        let scheduler = Arc::new(Self { state: Mutex::new(state), wanted: Notify::new(), doorbell, runtime });
-        tokio::spawn(scheduler.clone().answer_doorbell(pipe::Receiver::from_owned_fd(rings.into())?));
-        (0..threads).for_each(|_| drop(tokio::spawn(scheduler.clone().run())));
+    /// Starts threads that last as long as the process.
+    pub fn start(threads: usize) -> io::Result<Arc<Self>> {
+        let state = State { queue: FairQueue::new(threads), has_news: false, sleeper: None };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let scheduler = Arc::new(Self { state: Mutex::new(state), runtime });
+        Worker::start(&scheduler, threads - 1, Worker::lead)?;
         Ok(scheduler)
     }
 
@@ -179,59 +155,33 @@ impl Scheduler {
         Arc::new(Task { scheduler: self.clone(), place: Mutex::new(Place { share, is_new }) })
     }
 
-    /// A task that is woken from outside has tokio wake two of its threads, and the work then wanders between them.
-    fn wake_first_runner(&self) {
-        if Handle::try_current().is_ok() || (&self.doorbell).write(&[0]).is_err() {
-            self.wanted.notify_one();
-        }
+    /// Queues the tasks whose sockets or timers are ready, unless another thread is doing so. It does not wait.
+    fn look_at_sockets(&self) {
+        self.runtime.block_on(yield_now());
     }
 
-    async fn answer_doorbell(self: Arc<Self>, mut rings: pipe::Receiver) {
-        while rings.read(&mut [0; 64]).await.is_ok() {
-            self.wanted.notify_one();
-        }
+    async fn news(&self) {
+        yield_now().await;
+        let has_news = poll_fn(|context| {
+            let mut state = lock(&self.state);
+            state.sleeper = (!std::mem::take(&mut state.has_news)).then(|| context.waker().clone());
+            if state.sleeper.is_none() { Poll::Ready(()) } else { Poll::Pending }
+        });
+        has_news.await
     }
 
-    /// Tokio keeps the last task that a thread has woken for that same thread. The empty task takes that place, so
-    /// that the runner goes to another thread, which afterwards also watches the sockets.
-    fn add_runner(&self) {
-        self.wanted.notify_one();
-        self.runtime.spawn(async {});
-    }
-
-    async fn run(self: Arc<Self>) {
-        loop {
-            let Err(released_at) = self.run_steps() else {
-                yield_now().await;
-                continue;
-            };
-            match released_at {
-                Some(time) => drop(timeout_at(time.into(), self.wanted.notified()).await),
-                None => self.wanted.notified().await,
-            }
-            let mut state = self.lock();
-            (state.awake, state.has_runner) = (state.awake + 1, true);
-        }
-    }
-
-    /// Runs a few steps. If none is left, the runner counts as asleep, and the error says until when at most.
+    /// Runs steps for a [`PERIOD`]. If none is left before that, the error says when one that is held back may run.
     fn run_steps(&self) -> Result<(), Option<Instant>> {
         let (mut now, processor_time_before) = (Instant::now(), processor_time());
-        let mut state = self.lock();
-        for _ in (0..STEPS_PER_POLL).take_while(|_| has_budget_remaining()) {
+        let (end, mut state) = (now + PERIOD, lock(&self.state));
+        while now < end {
             let Turn { step: (runnable, task), since, is_shed, claim } =
-                state.queue.next(now).inspect_err(|_| {
-                    state.awake -= 1;
-                    (state.has_runner, state.behind_since) = (state.awake > 0, now);
-                })?;
-            let needs_help = claim.is_heavy || state.is_behind(now);
+                state.queue.next(now).inspect_err(|_| state.has_news = false)?;
             drop(state);
-            if needs_help {
-                self.add_runner();
-            }
 
             CURRENT.set(Some(Step { task, since, is_shed, bytes: 0, payer: claim.share }));
-            runnable.run();
+            // This gives the step tokio's budget, so that it ends even if its socket is always ready.
+            self.runtime.handle().block_on(async { runnable.run() });
             let Step { bytes, payer, .. } = CURRENT.take().expect("steps do not nest");
             let began = std::mem::replace(&mut now, Instant::now());
             let (mut time, mut spent) = (now - began, BYTE_TIME * bytes as u32);
@@ -241,16 +191,84 @@ impl Scheduler {
                 spent += time;
             }
 
-            state = self.lock();
+            state = lock(&self.state);
             state.queue.finish(claim, time);
             state.queue.spend(payer, spent, now);
         }
         Ok(())
     }
+}
 
-    fn lock(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("nothing panics under this lock")
+/// One of the port's threads.
+struct Worker {
+    scheduler: Arc<Scheduler>,
+    /// When its turn began, if it is in one.
+    busy_since: Arc<Mutex<Option<Instant>>>,
+    helper: Option<Thread>,
+}
+
+impl Worker {
+    /// Starts a thread that does `work`, and a chain of so many helpers.
+    fn start(
+        scheduler: &Arc<Scheduler>,
+        helpers: usize,
+        work: impl FnOnce(Self) + Send + 'static,
+    ) -> io::Result<Thread> {
+        let busy_since = Arc::<Mutex<_>>::default();
+        let watched = busy_since.clone();
+        let help: Box<dyn FnOnce(Self) + Send> = Box::new(move |helper| helper.help(&watched));
+        let helper = helpers.checked_sub(1).map(|rest| Self::start(scheduler, rest, help)).transpose()?;
+        let worker = Self { scheduler: scheduler.clone(), busy_since, helper };
+        Ok(thread::Builder::new().name("port".into()).spawn(move || work(worker))?.thread().clone())
     }
+
+    fn lead(self) {
+        let mut released_at = None::<Instant>;
+        loop {
+            self.scheduler.runtime.block_on(async {
+                match released_at {
+                    Some(time) => drop(timeout_at(time.into(), self.scheduler.news()).await),
+                    None => self.scheduler.news().await,
+                }
+            });
+            let began = Instant::now();
+            released_at = self.take_turn();
+            thread::sleep(PERIOD.saturating_sub(began.elapsed()));
+        }
+    }
+
+    fn help(self, watched: &Mutex<Option<Instant>>) {
+        loop {
+            if lock(watched).is_none() {
+                thread::park();
+            }
+            thread::sleep(BEHIND);
+            if lock(watched).is_some_and(|since| since.elapsed() >= BEHIND) {
+                self.scheduler.look_at_sockets();
+                // Only the first thread waits for shares that are held back.
+                self.take_turn().inspect(|_| lock(&self.scheduler.state).announce());
+            }
+        }
+    }
+
+    /// Runs steps until none is left. Returns when one that is held back may run.
+    fn take_turn(&self) -> Option<Instant> {
+        *lock(&self.busy_since) = Some(Instant::now());
+        self.helper.iter().for_each(Thread::unpark);
+        loop {
+            let outcome = self.scheduler.run_steps();
+            // What the steps have left for tokio's own tasks goes on now, and not after the sleep.
+            self.scheduler.look_at_sockets();
+            if let Err(released_at) = outcome {
+                *lock(&self.busy_since) = None;
+                return released_at;
+            }
+        }
+    }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
 }
 
 /// What this thread has used.

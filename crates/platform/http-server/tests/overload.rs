@@ -1,6 +1,13 @@
 //! More requests at once than a port expects are all answered, and those that have waited too long can be shed.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU16, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{Extension, Router, http::StatusCode, routing::get};
 use keelhaul_http_server::{Budgets, Connection, Share, is_shed, serve};
@@ -60,4 +67,18 @@ async fn requests_that_wait_in_their_sockets_past_the_deadline_are_marked_to_be_
     let statuses = ask_at_once(start(Router::new().route("/", get(slow)), Budgets::default()), 400).await;
     let shed = statuses.iter().filter(|status| *status == "429").count();
     assert!((100..400).contains(&shed), "{shed}");
+}
+
+#[tokio::test]
+async fn a_step_that_keeps_its_thread_does_not_keep_another_owner_waiting() {
+    // Each of the two requests keeps a thread until the other has one too.
+    let (both_there, owners) = (Arc::new(std::sync::Barrier::new(2)), Arc::new(AtomicU16::new(1)));
+    let meet = async move |Extension(connection): Extension<Connection>| {
+        connection.identify(owners.fetch_add(1, Relaxed), Share::Calls);
+        tokio::task::yield_now().await;
+        both_there.wait();
+    };
+    let address = start(Router::new().route("/", get(meet)), Budgets { threads: 2, ..Budgets::default() });
+    let statuses = tokio::time::timeout(Duration::from_secs(60), ask_at_once(address, 2)).await;
+    assert_eq!(statuses.unwrap(), ["200"; 2]);
 }

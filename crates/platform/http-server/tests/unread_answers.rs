@@ -2,12 +2,16 @@
 
 use std::{
     net::SocketAddr,
-    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
-use axum::{Extension, Router, body::Bytes, routing::get};
-use keelhaul_http_server::{Budgets, Connection, Share, serve};
+use axum::{Extension, Router, body::Bytes, response::Response, routing::get};
+use hyper::{Request, body::Incoming};
+use keelhaul_http_server::{Budgets, Connection, Routes, Share, Unsent, serve};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -109,4 +113,29 @@ async fn a_crowd_of_strangers_pushes_out_its_oldest_and_no_broker() {
     }
     assert!(timeout(TIMEOUT, strangers[0].read_u8()).await.unwrap().is_err());
     ask(&mut broker, "/", PAGE_BYTES).await;
+}
+
+/// Answers with a page, and wants its own count of references raised until that has left.
+struct Keeper(Arc<()>);
+
+impl Routes for Keeper {
+    async fn answer(&self, _: Request<Incoming>, _: &Connection) -> (Response, Unsent) {
+        (Response::new(vec![0; 32 * PAGE_BYTES].into()), Some(self.0.clone()))
+    }
+}
+
+#[tokio::test]
+async fn what_a_route_holds_for_an_answer_is_kept_until_the_answer_has_left() {
+    let (listener, kept) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(()));
+    let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    tokio::spawn(serve(listener, || None, Keeper(kept.clone()), Budgets::default(), Default::default()));
+    ask(&mut socket, "/", PAGE_BYTES).await;
+    assert!(Arc::strong_count(&kept) > 2);
+    socket.read_exact(&mut vec![0; 31 * PAGE_BYTES]).await.unwrap();
+    let let_go = async {
+        while Arc::strong_count(&kept) > 2 {
+            tokio::task::yield_now().await;
+        }
+    };
+    timeout(TIMEOUT, let_go).await.unwrap();
 }

@@ -1,23 +1,17 @@
-//! Protobuf, with a bound on what a message may grow to.
+//! Protobuf, with a bound on what a request may grow to.
 //!
 //! Two bytes on the wire make an empty transaction, which takes over a hundred in memory. So the parts of a
 //! submission are counted before any of them is built.
 
-use std::{any::TypeId, marker::PhantomData};
+use std::any::TypeId;
 
-use bytes::Buf;
-use keelhaul_public_types::api::{Code, REQUEST_TRANSACTIONS_MAX};
+use keelhaul_public_types::api::{Code, Failure, REQUEST_TRANSACTIONS_MAX};
 use prost::{
     DecodeError, Message,
     encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
 };
-use tonic::{
-    Status,
-    codec::{Codec, DecodeBuf, Decoder},
-};
-use tonic_prost::ProstEncoder;
 
-use crate::{Submissions, SubmitRequest, status_of};
+use crate::{Submissions, SubmitRequest};
 
 /// The largest request has for each transaction a group and its 16 members. This leaves a little over.
 const PARTS_MAX: usize = 20 * REQUEST_TRANSACTIONS_MAX;
@@ -25,50 +19,17 @@ const PARTS_MAX: usize = 20 * REQUEST_TRANSACTIONS_MAX;
 /// `txs`, `atomic` and `txs`.
 const NESTING: [u32; 5] = [1, 3, 3, 7, 1];
 
-/// The codec of every call. It sends `Out` and takes `In`.
-pub struct Bounded<Out, In>(PhantomData<fn(Out) -> In>);
-
-impl<Out, In> Default for Bounded<Out, In> {
-    fn default() -> Self {
-        Self(PhantomData)
-    }
-}
-
-impl<Out: Message + 'static, In: Message + Default + 'static> Codec for Bounded<Out, In> {
-    type Encode = Out;
-    type Decode = In;
-    type Encoder = ProstEncoder<Out>;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> ProstEncoder<Out> {
-        ProstEncoder::new(Default::default())
-    }
-
-    fn decoder(&mut self) -> Self {
-        Self::default()
-    }
-}
-
-impl<Out, In: Message + Default + 'static> Decoder for Bounded<Out, In> {
-    type Item = In;
-    type Error = Status;
-
-    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
-        decode(buffer.copy_to_bytes(buffer.remaining())).map(Some)
-    }
-}
-
-fn decode<In: Message + Default + 'static>(bytes: bytes::Bytes) -> Result<In, Status> {
+/// Decodes a request.
+pub fn decode<In: Message + Default + 'static>(bytes: bytes::Bytes) -> Result<In, Failure> {
     let nesting = match TypeId::of::<In>() {
         kind if kind == TypeId::of::<Submissions>() => &NESTING[..],
         kind if kind == TypeId::of::<SubmitRequest>() => &NESTING[2..],
         _ => &[],
     };
-    if parts(&bytes, nesting).map_err(|error| status_of(Code::Malformed.because(error)))? > PARTS_MAX {
-        return Err(status_of(Code::TooLarge.because("this message holds too many transactions")));
+    if parts(&bytes, nesting).map_err(|error| Code::Malformed.because(error))? > PARTS_MAX {
+        return Err(Code::TooLarge.because("this message holds too many transactions"));
     }
-    // This may be a reply, and then no code may promise that nothing was sequenced.
-    In::decode(bytes).map_err(|error| Status::internal(error.to_string()))
+    In::decode(bytes).map_err(|error| Code::Malformed.because(error))
 }
 
 /// How many messages lie along a path of fields.
@@ -90,7 +51,7 @@ fn parts(mut bytes: &[u8], nesting: &[u32]) -> Result<usize, DecodeError> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Atomic, Movement, Submission, Transaction, failure_of, transaction::Operation};
+    use crate::{Atomic, Movement, Submission, Transaction, transaction::Operation};
 
     fn request(groups: usize, members: usize) -> SubmitRequest {
         let operation = Some(Operation::Atomic(Atomic { txs: vec![Movement::default(); members] }));
@@ -98,8 +59,7 @@ mod tests {
     }
 
     fn refusal<In: Message + Default + 'static>(message: &In) -> Option<Code> {
-        let status = decode::<In>(message.encode_to_vec().into()).err()?;
-        Some(failure_of(&status).unwrap().code)
+        decode::<In>(message.encode_to_vec().into()).err().map(|failure| failure.code)
     }
 
     #[test]

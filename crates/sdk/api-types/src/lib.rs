@@ -13,6 +13,7 @@ mod generated {
     tonic::include_proto!("keelhaul.v1");
 }
 
+pub use codec::decode;
 pub use failure::{failure_of, status_of};
 pub use generated::*;
 

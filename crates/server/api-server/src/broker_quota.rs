@@ -27,7 +27,7 @@ const LOOKUPS_MAX: u32 = 2;
 /// Every feed is sent its own copy of the broker's entries.
 const FEEDS_MAX: u32 = 16;
 /// Calls from one broker's sessions that may be waiting for the gateway's own thread: a few milliseconds' work.
-pub const QUEUED_CALLS_MAX: u32 = 2_048;
+const QUEUED_CALLS_MAX: u32 = 2_048;
 const VENUE_FACTOR: u32 = 8;
 /// Leaves most of the promised 5 s for the work itself.
 const WAIT_MAX: Duration = Duration::from_millis(1_500);
@@ -104,10 +104,9 @@ impl BrokerQuota {
         Ok(Arc::new(permit))
     }
 
-    /// Waits for places in the queue of the gateway's own thread, for at most [`QUEUED_CALLS_MAX`] calls.
-    pub async fn places_in_queue(&self, calls: usize) -> OwnedSemaphorePermit {
-        assert!(calls <= QUEUED_CALLS_MAX as usize, "more places than there are would never come free");
-        self.queued_calls.clone().acquire_many_owned(calls as u32).await.expect("it is never closed")
+    /// Waits for a place in the queue of the gateway's own thread.
+    pub async fn place_in_queue(&self) -> OwnedSemaphorePermit {
+        self.queued_calls.clone().acquire_owned().await.expect("it is never closed")
     }
 
     /// Does long work under a permit, away from the threads that serve everybody.

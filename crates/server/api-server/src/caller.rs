@@ -56,7 +56,7 @@ impl Caller {
 
     /// Reserves the memory for so many more items of the answer, before they are built.
     pub fn expect_items(&self, count: usize) -> Result<(), Failure> {
-        self.call.answer.add(count * ITEM_BYTES)
+        self.call.memory.add(count * ITEM_BYTES)
     }
 
     pub fn require_venue(&self) -> Result<(), Failure> {

@@ -41,9 +41,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const FAILURE_TIME_MAX: Duration = FAILOVER_MAX.saturating_mul(2);
 
 /// The one task that follows the log for everybody.
-async fn run(service: Service) {
+pub async fn run(service: Service) {
     let log = service.live_log();
     loop {
+        log.has_followers.notified().await;
         // What happened while nobody followed is skipped.
         let executed =
             service.overview().await.map(|overview| overview.progress.executed).unwrap_or_default();
@@ -65,7 +66,6 @@ async fn run(service: Service) {
             sleep_until(began + pause).await;
         }
         *log.shared() = Shared { next, ..Shared::default() };
-        log.has_followers.notified().await;
     }
 }
 
@@ -109,9 +109,6 @@ impl Follower {
     pub fn new(service: &Service, broker: BrokerId) -> Self {
         let log = service.live_log();
         let news = log.news.subscribe();
-        if log.task.set(()).is_ok() {
-            tokio::spawn(run(service.clone()));
-        }
         log.has_followers.notify_one();
         Self { service: service.clone(), broker, news, skipper: Skipper::new(broker) }
     }

@@ -1,73 +1,103 @@
-//! The gateway on its own thread, and the way back from there to those who wait.
+//! The gateway on its own thread, and the way there and back.
+//!
+//! Waking a thread costs more than a whole request does. So the calls of one turn of the port cross together, and so
+//! do the replies of one turn of the gateway.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, time::Instant};
 
 use keelhaul_gateway::{Call, Gateway, Reply};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Time, Topology, api::Failure, keys::Keyring,
 };
-use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, oneshot, watch};
+use keelhaul_runtime::Handle;
+use tokio::sync::{
+    OwnedSemaphorePermit,
+    mpsc::{self, UnboundedReceiver, UnboundedSender},
+    oneshot, watch,
+};
 
-use crate::{broker_quota::Permit, memory::Reservation};
+use crate::{broker_quota::Permit, session::SessionTicket};
+
+/// The most calls that cross at once, so that the gateway's turn stays short.
+const CROSSING_CALLS_MAX: usize = 2_048;
 
 /// The keys in force, for other threads. There are none until the gateway has learnt of revocations.
 pub type KeyWatch = watch::Receiver<Option<Arc<Keyring>>>;
 
-/// The replies for one session that became ready together.
-pub type Replies = Vec<(SessionTicket, Result<Reply, Failure>)>;
-
-/// Where a session's replies go. The broker's memory bounds it.
-pub type SessionSender = Arc<mpsc::UnboundedSender<Replies>>;
-
-/// What must be remembered of a submission to answer it.
-pub struct SessionTicket {
-    pub id: u64,
-    pub packed: bool,
-    /// For the submission and then its answer, until the transport takes that.
-    pub memory: Reservation,
-}
+type Replies = Vec<(Ticket, Result<Reply, Failure>)>;
 
 /// Where a reply goes.
 pub enum Ticket {
     /// The permit lasts as long as the work does, even if the caller hangs up.
     Call(oneshot::Sender<Result<Reply, Failure>>, Option<Permit>),
-    Session(SessionSender, SessionTicket),
+    Session(SessionTicket),
+}
+
+/// A call on its way to the gateway. Its broker's memory bounds how many there are.
+pub struct QueuedCall {
+    pub ticket: Ticket,
+    pub call: Call,
+    /// When it reached the socket. What it has waited since counts towards its deadline.
+    pub since: Instant,
+    /// It is held until the gateway has taken the call in.
+    pub place: Option<OwnedSemaphorePermit>,
 }
 
 /// A [`Gateway`] whose callers are tokio tasks.
 pub struct GatewayNode {
     gateway: Gateway<Ticket>,
     keys: watch::Sender<Option<Arc<Keyring>>>,
+    replies: UnboundedSender<Replies>,
+}
+
+/// What comes from a [`GatewayNode`].
+pub struct GatewayOutput {
+    pub(crate) keys: KeyWatch,
+    pub(crate) replies: UnboundedReceiver<Replies>,
 }
 
 impl GatewayNode {
-    /// Wraps a gateway. [`crate::router`] needs the watch.
-    pub fn new(gateway: Gateway<Ticket>) -> (Self, KeyWatch) {
-        let (keys, watch) = watch::channel(None);
-        (Self { gateway, keys }, watch)
+    /// Wraps a gateway. The [`Api`](crate::Api) needs its output.
+    pub fn new(gateway: Gateway<Ticket>) -> (Self, GatewayOutput) {
+        let ((keys, key_watch), (replies, receiver)) = (watch::channel(None), mpsc::unbounded_channel());
+        (Self { gateway, keys, replies }, GatewayOutput { keys: key_watch, replies: receiver })
     }
+}
 
-    pub(crate) fn call(&mut self, ticket: Ticket, call: Call, waited: Duration, io: &mut dyn Io) {
-        self.gateway.call_late(ticket, call, waited, io);
-    }
-
-    /// A session gets all its replies together, so that they share a packet.
-    fn hand_out_replies(&mut self) {
-        let mut sessions = FxHashMap::default();
-        for (ticket, reply) in self.gateway.take_replies() {
-            match ticket {
-                Ticket::Call(sender, _permit) => drop(sender.send(reply)),
-                Ticket::Session(sender, ticket) => {
-                    sessions
-                        .entry(Arc::as_ptr(&sender))
-                        .or_insert((sender, Vec::new()))
-                        .1
-                        .push((ticket, reply));
+/// Carries calls to the gateway, and hands out its replies, until it stops.
+pub async fn exchange(
+    gateway: Handle<GatewayNode>,
+    mut queue: UnboundedReceiver<QueuedCall>,
+    mut replies: UnboundedReceiver<Replies>,
+) {
+    let there = async {
+        loop {
+            let mut calls = Vec::with_capacity(queue.len().min(CROSSING_CALLS_MAX));
+            queue.recv_many(&mut calls, CROSSING_CALLS_MAX).await;
+            let places: Vec<_> = calls.iter_mut().filter_map(|call| call.place.take()).collect();
+            let taken_in = gateway.call(move |node, io| {
+                let now = Instant::now();
+                for QueuedCall { ticket, call, since, .. } in calls {
+                    node.gateway.call_late(ticket, call, now - since, io);
+                }
+            });
+            _ = taken_in.await;
+            drop(places);
+        }
+    };
+    let back = async {
+        while let Some(replies) = replies.recv().await {
+            for (ticket, reply) in replies {
+                match ticket {
+                    Ticket::Call(sender, _permit) => drop(sender.send(reply)),
+                    Ticket::Session(ticket) => ticket.answer(reply),
                 }
             }
         }
-        sessions.into_values().for_each(|(sender, replies)| drop(sender.send(replies)));
+    };
+    tokio::select! {
+        () = there => {}
+        () = back => {}
     }
 }
 
@@ -82,7 +112,10 @@ impl Node for GatewayNode {
         if self.keys.borrow().as_ref().map(Arc::as_ptr) != keyring.map(Arc::as_ptr) {
             self.keys.send_replace(keyring.cloned());
         }
-        self.hand_out_replies();
+        let replies = self.gateway.take_replies();
+        if !replies.is_empty() {
+            _ = self.replies.send(replies);
+        }
         Ok(due)
     }
 

@@ -1,30 +1,155 @@
 //! The gRPC transport, with reflection.
+//!
+//! A message is a prefix of five bytes and then protobuf, and the status follows the last one as trailers. The gRPC
+//! library's own server would take two buffers of 8 KiB for each call, and encode an answer only when the client is ready
+//! to read it, so that nobody could count it.
 
-use axum::Router;
-use futures_util::{StreamExt, stream::BoxStream};
-use keelhaul_api_types::{
-    self as rpc, DESCRIPTORS,
-    keelhaul_server::{Keelhaul, KeelhaulServer},
-    status_of,
+use std::convert::Infallible;
+
+use axum::{
+    Router,
+    body::Body,
+    http::{HeaderMap, HeaderValue, Request, header::CONTENT_TYPE},
+    response::Response,
 };
-use tonic::{Request, Response, Status, Streaming, server::NamedService};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
+use http_body::Frame;
+use http_body_util::StreamBody;
+use hyper::body::Incoming;
+use keelhaul_api_types::{self as rpc, DESCRIPTORS, status_of};
+use keelhaul_protocol::api::{Code, Failure};
+use prost::Message;
+use tonic::{Status, metadata::GRPC_CONTENT_TYPE, server::NamedService};
 
-use crate::{caller::Caller, grpc_health, handlers, service::Service, session};
+use crate::{body, caller::Caller, handlers, memory::Reservation, service::Service, session};
 
+/// What the path of each call that needs a key begins with.
+pub const PREFIX: &str = "/keelhaul.v1.Keelhaul/";
+/// Reflection and health need no key, and a request for them holds only a name.
+pub const OPEN_MESSAGE_BYTES_MAX: usize = 4 << 10;
 /// The largest packed request, and room for others beside it.
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
-/// Reflection needs no key, and a request for it holds only a name.
-const REFLECTION_BYTES_MAX: usize = 4 << 10;
+/// Whether the message is compressed, and its length.
+const HEAD_BYTES: usize = 5;
 
-pub fn routes(service: Service) -> Router {
-    let server = KeelhaulServer::new(Grpc(service)).max_decoding_message_size(MESSAGE_BYTES_MAX);
-    Router::new().route_service(&path_of(&server), server)
+/// Runs a call. It fails only before any of its answer is sent.
+pub async fn call(
+    service: &Service,
+    caller: &Caller,
+    request: Request<Incoming>,
+) -> Result<Response, Failure> {
+    let ((head, mut body), memory) = (request.into_parts(), &caller.call.memory);
+    let method = &head.uri.path()[PREFIX.len()..];
+    if method == "Session" {
+        let answers = session::open(service, caller, Messages { body, buffer: BytesMut::new() })?;
+        return Ok(respond_each(answers, caller));
+    }
+    let mut bytes = body::read(&mut body, HEAD_BYTES + MESSAGE_BYTES_MAX, memory).await?;
+    if length(&bytes)? != Some(bytes.len()) {
+        return Err(Code::Malformed.because("this call takes exactly one message"));
+    }
+    bytes.advance(HEAD_BYTES);
+    // Boxing the others keeps small the future that every call needs.
+    macro_rules! one {
+        ($module:ident::$handler:ident) => {
+            encode(&handlers::$module::$handler(service, caller, rpc::decode(bytes)?).boxed().await?, memory)
+        };
+    }
+    let reply = match method {
+        "Feed" => {
+            let batches = handlers::feed::open(service, caller, rpc::decode(bytes)?).boxed().await?;
+            return Ok(respond_each(batches, caller));
+        }
+        "Submit" => {
+            let mut request: rpc::SubmitRequest = rpc::decode(bytes)?;
+            request.id = handlers::submit::id_of(request.id, &head.headers)?;
+            drop(head);
+            encode(&handlers::submit::submit_message(service, caller, request).boxed().await?, memory)
+        }
+        "Query" => one!(reads::query),
+        "GetStream" => one!(reads::stream),
+        "GetProof" => one!(reads::proof),
+        "GetState" => one!(reads::state),
+        "GetLog" => one!(log::log),
+        "GetStreamEntry" => one!(log::by_reference),
+        "GetRequest" => one!(log::by_id),
+        "GetTransaction" => one!(log::transaction),
+        "GetStatement" => one!(books::statement),
+        "GetAccount" => one!(books::account),
+        "GetAsset" => one!(books::asset),
+        "ListAssets" => one!(books::assets),
+        "GetStatus" => one!(status::status),
+        "GetBatch" => one!(status::batch),
+        "AddKey" => one!(keys::add_key),
+        "RevokeKey" => one!(keys::revoke_key),
+        "ListKeys" => one!(keys::list_keys),
+        _ => return Ok(Status::unimplemented("this release has no such call").into_http()),
+    };
+    Ok(respond(stream::iter([Ok(reply)])))
 }
 
-pub fn health(service: Service) -> Router {
-    let server = grpc_health::server(service, KeelhaulServer::<Grpc>::NAME)
-        .max_decoding_message_size(REFLECTION_BYTES_MAX);
-    Router::new().route_service(&path_of(&server), server)
+/// How many bytes the message takes that these begin with, if they are enough to say.
+fn length(bytes: &[u8]) -> Result<Option<usize>, Failure> {
+    let Some(&[is_compressed, length @ ..]) = bytes.first_chunk::<HEAD_BYTES>() else { return Ok(None) };
+    let length = u32::from_be_bytes(length) as usize;
+    if is_compressed != 0 {
+        return Err(Code::Malformed.because("a message must not be compressed"));
+    }
+    body::check_size(length, MESSAGE_BYTES_MAX).map(|()| Some(HEAD_BYTES + length))
+}
+
+/// The messages of a stream from the client.
+pub struct Messages {
+    body: Incoming,
+    buffer: BytesMut,
+}
+
+impl Messages {
+    /// The next message, or `None` once the client has ended or broken the stream. The buffer does not shrink, so `memory`
+    /// keeps the most that it has held.
+    pub async fn next(&mut self, memory: &Reservation) -> Result<Option<Bytes>, Failure> {
+        loop {
+            if let Some(length) = length(&self.buffer)?.filter(|&length| length <= self.buffer.len()) {
+                return Ok(Some(self.buffer.split_to(length).freeze().split_off(HEAD_BYTES)));
+            }
+            let Ok(Some(piece)) = body::next_piece(&mut self.body).await else { return Ok(None) };
+            memory.grow_to(self.buffer.len() + piece.len())?;
+            self.buffer.extend_from_slice(&piece);
+        }
+    }
+}
+
+fn encode(message: &impl Message, memory: &Reservation) -> Bytes {
+    let length = message.encoded_len();
+    memory.cover(length);
+    let mut bytes = Vec::with_capacity(HEAD_BYTES + length);
+    bytes.put_u8(0);
+    bytes.put_u32(length as u32);
+    message.encode(&mut bytes).expect("encoding into memory cannot fail");
+    bytes.into()
+}
+
+fn respond_each(
+    messages: impl Stream<Item = Result<impl Message, Failure>> + Send + 'static,
+    caller: &Caller,
+) -> Response {
+    let call = caller.call.clone();
+    respond(messages.map(move |message| Ok(encode(&message?, &call.memory))))
+}
+
+/// Sends messages until they end, or one is a failure.
+fn respond(messages: impl Stream<Item = Result<Bytes, Failure>> + Send + 'static) -> Response {
+    let trailers = |status: Status| {
+        let mut trailers = HeaderMap::new();
+        status.add_header(&mut trailers).expect("a status's message is escaped");
+        Frame::trailers(trailers)
+    };
+    let frames = messages.map(move |message| message.map_or_else(|it| trailers(status_of(it)), Frame::data));
+    let frames = frames.chain(stream::once(async move { trailers(Status::ok("")) }));
+    let mut response = Response::new(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))));
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::clone(&GRPC_CONTENT_TYPE));
+    response
 }
 
 /// Both versions, as tools differ in which they speak.
@@ -34,82 +159,13 @@ pub fn reflection() -> Router {
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let current = builder()
-        .build_v1()
-        .expect("the descriptors were generated")
-        .max_decoding_message_size(REFLECTION_BYTES_MAX);
-    let older = builder()
-        .build_v1alpha()
-        .expect("the descriptors were generated")
-        .max_decoding_message_size(REFLECTION_BYTES_MAX);
-    Router::new().route_service(&path_of(&current), current).route_service(&path_of(&older), older)
+    let current = builder().build_v1().expect("the descriptors were generated");
+    let older = builder().build_v1alpha().expect("the descriptors were generated");
+    Router::new()
+        .route_service(&path_of(&current), current.max_decoding_message_size(OPEN_MESSAGE_BYTES_MAX))
+        .route_service(&path_of(&older), older.max_decoding_message_size(OPEN_MESSAGE_BYTES_MAX))
 }
 
-fn path_of<Server: NamedService>(_: &Server) -> String {
+pub fn path_of<Server: NamedService>(_: &Server) -> String {
     format!("/{}/{{method}}", Server::NAME)
-}
-
-struct Grpc(Service);
-
-fn caller<Message>(request: &Request<Message>) -> &Caller {
-    request.extensions().get().expect("every call has been authenticated")
-}
-
-/// Writes each call with one answer as a call of its handler.
-macro_rules! serve {
-    ($($name:ident: $module:ident::$handler:ident($request:ident) -> $reply:ident;)*) => {
-        #[tonic::async_trait]
-        impl Keelhaul for Grpc {
-            async fn submit(&self, request: Request<rpc::SubmitRequest>) -> Result<Response<rpc::SubmitReply>, Status> {
-                let caller = caller(&request).clone();
-                let (metadata, _, mut request) = request.into_parts();
-                request.id = handlers::submit::id_of(request.id, metadata.as_ref()).map_err(status_of)?;
-                handlers::submit::submit_message(&self.0, &caller, request).await.map(Response::new).map_err(status_of)
-            }
-
-            type SessionStream = BoxStream<'static, Result<rpc::Answers, Status>>;
-
-            async fn session(
-                &self,
-                request: Request<Streaming<rpc::Submissions>>,
-            ) -> Result<Response<Self::SessionStream>, Status> {
-                let caller = caller(&request).clone();
-                Ok(Response::new(session::open(self.0.clone(), caller, request.into_inner()).boxed()))
-            }
-
-            type FeedStream = BoxStream<'static, Result<rpc::LogReply, Status>>;
-
-            async fn feed(&self, request: Request<rpc::FeedRequest>) -> Result<Response<Self::FeedStream>, Status> {
-                let caller = caller(&request).clone();
-                let batches = handlers::feed::open(&self.0, &caller, request.into_inner()).await.map_err(status_of)?;
-                Ok(Response::new(batches.map(|batch| batch.map_err(status_of)).boxed()))
-            }
-
-            $(async fn $name(&self, request: Request<rpc::$request>) -> Result<Response<rpc::$reply>, Status> {
-                let caller = caller(&request).clone();
-                let reply = handlers::$module::$handler(&self.0, &caller, request.into_inner()).await;
-                reply.map(Response::new).map_err(status_of)
-            })*
-        }
-    };
-}
-
-serve! {
-    query: reads::query(QueryRequest) -> QueryReply;
-    get_stream: reads::stream(StreamRequest) -> StreamReply;
-    get_log: log::log(LogRequest) -> LogReply;
-    get_stream_entry: log::by_reference(ReferenceRequest) -> LogEntry;
-    get_request: log::by_id(RequestLookup) -> RequestEntries;
-    get_statement: books::statement(StatementRequest) -> Statement;
-    get_account: books::account(AccountRequest) -> AccountRecord;
-    get_asset: books::asset(AssetRequest) -> AssetRecord;
-    list_assets: books::assets(AssetsRequest) -> AssetsReply;
-    get_status: status::status(StatusRequest) -> StatusReply;
-    get_transaction: log::transaction(TransactionRequest) -> TransactionReply;
-    get_batch: status::batch(BatchRequest) -> Batch;
-    get_proof: reads::proof(ProofRequest) -> ProofReply;
-    get_state: reads::state(StateRequest) -> StateReply;
-    add_key: keys::add_key(AddKeyRequest) -> Key;
-    revoke_key: keys::revoke_key(RevokeKeyRequest) -> Key;
-    list_keys: keys::list_keys(ListKeysRequest) -> ListKeysReply;
 }

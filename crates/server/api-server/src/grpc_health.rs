@@ -2,28 +2,25 @@
 
 use std::time::Duration;
 
+use axum::Router;
 use keelhaul_gateway::{Call, Reply};
-use tonic_health::{
-    ServingStatus,
-    pb::health_server::{Health, HealthServer},
-    server::health_reporter,
-};
+use tonic_health::{ServingStatus, server::health_reporter};
 
-use crate::service::Service;
+use crate::{grpc, service::Service};
 
 const CHECK_PERIOD: Duration = Duration::from_millis(100);
 
-/// Says that the server, and the service of this name, serve while the gateway is in touch with the cluster.
+/// Says that the server, and Keelhaul's service, serve while the gateway is in touch with the cluster.
 ///
 /// Callers only read what one task has found, so any number of them cost the gateway's own thread nothing.
-pub fn server(service: Service, name: &'static str) -> HealthServer<impl Health> {
+pub fn routes(service: Service) -> Router {
     let (reporter, server) = health_reporter();
     tokio::spawn(async move {
         let (mut reported, mut status) = (None, ServingStatus::NotServing);
         loop {
             if reported.replace(status) != Some(status) {
                 reporter.set_service_status("", status).await;
-                reporter.set_service_status(name, status).await;
+                reporter.set_service_status(grpc::PREFIX.trim_matches('/'), status).await;
             }
             tokio::time::sleep(CHECK_PERIOD).await;
             status = match service.call(Call::Ping).await {
@@ -32,5 +29,8 @@ pub fn server(service: Service, name: &'static str) -> HealthServer<impl Health>
             };
         }
     });
-    server
+    Router::new().route_service(
+        &grpc::path_of(&server),
+        server.max_decoding_message_size(grpc::OPEN_MESSAGE_BYTES_MAX),
+    )
 }

@@ -7,7 +7,7 @@ use std::{
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::api::Failure;
-use tokio::sync::{Notify, OnceCell, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::entries::Stretch;
 
@@ -47,7 +47,6 @@ pub struct LiveLog {
     pub news: watch::Sender<Result<(), Failure>>,
     /// Wakes the task when somebody begins to follow.
     pub has_followers: Notify,
-    pub task: OnceCell<()>,
     /// One fetch at a time for those that are near the end, and one for those that are far from it.
     pub turns: [Semaphore; 2],
 }
@@ -58,7 +57,6 @@ impl Default for LiveLog {
             shared: Mutex::default(),
             news: watch::Sender::new(Ok(())),
             has_followers: Notify::new(),
-            task: OnceCell::new(),
             turns: [Semaphore::new(1), Semaphore::new(1)],
         }
     }

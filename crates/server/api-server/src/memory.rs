@@ -37,7 +37,9 @@ impl Reservation {
     /// Reserves more, unless there is no room for it.
     pub fn add(&self, bytes: usize) -> Result<(), Failure> {
         let grow = |held: usize| held.checked_add(bytes).filter(|&total| total <= BUDGET_BYTES);
-        self.memory.0.fetch_update(Relaxed, Relaxed, grow).map_err(|_| out_of_memory())?;
+        self.memory.0.fetch_update(Relaxed, Relaxed, grow).map_err(|_| {
+            Code::Overloaded.because("this broker has too many calls open, or answers unread")
+        })?;
         self.bytes.fetch_add(bytes, Relaxed);
         Ok(())
     }
@@ -57,10 +59,6 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         self.memory.0.fetch_sub(*self.bytes.get_mut(), Relaxed);
     }
-}
-
-pub fn out_of_memory() -> Failure {
-    Code::Overloaded.because("this broker has too many calls open, or answers unread")
 }
 
 #[test]

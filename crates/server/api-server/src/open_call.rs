@@ -4,14 +4,11 @@
 //! takes that last message, and would hold its broker's memory for ever. It loses its connection.
 
 use std::{
-    sync::{
-        Arc, Mutex, MutexGuard, Weak,
-        atomic::{AtomicBool, AtomicUsize},
-    },
+    sync::{Arc, Mutex, MutexGuard, Weak},
     time::Duration,
 };
 
-use keelhaul_http_server::Connection;
+use keelhaul_http_server::{Connection, spawn};
 use keelhaul_protocol::{keys::KeyProof, timing::API_RESPONSE_TIMEOUT};
 use tokio::time::{Instant, sleep};
 
@@ -22,31 +19,27 @@ pub const KEY_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct OpenCall {
     pub key: KeyProof,
-    pub connection: Option<Connection>,
-    /// The most that it has held of its request, and of its answer. Buffers do not shrink, so neither do these.
-    pub request: Reservation,
-    pub answer: Reservation,
-    /// What has arrived of its body. A session starts again from 0 with each message.
-    pub arrived_bytes: AtomicUsize,
-    /// Whether its body was cut off for want of memory.
-    pub was_cut: AtomicBool,
+    pub connection: Connection,
+    /// The most that it has held of its request and its answer. Buffers do not shrink, so neither does this.
+    pub memory: Reservation,
 }
 
 /// A call that may still be open, and since when its key has been no good.
 type Watched = (Weak<OpenCall>, Option<Instant>);
 
-/// One broker's calls. While there are any, a task watches their keys.
+/// One broker's calls that have begun to answer. While there are any, a task watches their keys.
 #[derive(Clone, Default)]
 pub struct OpenCalls(Arc<Mutex<Vec<Watched>>>);
 
 impl OpenCalls {
-    pub fn add(&self, call: OpenCall, service: &Service) -> Arc<OpenCall> {
-        let (call, mut calls) = (Arc::new(call), self.lock());
+    pub fn add(&self, call: &Arc<OpenCall>, service: &Service) {
+        let mut calls = self.lock();
         if calls.is_empty() {
-            tokio::spawn(self.clone().watch(service.clone()));
+            spawn(self.clone().watch(service.clone()));
         }
-        calls.push((Arc::downgrade(&call), None));
-        call
+        // Most answers leave at once.
+        while calls.pop_if(|(call, _)| call.strong_count() == 0).is_some() {}
+        calls.push((Arc::downgrade(call), None));
     }
 
     async fn watch(self, service: Service) {
@@ -58,9 +51,8 @@ impl OpenCalls {
                 // An answer that is still being made has its usual time.
                 if service.authenticate(&call.key).is_err()
                     && ended_at.get_or_insert_with(Instant::now).elapsed() > API_RESPONSE_TIMEOUT
-                    && let Some(connection) = &call.connection
                 {
-                    connection.close("it leaves answers unread whose key is revoked or has expired");
+                    call.connection.close("it leaves answers unread whose key is revoked or has expired");
                 }
                 true
             });

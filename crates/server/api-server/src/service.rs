@@ -7,8 +7,7 @@ use std::{
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
-use keelhaul_http_server::Stopping;
-use keelhaul_http_server::waiting_since;
+use keelhaul_http_server::{Stopping, waiting_since};
 use keelhaul_protocol::{
     Timestamp,
     api::{Code, Failure},
@@ -18,9 +17,8 @@ use keelhaul_protocol::{
     results::{Read, ReadResult},
     timing::LogLimiter,
 };
-use keelhaul_runtime::Handle;
 use tokio::{
-    sync::{OwnedSemaphorePermit, oneshot},
+    sync::{OwnedSemaphorePermit, mpsc::UnboundedSender, oneshot},
     time::timeout,
 };
 use tracing::warn;
@@ -28,7 +26,7 @@ use tracing::warn;
 use crate::{
     broker_quota::{BrokerQuota, BrokerQuotas, Permit, Work},
     directory::Directory,
-    gateway_node::{GatewayNode, KeyWatch, Ticket},
+    gateway_node::{KeyWatch, QueuedCall, Ticket},
     live_log::LiveLog,
 };
 
@@ -45,7 +43,7 @@ pub struct Service {
 
 /// The router clones the service many times for each request, so all this is behind one pointer.
 struct Shared {
-    gateway: Handle<GatewayNode>,
+    gateway: UnboundedSender<QueuedCall>,
     keys: KeyWatch,
     stopping: Stopping,
     quotas: BrokerQuotas,
@@ -56,7 +54,7 @@ struct Shared {
 }
 
 impl Service {
-    pub fn new(gateway: Handle<GatewayNode>, keys: KeyWatch, stopping: Stopping) -> Self {
+    pub fn new(gateway: UnboundedSender<QueuedCall>, keys: KeyWatch, stopping: Stopping) -> Self {
         let (quotas, bad_keys, directory, live_log) = Default::default();
         let shared = Shared {
             gateway,
@@ -77,12 +75,6 @@ impl Service {
             return Err(Code::Unavailable.because("this gateway is stopping: use another"));
         }
         Ok(())
-    }
-
-    /// Waits for that.
-    pub async fn run_until_stopped(&self) -> Result<(), Failure> {
-        self.shared.stopping.begun().await;
-        self.ensure_running()
     }
 
     pub fn directory(&self) -> &Directory {
@@ -132,27 +124,14 @@ impl Service {
         self.shared.keys.borrow().clone().unwrap_or_default()
     }
 
-    /// Hands calls to the gateway, in order: all of them, or none. What they have waited here counts towards their
-    /// deadline there. `places` is held until it has taken them in.
-    pub fn send_calls(
-        &self,
-        calls: impl IntoIterator<Item = (Ticket, Call)> + Send + 'static,
-        places: Option<OwnedSemaphorePermit>,
-    ) -> Result<(), Failure> {
-        let since = waiting_since();
-        self.shared
-            .gateway
-            .cast(move |gateway, io| {
-                let waited = since.elapsed();
-                calls.into_iter().for_each(|(ticket, call)| gateway.call(ticket, call, waited, io));
-                drop(places);
-            })
-            .map_err(|_| Code::Overloaded.because("this gateway is too far behind"))
+    /// Hands a call to the gateway, which takes them in order. `place` is held until it has taken this one.
+    pub fn send(&self, ticket: Ticket, call: Call, place: Option<OwnedSemaphorePermit>) {
+        _ = self.shared.gateway.send(QueuedCall { ticket, call, since: waiting_since(), place });
     }
 
     pub async fn call(&self, call: Call) -> Result<Reply, Failure> {
         let (sender, reply) = oneshot::channel();
-        self.send_calls([(Ticket::Call(sender, self.permit.clone()), call)], None)?;
+        self.send(Ticket::Call(sender, self.permit.clone()), call, None);
         reply.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because("the gateway has stopped")))
     }
 

@@ -4,207 +4,189 @@
 //! more once that memory is spent, its key has ended or the gateway is stopping.
 //! It then answers what it has taken, and ends with the cause.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::task::Poll;
 
-use futures_util::{Stream, StreamExt, stream};
-use keelhaul_api_types::{Answer, Answers, Submission, Submissions, SubmitReply, answer, status_of};
+use futures_util::{FutureExt, Stream, StreamExt, poll, stream};
+use keelhaul_api_types::{self as rpc, Answer, Answers, Submission, Submissions, SubmitReply, answer};
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_http_server::spawn;
-use keelhaul_protocol::api::{Code, Failure};
-use keelhaul_protocol::keys::KeyProof;
+use keelhaul_protocol::{api::Failure, keys::KeyProof};
+use prost::Message;
 use tokio::{
     sync::{mpsc, oneshot},
     time::sleep,
 };
-use tonic::{Status, Streaming};
 
 use crate::{
-    broker_quota::QUEUED_CALLS_MAX,
     caller::{Caller, Writer},
-    gateway_node::{Replies, SessionSender, SessionTicket, Ticket},
-    handlers::{dry_run::dry_run, legs::LegsWanted, submit},
-    memory::out_of_memory,
+    gateway_node::Ticket,
+    grpc::Messages,
+    handlers::submit,
+    memory::Reservation,
     open_call::KEY_CHECK_PERIOD,
     service::{Service, wrong_reply_kind},
 };
 
+/// A session counts as at least this much, which its client may send before any of it is read.
+const SESSION_BYTES: usize = 2 << 20;
 /// What a submission or a ping takes besides its transactions, be its answer a refusal.
 const ENVELOPE_BYTES: usize = 512;
-/// The most bursts of replies that go in one message.
-const BURSTS_MAX: usize = 16;
-/// One message can hold 160,000 submissions. They go to the gateway's thread in pieces, with others' calls between.
-const PIECE_CALLS_MAX: usize = QUEUED_CALLS_MAX as usize / 4;
+/// The answers that are ready go in one message, which is closed at this size.
+const ANSWERS_BYTES: usize = 256 << 10;
+
+/// What must be remembered of a submission or a ping to answer it.
+pub struct SessionTicket {
+    id: u64,
+    packed: bool,
+    /// For the submission and then its answer, until the transport takes that.
+    memory: Reservation,
+    outbox: mpsc::UnboundedSender<Finished>,
+}
+
+struct Finished {
+    id: u64,
+    outcome: Result<Outcome, Failure>,
+    _memory: Reservation,
+}
+
+enum Outcome {
+    /// The gateway's reply, and whether its results are to be packed.
+    Reply(Reply, bool),
+    /// An answer that took more than that: one with legs, or that of a dry run.
+    Made(Box<SubmitReply>),
+}
+
+impl SessionTicket {
+    pub fn answer(self, reply: Result<Reply, Failure>) {
+        let packed = self.packed;
+        self.finish(reply.map(|reply| Outcome::Reply(reply, packed)));
+    }
+
+    fn finish(self, outcome: Result<Outcome, Failure>) {
+        _ = self.outbox.send(Finished { id: self.id, outcome, _memory: self.memory });
+    }
+}
 
 struct Session {
     service: Service,
     caller: Caller,
-    sender: SessionSender,
-    /// For the answers that come later: those with legs, and those of dry runs.
-    late_sender: mpsc::UnboundedSender<(Result<SubmitReply, Failure>, SessionTicket)>,
+    outbox: mpsc::UnboundedSender<Finished>,
 }
 
 /// Serves a session, until the client has stopped sending and has all its answers.
 pub fn open(
-    service: Service,
-    caller: Caller,
-    messages: Streaming<Submissions>,
-) -> impl Stream<Item = Result<Answers, Status>> {
-    let (sender, replies) = mpsc::unbounded_channel();
-    let (late_sender, mut late) = mpsc::unbounded_channel();
-    let session = Session { service, caller, sender: Arc::new(sender), late_sender };
-    let (ended, taking) = oneshot::channel();
+    service: &Service,
+    caller: &Caller,
+    messages: Messages,
+) -> Result<impl Stream<Item = Result<Answers, Failure>> + use<>, Failure> {
+    caller.call.memory.grow_to(SESSION_BYTES)?;
+    let ((outbox, mut finished), (ended, end)) = (mpsc::unbounded_channel(), oneshot::channel());
+    let session = Session { service: service.clone(), caller: caller.clone(), outbox };
     spawn(async move {
-        drop(ended.send(tokio::select! {
+        _ = ended.send(tokio::select! {
+            biased;
             end = session.take_all(messages) => end,
-            end = session.key_end() => end,
-            end = session.service.run_until_stopped() => end,
-        }));
+            end = session.watch_key() => end,
+        });
     });
-    let cause = stream::once(taking).filter_map(async |end| Some(Err(status_of(end.ok()?.err()?))));
-    let prompt = stream::unfold(replies, |mut replies| async move {
-        let mut bursts = Vec::new();
-        let is_open = replies.recv_many(&mut bursts, BURSTS_MAX).await > 0;
-        is_open.then(|| (Ok(gather(bursts)), replies))
+    let answers = stream::poll_fn(move |context| {
+        let first = finished.poll_recv(context);
+        first.map(|first| Some(Ok(gather(first?, &mut finished))))
     });
-    let late = stream::poll_fn(move |context| late.poll_recv(context));
-    stream::select(
-        prompt,
-        late.map(|(reply, ticket)| {
-            let result =
-                reply.map_or_else(|failure| answer::Result::Error(failure.into()), answer::Result::Reply);
-            Ok(Answers {
-                answers: vec![Answer { id: ticket.id, result: Some(result) }],
-                ..Answers::default()
-            })
-        }),
-    )
-    .chain(cause)
+    Ok(answers.chain(stream::once(end).filter_map(async |end| end.ok()?.err().map(Err))))
 }
 
 impl Session {
-    async fn key_end(&self) -> Result<(), Failure> {
+    async fn watch_key(&self) -> Result<(), Failure> {
         loop {
             sleep(KEY_CHECK_PERIOD).await;
-            self.service.authenticate(&self.caller.key)?;
+            self.service.ensure_running().and(self.service.authenticate(&self.caller.key))?;
         }
     }
 
-    async fn take_all(&self, mut messages: Streaming<Submissions>) -> Result<(), Failure> {
-        while let Ok(Some(message)) = messages.message().await {
-            self.caller.call.arrived_bytes.store(0, Relaxed);
-            self.take(message).await?;
-        }
-        if self.caller.call.was_cut.load(Relaxed) { Err(out_of_memory()) } else { Ok(()) }
-    }
-
-    async fn take(&self, message: Submissions) -> Result<(), Failure> {
-        let requests = message.submissions.iter().filter_map(|submission| submission.request.as_ref());
-        let decoded_bytes = message.submissions.capacity() * size_of::<Submission>()
-            + requests.map(submit::decoded_bytes).sum::<usize>();
-        let _decoded = self.caller.quota.memory.reserve(decoded_bytes)?;
-        let mut calls = Vec::with_capacity(PIECE_CALLS_MAX.min(message.submissions.len() + 1));
-        if message.ping {
-            let ticket = self.ticket(message.ping_id, false, 0)?;
-            calls.push((Ticket::Session(self.sender.clone(), ticket), Call::Ping));
-        }
-        for Submission { id, key, request } in message.submissions {
-            let request = request.unwrap_or_default();
-            let (packed, legs, is_dry_run) = (!request.packed.is_empty(), request.legs(), request.dry_run());
-            // The key is checked every time, as it may be revoked while the session lasts.
-            let key = if key.is_empty() { self.caller.key } else { KeyProof::of(&key) };
-            let checked = async {
-                let writer = Writer::new(key, self.service.authenticate(&key)?)?;
-                submit::check_message(&self.service, writer, request).await
-            };
-            let checked = checked.await;
-            let bytes = checked
-                .as_ref()
-                .map_or(0, |submission| submit::held_bytes(submission, packed && !legs && !is_dry_run));
-            let ticket = self.ticket(id, packed, bytes)?;
-            match checked {
-                Ok(submission) if is_dry_run => self.start_dry_run(ticket, submission),
-                Ok(submission) if legs => calls.push(self.submit_with_legs(ticket, submission)),
-                Ok(submission) => {
-                    calls.push((Ticket::Session(self.sender.clone(), ticket), Call::Submit(submission)))
-                }
-                Err(failure) => drop(self.sender.send(vec![(ticket, Err(failure))])),
+    async fn take_all(&self, mut messages: Messages) -> Result<(), Failure> {
+        while let Some(bytes) = messages.next(&self.caller.call.memory).await? {
+            self.service.ensure_running()?;
+            let Submissions { submissions, ping, ping_id } = rpc::decode(bytes)?;
+            let requests = submissions.iter().filter_map(|submission| submission.request.as_ref());
+            let decoded_bytes = submissions.capacity() * size_of::<Submission>()
+                + requests.map(submit::decoded_bytes).sum::<usize>();
+            let _decoded = self.caller.quota.memory.reserve(decoded_bytes)?;
+            if ping {
+                let place = self.caller.quota.place_in_queue().await;
+                self.service.send(Ticket::Session(self.ticket(ping_id, false)?), Call::Ping, Some(place));
             }
-            if calls.len() == PIECE_CALLS_MAX {
-                self.hand_over(std::mem::take(&mut calls)).await?;
+            for submission in submissions {
+                self.take(submission).await?;
             }
-        }
-        self.hand_over(calls).await
-    }
-
-    /// The call keeps its place among the session's others, and a task of its own waits for the rest.
-    fn submit_with_legs(
-        &self,
-        ticket: SessionTicket,
-        submission: keelhaul_gateway::Submission,
-    ) -> (Ticket, Call) {
-        let (legs, late_sender) =
-            (LegsWanted::new(&self.service, submission.broker), self.late_sender.clone());
-        let (sender, reply) = oneshot::channel();
-        spawn(async move {
-            let reply = match reply.await {
-                Ok(Ok(Reply::Results(results, provenance))) => {
-                    legs.add_to(submit::acknowledge(&results, &provenance, false), &ticket.memory).await
-                }
-                Ok(Ok(_)) => wrong_reply_kind(),
-                Ok(Err(failure)) => Err(failure),
-                Err(_) => Err(Code::OutcomeUnknown.because("the gateway has stopped, or is too far behind")),
-            };
-            drop(late_sender.send((reply, ticket)));
-        });
-        (Ticket::Call(sender, None), Call::Submit(submission))
-    }
-
-    fn start_dry_run(&self, ticket: SessionTicket, submission: keelhaul_gateway::Submission) {
-        let (service, late_sender) = (self.service.clone(), self.late_sender.clone());
-        tokio::spawn(async move {
-            late_sender.send((dry_run(&service, submission, &ticket.memory).await, ticket)).ok()
-        });
-    }
-
-    fn ticket(&self, id: u64, packed: bool, bytes: usize) -> Result<SessionTicket, Failure> {
-        Ok(SessionTicket { id, packed, memory: self.caller.quota.memory.reserve(ENVELOPE_BYTES + bytes)? })
-    }
-
-    async fn hand_over(&self, calls: Vec<(Ticket, Call)>) -> Result<(), Failure> {
-        let places = self.caller.quota.places_in_queue(calls.len()).await;
-        let ids = calls.iter().filter_map(|call| match call {
-            (Ticket::Session(_, ticket), Call::Submit(_)) => Some(ticket.id),
-            _ => None,
-        });
-        let ids: Vec<_> = ids.collect();
-        if let Err(failure) = self.service.send_calls(calls, Some(places)) {
-            let refuse = |id| Ok((self.ticket(id, false, 0)?, Err(failure.clone())));
-            drop(self.sender.send(ids.into_iter().map(refuse).collect::<Result<_, Failure>>()?));
         }
         Ok(())
     }
+
+    async fn take(&self, Submission { id, key, request }: Submission) -> Result<(), Failure> {
+        let (request, place) = (request.unwrap_or_default(), self.caller.quota.place_in_queue().await);
+        let (ticket, is_dry_run) = (self.ticket(id, !request.packed.is_empty())?, request.dry_run());
+        // The key is checked every time, as it may be revoked while the session lasts.
+        let key = if key.is_empty() { self.caller.key } else { KeyProof::of(&key) };
+        let checked = async {
+            let writer = Writer::new(key, self.service.authenticate(&key)?)?;
+            submit::check_message(&self.service, writer, request).await
+        };
+        match checked.await {
+            Ok(submission) if is_dry_run || submission.wants_legs => {
+                let service = self.service.clone();
+                let mut answering = async move {
+                    let answer =
+                        submit::answer(&service, &ticket.memory, submission, is_dry_run, false).await;
+                    ticket.finish(answer.map(|(reply, _)| Outcome::Made(reply.into())));
+                }
+                .boxed();
+                // Its first step sends the call, which so keeps its place among the session's others.
+                if poll!(&mut answering) == Poll::Pending {
+                    spawn(answering);
+                }
+            }
+            Ok(submission) => {
+                ticket.memory.add(submit::held_bytes(&submission, ticket.packed))?;
+                self.service.send(Ticket::Session(ticket), Call::Submit(submission), Some(place));
+            }
+            Err(failure) => ticket.finish(Err(failure)),
+        }
+        Ok(())
+    }
+
+    fn ticket(&self, id: u64, packed: bool) -> Result<SessionTicket, Failure> {
+        let memory = self.caller.quota.memory.reserve(ENVELOPE_BYTES)?;
+        Ok(SessionTicket { id, packed, memory, outbox: self.outbox.clone() })
+    }
 }
 
-fn gather(bursts: Vec<Replies>) -> Answers {
-    let mut message = Answers::default();
-    for (ticket, reply) in bursts.into_iter().flatten() {
-        let result = match reply {
-            Ok(Reply::Results(results, provenance)) => {
-                answer::Result::Reply(submit::acknowledge(&results, &provenance, ticket.packed))
+/// One message, with an answer and those that are ready behind it.
+fn gather(first: Finished, rest: &mut mpsc::UnboundedReceiver<Finished>) -> Answers {
+    let (mut message, mut bytes) = (Answers::default(), 0);
+    for Finished { id, outcome, .. } in [first].into_iter().chain(std::iter::from_fn(|| rest.try_recv().ok()))
+    {
+        let result = match outcome {
+            Ok(Outcome::Reply(Reply::Results(results, provenance), packed)) => {
+                answer::Result::Reply(submit::acknowledge(&results, &provenance, packed))
             }
-            Ok(pong) => {
-                let Reply::Pong { is_connected, log_round_trip, oldest_wait } = pong else {
-                    panic!("a session makes only submissions and pings")
-                };
+            Ok(Outcome::Reply(Reply::Pong { is_connected, log_round_trip, oldest_wait }, _)) => {
                 message.connected = Some(is_connected);
                 message.log_round_trip_us = log_round_trip.as_micros() as u64;
                 message.oldest_wait_us = oldest_wait.as_micros() as u64;
-                message.ping_id = ticket.id;
+                message.ping_id = id;
                 continue;
             }
+            Ok(Outcome::Reply(..)) => wrong_reply_kind(),
+            Ok(Outcome::Made(reply)) => answer::Result::Reply(*reply),
             Err(failure) => answer::Result::Error(failure.into()),
         };
-        message.answers.push(Answer { id: ticket.id, result: Some(result) });
+        let answer = Answer { id, result: Some(result) };
+        bytes += answer.encoded_len();
+        message.answers.push(answer);
+        if bytes >= ANSWERS_BYTES {
+            break;
+        }
     }
     message
 }

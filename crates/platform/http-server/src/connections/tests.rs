@@ -6,12 +6,13 @@ struct Port(Arc<Connections>, Arc<Scheduler>);
 impl Port {
     fn new() -> Self {
         let budgets = Budgets {
+            threads: 1,
             stranger_connections: 32,
             owned_connections: 8,
             stranger_bytes: 800,
             owner_bytes: 2000,
         };
-        Self(Connections::new(budgets), Scheduler::start().unwrap())
+        Self(Connections::new(budgets), Scheduler::start(1).unwrap())
     }
 
     fn connect(&self, host: u8, owner: Option<Owner>) -> Connection {

@@ -37,6 +37,7 @@ pub async fn open(
     caller: &Caller,
     request: rpc::FeedRequest,
 ) -> Result<impl Stream<Item = Result<rpc::LogReply, Failure>> + use<>, Failure> {
+    caller.call.memory.add(BATCH_BYTES_MAX)?;
     let feed = Feed {
         service: service.clone(),
         caller: caller.clone(),

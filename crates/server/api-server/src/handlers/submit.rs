@@ -20,7 +20,7 @@ use keelhaul_protocol::{
 use super::{dry_run::dry_run, legs::LegsWanted};
 use crate::{
     caller::{Caller, Writer},
-    memory::ITEM_BYTES,
+    memory::{ITEM_BYTES, Reservation},
     service::{Service, stream_id, wrong_reply_kind},
 };
 
@@ -243,22 +243,22 @@ pub fn held_bytes(submission: &Submission, packed: bool) -> usize {
     submission.transactions.bytes().len() + submission.transactions.len() * result_bytes
 }
 
-/// Sequences or only tries the submission of a plain call, and gives its answer.
+/// Sequences or only tries a submission, and gives its answer.
 pub async fn answer(
     service: &Service,
-    caller: &Caller,
+    memory: &Reservation,
     submission: Submission,
     is_dry_run: bool,
     packed: bool,
 ) -> Result<(SubmitReply, Option<Timing>), Failure> {
-    let (memory, packed) = (&caller.call.answer, packed && !submission.wants_legs && !is_dry_run);
+    let packed = packed && !submission.wants_legs && !is_dry_run;
     memory.add(held_bytes(&submission, packed))?;
     let warn = || submission.transactions.iter().find_map(|transaction| transaction.operation.warning());
-    let warning = if caller.broker == BrokerId::VENUE { warn() } else { None };
+    let warning = if submission.broker == BrokerId::VENUE { warn() } else { None };
     if is_dry_run {
         return Ok((SubmitReply { warning, ..dry_run(service, submission, memory).await? }, None));
     }
-    let legs = submission.wants_legs.then(|| LegsWanted::new(service, caller.broker));
+    let legs = submission.wants_legs.then(|| LegsWanted::new(service, submission.broker));
     let Reply::Results(results, provenance) = service.call(Call::Submit(submission)).await? else {
         wrong_reply_kind()
     };
@@ -280,5 +280,5 @@ pub async fn submit_message(
     let decoded = caller.quota.memory.reserve(decoded_bytes(&request))?;
     let submission = check_message(service, caller.writer()?, request).await?;
     drop(decoded);
-    Ok(answer(service, caller, submission, is_dry_run, packed).await?.0)
+    Ok(answer(service, &caller.call.memory, submission, is_dry_run, packed).await?.0)
 }

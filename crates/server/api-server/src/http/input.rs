@@ -6,7 +6,6 @@ use axum::{
     extract::{FromRequest, FromRequestParts, Path, Query, Request},
     http::request::Parts,
 };
-use futures_util::StreamExt;
 use keelhaul_api_types::MESSAGE_BYTES_MAX;
 use keelhaul_clearing::json::Draft;
 use keelhaul_protocol::api::{Code, Failure, REQUEST_TRANSACTIONS_MAX};
@@ -15,11 +14,7 @@ use serde::{
     de::{self, DeserializeOwned, IgnoredAny, SeqAccess, Visitor},
 };
 
-use crate::{
-    caller::Caller,
-    error_response::ErrorResponse,
-    metered_body::{body_too_large, discard},
-};
+use crate::{body, caller::Caller, error_response::ErrorResponse};
 
 /// A body up to this size is parsed in about a millisecond, and so on the spot.
 const QUICK_BYTES_MAX: usize = 256 << 10;
@@ -40,18 +35,16 @@ impl<T: DeserializeOwned + Send + 'static, State: Send + Sync> FromRequest<State
 
     async fn from_request(request: Request, _: &State) -> Result<Self, ErrorResponse> {
         super::parameters::check(&[], request.uri())?;
-        let caller: &Caller =
-            request.extensions().get().expect("every call with a body has been authenticated");
-        let quota = caller.quota.clone();
-        let (mut chunks, mut bytes) = (request.into_body().into_data_stream(), Vec::new());
-        while let Some(chunk) = chunks.next().await {
-            bytes.extend_from_slice(&chunk.map_err(malformed)?);
-            if bytes.len() > MESSAGE_BYTES_MAX {
-                drop(bytes);
-                discard(chunks).await;
-                return Err(ErrorResponse(body_too_large()));
+        let (head, mut body) = request.into_parts();
+        let Caller { quota, call, .. } =
+            head.extensions.get().expect("every call with a body has been authenticated");
+        let bytes = match body::read(&mut body, MESSAGE_BYTES_MAX, &call.memory).await {
+            Ok(bytes) => bytes,
+            Err(failure) => {
+                body::discard(&mut body).await;
+                return Err(ErrorResponse(failure));
             }
-        }
+        };
         let is_quick = bytes.len() <= QUICK_BYTES_MAX;
         let body = if is_quick { parse(&bytes) } else { quota.compute(move || parse(&bytes)).await };
         body.map(Self).map_err(ErrorResponse)

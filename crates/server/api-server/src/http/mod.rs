@@ -37,8 +37,9 @@ use crate::{
 use input::{Body, Drafts, Name, Parameters, Whole};
 use parameters::KnownParameters;
 
-/// The routes that need a key.
+/// Those under `/v1` find their caller among the request's extensions.
 pub fn routes() -> Router<Service> {
+    let description = Bytes::from(description::refine(&Description::openapi()).to_string());
     Router::new()
         .route("/v1/transactions/{seq}", get(transaction))
         .route("/v1/streams/{name}", get(stream))
@@ -67,12 +68,6 @@ pub fn routes() -> Router<Service> {
             let failure = Code::NotFound.because("this path takes another method; /openapi.json says which");
             (StatusCode::METHOD_NOT_ALLOWED, ErrorResponse(failure))
         })
-}
-
-/// The routes that need none.
-pub fn open_routes() -> Router<Service> {
-    let description = Bytes::from(description::refine(&Description::openapi()).to_string());
-    Router::new()
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], description)))
         .route("/metrics", get(metrics).layer(Extension(SharedMetrics::default())))
         .fallback(async || ErrorResponse(Code::NotFound.because("no such path; /openapi.json lists them")))
@@ -115,7 +110,8 @@ async fn submit(
         submit::pack(caller.writer().map_err(ErrorResponse)?, place, transactions).map_err(ErrorResponse)?;
     let mut submission = submit::check(&service, checked).await.map_err(ErrorResponse)?;
     submission.wants_legs = body.legs == Some(true);
-    let answered = submit::answer(&service, &caller, submission, body.dry_run == Some(true), false);
+    let answered =
+        submit::answer(&service, &caller.call.memory, submission, body.dry_run == Some(true), false);
     let (reply, timing) = answered.await.map_err(ErrorResponse)?;
     Ok((timing.map(submit::timing_headers), Json(reply)))
 }

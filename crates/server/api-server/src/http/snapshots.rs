@@ -31,11 +31,11 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Snapshots {
     service: Service,
-    store: Option<SharedStore>,
+    store: SharedStore,
     downloads: Arc<Semaphore>,
 }
 
-pub fn routes(service: Service, store: Option<SharedStore>) -> Router {
+pub fn routes(service: Service, store: SharedStore) -> Router {
     Router::new()
         .route("/v1/snapshots", get(manifest))
         .route("/v1/snapshots/{batch}/{hash}", get(part))
@@ -49,7 +49,7 @@ impl Snapshots {
         through: BatchNumber,
         read: impl FnOnce(&SharedStore, Option<Manifest>) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
-        let store = self.store.clone().ok_or_else(|| Code::NotFound.because("this venue has no store"))?;
+        let store = self.store.clone();
         let Ok(Ok(permit)) = timeout(QUEUE_TIMEOUT, self.downloads.clone().acquire_owned()).await else {
             return Err(Code::Overloaded.because("too many snapshots are being downloaded"));
         };

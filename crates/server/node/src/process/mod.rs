@@ -1,5 +1,5 @@
-//! One node's process. The role has a thread to itself; the main thread serves HTTP and watches the
-//! configuration file. Every role must survive a crash, so a signal simply ends it. Only a gateway, whose
+//! One node's process. The role has a thread to itself; the main thread accepts HTTP connections
+//! and watches the configuration file. Every role must survive a crash, so a signal simply ends it. Only a gateway, whose
 //! clients would be left in doubt, stops in good order on SIGTERM.
 
 mod config_watcher;
@@ -24,7 +24,7 @@ use std::{
 
 use anyhow::Context;
 use axum::Router;
-use keelhaul_http_server::Stopping;
+use keelhaul_http_server::{Budgets, Routes, Stopping};
 use keelhaul_protocol::{Fatal, Node, Role};
 use keelhaul_recovery::Leaseholder;
 use keelhaul_runtime::{Handle, Runtime, Sockets};
@@ -77,11 +77,11 @@ struct Process {
 }
 
 impl Process {
-    /// Runs the node that `open` makes on its own thread, and serves the routes that `api` makes for it.
-    fn host<N: Node + 'static>(
+    /// Runs the node that `open` makes on its own thread, and serves what `api` makes of it and of every node's routes.
+    fn host<N: Node + 'static, R: Routes>(
         &self,
         open: impl FnOnce() -> Result<N, Fatal> + Send + 'static,
-        api: impl FnOnce(Handle<N>) -> Router,
+        api: impl FnOnce(Handle<N>, Router) -> R,
     ) -> anyhow::Result<()> {
         let (id, identity) = (self.config.name, self.watcher.identity());
         let (interface, port) = self.config.endpoint();
@@ -94,14 +94,16 @@ impl Process {
         role.spawn(move || stopped.send(open().and_then(|node| runtime.run(node))))?;
         tracing::info!(node = %id, port, http_port = self.config.http_port, tls = tls().is_some(), "started");
 
-        http_threads(id.role)?.block_on(async {
+        let threads = if id.role == Role::Gateway { cores().min(GATEWAY_THREADS_MAX) } else { 1 };
+        let budgets = Budgets { threads, ..Budgets::default() };
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             if id.role == Role::Gateway {
                 self.stop_in_order_on_sigterm()?;
             }
-            let routes = monitor::routes(id, handle.clone()).merge(api(handle.clone()));
+            let routes = api(handle.clone(), monitor::routes(id, handle.clone()));
             tokio::select! {
                 failure = stop => failure.context("the role panicked")?.with_context(|| format!("{id} stopped")),
-                failure = keelhaul_http_server::serve(clients, tls, routes, Default::default(), self.stopping.clone()) => failure.context("cannot serve HTTP"),
+                failure = keelhaul_http_server::serve(clients, tls, routes, budgets, self.stopping.clone()) => failure.context("cannot serve HTTP"),
                 () = self.watcher.follow(&handle) => Ok(()),
             }
         })
@@ -122,7 +124,7 @@ impl Process {
     fn host_with_lease<N: Node + 'static>(
         &self,
         open: impl FnOnce() -> Result<N, Fatal> + Send + 'static,
-        api: impl FnOnce(Handle<Leaseholder<N>>) -> Router,
+        api: impl FnOnce(Handle<Leaseholder<N>>, Router) -> Router,
     ) -> anyhow::Result<()> {
         let (id, topology, store) = (self.config.name, self.config.topology(), self.config.open_store()?);
         self.host(move || Ok(Leaseholder::new(open()?, id, &topology, store)), api)
@@ -146,14 +148,4 @@ fn sockets(role: Role) -> Sockets {
 
 fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
-}
-
-fn http_threads(role: Role) -> std::io::Result<tokio::runtime::Runtime> {
-    let threads = cores().min(GATEWAY_THREADS_MAX);
-    match role {
-        Role::Gateway => {
-            tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
-        }
-        _ => tokio::runtime::Builder::new_current_thread().enable_all().build(),
-    }
 }

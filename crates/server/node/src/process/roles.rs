@@ -1,7 +1,7 @@
 //! Which state machine each role is, and what it is given.
 
 use axum::Router;
-use keelhaul_api_server::GatewayNode;
+use keelhaul_api_server::{Api, GatewayNode};
 use keelhaul_archive::{Archive, Destination};
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
@@ -20,24 +20,25 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let (id, topology) = (config.name, config.topology());
     match id.role {
         Role::Gateway => {
-            let shared_store = Some(config.open_public_store()?);
-            let (host, keys) =
+            let store = config.open_public_store()?;
+            let (host, output) =
                 GatewayNode::new(Gateway::new(id, &topology, config.settings()?, config.keys()?));
             process.host(
                 move || Ok(host),
-                |handle| keelhaul_api_server::router(handle, keys, shared_store, process.stopping.clone()),
+                |handle, routes| Api::new(handle, output, store, process.stopping.clone(), routes),
             )
         }
         Role::Sequencer => {
             let (settings, disk) = (config.settings()?, data.patient_disk()?);
             let halt_keys = process.watcher.halt_keys()?;
             let venue = config.venue.clone();
-            let api = |handle| {
+            let api = |handle, routes: Router| {
                 operator_api::routes(
                     handle,
                     process.watcher.operator_hashes(),
                     |host: &mut Leaseholder<Sequencer>, order, io| host.node().answer_operator(order, io),
                 )
+                .merge(routes)
             };
             process.host_with_lease(
                 move || Sequencer::new(id, &topology, settings, &venue, halt_keys, disk),
@@ -61,12 +62,13 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         Role::Ledger => {
             let (settings, disk, venue) =
                 (config.settings()?, data.patient_disk()?, process.watcher.token_hashes());
-            let api = |handle: Handle<_>| {
+            let api = |handle: Handle<_>, routes: Router| {
                 operator_api::routes(
                     handle.clone(),
                     process.watcher.operator_hashes(),
                     Ledger::answer_operator,
                 )
+                .merge(routes)
                 .fallback_service(keelhaul_base_ledger::http::router(handle, venue))
             };
             process.host(move || Ledger::new(id, &topology, settings, disk), api)
@@ -79,6 +81,6 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     }
 }
 
-fn no_api<N>(_: Handle<N>) -> Router {
-    Router::new()
+fn no_api<N>(_: Handle<N>, routes: Router) -> Router {
+    routes
 }

@@ -1,0 +1,193 @@
+//! What every call passes on its way to a transport: whose key it shows, whether it has waited too long already,
+//! whether that broker has too many calls open, and the timeout that ends it within 5 s.
+
+use std::sync::{Arc, Mutex};
+
+use axum::{
+    Router,
+    body::{Body, HttpBody},
+    http::{Method, Request, header::AUTHORIZATION},
+    response::{IntoResponse, Response},
+};
+use futures_util::{FutureExt, future::BoxFuture};
+use hyper::body::Incoming;
+use keelhaul_api_types::status_of;
+use keelhaul_http_server::{Connection, Routes, Share, Stopping, Unsent, is_shed};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    keys::KeyProof,
+    timing::API_RESPONSE_TIMEOUT,
+};
+use keelhaul_runtime::Handle;
+use keelhaul_store::SharedStore;
+use tokio::{sync::mpsc, time::timeout};
+use tower_service::Service as _;
+
+use crate::{
+    GatewayNode, GatewayOutput,
+    body::discard,
+    caller::{Caller, Form},
+    console,
+    error_response::ErrorResponse,
+    follower, gateway_node, grpc, grpc_health, http,
+    open_call::OpenCall,
+    service::Service,
+};
+
+/// What a call's task and stream take, besides its body.
+const CALL_BYTES: usize = 8 << 10;
+
+/// Everything that a gateway serves.
+pub struct Api {
+    service: Service,
+    /// All but the calls of gRPC that need a key.
+    router: Router,
+    exchange: Mutex<Option<BoxFuture<'static, ()>>>,
+}
+
+/// Which of its broker's shares a call takes, and whether it is a stream.
+#[derive(Clone, Copy, PartialEq)]
+enum CallKind {
+    Session,
+    Feed,
+    /// A statement, or a page of the log.
+    History,
+    Other,
+}
+
+impl CallKind {
+    fn of(path: &str) -> Self {
+        let mut parts = path.split('/').skip(2);
+        match [(); 3].map(|()| parts.next().unwrap_or_default()) {
+            ["Session", ..] => Self::Session,
+            ["feed" | "Feed", ..] => Self::Feed,
+            ["log" | "GetLog" | "GetStatement", ..] | ["accounts", _, "statement"] => Self::History,
+            _ => Self::Other,
+        }
+    }
+}
+
+impl Api {
+    /// It serves `more_routes` too, which need no key. The caller's runtime gets the work that all brokers share.
+    pub fn new(
+        gateway: Handle<GatewayNode>,
+        GatewayOutput { keys, replies }: GatewayOutput,
+        store: SharedStore,
+        stopping: Stopping,
+        more_routes: Router,
+    ) -> Self {
+        let (calls, queue) = mpsc::unbounded_channel();
+        let service = Service::new(calls, keys, stopping);
+        tokio::spawn(follower::run(service.clone()));
+        let router = http::routes()
+            .with_state(service.clone())
+            .merge(http::snapshots::routes(service.clone(), store))
+            .merge(grpc::reflection())
+            .merge(grpc_health::routes(service.clone()))
+            .merge(console::routes())
+            .merge(more_routes);
+        let exchange = gateway_node::exchange(gateway, queue, replies).boxed();
+        Self { service, router: router.with_state(()), exchange: Some(exchange).into() }
+    }
+
+    async fn identify(
+        &self,
+        request: &Request<Incoming>,
+        connection: &Connection,
+        form: Form,
+    ) -> Result<Caller, Failure> {
+        let key = bearer(request).map(KeyProof::of);
+        let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
+        self.service.await_keys().await;
+        self.service.ensure_running()?;
+        let grant = self.service.authenticate(&key)?;
+        let share = match CallKind::of(request.uri().path()) {
+            CallKind::Feed => Share::Feeds,
+            CallKind::History => Share::History,
+            CallKind::Session | CallKind::Other => Share::Calls,
+        };
+        connection.identify(grant.broker.0, share);
+        if is_shed() {
+            return Err(Code::Overloaded.because("this broker sends more than this gateway can read in time"));
+        }
+        let quota = self.service.quota(grant.broker);
+        let call =
+            OpenCall { key, connection: connection.clone(), memory: quota.memory.reserve(CALL_BYTES)? };
+        Ok(Caller { broker: grant.broker, key, grant, form, call: Arc::new(call), quota })
+    }
+
+    async fn call(
+        &self,
+        mut request: Request<Incoming>,
+        connection: &Connection,
+        form: Form,
+    ) -> Result<(Response, Unsent), Failure> {
+        let caller = match self.identify(&request, connection, form).await {
+            Ok(caller) => caller,
+            Err(failure) if form == Form::Typed => return Err(failure),
+            Err(failure) => {
+                discard(request.body_mut()).await;
+                return Err(failure);
+            }
+        };
+        let response = if form == Form::Typed {
+            grpc::call(&self.service, &caller, request).await?
+        } else {
+            request.extensions_mut().insert(caller.clone());
+            let Ok(response) = self.router.clone().call(request.map(Body::new)).await;
+            response
+        };
+        caller.call.memory.cover(response.body().size_hint().lower() as usize);
+        caller.quota.calls.add(&caller.call, &self.service);
+        Ok((response, Some(caller.call)))
+    }
+}
+
+impl Routes for Api {
+    async fn answer(&self, request: Request<Incoming>, connection: &Connection) -> (Response, Unsent) {
+        let path = request.uri().path();
+        let (form, writes) = if let Some(method) = path.strip_prefix(grpc::PREFIX) {
+            (Form::Typed, matches!(method, "Submit" | "AddKey" | "RevokeKey"))
+        } else if path.starts_with("/v1/") && !path.starts_with("/v1/snapshots") {
+            (Form::Json, request.method() != Method::GET && path != "/v1/query")
+        } else {
+            return self.router.answer(request, connection).boxed().await;
+        };
+        let late = if writes { Code::OutcomeUnknown } else { Code::Unavailable };
+        let answer = timeout(API_RESPONSE_TIMEOUT, self.call(request, connection, form)).await;
+        match answer.unwrap_or_else(|_| Err(late.because("no answer in time"))) {
+            Ok(answer) => answer,
+            Err(failure) if form == Form::Typed => (status_of(failure).into_http(), None),
+            Err(failure) => (ErrorResponse(failure).into_response(), None),
+        }
+    }
+
+    fn between_turns(&self) -> impl Future<Output = ()> + Send {
+        self.exchange.lock().expect("nothing panics under this lock").take().expect("it is served only once")
+    }
+}
+
+fn bearer(request: &Request<Incoming>) -> Option<&str> {
+    let (scheme, key) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(key.trim())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::CallKind;
+
+    #[test]
+    fn only_feeds_statements_and_pages_of_the_log_take_other_shares() {
+        let grpc = |method| format!("/keelhaul.v1.Keelhaul/{method}");
+        for (kind, paths, methods) in [
+            (CallKind::Session, &[][..], &["Session"][..]),
+            (CallKind::Feed, &["/v1/feed"], &["Feed"]),
+            (CallKind::History, &["/v1/log", "/v1/accounts/7/statement"], &["GetLog", "GetStatement"]),
+            (CallKind::Other, &["/v1/transactions", "/v1/query", "/v1/streams/feed"], &["Submit", "Query"]),
+        ] {
+            for path in paths.iter().map(|&path| path.to_owned()).chain(methods.iter().map(grpc)) {
+                assert!(CallKind::of(&path) == kind, "{path}");
+            }
+        }
+    }
+}

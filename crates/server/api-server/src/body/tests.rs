@@ -1,0 +1,18 @@
+use axum::body::Body;
+use futures_util::stream;
+
+use super::*;
+use crate::memory::Memory;
+
+#[tokio::test]
+async fn a_request_of_unstated_length_is_cut_when_the_budget_is_spent() {
+    let mut flood = Body::from_stream(stream::repeat(Ok::<_, Failure>(Bytes::from(vec![0; 1 << 20]))));
+    let memory = Memory::default();
+    let flooding = memory.reserve(0).unwrap();
+    assert_eq!(read(&mut flood, 512 << 20, &flooding).await.unwrap_err().code, Code::Overloaded);
+    assert!(memory.reserve(1).is_err(), "it was cut early");
+    drop(flooding);
+    let call = memory.reserve(0).unwrap();
+    assert_eq!(read(&mut Body::from("{}"), 2, &call).await.unwrap(), "{}");
+    assert_eq!(read(&mut flood, 2 << 20, &call).await.unwrap_err().code, Code::TooLarge);
+}
