@@ -7,8 +7,12 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, ensure};
-use keelhaul_protocol::{Hash, Role, keys::HaltKeys, timing::Periodic};
+use anyhow::ensure;
+use keelhaul_protocol::{
+    Hash, Role,
+    keys::{HaltKey, HaltKeys},
+    timing::Periodic,
+};
 use keelhaul_runtime::{Handle, Identity};
 use tokio::sync::watch;
 
@@ -27,9 +31,12 @@ pub(super) struct ConfigWatcher {
     path: PathBuf,
     initial: Config,
     identity: watch::Sender<Identity>,
-    key_hashes: watch::Sender<Vec<Hash>>,
-    operator_hashes: watch::Sender<Vec<Hash>>,
-    halt_keys: Option<HaltKeys>,
+    /// For a ledger: the hashes of the tokens that the venue may show.
+    pub token_hashes: watch::Sender<Vec<Hash>>,
+    /// For a sequencer or a ledger: the hashes of the tokens that the operator may show.
+    pub operator_hashes: watch::Sender<Vec<Hash>>,
+    /// For a sequencer or the referee.
+    pub halt_keys: HaltKeys,
 }
 
 /// What the node is running with.
@@ -40,38 +47,30 @@ struct Applied {
 
 impl ConfigWatcher {
     pub fn new(path: &Path, config: Config) -> anyhow::Result<Self> {
-        let mut halt_keys = None;
-        if config.halt_key.is_some() {
-            let (key, other) = config.halt_keys()?;
-            halt_keys.insert(HaltKeys::from(key)).replace(key, other);
-        }
-        Ok(Self {
-            halt_keys,
+        let watcher = Self {
             path: path.to_owned(),
             identity: watch::Sender::new(config.identity_on_own_machine()?),
-            key_hashes: watch::Sender::new(config.keys()?.into_keys().collect()),
-            operator_hashes: watch::Sender::new(config.operator_hashes()?),
+            token_hashes: Default::default(),
+            operator_hashes: Default::default(),
+            // A role that has no halt key keeps one that nobody knows.
+            halt_keys: HaltKey(rand::random()).into(),
             initial: config,
-        })
+        };
+        watcher.take_tokens(&watcher.initial).map(|()| watcher)
     }
 
     pub fn identity(&self) -> Identity {
         self.identity.borrow().clone()
     }
 
-    /// For a ledger: the hashes of the tokens that the venue may show.
-    pub fn token_hashes(&self) -> watch::Receiver<Vec<Hash>> {
-        self.key_hashes.subscribe()
-    }
-
-    /// For a sequencer or a ledger: the hashes of the tokens that the operator may show.
-    pub fn operator_hashes(&self) -> watch::Receiver<Vec<Hash>> {
-        self.operator_hashes.subscribe()
-    }
-
-    /// For a sequencer or the referee.
-    pub fn halt_keys(&self) -> anyhow::Result<HaltKeys> {
-        self.halt_keys.clone().context("this role needs a halt_key")
+    fn take_tokens(&self, config: &Config) -> anyhow::Result<()> {
+        self.token_hashes.send_replace(config.keys()?.into_keys().collect());
+        self.operator_hashes.send_replace(config.operator_hashes()?);
+        if matches!(config.name.role, Role::Sequencer | Role::Referee) {
+            let (key, other) = config.halt_keys()?;
+            self.halt_keys.replace(key, other);
+        }
+        Ok(())
     }
 
     /// Runs for ever.
@@ -112,12 +111,7 @@ impl ConfigWatcher {
         let new = merge(old, Config::read(&self.path)?)?;
         let public_certificate = public_certificate_versions(&new);
         // These come before the line in the log, which tells the operator that the next step is safe.
-        self.key_hashes.send_replace(new.keys()?.into_keys().collect());
-        self.operator_hashes.send_replace(new.operator_hashes()?);
-        if let Some(halt_keys) = &self.halt_keys {
-            let (key, other) = new.halt_keys()?;
-            halt_keys.replace(key, other);
-        }
+        self.take_tokens(&new)?;
         let has_new_secrets =
             (&new.secret, &new.other_secret, &new.tls) != (&old.secret, &old.other_secret, &old.tls);
         if has_new_secrets || public_certificate != applied.public_certificate {

@@ -30,12 +30,12 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Sequencer => {
             let (settings, disk) = (config.settings()?, data.patient_disk()?);
-            let halt_keys = process.watcher.halt_keys()?;
+            let halt_keys = process.watcher.halt_keys.clone();
             let venue = config.venue.clone();
             let api = |handle, routes: Router| {
                 operator_api::routes(
                     handle,
-                    process.watcher.operator_hashes(),
+                    process.watcher.operator_hashes.subscribe(),
                     |host: &mut Leaseholder<Sequencer>, order, io| host.node().answer_operator(order, io),
                 )
                 .merge(routes)
@@ -61,11 +61,11 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Ledger => {
             let (settings, disk, venue) =
-                (config.settings()?, data.patient_disk()?, process.watcher.token_hashes());
+                (config.settings()?, data.patient_disk()?, process.watcher.token_hashes.subscribe());
             let api = |handle: Handle<_>, routes: Router| {
                 operator_api::routes(
                     handle.clone(),
-                    process.watcher.operator_hashes(),
+                    process.watcher.operator_hashes.subscribe(),
                     Ledger::answer_operator,
                 )
                 .merge(routes)
@@ -75,7 +75,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),
         Role::Referee => {
-            let (halt_keys, disk) = (process.watcher.halt_keys()?, data.disk()?);
+            let (halt_keys, disk) = (process.watcher.halt_keys.clone(), data.disk()?);
             process.host(move || Ok(Referee::new(id, &topology, halt_keys, disk)), no_api)
         }
     }
