@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, TooOld, Transaction, Write};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, TooOld, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -112,9 +112,6 @@ pub struct ShardRoots {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
 pub enum Lookup {
-    /// Up to `limit` transactions from `from` on, once the archive has reached `min_seq`.
-    /// The answer may stop early at a size limit.
-    History { from: Seq, limit: u32, min_seq: Seq },
     /// Up to `limit` finished headers from `from` on, perhaps none.
     Headers { from: BatchNumber, limit: u32 },
     /// The header of the batch that holds a transaction, if it is finished.
@@ -134,22 +131,10 @@ pub enum Lookup {
     Skip { broker: BrokerId, from: Seq },
 }
 
-/// Transactions with consecutive sequence numbers, and their results.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct TransactionRange {
-    /// The first one's number.
-    pub first: Seq,
-    /// The transactions.
-    pub transactions: Packed<Transaction>,
-    /// One for each.
-    pub outcomes: Packed<Outcome>,
-}
-
 /// The answer to the [`Lookup`] of the same name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "they mirror `Lookup`")]
 pub enum LookupResult {
-    History(TransactionRange),
     Headers(Vec<Header>),
     HeaderOf(Option<Header>),
     Roots(Box<ShardRoots>),

@@ -1,14 +1,11 @@
 //! Reading the segments: by block, by sequence number, and by a stream's numbers.
 
-use std::ops::Range;
-
-use keelhaul_clearing::{Outcome, Packed, Packer, Seq, Transaction};
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
-    archive::{Block, Position, TransactionRange},
+    archive::{Block, Position},
     history::ExecutedBundle,
     log::{LogIndex, Reference, StreamId},
 };
-use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     files::Files,
@@ -78,33 +75,6 @@ pub(crate) fn changes(
     Ok(taken.cloned().collect())
 }
 
-/// Up to `limit` transactions from one that is not pruned, and at least one if there is any.
-pub(crate) fn history(
-    storage: &Storage,
-    files: &mut Files,
-    from: Seq,
-    limit: u32,
-) -> Result<TransactionRange, ReadError> {
-    let mut run = RangeBuilder::new(from.0..from.0.saturating_add(limit.into()));
-    let began = files.read_bytes;
-    while run.wanted.start <= storage.position().seq.0
-        && !run.wanted.is_empty()
-        && files.read_bytes - began < ANSWER_BYTES
-    {
-        let next = Seq(run.wanted.start);
-        let segment = storage.segment(|end| end.seq < next);
-        let mark = segment.mark(files, |position| position.seq < next)?;
-        let entries = files.read(segment.entries(mark.history_offset), ANSWER_BYTES)?;
-        for entry in entries {
-            run.take(&entry);
-            if run.wanted.is_empty() {
-                break;
-            }
-        }
-    }
-    Ok(run.finish())
-}
-
 /// Whole bundles from the one that holds a transaction that is not pruned: at least one if there is any, and
 /// no more than it takes to reach `limit` transactions.
 pub(crate) fn bundles(
@@ -159,51 +129,4 @@ pub(crate) fn find_number(
         return found.map(Some).ok_or(ReadError::Damaged(segment.history().file));
     }
     Ok(None)
-}
-
-/// Gathers a range of sequence numbers from consecutive entries.
-struct RangeBuilder {
-    first: Seq,
-    wanted: Range<u64>,
-    transactions: Packer<Transaction>,
-    outcomes: Packer<Outcome>,
-}
-
-impl RangeBuilder {
-    fn new(wanted: Range<u64>) -> Self {
-        let first = Seq(wanted.start);
-        Self { first, wanted, transactions: Packer::default(), outcomes: Packer::default() }
-    }
-
-    fn take(&mut self, entry: &HistoryRecord) {
-        for submission in entry.submissions() {
-            copy(submission.transactions, submission.first, &self.wanted, &mut self.transactions);
-        }
-        self.wanted.start += copy(&entry.outcomes, entry.first(), &self.wanted, &mut self.outcomes);
-    }
-
-    fn finish(mut self) -> TransactionRange {
-        TransactionRange {
-            first: self.first,
-            transactions: self.transactions.take(),
-            outcomes: self.outcomes.take(),
-        }
-    }
-}
-
-/// Copies the wanted ones of some items numbered from `first`, and says how many they were.
-fn copy<T: Serialize + DeserializeOwned>(
-    items: &Packed<T>,
-    first: Seq,
-    wanted: &Range<u64>,
-    to: &mut Packer<T>,
-) -> u64 {
-    let skipped = wanted.start.saturating_sub(first.0);
-    let count = wanted.end.saturating_sub(first.0).min(items.len() as u64).saturating_sub(skipped);
-    if count == items.len() as u64 {
-        to.append(items);
-    } else if count > 0 {
-        items.iter().skip(skipped as usize).take(count as usize).for_each(|item| to.push(&item));
-    }
-    count
 }

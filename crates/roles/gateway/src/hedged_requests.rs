@@ -45,8 +45,7 @@ impl Query {
     fn hedge(&self) -> Duration {
         match self {
             Self::Lookup(
-                Lookup::History { .. }
-                | Lookup::Entries { .. }
+                Lookup::Entries { .. }
                 | Lookup::Statement(_)
                 | Lookup::Skip { .. }
                 | Lookup::Reference { .. },

@@ -16,7 +16,7 @@ use keelhaul_ledger_format::{BodyEncoder, BodyMismatch, CodecSegment, Watermarks
 
 /// The most headers in one entry, or in one answer. They fill two fifths of an entry.
 const HEADERS_MAX: usize = 1024;
-/// The most transactions in one answer.
+/// The most transactions that are asked for at once.
 const HISTORY_MAX: u32 = 16_384;
 /// How far the stream is made ahead of the ledger: the next entry, and one more for slack.
 const LOOKAHEAD_BYTES: u64 = 2 * ENTRY_BYTES_MAX as u64;
@@ -118,10 +118,15 @@ impl BodyFeed {
     pub fn receive(&mut self, id: u64, result: &LookupResult) {
         let news = match result {
             LookupResult::Headers(headers) => self.queue.extend(headers),
-            LookupResult::History(run) if self.transactions.is_empty() && run.first == self.unfetched => {
-                self.transactions.extend(run.transactions.iter());
-                self.unfetched.0 += run.transactions.len() as u64;
-                !run.transactions.is_empty()
+            LookupResult::Entries(bundles) if self.transactions.is_empty() => {
+                for bundle in bundles {
+                    if let Some(known) = self.unfetched.0.checked_sub(bundle.first.0) {
+                        self.transactions.extend(bundle.transactions.iter().skip(known as usize));
+                        self.unfetched =
+                            self.unfetched.max(Seq(bundle.first.0 + bundle.transactions.len() as u64));
+                    }
+                }
+                !self.transactions.is_empty()
             }
             _ => false,
         };
@@ -182,7 +187,7 @@ impl BodyFeed {
         };
         let from = self.unfetched;
         let limit = (last.last.0 + 1).saturating_sub(from.0).min(HISTORY_MAX.into()) as u32;
-        Lookup::History { from, limit, min_seq: from }
+        Lookup::Entries { from, limit, min_seq: from }
     }
 
     fn restart(&mut self, segment: CodecSegment) {

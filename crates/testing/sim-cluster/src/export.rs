@@ -13,7 +13,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_store::SharedStore;
 
-use crate::{cluster::Cluster, gateway_host::CallId};
+use crate::{cluster::Cluster, gateway_host::CallId, reading::log_from};
 
 /// No client draws so many call ids.
 const TICKET: CallId = CallId::MAX;
@@ -34,15 +34,13 @@ impl Cluster {
         Err(failure("silence".into()))
     }
 
-    /// The log up to `end`: from the archives, and from the ledger as far as they have pruned it.
+    /// The log up to `end`: from the archives and their store, and from the ledger as far as those have lost it.
     pub fn export(&mut self, end: Seq) -> Result<Vec<(Transaction, Outcome)>, Violation> {
         let mut log = Vec::new();
         while (log.len() as u64) < end.0 {
             let from = Seq(log.len() as u64 + 1);
-            match self.call_and_wait(Call::Lookup(Lookup::History { from, limit: u32::MAX, min_seq: end }))? {
-                Reply::Lookup(LookupResult::History(run)) => {
-                    log.extend(run.transactions.iter().zip(run.outcomes.iter()))
-                }
+            match self.call_and_wait(Call::Lookup(Lookup::Entries { from, limit: u32::MAX, min_seq: end }))? {
+                Reply::Lookup(LookupResult::Entries(bundles)) => log.extend(log_from(from, &bundles)),
                 Reply::Lookup(LookupResult::Pruned(kept)) => {
                     let posted = self.read_ledger(kept).map_err(|error| Check::Chain.fails(error))?;
                     log.extend(posted.into_iter().skip(log.len()));

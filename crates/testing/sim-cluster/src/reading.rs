@@ -1,10 +1,11 @@
 //! A read, from the question to the observation, as the API would put it to a gateway.
 
-use keelhaul_clearing::{Seq, Shard};
+use keelhaul_clearing::{Outcome, Seq, Shard, Transaction};
 use keelhaul_gateway::{Call, Overview, Reply, StatePage};
 use keelhaul_history_checker::{Observation, Question, Stages};
 use keelhaul_protocol::{
-    archive::{Lookup, LookupResult, TransactionRange},
+    archive::{Lookup, LookupResult},
+    history::ExecutedBundle,
     results::{Read, ReadResult},
 };
 use keelhaul_state::{BalanceProof, State};
@@ -37,7 +38,7 @@ pub(crate) fn first_call(question: &Question) -> Call {
             min_seq: None,
         },
         Question::Log(from) => {
-            Call::Lookup(Lookup::History { from, limit: LOG_PAGE_TRANSACTIONS, min_seq: from })
+            Call::Lookup(Lookup::Entries { from, limit: LOG_PAGE_TRANSACTIONS, min_seq: from })
         }
         Question::Proof(account, asset) => Call::Prove(account, asset),
         Question::Status => Call::Overview,
@@ -56,8 +57,9 @@ pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
             Observation::Accounts(*seq, balances.collect())
         }
         [Reply::Found(_, ReadResult::Stream(next))] => Observation::Stream(*next),
-        [Reply::Lookup(LookupResult::History(TransactionRange { transactions, outcomes, .. }))] => {
-            Observation::Log(transactions.iter().zip(outcomes.iter()).collect())
+        [Reply::Lookup(LookupResult::Entries(bundles))] => {
+            let &Question::Log(from) = question else { panic!("entries answer a question about the log") };
+            Observation::Log(log_from(from, bundles).collect())
         }
         [Reply::Overview(overview)] => Observation::Status(stages(overview)),
         [Reply::Path(batch, _)] if batch.0 > 0 => return Next::Ask(Call::Lookup(Lookup::Roots(*batch))),
@@ -76,6 +78,19 @@ pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
         }
         _ => return Next::Nothing,
     })
+}
+
+/// The transactions of some bundles, with their results, less those that the first has before `from`.
+pub(crate) fn log_from(
+    from: Seq,
+    bundles: &[ExecutedBundle],
+) -> impl Iterator<Item = (Transaction, Outcome)> {
+    let earlier =
+        bundles.first().map_or(0, |first| from.0.checked_sub(first.first.0).expect("none is left out"));
+    bundles
+        .iter()
+        .flat_map(|bundle| bundle.transactions.iter().zip(bundle.outcomes.iter()))
+        .skip(earlier as usize)
 }
 
 fn export(question: &Question, replies: &[Reply], last: &StatePage) -> Next {

@@ -40,7 +40,7 @@ fn is_step(message: &Message) -> bool {
     match message {
         Message::Ledger(LedgerMessage::Request { request, .. }) => *request != Request::Head,
         Message::Ledger(LedgerMessage::Response { response, .. }) => response.reply != Reply::Head,
-        Message::Archive(ArchiveMessage::Lookup { lookup, .. }) => matches!(lookup, Lookup::History { .. }),
+        Message::Archive(ArchiveMessage::Lookup { lookup, .. }) => matches!(lookup, Lookup::Entries { .. }),
         Message::Archive(ArchiveMessage::LookupResult { result, .. }) => {
             !matches!(result, LookupResult::Headers(headers) if headers.is_empty())
         }
@@ -246,7 +246,7 @@ fn a_backlog_is_not_published_from_a_history_that_was_restored_and_has_forked() 
 fn a_batch_whose_body_is_withheld_is_never_final_and_the_audit_warns_of_it() {
     let mut stage = Stage::new(1, Rc::new(History::new(traffic(3, 300), repeat(100))));
     stage.world.set_filter(|_, _, message| match message {
-        Message::Archive(ArchiveMessage::LookupResult { result: LookupResult::History(_), .. }) => {
+        Message::Archive(ArchiveMessage::LookupResult { result: LookupResult::Entries(_), .. }) => {
             Delivery::Drop
         }
         _ => Delivery::Pass,

@@ -155,7 +155,6 @@ impl<'a> Responder<'a> {
     fn look_up(&mut self, lookup: &Lookup, io: &mut dyn Io) -> Answer<LookupResult> {
         let (batches, files) = (&self.storage.batches, &mut *self.files);
         Ok(match *lookup {
-            Lookup::History { from, limit, min_seq } => self.history(from.max(Seq(1)), limit, min_seq)?,
             Lookup::Headers { from, .. } if from > batches.rooted() && self.batch_elsewhere >= from => None,
             Lookup::Headers { from, limit } => {
                 let found = batches.read(files, from, limit)?;
@@ -175,17 +174,6 @@ impl<'a> Responder<'a> {
             Lookup::Skip { from, .. } => Some(LookupResult::Skip(from)),
             Lookup::Entries { .. } | Lookup::Statement(_) => None,
         })
-    }
-
-    fn history(&mut self, from: Seq, limit: u32, min_seq: Seq) -> Answer<LookupResult> {
-        let stored = self.storage.position().seq;
-        if from <= self.storage.floor().seq {
-            return Ok(Some(self.pruned()));
-        }
-        if stored < min_seq || (stored < from && self.seq_elsewhere >= from) {
-            return Ok(None);
-        }
-        Ok(Some(LookupResult::History(reader::history(self.storage, self.files, from, limit)?)))
     }
 
     /// Whoever follows the log asks for what is yet to come, and hears that there is none once it `has_waited`.

@@ -55,7 +55,6 @@ pub struct HistoryRecord {
 /// A request whose transactions got sequence numbers.
 pub(crate) struct Submission<'a> {
     pub reference: Option<&'a Reference>,
-    pub first: Seq,
     pub transactions: &'a Packed<Transaction>,
 }
 
@@ -72,12 +71,9 @@ impl HistoryRecord {
 
     pub(crate) fn submissions(&self) -> impl Iterator<Item = Submission<'_>> {
         let requests = if let Command::Bundle(bundle) = &self.command { &bundle.requests[..] } else { &[] };
-        let mut next = self.first();
-        requests.iter().zip(&self.sequenced).filter_map(move |pair| {
+        requests.iter().zip(&self.sequenced).filter_map(|pair| {
             let (Request::Submit { reference, transactions }, true) = pair else { return None };
-            let first = next;
-            next.0 += transactions.len() as u64;
-            Some(Submission { reference: reference.as_ref(), first, transactions })
+            Some(Submission { reference: reference.as_ref(), transactions })
         })
     }
 }

@@ -157,10 +157,7 @@ fn history_is_pruned_only_when_every_limit_allows() {
     rig.start(archive(1));
     rig.settle();
     for index in [0, 1] {
-        let history = Lookup::History { from: Seq(floor), limit: 1, min_seq: Seq(0) };
-        assert!(
-            matches!(rig.look_up(index, history), Some(LookupResult::Pruned(kept)) if kept.0 == floor + 1)
-        );
+        assert_eq!(rig.metric(index, "pruned_seq"), floor);
         // The store still knows a number that the files have lost.
         rig.stream_range(index, 0, 1, 1).unwrap();
         rig.read_history(index, Seq(floor + 1), 10).unwrap();

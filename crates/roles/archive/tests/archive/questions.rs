@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_protocol::{
-    archive::{ArchiveMessage, CheckpointPage, Lookup, LookupResult, Position, TransactionRange},
+    archive::{ArchiveMessage, CheckpointPage, Lookup, LookupResult, Position},
     log::{LogIndex, Reference},
     settlement::BatchNumber,
 };
@@ -24,20 +24,21 @@ impl Rig {
         })
     }
 
-    /// Checks a run, and gives its sequence numbers.
-    fn check_run(&self, run: &TransactionRange) -> Vec<Seq> {
-        let found: Vec<_> = run.transactions.iter().zip(run.outcomes.iter()).collect();
-        assert_eq!(run.transactions.len(), run.outcomes.len());
-        assert_eq!(found, self.script.history[run.first.0 as usize - 1..][..found.len()]);
-        (run.first.0..).take(found.len()).map(Seq).collect()
-    }
-
-    /// Gives how many transactions came. The first must have been played.
+    /// Gives how many transactions came from the archive's own files. The first must have been played.
     pub fn read_history(&mut self, archive: u16, from: Seq, limit: u32) -> Option<u64> {
-        let result = self.look_up(archive, Lookup::History { from, limit, min_seq: from })?;
-        let LookupResult::History(run) = result else { panic!("{result:?}") };
-        assert!(run.first == from && (1..=limit as usize).contains(&self.check_run(&run).len()));
-        Some(run.outcomes.len() as u64)
+        let result = self.look_up(archive, Lookup::Entries { from, limit, min_seq: from })?;
+        let LookupResult::Entries(bundles) = result else { panic!("{result:?}") };
+        assert!(self.metric(archive, "pruned_seq") < from.0, "the answer is from the store");
+        assert!(bundles[0].first <= from && bundles[bundles.len() - 1].first.0 < from.0 + u64::from(limit));
+        let mut next = bundles[0].first;
+        for bundle in bundles {
+            let found: Vec<_> = bundle.transactions.iter().zip(bundle.outcomes.iter()).collect();
+            assert_eq!((bundle.first, bundle.transactions.len()), (next, bundle.outcomes.len()));
+            assert_eq!(found, self.script.history[next.0 as usize - 1..][..found.len()]);
+            next.0 += found.len() as u64;
+        }
+        assert!(next > from);
+        Some(next.0 - from.0)
     }
 
     pub fn stream_range(&mut self, archive: u16, number: usize, first: u64, count: u32) -> Option<()> {

@@ -6,7 +6,8 @@ use keelhaul_base_ledger::Chain;
 use keelhaul_clearing::{Packer, Seq};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time,
-    archive::{ArchiveMessage, Lookup, LookupResult, TransactionRange},
+    archive::{ArchiveMessage, Lookup, LookupResult},
+    history::ExecutedBundle,
     ledger::{Author, LedgerMessage},
     settlement::SettlementProgress,
 };
@@ -44,10 +45,10 @@ impl StandIn {
             Lookup::HeaderOf(seq) => LookupResult::HeaderOf(
                 self.history.headers[..sealed].iter().find(|header| header.last >= seq).copied(),
             ),
-            Lookup::History { from, .. } if from <= settled.released => {
+            Lookup::Entries { from, .. } if from <= settled.released => {
                 LookupResult::Pruned(Seq(settled.released.0 + 1))
             }
-            Lookup::History { from, limit, .. } => {
+            Lookup::Entries { from, limit, .. } => {
                 let transactions = self.history.transactions[from.0 as usize - 1..].iter();
                 let mut page = Packer::default();
                 for transaction in transactions.take(limit as usize) {
@@ -56,11 +57,14 @@ impl StandIn {
                     }
                     page.push(transaction);
                 }
-                LookupResult::History(TransactionRange {
+                LookupResult::Entries(vec![ExecutedBundle {
                     first: from,
                     transactions: page.take(),
-                    ..TransactionRange::default()
-                })
+                    time: Default::default(),
+                    requests: Default::default(),
+                    outcomes: Default::default(),
+                    particulars: Default::default(),
+                }])
             }
             _ => panic!("a poster has no use for {lookup:?}"),
         }
