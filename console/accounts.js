@@ -31,8 +31,8 @@ export async function accounts(number) {
   const [first, own] = [Number(number), []];
   for (let account = first; account < first + PAGE_ACCOUNTS; account++) if (await isOwn(account)) own.push(account);
   const ways = [
-    ...((await isOwn(first - 1)) ? [link(`accounts ${Math.max(first - PAGE_ACCOUNTS, 0)}`, "previous"), " "] : []),
-    ...((await isOwn(first + PAGE_ACCOUNTS)) ? [link(`accounts ${first + PAGE_ACCOUNTS}`, "next")] : []),
+    ...((await isOwn(first - 1)) ? [link(`accounts ${Math.max(first - PAGE_ACCOUNTS, 0)}`, "← previous"), " · "] : []),
+    ...((await isOwn(first + PAGE_ACCOUNTS)) ? [link(`accounts ${first + PAGE_ACCOUNTS}`, "next →")] : []),
   ];
   return [own.length ? await accountsGrid(own) : note("You carry none of the next twenty."), html("p", { class: "quiet" }, ...ways)];
 }

@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 
+from brokers import code_of
 from operator_steps import begin, contents, flip_a_bit, leader, lose_every_disk, must_fail, recover, rehearse
 from venue import PRUNING, call, require, wait_for
 from verdict import judge
@@ -245,6 +246,40 @@ def submit_again_after_a_gap(venue, brokers, chance):
     require(again == 0, f"{again} lines of a file were applied a second time")
 
 
+def stall_until_recovered(venue, brokers, stage, folders=()):
+    """Old history is gone from the archives and the backup. That must not pass for health, and a recovery must end it."""
+    begin(venue, brokers, PRUNING, 15000)
+    venue.wait_settled()
+    venue.stop()
+    venue.empty(*venue.named("archive"))
+    for piece in venue.objects("backup/0/pieces")[1:3]:
+        piece.unlink()
+    for folder in folders:
+        shutil.rmtree(venue.store / folder)
+    venue.start()
+    require(brokers.probe(15) > 0, "trading has stopped")
+    time.sleep(5)
+    is_stalled = venue.stage(stage) < venue.stage("executed")
+    health = [venue.health(name) for name in venue.named("archive")]
+    venue.note(f"is `{stage}` stalled? {is_stalled}; {health}")
+    require(not is_stalled or all(status != 200 for status, _ in health), f"healthy though `{stage}` has stalled")
+    venue.stop()
+    if folders:
+        # Until the recovery, that is the documented answer about history which the store has lost.
+        brokers.reads = [read for read in brokers.reads if code_of(read[2].body) != "pruned"]
+    anonymous = recover(venue, brokers, brokers.highest(), "--take-over")
+    brokers.requests = [request for request in brokers.requests if "id" in request.reference or not anonymous]
+    judge(venue, brokers, anonymous)
+
+
+def archives_lost_over_a_hole(venue, brokers, chance):
+    stall_until_recovered(venue, brokers, "published")
+
+
+def tables_lost_for_good(venue, brokers, chance):
+    stall_until_recovered(venue, brokers, "stored", ["transactions", "legs", "index"])
+
+
 def too_little_is_left(venue, brokers, chance):
     begin(venue, brokers)
     venue.wait_settled()
@@ -271,5 +306,5 @@ def too_little_is_left(venue, brokers, chance):
 SCENARIOS = [
     rehearsed_beside_the_live_venue, taken_over, recovered_while_it_was_paused, folders_under_other_names,
     recovered_again_and_again, copies_from_before_a_recovery, bridged_from_the_tables, bridged_from_the_ledger,
-    too_little_is_left, overruled_tail, submit_again_after_a_gap,
+    too_little_is_left, overruled_tail, submit_again_after_a_gap, archives_lost_over_a_hole, tables_lost_for_good,
 ]
