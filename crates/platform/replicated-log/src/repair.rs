@@ -27,15 +27,6 @@ pub struct Repair {
     pub repaired_count: u64,
 }
 
-/// What a turn of repair did to the log.
-#[derive(PartialEq, Eq)]
-#[must_use]
-pub enum LogEnd {
-    Kept,
-    /// Entries were dropped that this replica may have acknowledged, so it must recover as after a restart.
-    Truncated,
-}
-
 impl Repair {
     pub fn new(settings: &Settings) -> Self {
         Self {
@@ -47,8 +38,9 @@ impl Repair {
         }
     }
 
-    /// Looks for damage, and asks about one hole.
-    pub fn advance(&mut self, _: &Durable, member: &mut Member, io: &mut dyn Io) -> Result<LogEnd, Fatal> {
+    /// Looks for damage, and asks about one hole. Says whether it dropped entries: the replica may have acknowledged
+    /// those, so it must then recover as after a restart.
+    pub fn advance(&mut self, _: &Durable, member: &mut Member, io: &mut dyn Io) -> Result<bool, Fatal> {
         let now = member.now();
         if self.scrub.due(now) {
             io.flush();
@@ -63,18 +55,17 @@ impl Repair {
             self.lacking.clear();
             self.ask_at = now;
         }
-        let Some(hole) = wanted else { return Ok(LogEnd::Kept) };
+        let Some(hole) = wanted else { return Ok(false) };
         if member.awaited().all(|peer| self.lacking.contains(peer))
             && hole.index > member.raft.raft_log.committed
         {
-            truncate_at(member, hole)?;
-            return Ok(LogEnd::Truncated);
+            return truncate_at(member, hole).map(|()| true);
         }
         if now >= self.ask_at {
             self.ask_at = now + member.timers.timeout();
             member.broadcast(&PeerMessage::FetchEntry(hole), io);
         }
-        Ok(LogEnd::Kept)
+        Ok(false)
     }
 
     pub fn on_copy(

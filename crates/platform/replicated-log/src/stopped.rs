@@ -13,33 +13,32 @@ use crate::{
 
 /// The term of every entry of a log that is made anew. All its replicas must be given the same entries.
 const FIRST_TERM: u64 = 1;
-/// How much is read at a time.
-const READ_BYTES_MAX: usize = 1 << 20;
 
 /// One replica's files, without consensus.
 pub struct StoppedLog(Log);
 
 impl StoppedLog {
-    /// Opens a log, which tidies its files.
+    /// Opens a log for reading, which changes nothing on its disk.
     pub fn open(disk: Box<dyn Disk>) -> io::Result<Self> {
-        Log::open(disk, &Settings::default()).map(Self)
+        Log::inspect_remains(disk).map(Self)
     }
 
-    /// Begins a log on an empty disk, as if the entries up to `pruned` had been pruned. The disk counts as whole.
-    pub fn create(disk: Box<dyn Disk>, pruned: LogIndex) -> io::Result<Self> {
-        let Self(mut log) = Self::open(disk)?;
+    /// Begins a log on an empty disk, with these committed entries after `pruned`. The disk counts as whole.
+    pub fn create(disk: Box<dyn Disk>, pruned: LogIndex, payloads: Vec<Bytes>) -> io::Result<()> {
+        let mut log = Log::open(disk, &Settings::default())?;
         assert_eq!(log.last(), Position::default(), "the disk is empty");
         if pruned > LogIndex(0) {
             log.restart_after(Position { term: FIRST_TERM, index: pruned.0 })?;
         }
         log.save_hard_state(FIRST_TERM, raft::INVALID_ID)?;
-        log.mark_whole()?;
-        Ok(Self(log))
+        let entry = |(index, payload)| Entry { position: Position { term: FIRST_TERM, index }, payload };
+        log.append(&Vec::from_iter((pruned.0 + 1..).zip(payloads).map(entry)), u64::MAX)?;
+        log.mark_whole()
     }
 
     /// Has a disk count as whole, whatever it holds, as an order to begin does to a running replica.
     pub fn bootstrap(disk: Box<dyn Disk>) -> io::Result<()> {
-        Self::open(disk)?.0.mark_whole()
+        Log::open(disk, &Settings::default())?.mark_whole()
     }
 
     /// The term and the index of its last entry. Of two logs, the one for which these are greater holds every
@@ -60,7 +59,7 @@ impl StoppedLog {
 
     /// The term of an entry, damaged or not, unless that is pruned or beyond the end.
     pub fn term_of(&self, index: LogIndex) -> Option<u64> {
-        self.0.position(index.0).filter(|_| index > self.pruned()).map(|position| position.term)
+        self.0.position(index.0).filter(|_| index.0 > self.0.pruned().index).map(|position| position.term)
     }
 
     /// What its files show to be committed. More may be.
@@ -85,35 +84,21 @@ impl StoppedLog {
         Ok(flaws)
     }
 
-    /// The last entry that is gone.
-    pub fn pruned(&self) -> LogIndex {
-        LogIndex(self.0.pruned().index)
-    }
-
-    /// Some entries from `first` on, committed or not. There are none past the end, or at a damaged entry.
-    pub fn read(&mut self, first: LogIndex) -> io::Result<Vec<Bytes>> {
-        let entries = self.0.read(first.0, self.0.last().index, READ_BYTES_MAX)?;
-        Ok(entries.into_iter().map(|entry| entry.payload).collect())
-    }
-
-    /// Appends entries to a log that was made by [`Self::create`], durably, and as committed.
-    pub fn append(&mut self, payloads: Vec<Bytes>) -> io::Result<()> {
-        let indexes = self.0.last().index + 1..;
-        let entry = |(index, payload)| Entry { position: Position { term: FIRST_TERM, index }, payload };
-        let entries: Vec<_> = indexes.zip(payloads).map(entry).collect();
-        self.0.append(&entries, entries.last().map_or(0, |last| last.position.index))
+    /// An entry, committed or not, unless it is pruned, damaged or beyond the end.
+    pub fn read(&mut self, index: LogIndex) -> io::Result<Option<Bytes>> {
+        Ok(self.0.read(index.0, index.0, 0)?.pop().map(|entry| entry.payload))
     }
 }
 
 #[test]
 fn a_last_file_that_cannot_be_read_is_damage_even_if_its_first_entry_was_pruned() {
     let mut disk = keelhaul_disk::SimulatedDisk::new();
-    let mut log = StoppedLog::create(disk.share(), LogIndex(0)).unwrap();
-    log.append(vec![Bytes::from("entry"); 3]).unwrap();
-    log.0.prune(1).unwrap();
-    log.0.save_hard_state(FIRST_TERM, raft::INVALID_ID).unwrap();
+    StoppedLog::create(disk.share(), LogIndex(0), vec![Bytes::from("entry"); 3]).unwrap();
+    let mut log = Log::open(disk.share(), &Settings::default()).unwrap();
+    log.prune(1).unwrap();
+    log.save_hard_state(FIRST_TERM, raft::INVALID_ID).unwrap();
     let name = disk.list().unwrap().into_iter().find(|name| Name::parse(name).is_some()).unwrap();
     disk.truncate(&name, 1).unwrap();
-    let mut log = StoppedLog::open(Box::new(keelhaul_disk::OverlayDisk::new(disk.share()))).unwrap();
+    let mut log = StoppedLog::open(disk.share()).unwrap();
     assert_eq!(log.find_damage(&disk).unwrap(), [format!("{name} cannot be read")]);
 }

@@ -4,14 +4,10 @@
 //! the rest. Beyond what the archives executed, the history follows the most up-to-date log that is left. Its last
 //! entries may not have been committed, but they may have been acknowledged, so they are kept.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    io,
-};
+use std::{collections::BTreeSet, io};
 
 use anyhow::ensure;
-use bytes::Bytes;
-use keelhaul_disk::{Disk, OverlayDisk};
+use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     NodeId,
     archive::Position,
@@ -25,41 +21,29 @@ use crate::Folder;
 
 /// Begins the log of a recovered venue on an empty disk. Every sequencer must be given the same.
 pub fn write_log(disk: Box<dyn Disk>, start: Position) -> io::Result<()> {
-    let mut log = StoppedLog::create(disk, LogIndex(start.index.0.saturating_sub(1)))?;
     // A leader goes on from the last link in its log, so the snapshot's own entry is there for its hash.
     let first =
         (start.index > LogIndex(0)).then(|| payload::encode(Link::unchanged(start.hash), &Command::Seal));
-    log.append(first.into_iter().collect())
+    StoppedLog::create(disk, LogIndex(start.index.0.saturating_sub(1)), Vec::from_iter(first))
 }
 
 pub(crate) struct Log {
     pub name: String,
     node: NodeId,
     pub stopped: StoppedLog,
-    /// The entries from an index on, which were read together.
-    buffered: (LogIndex, VecDeque<Bytes>),
     /// The last entry before it left the history that is kept.
     left_after: Option<LogIndex>,
 }
 
 impl Log {
     pub fn open(folder: &Folder) -> io::Result<Self> {
-        Ok(Self {
-            name: folder.name.clone(),
-            node: folder.node,
-            stopped: StoppedLog::open(Box::new(OverlayDisk::new(folder.disk.share())))?,
-            buffered: Default::default(),
-            left_after: None,
-        })
+        let stopped = StoppedLog::open(folder.disk.share())?;
+        Ok(Self { name: folder.name.clone(), node: folder.node, stopped, left_after: None })
     }
 
     /// An entry, unless it is pruned, damaged or beyond the end.
     fn entry(&mut self, index: LogIndex) -> io::Result<Option<LogEntry>> {
-        let (first, payloads) = &mut self.buffered;
-        if !(first.0..first.0 + payloads.len() as u64).contains(&index.0) {
-            (*first, *payloads) = (index, self.stopped.read(index)?.into());
-        }
-        payloads.get((index.0 - first.0) as usize).map(|bytes| payload::decode(bytes)).transpose()
+        self.stopped.read(index)?.map(|bytes| payload::decode(&bytes)).transpose()
     }
 
     /// Whether it holds, or once held, anything but seals and reads after one entry and up to another.

@@ -18,7 +18,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelhaul_disk::Disk;
+use keelhaul_disk::{Disk, OverlayDisk};
 use serde::{Deserialize, Serialize};
 
 use self::{metadata::Metadata, tail_cache::TailCache, write_behind::WriteBehind};
@@ -71,11 +71,29 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn open(mut disk: Box<dyn Disk>, settings: &Settings) -> io::Result<Self> {
+    pub fn open(disk: Box<dyn Disk>, settings: &Settings) -> io::Result<Self> {
+        let mut log = Self::list(disk, settings)?;
+        let end = log.replace_lost_segments()?;
+        log.metadata.is_whole &= end.is_none();
+        log.cut(end.unwrap_or(u64::MAX)).map(|()| log)
+    }
+
+    /// Opens a view of a log that Raft will never see. It keeps the files after any loss, as they show what was committed.
+    pub fn inspect_remains(disk: Box<dyn Disk>) -> io::Result<Self> {
+        let mut log = Self::list(Box::new(OverlayDisk::new(disk)), &Settings::default())?;
+        log.replace_lost_segments()?;
+        let start = Position { index: log.pruned().index + 1, ..log.pruned() };
+        if log.segment_of(start.index).is_none() {
+            log.create_segment(start)?;
+        }
+        log.cut(u64::MAX).map(|()| log)
+    }
+
+    fn list(mut disk: Box<dyn Disk>, settings: &Settings) -> io::Result<Self> {
         let metadata = Metadata::load(&mut *disk)?;
         let names = disk.list()?;
         let names = names.iter().filter_map(|name| Name::parse(name));
-        let mut log = Self {
+        Ok(Self {
             disk: WriteBehind::new(disk),
             handed_over: None,
             segment_bytes: settings.segment_bytes,
@@ -89,11 +107,7 @@ impl Log {
             loaded: VecDeque::new(),
             holes: BTreeSet::new(),
             scrubbed: 0,
-        };
-        let end = log.replace_lost_segments()?;
-        log.metadata.is_whole &= end.is_none();
-        log.cut(end.unwrap_or(u64::MAX))?;
-        Ok(log)
+        })
     }
 
     /// An entry's term is known only by its file's name, and Raft must never be told a wrong one. So a lost file is made

@@ -24,7 +24,7 @@ use crate::{
     persistence::{self, Durable, Persistence},
     proposals::Proposals,
     recovery::{Recovery, server::RecoveryServer},
-    repair::{self, LogEnd, Repair},
+    repair::{self, Repair},
     settings::Settings,
     slow_leader::SlowLeaderDetector,
     wire::{Incarnation, Peer, PeerMessage},
@@ -143,7 +143,8 @@ impl Replica {
         let durable = self.persistence.persist(member, io)?;
         self.persistence.send_held(&durable, member, incarnation, io);
         self.recovery_server.answer(&durable, member, incarnation, stage, io)?;
-        if self.repair.advance(&durable, member, io)? == LogEnd::Truncated {
+        let has_dropped_entries = self.repair.advance(&durable, member, io)?;
+        if has_dropped_entries {
             self.recovery = Some(Recovery::default());
             self.incarnation = None;
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_disk::Disk;
 use keelhaul_protocol::log::LogIndex;
-use keelhaul_replicated_log::Settings;
+use keelhaul_replicated_log::{Settings, StoppedLog};
 use rand::Rng;
 
 use crate::{
@@ -234,5 +234,23 @@ fn any_run_of_lost_files_is_made_up_for_though_the_peers_have_pruned_into_it() {
         (1..3).for_each(|index| cluster.prune(index, pruned));
         cluster.start(0);
         cluster.settle();
+    }
+}
+
+/// A recovery must not drop what a log shows to have been committed.
+#[test]
+fn a_stopped_log_shows_its_end_and_its_damage_whatever_files_before_the_last_are_lost() {
+    let mut cluster = with_five_terms();
+    cluster.cut_power(0);
+    let (names, whole) = (sorted_segments(&cluster, 0), cluster.disks[0].snapshot());
+    let disk = &mut cluster.disks[0];
+    let true_log = StoppedLog::open(disk.share()).unwrap();
+    let end = (true_log.last(), true_log.committed());
+    for lost in names[..names.len() - 1].windows(4) {
+        disk.restore(&whole);
+        lost.iter().for_each(|name| disk.remove(name).unwrap());
+        let mut log = StoppedLog::open(disk.share()).unwrap();
+        assert_eq!((log.last(), log.committed()), end);
+        assert!(!log.find_damage(disk).unwrap().is_empty());
     }
 }
