@@ -5,10 +5,12 @@
 
 use std::{
     fs::{self, DirBuilder, File},
+    hash::{BuildHasher, RandomState},
     io::{self, ErrorKind, Write},
     ops::Range,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -19,8 +21,10 @@ use crate::{Object, Store, venue::OWNER_FOLDER};
 /// they matter more: the store can wait, but the log cannot.
 const RESERVE_DIVISOR: u64 = 20;
 const RESERVE_BYTES_MAX: u64 = 1 << 30;
-/// A file with this in its name is a draft, and no object yet.
-const DRAFT_MARK: char = '#';
+/// Every object is written here first, and then put in its place.
+const DRAFTS_FOLDER: &str = "drafts";
+/// A draft of this age was left by a writer that was killed. Should it only be paused, its write fails.
+const DRAFT_AGE_MAX: Duration = Duration::from_secs(3_600);
 
 pub struct Folder(pub PathBuf);
 
@@ -76,9 +80,10 @@ impl Folder {
             let key = path
                 .strip_prefix(&self.0)
                 .ok()
-                .and_then(Path::to_str)
-                .filter(|key| found.is_file() && !key.contains(DRAFT_MARK));
-            objects.extend(key.map(|key| Object { key: key.to_owned(), size: found.len() }));
+                .filter(|key| found.is_file() && !key.starts_with(DRAFTS_FOLDER));
+            objects.extend(
+                key.and_then(Path::to_str).map(|key| Object { key: key.to_owned(), size: found.len() }),
+            );
             Ok(())
         }))
     }
@@ -130,15 +135,12 @@ fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
 fn place(root: &Path, path: &Path, bytes: &[u8], if_present: IfPresent) -> io::Result<bool> {
     let folder = path.parent().unwrap_or(root);
     make_below(root, folder)?;
-    let (mut file, draft) = create_draft(path)?;
+    let (mut file, draft) = create_draft(root)?;
     let placed = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(|()| match if_present {
         IfPresent::Replace => fs::rename(&draft, path),
         IfPresent::Keep => fs::hard_link(&draft, path),
     });
-    // Once a draft has been renamed, its name may be another writer's.
-    if placed.is_err() || matches!(if_present, IfPresent::Keep) {
-        _ = fs::remove_file(&draft);
-    }
+    _ = fs::remove_file(&draft);
     match placed {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
         other => other.and_then(|()| sync(folder)).map(|()| true),
@@ -155,17 +157,19 @@ fn make_below(root: &Path, folder: &Path) -> io::Result<()> {
     }
 }
 
-fn create_draft(path: &Path) -> io::Result<(File, PathBuf)> {
-    let mut number = 0;
-    loop {
-        number += 1;
-        let mut draft = path.as_os_str().to_owned();
-        draft.push(format!("{DRAFT_MARK}{number}"));
-        match File::options().write(true).create_new(true).mode(0o600).open(&draft) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            file => return Ok((file?, draft.into())),
+/// Removes those that are too old, by the file system's own clock.
+fn create_draft(root: &Path) -> io::Result<(File, PathBuf)> {
+    let folder = root.join(DRAFTS_FOLDER);
+    make_below(root, &folder)?;
+    let draft = folder.join(RandomState::new().hash_one(()).to_string());
+    let file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    let now = file.metadata()?.modified()?;
+    for other in fs::read_dir(folder)?.flatten() {
+        if other.metadata().and_then(|it| it.modified()).is_ok_and(|at| at + DRAFT_AGE_MAX < now) {
+            _ = fs::remove_file(other.path());
         }
     }
+    Ok((file, draft))
 }
 
 pub fn sync(folder: &Path) -> io::Result<()> {

@@ -139,3 +139,17 @@ fn urls_are_checked_and_written_back() {
         assert!(url.parse::<Location>().is_err(), "{url}");
     }
 }
+
+#[test]
+fn the_draft_of_a_writer_that_was_killed_is_never_listed_and_is_removed_once_it_is_old() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = marked_folder(folder.path());
+    let drafts = [("old", 7_200), ("young", 60)].map(|(name, age)| {
+        let (path, age) = (folder.path().join("drafts").join(name), Duration::from_secs(age));
+        std::fs::File::create(&path).unwrap().set_modified(std::time::SystemTime::now() - age).unwrap();
+        path
+    });
+    store.put("a/1", Bytes::new()).unwrap();
+    assert_eq!(store.list("").unwrap().len(), 2);
+    assert_eq!(drafts.map(|path| path.exists()), [false, true]);
+}
