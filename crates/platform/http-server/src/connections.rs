@@ -25,8 +25,9 @@ use crate::{
     scheduler::{Task, lock, move_current},
 };
 
-/// A connection is idle once it has had no request for one such period.
-pub(crate) const IDLE_PERIOD: Duration = Duration::from_millis(400);
+/// A connection is idle once it has had no request for one such period. A request that is sent just as its connection
+/// is closed breaks, so this is well beyond the time after which a pool in an overload comes back to its last connections.
+pub(crate) const IDLE_PERIOD: Duration = Duration::from_secs(5);
 /// Connections that are in use may pass their budget by this factor.
 const SURGE_FACTOR: usize = 3;
 

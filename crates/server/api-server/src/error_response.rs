@@ -18,6 +18,12 @@ pub struct ErrorBody {
     error: rpc::Error,
 }
 
+impl From<Failure> for ErrorResponse {
+    fn from(failure: Failure) -> Self {
+        Self(failure)
+    }
+}
+
 impl IntoResponse for ErrorResponse {
     fn into_response(self) -> Response {
         let (code, retry_after) = (self.0.code, self.0.retry_after);

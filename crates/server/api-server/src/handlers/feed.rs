@@ -1,8 +1,8 @@
 //! The feed: a broker's entries as they happen, from any point of the past on.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures_util::{Stream, stream};
+use futures_util::{Stream, StreamExt, stream};
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::api::Failure;
@@ -69,6 +69,19 @@ pub async fn open(
         let rest = batch.is_ok().then_some((feed, fetching));
         Some((batch, rest))
     }))
+}
+
+/// The next entries, as soon as there are any, or none after a second.
+pub async fn next(
+    service: &Service,
+    caller: &Caller,
+    request: rpc::FeedRequest,
+) -> Result<rpc::LogReply, Failure> {
+    let mut batches = pin!(open(service, caller, request).await?);
+    let mut next = async || batches.next().await.expect("only a failure ends a feed");
+    // A feed's first batch comes at once, with entries or without.
+    let first = next().await?;
+    if first.entries.is_empty() { next().await } else { Ok(first) }
 }
 
 async fn fetch(mut follower: Follower, seq: Seq) -> (Follower, Result<Arc<Stretch>, Failure>) {

@@ -135,13 +135,15 @@ pub fn describe(header: &Header, settled: &SettlementProgress) -> rpc::Batch {
 }
 
 fn describe_node(NodeView { id, is_up, report, .. }: NodeView) -> rpc::NodeStatus {
+    let series = report.metrics.iter().flat_map(|metric| crate::metrics::series(metric, &[]));
     rpc::NodeStatus {
         name: id.to_string(),
         role: id.role.to_string(),
         up: is_up,
         leader: report.leader,
         ready: report.is_ready(),
-        metrics: crate::metrics::by_series_name(&report).into_iter().collect(),
+        // JSON's readers know no infinite bound, and the histogram's count says the same.
+        metrics: series.filter(|(name, _)| !name.contains("+Inf")).collect(),
         not_ready: report.not_ready,
         feature_level_max: report.feature_level_max.0.into(),
         version: report.version.into_owned(),

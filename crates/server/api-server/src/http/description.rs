@@ -15,6 +15,7 @@ const MOVEMENTS: [&str; 5] = ["Transfer", "Sweep", "Trade", "Subscribe", "Redeem
 pub fn refine(derived: &utoipa::openapi::OpenApi) -> Value {
     let mut description = serde_json::to_value(derived).expect("encoding into memory cannot fail");
     description["servers"] = json!([{"url": "/"}]);
+    description["components"]["securitySchemes"] = json!({"key": {"type": "http", "scheme": "bearer"}});
     correct_integers(&mut description);
     describe_operations(&mut description["paths"]);
     let schemas = description["components"]["schemas"].as_object_mut().expect("there are schemas");
@@ -49,6 +50,8 @@ fn describe_operations(paths: &mut Value) {
         // Tags would be the names of this crate's modules, and split a generated client along them.
         operation.as_object_mut().map(|fields| fields.remove("tags"));
         operation["responses"]["200"]["description"] = operation["summary"].clone();
+        let error = json!({"application/json": {"schema": {"$ref": format!("{SCHEMAS}ErrorBody")}}});
+        operation["responses"]["default"] = json!({"description": "An error", "content": error});
         let parameters = operation.get_mut("parameters").and_then(Value::as_array_mut).into_iter().flatten();
         parameters.for_each(|parameter| forbid_null(&mut parameter["schema"]));
     }

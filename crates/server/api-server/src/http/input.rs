@@ -3,7 +3,7 @@
 use std::fmt;
 
 use axum::{
-    extract::{FromRequest, FromRequestParts, Path, Query, Request},
+    extract::{FromRequestParts, Path, Query, Request},
     http::request::Parts,
 };
 use keelhaul_api_types::MESSAGE_BYTES_MAX;
@@ -19,9 +19,7 @@ use crate::{body, caller::Caller, error_response::ErrorResponse};
 /// A body up to this size is parsed in about a millisecond, and so on the spot.
 const QUICK_BYTES_MAX: usize = 256 << 10;
 
-/// A body in JSON, whatever its content type says.
-pub struct Body<T>(pub T);
-/// The query string.
+/// The query string. A parameter that a route does not know is refused, so that a mistyped filter cannot pass for none.
 pub struct Parameters<T>(pub T);
 /// The parts of the path that vary.
 pub struct Name<T>(pub T);
@@ -30,25 +28,25 @@ fn malformed(problem: impl fmt::Display) -> ErrorResponse {
     ErrorResponse(Code::Malformed.because(problem))
 }
 
-impl<T: DeserializeOwned + Send + 'static, State: Send + Sync> FromRequest<State> for Body<T> {
-    type Rejection = ErrorResponse;
-
-    async fn from_request(request: Request, _: &State) -> Result<Self, ErrorResponse> {
-        super::parameters::check(&[], request.uri())?;
-        let (head, mut body) = request.into_parts();
-        let Caller { quota, call, .. } =
-            head.extensions.get().expect("every call with a body has been authenticated");
-        let bytes = match body::read(&mut body, MESSAGE_BYTES_MAX, &call.memory).await {
-            Ok(bytes) => bytes,
-            Err(failure) => {
-                body::discard(&mut body).await;
-                return Err(ErrorResponse(failure));
-            }
-        };
-        let is_quick = bytes.len() <= QUICK_BYTES_MAX;
-        let body = if is_quick { parse(&bytes) } else { quota.compute(move || parse(&bytes)).await };
-        body.map(Self).map_err(ErrorResponse)
+/// Reads a body in JSON, whatever its content type says. Such a call takes no parameters.
+pub async fn body<T: DeserializeOwned + Send + 'static>(
+    request: &mut Request,
+) -> Result<(Caller, T), Failure> {
+    let caller: Caller =
+        request.extensions_mut().remove().expect("every call with a body has been authenticated");
+    let bytes = match body::read(request.body_mut(), MESSAGE_BYTES_MAX, &caller.call.memory).await {
+        Ok(bytes) => bytes,
+        Err(failure) => {
+            body::discard(request.body_mut()).await;
+            return Err(failure);
+        }
+    };
+    if request.uri().query().is_some_and(|query| !query.trim_matches('&').is_empty()) {
+        return Err(Code::Malformed.because("this call takes no query parameter"));
     }
+    let is_quick = bytes.len() <= QUICK_BYTES_MAX;
+    let body = if is_quick { parse(&bytes)? } else { caller.quota.compute(move || parse(&bytes)).await? };
+    Ok((caller, body))
 }
 
 fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {

@@ -89,7 +89,7 @@ async fn manifest(
     Parameters(Through { through }): Parameters<Through>,
 ) -> Result<Json<Option<Manifest>>, ErrorResponse> {
     let through = BatchNumber(through.unwrap_or(u64::MAX));
-    let manifest = snapshots.with_newest(through, |_, found| Ok(found)).await.map_err(ErrorResponse)?;
+    let manifest = snapshots.with_newest(through, |_, found| Ok(found)).await?;
     Ok(Json(manifest))
 }
 
@@ -110,8 +110,6 @@ async fn part(
             .map(|part| store.part(batch, part))
             .transpose()
     };
-    match snapshots.with_newest(batch, read).await.map_err(ErrorResponse)? {
-        Some(bytes) => Ok(bytes),
-        None => Err(ErrorResponse(Code::NotFound.because("no published snapshot has that part"))),
-    }
+    let bytes = snapshots.with_newest(batch, read).await?;
+    Ok(bytes.ok_or_else(|| Code::NotFound.because("no published snapshot has that part"))?)
 }

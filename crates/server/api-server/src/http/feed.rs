@@ -1,0 +1,76 @@
+//! The feed as server-sent events.
+
+use std::{convert::Infallible, io::Write};
+
+use axum::{
+    Extension,
+    body::Body,
+    extract::State,
+    http::{HeaderMap, header},
+    response::{IntoResponse, Response},
+};
+use futures_util::StreamExt;
+use keelhaul_api_types as rpc;
+use keelhaul_protocol::api::{Code, Failure};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::input::Parameters;
+use crate::{caller::Caller, error_response::ErrorResponse, handlers, service::Service};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct FeedParameters {
+    /// The first sequence number. 1 unless given.
+    from: Option<u64>,
+}
+
+/// The caller's entries as server-sent events, as they happen.
+///
+/// Each event's `id` is a sequence number, and its `data` is that entry as the log shows it. The stream ends only
+/// if this gateway cannot go on, or the key is revoked. A generated client waits for that end, so give it
+/// `/v1/feed/next` instead.
+#[utoipa::path(get, path = "/v1/feed",
+    params(FeedParameters, ("Last-Event-ID" = Option<u64>, Header,
+        description = "The last event that was received. The feed goes on after it, whatever `from` says.")),
+    responses((status = OK, content_type = "text/event-stream", body = String)))]
+pub async fn feed_events(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    Parameters(start): Parameters<FeedParameters>,
+) -> Result<Response, ErrorResponse> {
+    let from = match headers.get("last-event-id").filter(|id| !id.is_empty()) {
+        None => start.from.unwrap_or(1),
+        Some(id) => {
+            let last = id.to_str().ok().and_then(|id| id.parse::<u64>().ok());
+            let malformed = || Code::Malformed.because("`Last-Event-ID` must be a sequence number");
+            last.ok_or_else(malformed)?.saturating_add(1)
+        }
+    };
+    let batches = handlers::feed::open(&service, &caller, rpc::FeedRequest { from, packed: false });
+    let body = batches.await?.map(|batch| Ok::<_, Infallible>(events(batch)));
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
+    Ok((headers, Body::from_stream(body)).into_response())
+}
+
+/// A whole batch goes out in one write. Whatever is not an entry is a comment, so that every event is one.
+fn events(batch: Result<rpc::LogReply, Failure>) -> Vec<u8> {
+    let write = || {
+        let mut text = Vec::new();
+        match batch {
+            Ok(batch) if batch.entries.is_empty() => writeln!(text, ": next {}\n", batch.next)?,
+            Ok(batch) => {
+                for entry in &batch.entries {
+                    write!(text, "id: {}\ndata: ", entry.seq)?;
+                    serde_json::to_writer(&mut text, entry)?;
+                    text.extend_from_slice(b"\n\n");
+                }
+            }
+            Err(failure) => writeln!(text, ": {failure}\n")?,
+        }
+        std::io::Result::Ok(text)
+    };
+    write().expect("writing to memory cannot fail")
+}

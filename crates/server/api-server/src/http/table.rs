@@ -1,0 +1,129 @@
+//! The routes that take no body. Each row makes a handler, its parameters, its description and its route, so those
+//! cannot disagree.
+
+use axum::{Extension, Json, Router, extract::State, routing};
+use keelhaul_api_types::*;
+use serde::Deserialize;
+use utoipa::{IntoParams, OpenApi};
+
+use super::{
+    Answer,
+    input::{Name, Parameters},
+};
+use crate::{caller::Caller, handlers, service::Service};
+
+/// A row is `name: method path (the path's parts) (the query's parameters) => handler(request) -> reply`.
+macro_rules! table {
+    ($(
+        $(#[$($about:tt)*])*
+        $name:ident: $method:ident $path:literal
+        ($($(#[$($part_about:tt)*])* $part:ident: $part_type:ident),*)
+        ($($(#[$($parameter_about:tt)*])* $parameter:ident: $parameter_type:ty),*)
+        => $module:ident::$handler:ident($request:expr) -> $reply:ident;
+    )*) => {
+        $(mod $name {
+            use super::*;
+
+            #[derive(Deserialize, IntoParams)]
+            #[into_params(parameter_in = Path)]
+            pub struct Parts { $($(#[$($part_about)*])* $part: $part_type),* }
+
+            #[derive(Deserialize, IntoParams)]
+            #[into_params(parameter_in = Query)]
+            #[serde(deny_unknown_fields)]
+            pub struct Query { $($(#[$($parameter_about)*])* $parameter: $parameter_type),* }
+
+            $(#[$($about)*])*
+            #[utoipa::path($method, path = $path, params(Parts, Query), responses((status = OK, body = $reply)))]
+            pub async fn $name(
+                State(service): State<Service>,
+                Extension(caller): Extension<Caller>,
+                Parameters(Query { $($parameter),* }): Parameters<Query>,
+                Name(Parts { $($part),* }): Name<Parts>,
+            ) -> Answer<$reply> {
+                Ok(Json(handlers::$module::$handler(&service, &caller, $request).await?))
+            }
+        })*
+
+        #[derive(OpenApi)]
+        #[openapi(paths($($name::$name),*))]
+        pub struct Description;
+
+        pub fn routes() -> Router<Service> {
+            Router::new()$(.route($path, routing::$method($name::$name)))*
+        }
+    };
+}
+
+table! {
+    /// One transaction, with its stage and batch.
+    transaction: get "/v1/transactions/{seq}" (seq: u64) ()
+        => log::transaction(TransactionRequest { seq }) -> TransactionReply;
+
+    /// The number that one of the caller's streams expects next.
+    stream: get "/v1/streams/{name}" (name: String) () => reads::stream(StreamRequest { name }) -> StreamReply;
+
+    /// The entry that has a number in one of the caller's streams, however old it is.
+    stream_entry: get "/v1/streams/{name}/{number}" (name: String, number: u64) ()
+        => log::by_reference(ReferenceRequest { stream: name, number }) -> LogEntry;
+
+    /// The entries of the caller's request that had this id, however old it is.
+    request_entries: get "/v1/requests/{id}" (#[param(format = "uuid")] id: String) ()
+        => log::by_id(RequestLookup { id }) -> RequestEntries;
+
+    /// What the caller submitted, and what names or touches its accounts.
+    log: get "/v1/log" () (
+        /// The first sequence number. 1 unless given.
+        from: Option<u64>,
+        /// The most entries. 1,000 unless given.
+        limit: Option<u64>
+    ) => log::log(LogRequest { from: from.unwrap_or(1), limit, ..Default::default() }) -> LogReply;
+
+    /// The caller's next entries, as soon as there are any, or none after a second. Ask again from `next`.
+    feed: get "/v1/feed/next" () (
+        /// The first sequence number. 1 unless given.
+        from: Option<u64>
+    ) => feed::next(FeedRequest { from: from.unwrap_or(1), packed: false }) -> LogReply;
+
+    /// An account's balances before and after a range of transactions, and every leg in between.
+    statement: get "/v1/accounts/{account}/statement" (account: u32) (
+        /// The first transaction to cover. 1 unless given.
+        from: Option<u64>,
+        /// The last. Unless given, it is everything that was acknowledged before.
+        to: Option<u64>,
+        /// Only this business day. Give it again with each `from` that a page's `next` names.
+        #[param(format = Date)]
+        date: Option<String>,
+        /// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000 are given.
+        limit: Option<u64>
+    ) => books::statement(StatementRequest { account, from, to, date, limit }) -> Statement;
+
+    /// An account's record, with its authorities and its balances.
+    account: get "/v1/accounts/{account}" (account: u32) ()
+        => books::account(AccountRequest { account }) -> AccountRecord;
+
+    /// An asset's terms, mark, supply and rule.
+    asset: get "/v1/assets/{asset}" (asset: u32) () => books::asset(AssetRequest { asset }) -> AssetRecord;
+
+    /// Every asset, 8,192 at a time.
+    assets: get "/v1/assets" () (
+        /// The lowest asset to list. 0 unless given.
+        from: Option<u32>
+    ) => books::assets(AssetsRequest { from: from.unwrap_or(0) }) -> AssetsReply;
+
+    /// The nodes, and the last sequence number at each stage.
+    status: get "/v1/status" () () => status::status(StatusRequest {}) -> StatusReply;
+
+    /// A batch's header and stage.
+    batch: get "/v1/batches/{number}" (number: u64) () => status::batch(BatchRequest { number }) -> Batch;
+
+    /// A proof of one balance against the latest batch's state root.
+    proof: get "/v1/proof" () (account: u32, asset: u32)
+        => reads::proof(ProofRequest { account, asset }) -> ProofReply;
+
+    /// For the venue: every key in force, without its secret.
+    list_keys: get "/v1/keys" () () => keys::list_keys(ListKeysRequest {}) -> ListKeysReply;
+
+    /// For the venue: revokes a key.
+    revoke_key: delete "/v1/keys/{id}" (id: String) () => keys::revoke_key(RevokeKeyRequest { id }) -> Key;
+}
