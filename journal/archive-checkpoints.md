@@ -10,7 +10,7 @@ time, in steps of 128 KiB. It holds at most 512 MiB of writes, and makes more pa
 A checkpoint is begun when the blocks since the last one are as large as that was (512 MiB at most), or after 256
 batches, and only at a seal whose root is known. The one before stays for 5 s after its last reader. The work has since been [spread out](cheaper-transactions.md).
 
-**Measured** with `cargo run --release -p keelhaul-archive --example load -- FOLDER ACCOUNTS RATE SECONDS`: one archive on
+**Measured** with `cargo run --release -p keelhaul-archive --example load -- FOLDER ACCOUNTS RATE SECONDS` (in versions up to 0.2): one archive on
 a real disk, feeding 22 executors, with uniformly random accounts and one hot one. One run each, on a shared machine
 with a load of about 45 on 32 cores. A slice is one call into the archive, fsync included: these runs are from
 before it had [workers](archive-workers.md).

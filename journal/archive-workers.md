@@ -32,7 +32,7 @@ time, which is from `/proc/PID/task/*/schedstat`. Each figure is one run, and th
 **The work has moved, and has not shrunk.** The compactor takes about 600 ns, and as it no longer waits its turn, checkpoints
 come more often. An archive wants two or three cores at the top rate, and held 205 to 359 MiB where it had held 159 to 284.
 
-Alone, in `cargo run --release -p keelhaul-archive --example load -- FOLDER 3000000 500000 30`, the thread was busy for 16.1 s
+Alone, in `cargo run --release -p keelhaul-archive --example load -- FOLDER 3000000 500000 30` (in versions up to 0.2), the thread was busy for 16.1 s
 before and 3.4 s after, and the p99 of its slices fell from 2.9 to 1.2 ms. The two ran side by side.
 
 ## What did not help

@@ -54,7 +54,7 @@ each on three and five replicas. `cargo test -p keelhaul-replicated-log --test l
 
 Five replicas on threads, sharing one disk, with no network. Halfway, one is wiped and copies the whole log.
 These are single runs on a **busy shared machine** of 32 cores, whose load matters more than any change below.
-`cargo run -p keelhaul-replicated-log --example commit_latency FOLDER RATE BYTES SECONDS`
+The command was `cargo run -p keelhaul-replicated-log --example commit_latency FOLDER RATE BYTES SECONDS`, which versions up to 0.2 have.
 
 | entries | batch gap | load average | leader's fsyncs a second | p50 | p99 | max |
 |---|---|---|---|---|---|---|

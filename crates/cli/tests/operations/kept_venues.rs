@@ -8,7 +8,7 @@ use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{
     Role,
-    ledger::{Entry, Head, Reply, Request, Response},
+    ledger::{Head, LedgerEntry, Reply, Request, Response},
 };
 use keelhaul_workload::conflict;
 use tempfile::TempDir;
@@ -146,7 +146,7 @@ fn the_folders_of_0_2_are_refused_and_left_as_they_are() {
 }
 
 /// A base ledger on which these entries are all final.
-struct KeptChain(Vec<Entry>);
+struct KeptChain(Vec<LedgerEntry>);
 
 impl LedgerSource for KeptChain {
     fn ask(&mut self, request: Request) -> Result<Response, Error> {

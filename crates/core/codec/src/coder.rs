@@ -53,12 +53,12 @@ impl Interval {
 }
 
 /// Writes one block.
-pub struct Writer {
+pub struct BitWriter {
     interval: Interval,
     bytes: Vec<u8>,
 }
 
-impl Writer {
+impl BitWriter {
     pub fn after(prefix: Vec<u8>) -> Self {
         Self { interval: Interval::WHOLE, bytes: prefix }
     }
@@ -70,7 +70,7 @@ impl Writer {
     }
 }
 
-impl Coder for Writer {
+impl Coder for BitWriter {
     #[inline]
     fn bit(&mut self, probability: u32, bit: bool) -> bool {
         self.interval.narrow(self.interval.split(probability), bit);
@@ -82,7 +82,7 @@ impl Coder for Writer {
 }
 
 /// Reads one block, as if zeros followed it.
-pub struct Reader<'a> {
+pub struct BitReader<'a> {
     interval: Interval,
     bytes: &'a [u8],
     /// The eight bytes from `position` on.
@@ -90,19 +90,19 @@ pub struct Reader<'a> {
     position: usize,
 }
 
-impl<'a> Reader<'a> {
+impl<'a> BitReader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
         let window = u64::from_be_bytes(std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0)));
         Self { interval: Interval::WHOLE, bytes, window, position: 0 }
     }
 
-    /// Whether the block ends exactly as a [`Writer`] would have ended it here.
+    /// Whether the block ends exactly as a [`BitWriter`] would have ended it here.
     pub fn is_finished(&self) -> bool {
         self.position + 1 == self.bytes.len() && self.window >> 56 == (self.interval.low >> 56) + 1
     }
 }
 
-impl Coder for Reader<'_> {
+impl Coder for BitReader<'_> {
     #[inline]
     fn bit(&mut self, probability: u32, _placeholder: bool) -> bool {
         let split = self.interval.split(probability);

@@ -20,7 +20,7 @@ mod verbatim;
 use keelhaul_clearing::{BrokerId, Operation, Transaction};
 
 use crate::{
-    coder::{Coder, Reader, Writer},
+    coder::{BitReader, BitWriter, Coder},
     model::Model,
 };
 
@@ -58,7 +58,7 @@ impl Encoder {
     /// If there are more than [`BLOCK_TRANSACTIONS_MAX`] transactions.
     pub fn encode(&mut self, transactions: &[Transaction]) -> Vec<u8> {
         assert!(transactions.len() <= BLOCK_TRANSACTIONS_MAX, "too many transactions for one block");
-        let mut writer = Writer::after(vec![VERSION]);
+        let mut writer = BitWriter::after(vec![VERSION]);
         self.model.count(&mut writer, transactions.len() as u32);
         for transaction in transactions {
             let coded = self.model.transaction(&mut writer, transaction);
@@ -88,7 +88,7 @@ impl Decoder {
     /// Decodes the next block. Garbage gives an error or other transactions, which need not be well formed.
     pub fn decode(&mut self, block: &[u8]) -> Result<Vec<Transaction>, DecodeError> {
         match block {
-            [VERSION, rest @ ..] => self.read(Reader::new(rest)).ok_or(DecodeError::Damaged),
+            [VERSION, rest @ ..] => self.read(BitReader::new(rest)).ok_or(DecodeError::Damaged),
             [version, ..] => Err(DecodeError::Version(*version)),
             [] => Err(DecodeError::Damaged),
         }
@@ -99,7 +99,7 @@ impl Decoder {
         Encoder { model: self.model.clone() }
     }
 
-    fn read(&mut self, mut reader: Reader) -> Option<Vec<Transaction>> {
+    fn read(&mut self, mut reader: BitReader) -> Option<Vec<Transaction>> {
         let placeholder = Transaction { by: BrokerId::VENUE, operation: Operation::Atomic(Vec::new()) };
         let count = self.model.count(&mut reader, 0) as usize;
         if count > BLOCK_TRANSACTIONS_MAX {

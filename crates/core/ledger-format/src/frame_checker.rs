@@ -14,13 +14,13 @@ use keelhaul_codec::Decoder;
 const QUEUED_FRAMES_MAX: usize = 32;
 
 /// A frame's block, and the transactions that it was made of.
-type Job = (Vec<u8>, Vec<Transaction>);
+type EncodedFrame = (Vec<u8>, Vec<Transaction>);
 
 #[derive(Debug)]
 pub(crate) struct FrameChecker {
     /// Absent while the thread has it, and after a frame has failed.
     decoder: Option<Decoder>,
-    thread: Option<(SyncSender<Job>, JoinHandle<Option<Decoder>>)>,
+    thread: Option<(SyncSender<EncodedFrame>, JoinHandle<Option<Decoder>>)>,
 }
 
 fn decodes(decoder: &mut Decoder, block: &[u8], transactions: &[Transaction]) -> bool {
@@ -35,10 +35,10 @@ impl FrameChecker {
     /// Has the next frame checked by the time that [`Self::check`] returns.
     pub fn check_later(&mut self, block: Vec<u8>, transactions: Vec<Transaction>) {
         if let Some(mut decoder) = self.decoder.take() {
-            let (sender, jobs) = sync_channel::<Job>(QUEUED_FRAMES_MAX);
+            let (sender, frames) = sync_channel::<EncodedFrame>(QUEUED_FRAMES_MAX);
             let check_all = move || {
                 let holds =
-                    jobs.iter().all(|(block, transactions)| decodes(&mut decoder, &block, &transactions));
+                    frames.iter().all(|(block, transactions)| decodes(&mut decoder, &block, &transactions));
                 holds.then_some(decoder)
             };
             self.thread = Some((sender, thread::spawn(check_all)));

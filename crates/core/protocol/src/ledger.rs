@@ -56,7 +56,7 @@ pub struct Append {
 
 /// One entry of the chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct LedgerEntry {
     /// Its place.
     pub height: Height,
     /// The hash of the entry before, or zeros at height 1.
@@ -71,7 +71,7 @@ pub struct Entry {
     pub payload: Bytes,
 }
 
-impl Entry {
+impl LedgerEntry {
     /// BLAKE3 of its height (8 bytes, little-endian), parent, author (1 byte) and payload.
     pub fn hash(&self) -> Hash {
         let mut hasher = blake3::Hasher::new();
@@ -186,7 +186,7 @@ pub enum Reply {
     /// See [`Response::head`].
     Head,
     /// Consecutive entries, perhaps none.
-    Entries(Vec<Entry>),
+    Entries(Vec<LedgerEntry>),
     /// Consecutive notes, perhaps none.
     Notes(Vec<Note>),
     /// The append is durable and pending.

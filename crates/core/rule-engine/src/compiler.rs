@@ -29,29 +29,30 @@ const THREAD_STACK_BYTES: usize = 8 << 20;
 /// Filled when the compiler is done: with `None` if it could not compile the module.
 pub(crate) type Ticket = Arc<OnceLock<Option<Code>>>;
 
-struct Job {
+struct Compilation {
     module: Module,
     program: Arc<Program>,
     ticket: Ticket,
 }
 
-static QUEUE: LazyLock<mpsc::SyncSender<Job>> = LazyLock::new(|| {
-    let (sender, jobs) = mpsc::sync_channel(QUEUE_MAX);
+static QUEUE: LazyLock<mpsc::SyncSender<Compilation>> = LazyLock::new(|| {
+    let (sender, compilations) = mpsc::sync_channel(QUEUE_MAX);
     let thread = std::thread::Builder::new().name("rule-compiler".into()).stack_size(THREAD_STACK_BYTES);
-    thread.spawn(|| serve(jobs)).expect("the process can start a thread");
+    thread.spawn(|| serve(compilations)).expect("the process can start a thread");
     sender
 });
 
 /// Asks for a module to be compiled, unless the queue is full.
 pub(crate) fn request(module: &Module, program: &Arc<Program>) -> Option<Ticket> {
     let ticket = Ticket::default();
-    let job = Job { module: module.clone(), program: program.clone(), ticket: ticket.clone() };
-    QUEUE.try_send(job).ok().map(|()| ticket)
+    let compilation =
+        Compilation { module: module.clone(), program: program.clone(), ticket: ticket.clone() };
+    QUEUE.try_send(compilation).ok().map(|()| ticket)
 }
 
-fn serve(jobs: mpsc::Receiver<Job>) {
+fn serve(compilations: mpsc::Receiver<Compilation>) {
     let mut remembered = VecDeque::<(Module, Option<Code>)>::new();
-    for Job { module, program, ticket } in jobs {
+    for Compilation { module, program, ticket } in compilations {
         let known = remembered.iter().position(|(known, _)| *known == module);
         let (module, code) = known.and_then(|index| remembered.remove(index)).unwrap_or_else(|| {
             let metered = meter::rewrite(&module.0, &program).expect("the module was parsed before");

@@ -103,7 +103,7 @@ impl<'a> Audit<'a> {
         let (auditor, link) = state_file::decode(&bytes)
             .ok_or_else(|| unchecked(format!("{name} is damaged: remove it to audit from the start")))?;
         let (_, entries) = source.entries(link.height, 1)?;
-        if entries.first().map(ledger::Entry::hash) != Some(link.hash) {
+        if entries.first().map(ledger::LedgerEntry::hash) != Some(link.hash) {
             return Err(unchecked(format!("{name} was saved from another ledger")));
         }
         Self::new(source, auditor)

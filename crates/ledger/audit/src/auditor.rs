@@ -71,7 +71,7 @@ impl Auditor {
     }
 
     /// Whether an entry is the one that comes next.
-    pub fn follows(&self, entry: &ledger::Entry) -> bool {
+    pub fn follows(&self, entry: &ledger::LedgerEntry) -> bool {
         let link = self.reader.state.link;
         (entry.height, entry.parent) == (link.height.next(), link.hash)
     }

@@ -161,7 +161,7 @@ impl Reader {
     }
 
     /// Takes the next final entry, once `next_frame` has no more to give.
-    pub fn take(&mut self, entry: &ledger::Entry) {
+    pub fn take(&mut self, entry: &ledger::LedgerEntry) {
         let state = &mut self.state;
         state.link = entry.link();
         if entry.author != Author::Venue {

@@ -41,7 +41,7 @@ pub struct Referee {
     /// The entry that the ledger must be seen to have, before an auditor from the disk is believed.
     unconfirmed: Option<EntryRef>,
     /// At most one page of final entries.
-    page: VecDeque<ledger::Entry>,
+    page: VecDeque<ledger::LedgerEntry>,
 }
 
 impl Referee {
@@ -83,15 +83,15 @@ impl Referee {
         before != (self.notes_read, self.page.len(), self.head.as_ref().map(|head| head.notes))
     }
 
-    fn confirm(&mut self, entry: Option<&ledger::Entry>) {
-        if self.unconfirmed.take().map(|last_read| last_read.hash) != entry.map(ledger::Entry::hash) {
+    fn confirm(&mut self, entry: Option<&ledger::LedgerEntry>) {
+        if self.unconfirmed.take().map(|last_read| last_read.hash) != entry.map(ledger::LedgerEntry::hash) {
             tracing::warn!("its checkpoint is of another ledger: verifying from the first batch");
             self.auditor = Auditor::genesis();
             self.checkpointer.forget();
         }
     }
 
-    fn wants(&self, entry: &ledger::Entry) -> bool {
+    fn wants(&self, entry: &ledger::LedgerEntry) -> bool {
         self.page.is_empty() && self.auditor.follows(entry)
     }
 

@@ -53,7 +53,7 @@ pub trait LedgerSource {
     }
 
     /// Up to `limit` included entries from `from` on, and the head that they were read under.
-    fn entries(&mut self, from: Height, limit: u32) -> Result<(Head, Vec<ledger::Entry>), Error> {
+    fn entries(&mut self, from: Height, limit: u32) -> Result<(Head, Vec<ledger::LedgerEntry>), Error> {
         match self.ask(Request::Entries { from, limit, pending: false })? {
             Response { head, reply: Reply::Entries(entries) } => Ok((head, entries)),
             _ => Err(Error::Unchecked("the ledger did not answer with entries".into())),
@@ -137,11 +137,15 @@ fn venue_entry_by(
 
 /// Reads final entries in order, a page at a time.
 #[derive(Default)]
-pub(crate) struct FinalEntries(VecDeque<ledger::Entry>);
+pub(crate) struct FinalEntries(VecDeque<ledger::LedgerEntry>);
 
 impl FinalEntries {
     /// The child of an entry, which must be the last one that this gave, or any at first.
-    pub fn after(&mut self, source: &mut dyn LedgerSource, parent: EntryRef) -> Result<ledger::Entry, Error> {
+    pub fn after(
+        &mut self,
+        source: &mut dyn LedgerSource,
+        parent: EntryRef,
+    ) -> Result<ledger::LedgerEntry, Error> {
         let height = parent.height.next();
         if self.0.is_empty() {
             let (head, entries) = source.entries(height, PAGE_ENTRIES_MAX)?;
@@ -153,9 +157,9 @@ impl FinalEntries {
 }
 
 /// An entry of the venue's, and what it says.
-pub(crate) type VenueEntry = (ledger::Entry, Payload);
+pub(crate) type VenueEntry = (ledger::LedgerEntry, Payload);
 
-pub(crate) fn read_venue_entry(entry: ledger::Entry) -> Option<VenueEntry> {
+pub(crate) fn read_venue_entry(entry: ledger::LedgerEntry) -> Option<VenueEntry> {
     let payload = Payload::decode(&entry.payload).ok()?;
     (entry.author == Author::Venue).then_some((entry, payload))
 }

@@ -15,8 +15,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use keelhaul_protocol::ledger::{
-    Append, Author, ENTRY_BYTES_MAX, Entry, EntryRef, Head, Height, Note, PAGE_ENTRIES_MAX, Rejection, Reply,
-    Request, Response, Rewrite,
+    Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerEntry, Note, PAGE_ENTRIES_MAX, Rejection,
+    Reply, Request, Response, Rewrite,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ const PENDING_MAX: usize = 4;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Chain {
     /// The final entries that have not been handed over, the recent ones and the pending ones.
-    entries: VecDeque<(EntryRef, Entry)>,
+    entries: VecDeque<(EntryRef, LedgerEntry)>,
     finalized: EntryRef,
     slot: u64,
     revision: u64,
@@ -64,7 +64,7 @@ impl Chain {
         let Append { height, parent, payload } = append;
         let slot = (self.slot + LATENCY_SLOTS).max(self.head().tip().slot + 1);
         self.revision += 1;
-        Ok(self.push(Entry { height, parent, slot, author: Author::Venue, payload }))
+        Ok(self.push(LedgerEntry { height, parent, slot, author: Author::Venue, payload }))
     }
 
     /// Begins the next slot: includes the append that is due, and finalizes what is now deep enough.
@@ -91,7 +91,7 @@ impl Chain {
         for &EntryRef { height, slot, .. } in replaced {
             let payload = Bytes::from(format!("filler of rewrite {}", self.rewrites));
             let parent = self.head().tip().hash;
-            self.push(Entry { height, parent, slot, author: Author::Public, payload });
+            self.push(LedgerEntry { height, parent, slot, author: Author::Public, payload });
         }
         Ok(taken.len() as u8)
     }
@@ -120,7 +120,7 @@ impl Chain {
     }
 
     /// The final entries, in order.
-    pub fn final_entries(&self) -> impl Iterator<Item = &Entry> {
+    pub fn final_entries(&self) -> impl Iterator<Item = &LedgerEntry> {
         self.entries.iter().map(|(_, entry)| entry).take_while(|entry| entry.height <= self.finalized.height)
     }
 
@@ -146,7 +146,7 @@ impl Chain {
     }
 
     /// Hands over the oldest final entry, which the chain then no longer serves.
-    pub(crate) fn take_final(&mut self) -> Option<Entry> {
+    pub(crate) fn take_final(&mut self) -> Option<LedgerEntry> {
         let finalized = self.finalized.height;
         self.entries.pop_front_if(|(link, _)| link.height <= finalized).map(|(_, entry)| entry)
     }
@@ -174,7 +174,7 @@ impl Chain {
         }
     }
 
-    pub(crate) fn page(&self, from: Height, limit: u32, pending: bool) -> Vec<Entry> {
+    pub(crate) fn page(&self, from: Height, limit: u32, pending: bool) -> Vec<LedgerEntry> {
         let start = self.entries.partition_point(|(link, _)| link.height < from);
         let entries = self.entries.range(start..).map(|(_, entry)| entry);
         let visible = entries.take_while(|entry| pending || entry.slot <= self.slot);
@@ -187,7 +187,7 @@ impl Chain {
         self.entries.range(start..).map(|&(link, _)| link)
     }
 
-    fn push(&mut self, entry: Entry) -> EntryRef {
+    fn push(&mut self, entry: LedgerEntry) -> EntryRef {
         let link = entry.link();
         self.entries.push_back((link, entry));
         link

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, io};
 
 use keelhaul_disk::{Disk, record};
 use keelhaul_protocol::{
-    ledger::{Entry, Height, Note},
+    ledger::{Height, LedgerEntry, Note},
     log::LogIndex,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -46,7 +46,7 @@ pub(crate) struct Checkpoint {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FinalEntry {
     /// If it has an `append`, its payload is left out.
-    pub entry: Entry,
+    pub entry: LedgerEntry,
     /// The command that has its payload. A filler has none.
     pub append: Option<LogIndex>,
 }

@@ -8,7 +8,7 @@ use std::io;
 use bytes::Bytes;
 use keelhaul_protocol::{
     Fatal,
-    ledger::{Author, Entry, Height, PAGE_ENTRIES_MAX, Reply, Request, Response, Rewrite},
+    ledger::{Author, Height, LedgerEntry, PAGE_ENTRIES_MAX, Reply, Request, Response, Rewrite},
     log::LogIndex,
 };
 use keelhaul_replicated_log::Replica;
@@ -145,7 +145,11 @@ impl StateMachine {
         Ok(())
     }
 
-    fn read_final_entry(&mut self, replica: &mut Replica, height: Height) -> Result<Option<Entry>, Fatal> {
+    fn read_final_entry(
+        &mut self,
+        replica: &mut Replica,
+        height: Height,
+    ) -> Result<Option<LedgerEntry>, Fatal> {
         let Some(FinalEntry { entry, append }) = self.files.read_final_entry(height)? else {
             self.state = self.files.discard("a final entry is damaged")?;
             self.saved = self.applied();
@@ -156,7 +160,7 @@ impl StateMachine {
         let Command::Serve(_, Request::Append(append)) = Command::decode(&bytes)? else {
             panic!("the log has changed under the entry at {height:?}");
         };
-        Ok(Some(Entry { payload: append.payload, ..entry }))
+        Ok(Some(LedgerEntry { payload: append.payload, ..entry }))
     }
 }
 

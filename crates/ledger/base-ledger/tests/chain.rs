@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use keelhaul_base_ledger::{Chain, find_stamp, seeded_rewrite};
 use keelhaul_protocol::ledger::{
-    Append, Author, ENTRY_BYTES_MAX, Entry, EntryRef, Height, NOTE_BYTES_MAX, Rejection, Reply, Request,
-    Rewrite,
+    Append, Author, ENTRY_BYTES_MAX, EntryRef, Height, LedgerEntry, NOTE_BYTES_MAX, Rejection, Reply,
+    Request, Rewrite,
 };
 use proptest::prelude::*;
 
@@ -33,7 +33,7 @@ fn busy_chain() -> Chain {
     chain
 }
 
-fn read(chain: &mut Chain, pending: bool) -> Vec<Entry> {
+fn read(chain: &mut Chain, pending: bool) -> Vec<LedgerEntry> {
     match chain.serve(Author::Public, Request::Entries { from: Height(1), limit: 8, pending }).reply {
         Reply::Entries(entries) => entries,
         other => panic!("{other:?}"),

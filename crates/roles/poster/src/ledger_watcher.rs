@@ -76,7 +76,7 @@ impl LedgerWatcher {
         self.build_view().err().or(notes)
     }
 
-    fn remember(&mut self, entry: &ledger::Entry) {
+    fn remember(&mut self, entry: &ledger::LedgerEntry) {
         let ours = (entry.author == Author::Venue).then(|| Payload::decode(&entry.payload).ok()).flatten();
         let known = KnownEntry { parent: entry.parent, watermarks: ours.map(|ours| ours.watermarks) };
         self.entries.entry((entry.height, entry.hash())).or_insert(known);
@@ -110,7 +110,7 @@ impl LedgerWatcher {
         })
     }
 
-    /// The watermarks of the venue's last entry at or before a link, or what to read to find it.
+    /// The watermarks of the venue's last entry at or before a link, or what to read to find them.
     fn watermarks_at(&self, link: EntryRef) -> Result<Watermarks, Request> {
         let mut hash = link.hash;
         for height in (1..=link.height.0).rev().map(Height) {

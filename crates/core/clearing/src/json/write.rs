@@ -10,20 +10,20 @@ const INEXACT_IN_DOUBLES: u64 = 1 << 53;
 
 /// Appends one JSON object. Amounts and prices are numbers, unless a double could not hold them.
 pub fn write(transaction: &Transaction, out: &mut Vec<u8>) {
-    Writer { out, quoted_from: INEXACT_IN_DOUBLES }.transaction(transaction);
+    JsonWriter { out, quoted_from: INEXACT_IN_DOUBLES }.transaction(transaction);
 }
 
 /// As [`write()`], but amounts and prices are always strings, as in the API's answers.
 pub fn write_quoted(transaction: &Transaction, out: &mut Vec<u8>) {
-    Writer { out, quoted_from: 0 }.transaction(transaction);
+    JsonWriter { out, quoted_from: 0 }.transaction(transaction);
 }
 
-struct Writer<'a> {
+struct JsonWriter<'a> {
     out: &'a mut Vec<u8>,
     quoted_from: u64,
 }
 
-impl Writer<'_> {
+impl JsonWriter<'_> {
     fn transaction(&mut self, &Transaction { by, ref operation }: &Transaction) {
         self.open(operation.name()).number(Field::By, by.0);
         match *operation {

@@ -130,7 +130,7 @@ impl Transport for IoThread {
         let count = self.unflushed.len();
         if queues.commands.len() >= COMMANDS_MAX {
             // Messages may be lost, but a new configuration may not.
-            self.unflushed.retain(|order| !matches!(order, Command::Send(..)));
+            self.unflushed.retain(|command| !matches!(command, Command::Send(..)));
             self.messages_dropped += (count - self.unflushed.len()) as u64;
         }
         queues.commands.append(&mut self.unflushed);
@@ -202,8 +202,8 @@ impl IoLoop {
     fn send_queued(&mut self) {
         let commands = mem::take(&mut self.queues.lock().commands);
         let now = self.started.elapsed();
-        for order in commands {
-            match order {
+        for command in commands {
+            match command {
                 Command::Send(to, message) => self.direct.send(to, message, now),
                 Command::SetIdentity(identity) => self.direct.set_identity(*identity),
                 Command::Reconfigure(addresses, faults) => {
