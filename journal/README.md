@@ -83,6 +83,7 @@ If you read only a few, read these, in this order:
 - [One way to mend an archive, and a backup that is checked](one-way-to-mend.md)
 - [An archive falls back when nobody can mend it](retired/falling-back.md) (deleted)
 - [A day's backlog](a-days-backlog.md)
+- [Background work yields, and a brake bounds it](background-work.md)
 
 **History**
 

@@ -172,6 +172,17 @@ pub struct ArchiveStatus {
     pub store_end: Option<Position>,
     /// The newest snapshot that it knows to be in the object store.
     pub snapshot: Position,
+    /// What the gateways hold the venue to.
+    pub limits: Option<Limits>,
+}
+
+/// How far the sequence may run ahead of the work that is done in the background.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Limits {
+    /// Beyond this, a restart would have too much to hash and to take in again.
+    pub by_restart: Seq,
+    /// Beyond this, the tables in the store would be too far behind.
+    pub by_store: Seq,
 }
 
 /// Where the backup of the archives' files ends.

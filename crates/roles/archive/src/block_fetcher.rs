@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     log::LogIndex,
 };
 
-use crate::peers::{Peers, send};
+use crate::peers::Peers;
 
 /// A source of blocks may bring nothing for this many times as long as its last blocks took, before the next is asked.
 const TIMEOUT_FACTOR: u32 = 4;
@@ -52,8 +52,8 @@ impl BlockFetcher {
         self.resolvers.timeout = (took * TIMEOUT_FACTOR).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
         self.resolvers.choose(from);
         self.resolvers.ask_again_at(io.now() + self.resolvers.timeout);
-        if peers.matching(|peer| peer.stored.index > after).contains(&from) {
-            send(io, from, ArchiveMessage::GetBlocks { after });
+        if peers.statuses().any(|(peer, status)| peer == from && status.stored.index > after) {
+            io.send(from, ArchiveMessage::GetBlocks { after }.into());
         } else {
             self.resolvers.send(io, |_| ArchiveMessage::GetBlocks { after });
         }
@@ -75,6 +75,6 @@ impl BlockFetcher {
 
 fn ask_peer(after: LogIndex, peers: &Peers, io: &mut dyn Io) {
     if let Some(peer) = peers.pick(|peer| peer.stored.index > after, io) {
-        send(io, peer, ArchiveMessage::GetBlocks { after });
+        io.send(peer, ArchiveMessage::GetBlocks { after }.into());
     }
 }

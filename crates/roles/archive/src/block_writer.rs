@@ -27,18 +27,13 @@ pub(crate) struct BlockWriter {
     /// What the worker has not been given yet.
     queued: Vec<QueuedWrite>,
     queued_bytes: usize,
-    /// For each file that waits for the worker or the queue, the offset from which it does.
-    unwritten: Vec<(ArchiveFile, u64)>,
+    /// Where each of the writes begins that the worker has.
+    writing: Vec<(ArchiveFile, u64)>,
 }
 
 impl BlockWriter {
     pub fn new() -> Self {
-        Self {
-            worker: Worker::new("block-writer"),
-            queued: Vec::new(),
-            queued_bytes: 0,
-            unwritten: Vec::new(),
-        }
+        Self { worker: Worker::new("block-writer"), queued: Vec::new(), queued_bytes: 0, writing: Vec::new() }
     }
 
     /// Queues bytes that follow all that was queued for their file before.
@@ -50,7 +45,6 @@ impl BlockWriter {
         bytes: Vec<u8>,
     ) -> io::Result<()> {
         if !bytes.is_empty() {
-            self.note_unwritten(file, offset);
             self.queued_bytes += bytes.len();
             self.queued.push(QueuedWrite { file, offset, bytes });
         }
@@ -59,16 +53,17 @@ impl BlockWriter {
 
     /// Whether some of a file before `end` may not be written yet.
     pub fn has_unwritten(&self, file: ArchiveFile, end: u64) -> bool {
-        self.unwritten.iter().any(|&(unwritten, offset)| unwritten == file && offset < end)
+        self.writing
+            .iter()
+            .copied()
+            .chain(self.queued_places())
+            .any(|(unwritten, offset)| unwritten == file && offset < end)
     }
 
     /// Whether all that was [started](Self::start) is done.
     pub fn is_idle(&mut self) -> io::Result<bool> {
         if self.worker.poll().transpose()?.is_some() {
-            self.unwritten.clear();
-            for place in 0..self.queued.len() {
-                self.note_unwritten(self.queued[place].file, self.queued[place].offset);
-            }
+            self.writing.clear();
         }
         Ok(!self.worker.is_busy())
     }
@@ -78,6 +73,7 @@ impl BlockWriter {
         if self.queued.is_empty() && to_sync.is_empty() {
             return Ok(false);
         }
+        self.writing = self.queued_places().collect();
         let writes = self.take_queued();
         self.worker.start(disk, move |mut disk| {
             write(disk.as_mut(), writes)?;
@@ -89,14 +85,12 @@ impl BlockWriter {
     /// Waits for the worker, and writes the rest itself.
     pub fn catch_up(&mut self, disk: &mut dyn Disk) -> io::Result<()> {
         self.worker.wait().transpose()?;
-        self.unwritten.clear();
+        self.writing.clear();
         write(disk, self.take_queued())
     }
 
-    fn note_unwritten(&mut self, file: ArchiveFile, offset: u64) {
-        if !self.has_unwritten(file, u64::MAX) {
-            self.unwritten.push((file, offset));
-        }
+    fn queued_places(&self) -> impl Iterator<Item = (ArchiveFile, u64)> {
+        self.queued.iter().map(|write| (write.file, write.offset))
     }
 
     fn take_queued(&mut self) -> Vec<QueuedWrite> {

@@ -12,9 +12,10 @@
 //! | `compaction` | makes the next checkpoint |
 //! | `retention` | says what may be pruned, here and in the log |
 //! | `scrub` | finds damage |
-//! | `history_service` | has all history copied to the object store, and statements made from it |
 //! | `backup` | keeps in the object store all that a recovery needs, and refills the disk from there |
 //! | `salvage` | reads what is left of the backup and of old disks, for `keelhaul recover` |
+//!
+//! Its historian has all history copied to the object store, and makes statements from it.
 //!
 //! Archives need no consensus among themselves. Their files are pure functions of the log, alike to the byte, so one
 //! that lacks something stays silent about it until it has refilled from the store. Workers do all that is slow, such
@@ -26,7 +27,6 @@ mod block_fetcher;
 mod block_writer;
 mod compaction;
 mod files;
-mod history_service;
 mod peers;
 mod reader;
 mod records;

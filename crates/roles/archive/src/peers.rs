@@ -2,28 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_protocol::{
-    Io, NodeId, Role, Time, Topology, archive::ArchiveMessage, archive::ArchiveStatus,
-    timing::ARCHIVE_TIMEOUT,
-};
+use keelhaul_protocol::{Io, NodeId, Time, archive::ArchiveStatus, timing::ARCHIVE_TIMEOUT};
 
+#[derive(Default)]
 pub(crate) struct Peers {
     heard: BTreeMap<NodeId, (ArchiveStatus, Time)>,
-    pub others: Vec<NodeId>,
 }
 
 impl Peers {
-    pub fn new(id: NodeId, topology: &Topology) -> Self {
-        Self {
-            heard: BTreeMap::new(),
-            others: topology.of(Role::Archive).filter(|&peer| peer != id).collect(),
-        }
-    }
-
     pub fn hear(&mut self, peer: NodeId, status: ArchiveStatus, now: Time) {
-        if self.others.contains(&peer) {
-            self.heard.insert(peer, (status, now));
-        }
+        self.heard.insert(peer, (status, now));
     }
 
     /// A peer that is silent is taken to hold nothing.
@@ -36,23 +24,14 @@ impl Peers {
         self.heard.iter().map(|(&peer, (status, _))| (peer, status))
     }
 
-    /// The live peers whose status passes a test.
-    pub fn matching(&self, test: impl Fn(&ArchiveStatus) -> bool) -> Vec<NodeId> {
-        self.heard.iter().filter(|(_, (status, _))| test(status)).map(|(&peer, _)| peer).collect()
-    }
-
-    /// One of those, at random.
+    /// One of the live peers whose status passes a test, at random.
     pub fn pick(&self, test: impl Fn(&ArchiveStatus) -> bool, io: &mut dyn Io) -> Option<NodeId> {
-        let peers = self.matching(test);
-        peers.get((io.random() as usize).checked_rem(peers.len())?).copied()
+        let peers: Vec<_> = self.statuses().filter(|(_, status)| test(status)).collect();
+        Some(peers[(io.random() as usize).checked_rem(peers.len())?].0)
     }
 
     /// Whether there is any such peer.
     pub fn any(&self, test: impl Fn(&ArchiveStatus) -> bool) -> bool {
         self.heard.values().any(|(status, _)| test(status))
     }
-}
-
-pub(crate) fn send(io: &mut dyn Io, to: NodeId, message: ArchiveMessage) {
-    io.send(to, message.into());
 }

@@ -12,7 +12,6 @@ use crate::{
     records::ReadError,
     storage::{
         self, Storage,
-        recent_bundles::executed_bundle,
         segment::{CHANGES_BYTES, HistoryRecord, MARK_SPAN_BYTES, STREAM_SPAN_BYTES, WritesRecord},
     },
 };
@@ -46,8 +45,8 @@ pub(crate) fn position(
     if index <= segment.start.index {
         return Ok(Some(segment.start).filter(|start| start.index == index));
     }
-    if let Ok(place) = storage.recent.binary_search_by_key(&index, |change| change.end.index) {
-        return Ok(Some(storage.recent[place].end));
+    if let Ok(place) = storage.recent.binary_search_by_key(&index, |block| block.change.end.index) {
+        return Ok(Some(storage.recent[place].change.end));
     }
     let mark = segment.mark(files, |position| position.index < index)?;
     // Each record of an entry begins with the log's position after it.
@@ -61,18 +60,25 @@ pub(crate) fn changes(
     files: &mut Files,
     after: LogIndex,
 ) -> Result<Vec<WritesRecord>, ReadError> {
-    if storage.recent.front().is_none_or(|oldest| oldest.end.index > after.next()) {
+    if storage.recent.front().is_none_or(|oldest| oldest.change.end.index > after.next()) {
         return storage.segment(|end| end.index <= after).changes_after(files, after);
     }
-    let later = storage.recent.range(storage.recent.partition_point(|change| change.end.index <= after)..);
-    // They are metered all the same, as the work on them is to come.
-    let limit = files.read_bytes + CHANGES_BYTES;
-    let taken = later.take_while(|change| {
-        let has_room = files.read_bytes < limit;
-        files.read_bytes += if has_room { change.size_bytes() } else { 0 };
-        has_room
-    });
-    Ok(taken.cloned().collect())
+    let later =
+        storage.recent.range(storage.recent.partition_point(|block| block.change.end.index <= after)..);
+    Ok(metered(later.map(|block| &block.change), WritesRecord::size_bytes, CHANGES_BYTES, files))
+}
+
+/// Copies from memory up to a size. That counts as reading all the same, so that the archive's other work has its turn.
+fn metered<'a, T: Clone + 'a>(
+    items: impl Iterator<Item = &'a T>,
+    size_bytes: impl Fn(&T) -> u64,
+    bytes_max: u64,
+    files: &mut Files,
+) -> Vec<T> {
+    let limit = files.read_bytes + bytes_max;
+    let has_room =
+        |item: &&T| (files.read_bytes < limit).then(|| files.read_bytes += size_bytes(item)).is_some();
+    items.take_while(has_room).cloned().collect()
 }
 
 /// Whole bundles from the one that holds a transaction that is not pruned: at least one if there is any, and
@@ -85,17 +91,11 @@ pub(crate) fn bundles(
 ) -> Result<Vec<ExecutedBundle>, ReadError> {
     let (mut bundles, mut next) = (Vec::new(), from);
     let end = Seq(from.0.saturating_add(limit.max(1).into()).min(storage.position().seq.0 + 1));
-    if let Some(recent) = storage.recent_bundles.since(from) {
-        // They are metered all the same, so that the archive's other work has its turn.
-        let limit = files.read_bytes + ANSWER_BYTES;
-        for bundle in recent.take_while(|bundle| bundle.first < end) {
-            bundles.push(bundle.clone());
-            files.read_bytes += bundle.size_bytes() as u64;
-            if files.read_bytes >= limit {
-                break;
-            }
-        }
-        return Ok(bundles);
+    if storage.recent.front().is_some_and(|oldest| oldest.change.end.seq < from) {
+        let later =
+            storage.recent.range(storage.recent.partition_point(|block| block.change.end.seq < from)..);
+        let wanted = later.filter_map(|block| block.bundle.as_ref()).take_while(|bundle| bundle.first < end);
+        return Ok(metered(wanted, |bundle| bundle.size_bytes() as u64, ANSWER_BYTES, files));
     }
     // A few transactions need not be paid for with a whole answer's worth of reading.
     let wanted_bytes = (MARK_SPAN_BYTES + u64::from(limit) * TRANSACTION_BYTES).min(ANSWER_BYTES);
@@ -106,7 +106,7 @@ pub(crate) fn bundles(
         for entry in files.read::<HistoryRecord>(segment.entries(mark.history_offset), wanted_bytes)? {
             if entry.end.seq >= next && next < end {
                 next = Seq(entry.end.seq.0 + 1);
-                bundles.push(executed_bundle(&entry));
+                bundles.extend(entry.executed());
             }
         }
     }
@@ -124,7 +124,7 @@ pub(crate) fn find_number(
         let Some(offset) = segment.locate(files, stream, number)? else { continue };
         let wanted = Reference::Stream(stream.clone(), number);
         let mut entries = files.read::<HistoryRecord>(segment.entries(offset), STREAM_SPAN_BYTES)?;
-        let found = entries.find_map(|entry| executed_bundle(&entry).find(wanted.borrowed()));
+        let found = entries.find_map(|entry| entry.executed()?.find(wanted.borrowed()));
         // A stream's index leads to each of its numbers.
         return found.map(Some).ok_or(ReadError::Damaged(segment.history().file));
     }

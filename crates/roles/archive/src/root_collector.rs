@@ -11,10 +11,7 @@ use keelhaul_protocol::{
     timing::Periodic,
 };
 
-use crate::{
-    peers::{Peers, send},
-    storage::batches::HEADERS_MAX,
-};
+use crate::{peers::Peers, storage::batches::HEADERS_MAX};
 
 /// How often a peer that has finished more headers is asked for them.
 const HEADERS_PERIOD: Duration = Duration::from_millis(50);
@@ -50,7 +47,7 @@ impl RootCollector {
             && self.headers_timer.due(io.now())
         {
             let lookup = Lookup::Headers { from, limit: HEADERS_MAX };
-            send(io, peer, ArchiveMessage::Lookup { id: from.0, lookup });
+            io.send(peer, ArchiveMessage::Lookup { id: from.0, lookup }.into());
         }
         // Even a peer that is ahead may have nothing but a damaged copy.
         self.ask_executors(from, io);
@@ -60,7 +57,9 @@ impl RootCollector {
     pub fn ask_executors(&mut self, batch: BatchNumber, io: &mut dyn Io) {
         if io.now() >= self.ask_executors_at {
             self.ask_executors_at = io.now() + ROOTS_TIMEOUT;
-            self.executors.iter().for_each(|&executor| send(io, executor, ArchiveMessage::GetRoots(batch)));
+            self.executors
+                .iter()
+                .for_each(|&executor| io.send(executor, ArchiveMessage::GetRoots(batch).into()));
         }
     }
 }

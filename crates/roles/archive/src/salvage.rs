@@ -279,13 +279,8 @@ impl HistoryRecord {
         serial.state().feature_level().ensure_supported().map_err(io::Error::other)
     }
 
-    /// The transactions that got sequence numbers.
-    pub fn sequenced_transactions(&self) -> impl Iterator<Item = &Packed<Transaction>> {
-        self.submissions().map(|submission| submission.transactions)
-    }
-
-    /// Those of them that have neither an id nor a stream.
+    /// Its sequenced transactions that have neither an id nor a stream.
     pub fn transactions_without_reference(&self) -> impl Iterator<Item = Transaction> {
-        self.submissions().filter(|it| it.reference.is_none()).flat_map(|it| it.transactions.iter())
+        self.submissions().filter(|(reference, _)| reference.is_none()).flat_map(|(_, packed)| packed.iter())
     }
 }

@@ -17,6 +17,9 @@ pub struct Settings {
     pub checkpoint_grace_ms: u64,
     /// How many bytes of writes the making of a checkpoint may hold in memory.
     pub compaction_bytes: u64,
+    /// How many transactions may wait for their state root. The venue slows down as that is approached. A checkpoint that
+    /// is being made may be three times as far behind, and the store's tables six times.
+    pub unrooted_max: u64,
     /// A segment ends at the first seal past this size. This and the next are part of the files' format,
     /// the same on all archives for ever, so only simulations may change them.
     #[serde(skip)]
@@ -33,7 +36,8 @@ impl Default for Settings {
             history_ms: 15 * 60 * 1000,
             history_batches: 300,
             checkpoint_grace_ms: 5000,
-            compaction_bytes: 256 << 20,
+            compaction_bytes: 160 << 20,
+            unrooted_max: 16_000_000,
             segment_bytes: 32 << 20,
             segment_batches: 256,
         }

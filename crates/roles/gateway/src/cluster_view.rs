@@ -6,7 +6,7 @@ use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     NodeId, Report, Role, Time, Topology,
     api::Failure,
-    archive::ArchiveStatus,
+    archive::{ArchiveStatus, Limits},
     log::{LogIndex, SequencerStatus},
     results::Progress,
     settlement::SettlementProgress,
@@ -150,6 +150,13 @@ impl ClusterView {
             bytes: self.backlog_bytes,
             published: self.settled.published,
             executed: self.progress.executed,
+            // One archive that keeps up is enough to start from.
+            limits: self.archives.values().filter_map(|(status, _)| status.limits).reduce(|one, other| {
+                Limits {
+                    by_restart: one.by_restart.max(other.by_restart),
+                    by_store: one.by_store.max(other.by_store),
+                }
+            }),
         }
     }
 

@@ -14,7 +14,7 @@ use std::{
 
 use clap::Parser;
 use keelhaul_clearing::{AccountId, BrokerId, Packer, Seq, View};
-use keelhaul_history::{Destination, Historian, Sizes};
+use keelhaul_history::{Destination, Historian, Sizes, Tables};
 use keelhaul_protocol::{
     NodeId, Report, Role, Timestamp,
     archive::{Lookup, LookupResult},
@@ -84,6 +84,8 @@ struct Driver {
     historian: Historian,
     /// The log's last transaction.
     last: Seq,
+    /// The last one that the historian or the store has.
+    fed: Seq,
     began: Instant,
 }
 
@@ -94,7 +96,7 @@ impl Driver {
             .advance(Seq(u64::MAX), |seq| Some(self.last).filter(|&last| seq <= last), self.began.elapsed())
             .expect("threads can be started");
         // It keeps no history of its own against which to confirm the store's.
-        if let Some(wanted) = self.historian.wanted().filter(|_| self.historian.is_waiting()) {
+        if let Some(wanted) = self.historian.wanted().filter(|&wanted| wanted <= self.fed) {
             self.historian.set_held(Seq(wanted.0 + 1)..Seq(u64::MAX));
         }
         thread::sleep(due.saturating_sub(self.began.elapsed()).min(Duration::from_millis(1)));
@@ -158,7 +160,12 @@ fn main() -> std::io::Result<()> {
     store.found()?;
     let destination = Destination { store: store.clone(), sizes: Sizes::default() };
     let historian = Historian::new(destination, 0, Duration::from_secs(12));
-    let mut driver = Driver { historian, last: Seq(transactions), began: Instant::now() };
+    let mut driver = Driver {
+        historian,
+        last: Seq(transactions),
+        fed: Tables::open(&store)?.last(),
+        began: Instant::now(),
+    };
     while driver.historian.wanted().is_none() {
         driver.step();
     }
@@ -168,6 +175,7 @@ fn main() -> std::io::Result<()> {
             while driver.historian.wanted().is_some()
                 && let Ok(bundle) = bundles.try_recv()
             {
+                driver.fed = driver.fed.max(bundle.last());
                 driver.historian.feed(vec![bundle])?;
             }
             driver.step();
@@ -183,9 +191,8 @@ fn main() -> std::io::Result<()> {
             driver.step();
         }
     }
-    let microseconds = |name| processor_seconds(name) * 1e6 / transactions as f64;
-    let (writing, merging) = (microseconds("history-writer"), microseconds("history-merger"));
-    println!("processor time a transaction: {writing:.2} us to write, {merging:.2} us to merge");
+    let merging = processor_seconds("history-merger") * 1e6 / transactions as f64;
+    println!("merging took {merging:.2} us of processor time a transaction");
     for folder in ["transactions", "legs", "index"] {
         let objects = store.list(folder)?;
         let bytes = objects.iter().map(|object| object.size).sum::<u64>() as f64 / transactions as f64;

@@ -141,9 +141,11 @@ fn encode(store: &VenueStore, (catalog, leg_count): &(Catalog, u64), tail: &Tail
     let (transactions, mut others) =
         (transactions.finish(store, span.first), vec![legs.finish(store, span.first)]);
     references.sort_unstable();
-    run.lines = encode_table::<Lines, _>(store, span, sizes, lines.into_sorted(), &mut others);
-    run.references = encode_table::<References, _>(store, span, sizes, references, &mut others);
-    run.brokers = encode_table::<Brokers, _>(store, span, sizes, brokers.finish(), &mut others);
+    run.parts = [
+        encode_table::<Lines, _>(store, span, sizes, lines.into_sorted(), &mut others),
+        encode_table::<References, _>(store, span, sizes, references, &mut others),
+        encode_table::<Brokers, _>(store, span, sizes, brokers.finish(), &mut others),
+    ];
     Draft { run, transactions, others }
 }
 

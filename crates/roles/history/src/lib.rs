@@ -174,11 +174,6 @@ impl Historian {
         self.writer.catalog().is_some() && self.tail.end() < seq && !self.writer.has_unfinished_range()
     }
 
-    /// Whether a question or the confirming of the store may be waiting for transactions that have yet to be fed.
-    pub fn is_waiting(&self) -> bool {
-        self.readers.has_waiting() || self.unconfirmed().is_some()
-    }
-
     /// Takes in a question for entries, a statement or a reference. It may never be answered.
     pub fn ask(&mut self, asker: Asker, mut lookup: Lookup, now: Time) {
         // While storing lags by more than the tail holds, a statement stops where the tail does.
@@ -222,7 +217,7 @@ impl Historian {
         let mut due = self.writer.advance(&self.tail, ends, now);
         if let Some(catalog) = self.writer.catalog().filter(|_| is_confirmed) {
             due = due.min(self.checker.advance(catalog, &self.held, now));
-            if self.writer.is_active() {
+            if self.writer.is_active {
                 self.merger.start_jobs(catalog, now);
             }
             let snapshot = |last| Snapshot {
@@ -254,7 +249,7 @@ impl Historian {
             .gauge(
                 "history_writing",
                 "Whether this archive is the one that stores history.",
-                self.writer.is_active(),
+                self.writer.is_active,
             )
             .gauge(
                 "history_tail_bytes",

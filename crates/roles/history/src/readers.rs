@@ -76,10 +76,6 @@ impl Readers {
         self.workers.iter().any(|(worker, _)| worker.is_busy())
     }
 
-    pub fn has_waiting(&self) -> bool {
-        !self.waiting.is_empty()
-    }
-
     /// Lines a question up, unless it repeats one that is being answered.
     pub fn ask(&mut self, asker: Asker, lookup: Lookup, now: Time) {
         let is_repeat = self.workers.iter().any(|&(_, current)| current == Some(asker))

@@ -37,7 +37,7 @@ impl Tables {
             let Some(file) = if_intact(transactions::open(&tables.files, first))? else { continue };
             let last = Seq(first.0 + file.row_count() - 1);
             tables.last = tables.last.max(last);
-            if if_intact(tables.files.check(file.key()))?.is_some() {
+            if if_intact(tables.files.check(&file.key))?.is_some() {
                 tables.last_intact = last;
                 break;
             }

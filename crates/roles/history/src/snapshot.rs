@@ -11,7 +11,7 @@ use keelhaul_store::in_parallel;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    index::{Manifest, Span, brokers, catalog::Catalog, references},
+    index::{Span, brokers, catalog::Catalog, references},
     parquet_file::{FileReader, Files, damaged},
     tables::transactions,
     tail::Unstored,
@@ -41,15 +41,6 @@ impl Snapshot {
         terms
     }
 
-    /// Reads something from each of some runs. Each read is a round trip to the store, so they overlap.
-    pub fn read_each<T: Send>(
-        &self,
-        runs: &[Arc<Manifest>],
-        read: impl Fn(&Manifest) -> io::Result<T> + Sync,
-    ) -> io::Result<Vec<T>> {
-        in_parallel(&self.files.store, runs, |run| read(run)).collect()
-    }
-
     /// Up to `limit` transactions from a stored one on, and at least that one.
     pub fn stored_entries(&self, from: Seq, limit: usize) -> io::Result<Vec<ExecutedBundle>> {
         transactions::read(&self.file_of(from)?.0, from, limit)
@@ -68,9 +59,10 @@ impl Snapshot {
         if unstored.is_some() && reference.id().is_none() {
             return Ok(unstored);
         }
-        let candidates =
-            self.read_each(&self.catalog.runs, |run| references::candidates(&self.files, run, reference))?;
-        let mut candidates = candidates.concat();
+        let in_runs = in_parallel(&self.files.store, &self.catalog.runs, |run| {
+            references::candidates(&self.files, run, reference)
+        });
+        let mut candidates = in_runs.collect::<io::Result<Vec<_>>>()?.concat();
         // Of a stream, only the last indexed number before the one that is wanted can share its row group.
         candidates.sort_unstable();
         let skipped = if reference.id().is_some() { 0 } else { candidates.len().saturating_sub(1) };
@@ -90,8 +82,13 @@ impl Snapshot {
     pub fn skip(&self, broker: BrokerId, from: Seq) -> io::Result<Seq> {
         let runs = &self.catalog.runs;
         let runs = &runs[runs.partition_point(|run| run.span.last < from)..];
-        let blocks = self.read_each(runs, |run| brokers::next_block(&self.files, run, broker, from))?;
-        let before = blocks.into_iter().flatten().next().map(|last| last.0 - brokers::BLOCK_LENGTH);
+        let blocks =
+            in_parallel(&self.files.store, runs, |run| brokers::next_block(&self.files, run, broker, from));
+        let before = blocks
+            .filter_map(Result::transpose)
+            .next()
+            .transpose()?
+            .map(|last| last.0 - brokers::BLOCK_LENGTH);
         Ok(from.max(Seq(before.unwrap_or(self.catalog.stored().0) + 1)))
     }
 
@@ -100,7 +97,7 @@ impl Snapshot {
         let (file, span) = self.file_of(seq)?;
         if span.first.0 + file.row_count() <= span.last.0 {
             return Err(damaged(
-                file.key(),
+                &file.key,
                 "a shorter one replaced it; is the store's If-None-Match atomic?",
             ));
         }

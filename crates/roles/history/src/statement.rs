@@ -4,6 +4,7 @@ use std::io;
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Operation, Seq};
 use keelhaul_protocol::history::{Line, STATEMENT_LINES_MAX, Statement, StatementQuery};
+use keelhaul_store::in_parallel;
 
 use crate::{
     index::lines::{self, AccountLines, Sums},
@@ -52,9 +53,11 @@ pub(crate) fn statement(snapshot: &Snapshot, query: StatementQuery) -> io::Resul
 
     let runs = &snapshot.catalog.runs;
     let runs = &runs[..runs.partition_point(|run| run.span.first <= to)];
-    for mut run in
-        snapshot.read_each(runs, |run| AccountLines::seek(&snapshot.files, run, query.account, from))?
-    {
+    // Each read is a round trip to the store, so they overlap.
+    for run in in_parallel(&snapshot.files.store, runs, |run| {
+        AccountLines::seek(&snapshot.files, run, query.account, from)
+    }) {
+        let mut run = run?;
         run.earlier.iter().for_each(|&(asset, amount)| add(&mut sums, asset, amount));
         while !page.has_more
             && let Some(lines) = run.next_lines(to)?

@@ -44,7 +44,7 @@ pub(crate) struct Writer {
     task: Task<io::Result<Visit>>,
     /// Absent until the store has been reached.
     catalog: Option<Catalog>,
-    is_active: bool,
+    pub is_active: bool,
     rival_seen_at: Time,
     refresh_due: Time,
     /// Since when the next range has been seen to be begun, by a rival or by a node that has stopped.
@@ -85,10 +85,6 @@ impl Writer {
 
     pub fn stored(&self) -> Seq {
         self.catalog().map_or(Seq(0), Catalog::stored)
-    }
-
-    pub fn is_active(&self) -> bool {
-        self.is_active
     }
 
     pub fn has_unfinished_range(&self) -> bool {

@@ -54,7 +54,7 @@ impl Archive {
         let stored = self.storage.position().index;
         let is_passed = self.log_pruned > Some(stored)
             || self.peers.any(|peer| peer.snapshot.index > stored)
-            || self.backup.store_end().is_some_and(|end| end.index > stored);
+            || self.backup.uploader.store_end().is_some_and(|end| end.index > stored);
         is_passed && now >= self.block_fetcher.delivered_at + STRANDED_TIMEOUT
     }
 

@@ -4,11 +4,12 @@ mod mending;
 
 use std::{io, time::Duration};
 
+use keelhaul_clearing::Seq;
 use keelhaul_disk::{Disk, DiskWatch};
-use keelhaul_history::Destination;
+use keelhaul_history::{Destination, Historian};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    archive::{ArchiveMessage, ArchiveStatus, Block, LookupResult},
+    archive::{ArchiveMessage, ArchiveStatus, Block, Limits, Lookup, LookupResult},
     log::{LogIndex, LogMessage, SequencerStatus},
     results::ResultMessage,
     settlement::SettlementProgress,
@@ -22,13 +23,11 @@ use crate::{
     block_fetcher::BlockFetcher,
     compaction::Compactor,
     files::Files,
-    history_service::HistoryService,
-    peers::{Peers, send},
-    records::ReadError,
-    retention,
+    peers::Peers,
+    reader, retention,
     root_collector::RootCollector,
     scrub::Scrub,
-    server::{self, Server},
+    server::{DeltaCache, Responder, Server},
     settings::Settings,
     storage::Storage,
 };
@@ -48,6 +47,7 @@ pub struct Archive {
     root_collector: RootCollector,
     contradiction_log: LogLimiter,
     server: Server,
+    delta_cache: DeltaCache,
     compactor: Compactor,
     backup: Backup,
     scrub: Scrub,
@@ -56,7 +56,7 @@ pub struct Archive {
     damaged_file: Option<String>,
     /// The last entry that a sequencer has said to be pruned, once one has been heard.
     log_pruned: Option<LogIndex>,
-    history: HistoryService,
+    historian: Historian,
     /// The latest that any poster has reported since this archive started.
     settlement: Option<SettlementProgress>,
     /// Whether all that the sequencers' leader has committed is durable here.
@@ -89,17 +89,18 @@ impl Archive {
             files,
             disk_watch,
             storage,
-            peers: Peers::new(id, topology),
+            peers: Peers::default(),
             block_fetcher: BlockFetcher::new(id, topology),
             root_collector: RootCollector::new(topology),
             contradiction_log: LogLimiter::default(),
             server: Server::default(),
+            delta_cache: DeltaCache::default(),
             backup: Backup::new(id, &destination.store, topology.slot),
             scrub: Scrub::default(),
             refill: Refill::new(destination.store.clone()),
             damaged_file: None,
             log_pruned: None,
-            history: HistoryService::new(id, destination, topology.slot),
+            historian: Historian::new(destination, id.index, topology.slot),
             settlement: None,
             catch_up: CatchUp::default(),
             executors_heartbeat: Periodic::new(ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS),
@@ -120,18 +121,31 @@ impl Archive {
             backlog_bytes: self.storage.batches.backlog_bytes(),
             is_current: self.catch_up.is_current(),
             is_whole: self.is_whole(),
-            in_store: self.history.historian.stored(),
+            in_store: self.historian.stored(),
             backed_up: self.backup.confirmed.position.seq,
-            backup: self.backup.announced_end(),
-            store_end: self.backup.store_end(),
+            backup: self.backup.uploader.announced_end(),
+            store_end: self.backup.uploader.store_end(),
             snapshot: self.backup.snapshot,
+            limits: Some(self.limits()),
         }
+    }
+
+    fn limits(&self) -> Limits {
+        let beyond = |done: Seq, factor| {
+            Seq(done.0.saturating_add(self.storage.settings.unrooted_max.saturating_mul(factor)))
+        };
+        // A checkpoint that is not due yet must not hold up the blocks that would make it so.
+        let checkpoint =
+            self.compactor.task.is_busy().then_some(self.storage.checkpoints.newest.position.seq);
+        let by_roots = beyond(self.storage.batches.rooted_seq(), 1);
+        let by_restart = checkpoint.map_or(by_roots, |checkpoint| by_roots.min(beyond(checkpoint, 3)));
+        Limits { by_restart, by_store: beyond(self.historian.stored(), 6) }
     }
 
     fn broadcast(&self, roles: &[Role], message: &ArchiveMessage, io: &mut dyn Io) {
         for &node in self.topology.nodes.iter().filter(|&&node| node != self.id && roles.contains(&node.role))
         {
-            send(io, node, message.clone());
+            io.send(node, message.clone().into());
         }
     }
 
@@ -164,8 +178,8 @@ impl Archive {
             ArchiveMessage::LookupResult { result: LookupResult::Headers(headers), .. } => {
                 self.storage.batches.adopt(&mut self.files, &headers)?;
             }
-            ArchiveMessage::Lookup { id, lookup } if self.history.takes(&lookup, &self.storage) => {
-                self.history.historian.ask((from, id), lookup, io.now());
+            ArchiveMessage::Lookup { id, lookup } if self.is_for_historian(&lookup) => {
+                self.historian.ask((from, id), lookup, io.now());
             }
             ArchiveMessage::Status(status) => self.peers.hear(from, *status, io.now()),
             ArchiveMessage::GetBlocks { .. }
@@ -233,7 +247,7 @@ impl Archive {
             return Ok(());
         }
         let settlement = self.settlement.clone().unwrap_or_default();
-        let needs = (&settlement, self.history.historian.stored());
+        let needs = (&settlement, self.historian.stored());
         retention::prune(
             &mut self.storage,
             &mut self.files,
@@ -255,20 +269,22 @@ impl Archive {
     /// Answers some requests, and says when there may be more.
     fn serve(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let in_peers = self.peers.statuses().map(|(_, peer)| (peer.stored.seq, peer.rooted));
-        let in_store = self.backup.announced_end().map(|end| (end.position.seq, end.headers));
-        let mut context = server::Context {
+        let in_store = self.backup.uploader.announced_end().map(|end| (end.position.seq, end.headers));
+        let (seq_elsewhere, batch_elsewhere) =
+            in_peers.fold(in_store.unwrap_or_default(), |a, b| (a.0.max(b.0), a.1.max(b.1)));
+        let mut responder = Responder {
             storage: &mut self.storage,
             files: &mut self.files,
+            delta_cache: &mut self.delta_cache,
             root_collector: &mut self.root_collector,
-            historian: &mut self.history.historian,
+            historian: &mut self.historian,
             anchorable: self.backup.confirmed.headers,
-            elsewhere: in_peers.fold(in_store.unwrap_or_default(), |a, b| (a.0.max(b.0), a.1.max(b.1))),
+            seq_elsewhere,
+            batch_elsewhere,
             is_refilling: self.refill.is_busy(),
-            damaged: None,
         };
-        let due = self.server.advance(&mut context, io)?;
-        let outcome = context.damaged.map_or(Ok(()), |file| Err(ReadError::Damaged(file)));
-        self.tolerate(outcome).map(|_| due)
+        let has_more = self.server.advance(&mut responder, io);
+        Ok(if self.tolerate(has_more)? == Some(false) { Time::MAX } else { io.now() })
     }
 
     /// Works towards the backup's holding all that this archive does, and says when to look again.
@@ -278,11 +294,38 @@ impl Archive {
         self.backup.advance(&self.storage, &self.files, &self.peers, now)
     }
 
-    /// Works towards storing history and answering from it, and says when to look again.
+    /// Whether a lookup is not for the archive's own files.
+    fn is_for_historian(&self, lookup: &Lookup) -> bool {
+        match *lookup {
+            Lookup::Entries { from, .. } => from <= self.storage.floor().seq && !self.historian.lacks(from),
+            Lookup::Statement(_) => true,
+            Lookup::Skip { .. } => self.historian.can_answer(lookup),
+            _ => false,
+        }
+    }
+
+    /// Feeds the historian, lets it work, sends its answers, and says when to look again.
     fn keep_history(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        let fed = self.history.feed(&self.storage, &mut self.files, io.now());
-        let feed_due = self.tolerate(fed)?.unwrap_or(Time::MAX);
-        Ok(feed_due.min(self.history.advance(self.backup.confirmed.position.seq, &self.storage, io)?))
+        self.historian.set_held(Seq(self.storage.floor().seq.0 + 1)..Seq(self.storage.position().seq.0 + 1));
+        let read = self
+            .historian
+            .wanted()
+            .map(|from| reader::bundles(&self.storage, &mut self.files, from, u32::MAX));
+        let is_fed = self
+            .tolerate(read.transpose())?
+            .flatten()
+            .map(|it| self.historian.feed(it))
+            .transpose()?
+            .is_some();
+        // It stores nothing that a recovery could lose.
+        let backed_up = self.backup.confirmed.position.seq;
+        let due = self.historian.advance(backed_up, |first| self.storage.range_end(first), io.now())?;
+        for ((asker, id), result) in self.historian.take_answers() {
+            io.send(asker, ArchiveMessage::LookupResult { id, result }.into());
+        }
+        // What it has just learnt of the store may make it want more, but damage is not read again at once.
+        let wants_more = self.historian.wanted().is_some() && (is_fed || self.damaged_file.is_none());
+        Ok(if wants_more { io.now() } else { due })
     }
 
     /// Works towards the next checkpoint, and says when to look again.
@@ -306,7 +349,7 @@ impl Node for Archive {
                 Ok(progress.feature_level.ensure_supported()?)
             }
             Message::Log(LogMessage::AskWitness) => {
-                let (held, store_end) = (self.storage.position(), self.backup.store_end());
+                let (held, store_end) = (self.storage.position(), self.backup.uploader.store_end());
                 io.send(from, LogMessage::Witness { held, store_end }.into());
                 Ok(())
             }
@@ -315,7 +358,7 @@ impl Node for Archive {
             Message::Log(LogMessage::Status(SequencerStatus { head, pruned, .. })) => {
                 self.log_pruned = self.log_pruned.max(Some(pruned));
                 // A log that ends before the backup does is not the whole of it.
-                let store_end = self.backup.store_end().unwrap_or_default().index;
+                let store_end = self.backup.uploader.store_end().unwrap_or_default().index;
                 head.into_iter().for_each(|head| self.catch_up.hear(head.max(store_end), io.now()));
                 Ok(())
             }
@@ -342,8 +385,6 @@ impl Node for Archive {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
-        self.peers = Peers::new(self.id, topology);
-        self.block_fetcher = BlockFetcher::new(self.id, topology);
         self.root_collector = RootCollector::new(topology);
     }
 
@@ -355,7 +396,7 @@ impl Node for Archive {
             "no header is in the backup before its transactions"
         );
         assert!(self.backup.previous_snapshot <= snapshot.index);
-        self.history.historian.check_invariants();
+        self.historian.check_invariants();
     }
 
     fn report(&self) -> Report {
@@ -364,7 +405,7 @@ impl Node for Archive {
         let history_bytes: u64 = self.storage.segments().map(|segment| segment.history().end).sum();
         let damaged_file = self.damaged_file.as_deref().unwrap_or_default();
         self.backup
-            .report(self.history.historian.report(self.disk_watch.report(Report::healthy())))
+            .report(self.historian.report(self.disk_watch.report(Report::healthy())))
             .not_ready_if(self.refill.is_busy(), "it is refilling from the store")
             .not_ready_if(
                 self.damaged_file.is_some(),

@@ -66,7 +66,7 @@ impl From<JobError> for io::Error {
 }
 
 pub(crate) struct Backup {
-    uploader: Uploader,
+    pub uploader: Uploader,
     snapshots: SnapshotUploader,
     checker: Checker,
     store: VenueStore,
@@ -102,16 +102,6 @@ impl Backup {
             waiting: VecDeque::new(),
             lag: Duration::ZERO,
         }
-    }
-
-    /// See [`Uploader::announced_end`].
-    pub fn announced_end(&self) -> Option<BackupEnd> {
-        self.uploader.announced_end()
-    }
-
-    /// See [`Uploader::store_end`].
-    pub fn store_end(&self) -> Option<Position> {
-        self.uploader.store_end()
     }
 
     /// Takes in what the workers and the peers have seen in the store, and holds it against the archive's own files.

@@ -93,17 +93,16 @@ pub(crate) fn download_snapshot(
 
 /// Reads every snapshot that a generation's backup lists, and says which are damaged.
 pub fn check_snapshots(store: &VenueStore) -> io::Result<Vec<String>> {
+    let is_intact = |index| {
+        let Some(snapshot) = Snapshot::get(&*store.backup(), index)? else { return Ok(false) };
+        let parts = in_parallel(store, &snapshot.parts, |part| Ok(snapshot.read(store, part)?.is_some()));
+        io::Result::Ok(
+            !parts.collect::<io::Result<Vec<_>>>()?.contains(&false) && snapshot.is_published(store)?,
+        )
+    };
     let (backup, mut damaged) = (store.backup(), Vec::new());
     for index in Snapshot::list(&*backup)? {
-        let Some(snapshot) = Snapshot::get(&*backup, index)? else {
-            damaged.push(index);
-            continue;
-        };
-        let parts =
-            in_parallel(store, &snapshot.parts, |part| snapshot.read(store, part).map(|it| it.is_some()));
-        if parts.collect::<io::Result<Vec<_>>>()?.contains(&false) || !snapshot.is_published(store)? {
-            damaged.push(index);
-        }
+        damaged.extend((!is_intact(index)?).then_some(index));
     }
     // A live venue may have pruned some meanwhile.
     let listed = Snapshot::list(&*backup)?.into_iter().filter(|index| damaged.contains(index));

@@ -3,7 +3,7 @@
 use std::io;
 
 use keelhaul_protocol::{archive::BackupEnd, settlement::BatchNumber};
-use keelhaul_store::{SharedStore, Store, if_intact};
+use keelhaul_store::{Store, if_intact};
 
 use super::layout::{self, PAGE_HEADERS, Piece, Place};
 use crate::{
@@ -17,14 +17,7 @@ pub(super) const PIECE_BYTES: u64 = 8 << 20;
 /// A backup that is new to an old venue gets its pages of headers a few with each piece.
 const PIECE_HEADERS: u64 = 16 * PAGE_HEADERS;
 
-pub(super) struct Upload {
-    pub backup: SharedStore,
-    /// Where the backup is thought to end. The job believes it only if the store has that piece.
-    pub believed_end: Option<BackupEnd>,
-    /// What to add, unless another archive is doing that.
-    pub addition: Option<Addition>,
-}
-
+/// What to add, unless another archive is doing that.
 pub(super) struct Addition {
     pub files: Files,
     /// The first segment that is not wholly in the backup.
@@ -33,31 +26,28 @@ pub(super) struct Addition {
     pub until: Place,
 }
 
-impl Upload {
-    /// Says where the backup ends afterwards.
-    pub fn run(self) -> io::Result<BackupEnd> {
-        let backup = &*self.backup;
-        let mut end = match self.believed_end {
-            Some(end) if exists(backup, &end)? => end,
-            // The addition was chosen for another end, so it waits for the next job.
-            _ => return find_end(backup),
-        };
-        let Some(Addition { mut files, segment, until }) = self.addition else { return Ok(end) };
-        let before = end;
-        // A backup that is new to an old venue begins where this archive's history does.
-        if segment.start.index > end.next.0 {
-            layout::mark_start(backup, segment.start.index)?;
-            (end.position, end.next) = (segment.start, (segment.start.index, 0));
+/// Says where the backup ends afterwards. It takes the `believed` end only if the store has that piece.
+pub(super) fn upload(
+    backup: &dyn Store,
+    believed: BackupEnd,
+    addition: Option<Addition>,
+) -> io::Result<BackupEnd> {
+    let is_there = |end| if_intact(backup.size(&Place::of(end).key())).map(|size| size.is_some());
+    if believed == BackupEnd::default() || !is_there(&believed)? {
+        let found = find_end(backup)?;
+        // The addition was chosen for another end, so it waits for the next job.
+        if found != believed {
+            return Ok(found);
         }
-        Ok(add_piece(backup, &mut files, Some(&segment), end, until)?.unwrap_or(before))
     }
-}
-
-fn exists(backup: &dyn Store, end: &BackupEnd) -> io::Result<bool> {
-    if *end == BackupEnd::default() {
-        return Ok(find_end(backup)? == *end);
+    let Some(Addition { mut files, segment, until }) = addition else { return Ok(believed) };
+    let mut end = believed;
+    // A backup that is new to an old venue begins where this archive's history does.
+    if segment.start.index > end.next.0 {
+        layout::mark_start(backup, segment.start.index)?;
+        (end.position, end.next) = (segment.start, (segment.start.index, 0));
     }
-    Ok(if_intact(backup.size(&Place::of(end).key()))?.is_some())
+    Ok(add_piece(backup, &mut files, Some(&segment), end, until)?.unwrap_or(believed))
 }
 
 /// What a damaged piece at the end held is uploaded again.

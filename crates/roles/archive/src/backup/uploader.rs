@@ -15,7 +15,7 @@ use keelhaul_store::SharedStore;
 
 use super::{
     layout::Place,
-    upload::{Addition, PIECE_BYTES, Upload},
+    upload::{Addition, PIECE_BYTES, upload},
 };
 use crate::{block_writer::POLL_PERIOD, files::Files, peers::Peers, storage::Storage};
 
@@ -27,7 +27,7 @@ const PERIOD_MIN: Duration = Duration::from_millis(20);
 /// store once in this many.
 const STALL_PERIODS: u32 = 3;
 
-pub(super) struct Uploader {
+pub(crate) struct Uploader {
     id: NodeId,
     backup: SharedStore,
     period: Duration,
@@ -136,9 +136,9 @@ impl Uploader {
             return Ok(now + self.period);
         }
         // The first job asks the store itself, since the peers may know as little as this archive does.
-        let upload = Upload { backup: self.backup.clone(), believed_end: self.end.and(announced), addition };
+        let (backup, believed) = (self.backup.clone(), self.end.and(announced).unwrap_or_default());
         self.started_at = now;
-        self.worker.start_job(self.backup.is_simulated(), || upload.run())?;
+        self.worker.start_job(backup.is_simulated(), move || upload(&*backup, believed, addition))?;
         Ok(now + POLL_PERIOD)
     }
 

@@ -4,14 +4,10 @@
 //! is paid once however many executors ask. An executor may ask from any entry, since it may come from
 //! another archive or from a checkpoint. It then gets ranges of its own, until one meets the cached ones.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use keelhaul_clearing::{Packer, Shard};
 use keelhaul_protocol::{
-    Time,
     archive::{Delta, Position},
     chain::ChainHash,
     log::LogIndex,
@@ -24,11 +20,9 @@ use crate::{
     storage::{Storage, split::Split},
 };
 
-/// The newest blocks are gathered for this long, in which time most writes to hot accounts are replaced.
-const GATHER_PERIOD: Duration = Duration::from_millis(10);
 /// Half a second of writes at the top rate.
 const CACHE_BYTES_MAX: usize = 32 << 20;
-/// Ten seconds of ranges at any rate.
+/// Resolvers send blocks at most fifty times a second, unless they are behind, so these cover twenty seconds.
 const CACHE_RANGES_MAX: usize = 1024;
 
 /// A count of shards, and the entry that a range follows.
@@ -46,10 +40,6 @@ pub(crate) struct DeltaCache {
     /// The cache's keys, oldest first.
     made: VecDeque<Key>,
     cache_bytes: usize,
-    /// The end of the last range that took in all there was.
-    frontier: LogIndex,
-    /// Until when no range begins there.
-    pub gathering_until: Time,
 }
 
 impl DeltaCache {
@@ -60,18 +50,13 @@ impl DeltaCache {
         files: &mut Files,
         shard: Shard,
         after: LogIndex,
-        now: Time,
     ) -> Result<Option<Delta>, ReadError> {
         let key = (shard.count, after);
         if !self.cache.contains_key(&key) {
-            if after >= storage.position().index || (after == self.frontier && now < self.gathering_until) {
+            if after >= storage.position().index {
                 return Ok(None);
             }
             let range = self.cut(storage, files, key)?;
-            if range.end == storage.position() {
-                self.frontier = range.end.index;
-                self.gathering_until = now + GATHER_PERIOD;
-            }
             self.remember(key, range);
         }
         let SplitRange { previous, end, split } = &self.cache[&key];

@@ -8,17 +8,13 @@ mod request_queue;
 mod responder;
 
 use keelhaul_protocol::{
-    Fatal, Io, NodeId, Time,
+    Io, NodeId, Time,
     archive::{ArchiveMessage, Lookup, LookupResult},
 };
 
-pub(crate) use self::responder::Context;
-use self::{
-    delta_cache::DeltaCache,
-    request_queue::{Priority, RequestQueues},
-    responder::Responder,
-};
-use crate::{peers::send, records::ReadError};
+use self::request_queue::{Priority, RequestQueues};
+pub(crate) use self::{delta_cache::DeltaCache, responder::Responder};
+use crate::records::ReadError;
 
 /// The most answers that are given before other work has its turn, even if they all come from memory.
 const SLICE_ANSWERS: u64 = 32;
@@ -31,7 +27,6 @@ pub(crate) struct Server {
     queues: RequestQueues,
     /// How many requests of each queue are yet to have their turn in this round.
     turns_left: [usize; 2],
-    delta_cache: DeltaCache,
     pub answered_count: u64,
 }
 
@@ -40,52 +35,45 @@ impl Server {
         self.queues.take(from, request, now);
     }
 
-    /// Works on each queue for one slice, and says when there may be more to do.
-    pub fn advance(&mut self, context: &mut Context, io: &mut dyn Io) -> Result<Time, Fatal> {
-        let now = io.now();
-        let has_more =
-            self.serve(Priority::Cluster, context, io)? | self.serve(Priority::Brokers, context, io)?;
-        Ok(match self.delta_cache.gathering_until {
-            _ if has_more => now,
-            until if until > now => until,
-            _ => Time::MAX,
-        })
+    /// Works on each queue for one slice, and says whether there may be more to do.
+    pub fn advance(&mut self, responder: &mut Responder, io: &mut dyn Io) -> Result<bool, ReadError> {
+        let has_more = self.serve(Priority::Cluster, responder, io)?;
+        Ok(self.serve(Priority::Brokers, responder, io)? || has_more)
     }
 
-    fn serve(&mut self, priority: Priority, context: &mut Context, io: &mut dyn Io) -> Result<bool, Fatal> {
+    fn serve(
+        &mut self,
+        priority: Priority,
+        responder: &mut Responder,
+        io: &mut dyn Io,
+    ) -> Result<bool, ReadError> {
         let (now, mut has_unfinished) = (io.now(), false);
-        let read_bytes_max = context.files.read_bytes + responder::SLICE_BYTES;
+        let read_bytes_max = responder.files.read_bytes + self::responder::SLICE_BYTES;
         let answers_max = self.answered_count + SLICE_ANSWERS;
         let turns_left = &mut self.turns_left[priority as usize];
         if *turns_left == 0 || self.queues.len(priority) <= SLICE_REQUESTS {
             *turns_left = self.queues.len(priority);
         }
         for _ in 0..SLICE_REQUESTS.min(*turns_left) {
-            if context.files.read_bytes >= read_bytes_max || self.answered_count == answers_max {
+            if responder.files.read_bytes >= read_bytes_max || self.answered_count == answers_max {
                 break;
             }
             *turns_left -= 1;
             let Some(mut pending) = self.queues.next(priority, now) else { break };
-            let mut responder = Responder::new(context, &mut self.delta_cache);
-            match responder.answer(&mut pending, io) {
-                Ok(Some(answer)) => {
-                    self.answered_count += 1;
-                    match (pending.request, answer) {
-                        (
-                            ArchiveMessage::Lookup { id, lookup: lookup @ Lookup::Reference { .. } },
-                            ArchiveMessage::LookupResult { result: LookupResult::Pruned(_), .. },
-                        ) if context.historian.can_answer(&lookup) => {
-                            context.historian.ask((pending.from, id), lookup, now)
-                        }
-                        (_, answer) => send(io, pending.from, answer),
-                    }
+            let Some(answer) = responder.answer(&mut pending, io)? else {
+                has_unfinished |= !pending.deltas.is_empty();
+                self.queues.requeue(pending, now);
+                continue;
+            };
+            self.answered_count += 1;
+            match (pending.request, answer) {
+                (
+                    ArchiveMessage::Lookup { id, lookup: lookup @ Lookup::Reference { .. } },
+                    ArchiveMessage::LookupResult { result: LookupResult::Pruned(_), .. },
+                ) if responder.historian.can_answer(&lookup) => {
+                    responder.historian.ask((pending.from, id), lookup, now)
                 }
-                Ok(None) => {
-                    has_unfinished |= pending.is_begun();
-                    self.queues.requeue(pending, now);
-                }
-                Err(ReadError::Damaged(file)) => context.damaged = Some(file),
-                Err(ReadError::Fatal(error)) => return Err(error),
+                (_, answer) => io.send(pending.from, answer.into()),
             }
         }
         Ok(has_unfinished || *turns_left > 0)

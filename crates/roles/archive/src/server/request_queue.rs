@@ -38,26 +38,15 @@ pub(crate) struct PendingRequest {
 }
 
 impl PendingRequest {
-    pub fn is_begun(&self) -> bool {
-        !self.deltas.is_empty()
-    }
-
     /// Whether it has waited for half of the time that it may.
     pub fn is_half_over(&self, now: Time) -> bool {
         now + REQUEST_TIMEOUT / 2 >= self.until
     }
 
-    /// What tells a lookup from others, and not from its own repeats.
+    /// What tells a broker's lookup from others, and not from its own repeats.
     fn lookup(&self) -> Option<(NodeId, u64)> {
-        if let ArchiveMessage::Lookup { id, .. } = self.request { Some((self.from, id)) } else { None }
-    }
-
-    fn priority(&self) -> Priority {
-        if self.from.role == Role::Gateway && self.lookup().is_some() {
-            Priority::Brokers
-        } else {
-            Priority::Cluster
-        }
+        let ArchiveMessage::Lookup { id, .. } = self.request else { return None };
+        (self.from.role == Role::Gateway).then_some((self.from, id))
     }
 }
 
@@ -96,25 +85,21 @@ impl RequestQueues {
             if let Some(lookup) = pending.lookup() {
                 self.lookups.remove(&lookup);
             }
-            if priority == Priority::Cluster || now < pending.until || pending.is_begun() {
+            if priority == Priority::Cluster || now < pending.until {
                 return Some(pending);
             }
         }
     }
 
-    /// A request goes to the back, except a broker's that is half answered, which might not last another round.
+    /// Puts a request at the back of its queue, unless its time is over.
     pub fn requeue(&mut self, pending: PendingRequest, now: Time) {
-        let (priority, queue) = (pending.priority(), &mut self.queues[pending.priority() as usize]);
-        let brokers_lookup = pending.lookup().filter(|_| priority == Priority::Brokers);
-        let has_place = (now < pending.until || brokers_lookup.is_some() && pending.is_begun())
-            && queue.len() < QUEUED_MAX;
-        if !has_place || brokers_lookup.is_some_and(|lookup| !self.lookups.insert(lookup)) {
-            return;
-        }
-        if brokers_lookup.is_some() && pending.is_begun() {
-            queue.push_front(pending)
-        } else {
-            queue.push_back(pending)
+        let priority = if pending.lookup().is_some() { Priority::Brokers } else { Priority::Cluster };
+        let queue = &mut self.queues[priority as usize];
+        if now < pending.until
+            && queue.len() < QUEUED_MAX
+            && pending.lookup().is_none_or(|it| self.lookups.insert(it))
+        {
+            queue.push_back(pending);
         }
     }
 }

@@ -4,7 +4,7 @@ use keelhaul_clearing::{Seq, Shard};
 use keelhaul_history::Historian;
 use keelhaul_protocol::{
     Io, Role, Time,
-    archive::{ArchiveFile, ArchiveMessage, Delta, Lookup, LookupResult},
+    archive::{ArchiveMessage, Delta, Lookup, LookupResult},
     log::{LogIndex, Reference},
     results::Precedent,
     settlement::BatchNumber,
@@ -23,51 +23,22 @@ const DELTAS_MAX: usize = 128;
 type Answer<T> = Result<Option<T>, ReadError>;
 
 /// The parts of the archive from which answers are made.
-pub(crate) struct Context<'a> {
+pub(crate) struct Responder<'a> {
     pub storage: &'a mut Storage,
     pub files: &'a mut Files,
+    pub delta_cache: &'a mut DeltaCache,
     pub root_collector: &'a mut RootCollector,
     pub historian: &'a mut Historian,
     /// The last batch whose header a poster may be given.
     pub anchorable: BatchNumber,
     /// The last transaction and the last header that a peer or the store is known to have.
-    pub elsewhere: (Seq, BatchNumber),
+    pub seq_elsewhere: Seq,
+    pub batch_elsewhere: BatchNumber,
     pub is_refilling: bool,
-    /// A file in which a request ran into damage.
-    pub damaged: Option<ArchiveFile>,
 }
 
-pub(super) struct Responder<'a> {
-    storage: &'a mut Storage,
-    files: &'a mut Files,
-    root_collector: &'a mut RootCollector,
-    historian: &'a Historian,
-    anchorable: BatchNumber,
-    seq_elsewhere: Seq,
-    batch_elsewhere: BatchNumber,
-    is_refilling: bool,
-    delta_cache: &'a mut DeltaCache,
-}
-
-impl<'a> Responder<'a> {
-    pub fn new(context: &'a mut Context, delta_cache: &'a mut DeltaCache) -> Self {
-        let Context {
-            storage, files, root_collector, historian, anchorable, elsewhere, is_refilling, ..
-        } = context;
-        Self {
-            storage,
-            files,
-            root_collector,
-            historian,
-            anchorable: *anchorable,
-            seq_elsewhere: elsewhere.0,
-            batch_elsewhere: elsewhere.1,
-            is_refilling: *is_refilling,
-            delta_cache,
-        }
-    }
-
-    pub fn answer(&mut self, pending: &mut PendingRequest, io: &mut dyn Io) -> Answer<ArchiveMessage> {
+impl Responder<'_> {
+    pub(super) fn answer(&mut self, pending: &mut PendingRequest, io: &mut dyn Io) -> Answer<ArchiveMessage> {
         let now = io.now();
         Ok(match pending.request {
             ArchiveMessage::GetBlocks { after } if after >= self.storage.position().index => None,
@@ -89,18 +60,8 @@ impl<'a> Responder<'a> {
                 })
             }
             ArchiveMessage::GetCheckpoint { shard, index, page } => self.page(shard, index, page, now)?,
-            ArchiveMessage::Lookup { id, lookup: Lookup::Entries { from, limit, min_seq } } => self
-                .entries(from.max(Seq(1)), limit, min_seq, pending.is_half_over(now))?
-                .map(|result| ArchiveMessage::LookupResult { id, result }),
-            ArchiveMessage::Lookup { id, lookup: Lookup::Headers { from, limit } }
-                if pending.from.role == Role::Poster =>
-            {
-                let anchorable_count = self.anchorable.0.saturating_sub(from.0.saturating_sub(1));
-                let lookup = Lookup::Headers { from, limit: anchorable_count.min(limit.into()) as u32 };
-                self.look_up(&lookup, io)?.map(|result| ArchiveMessage::LookupResult { id, result })
-            }
             ArchiveMessage::Lookup { id, ref lookup } => {
-                self.look_up(lookup, io)?.map(|result| ArchiveMessage::LookupResult { id, result })
+                self.look_up(lookup, pending, io)?.map(|result| ArchiveMessage::LookupResult { id, result })
             }
             _ => None,
         })
@@ -124,7 +85,7 @@ impl<'a> Responder<'a> {
             if self.files.read_bytes >= began + SLICE_BYTES {
                 return Ok(false);
             }
-            let Some(delta) = self.delta_cache.delta(self.storage, self.files, shard, reached, now)? else {
+            let Some(delta) = self.delta_cache.delta(self.storage, self.files, shard, reached)? else {
                 return Ok(!deltas.is_empty());
             };
             size_bytes += delta.writes.bytes().len();
@@ -152,12 +113,19 @@ impl<'a> Responder<'a> {
     }
 
     /// While a peer or the store is known to have more, "there is none" is not said.
-    fn look_up(&mut self, lookup: &Lookup, io: &mut dyn Io) -> Answer<LookupResult> {
+    fn look_up(
+        &mut self,
+        lookup: &Lookup,
+        pending: &PendingRequest,
+        io: &mut dyn Io,
+    ) -> Answer<LookupResult> {
         let (batches, files) = (&self.storage.batches, &mut *self.files);
         Ok(match *lookup {
             Lookup::Headers { from, .. } if from > batches.rooted() && self.batch_elsewhere >= from => None,
             Lookup::Headers { from, limit } => {
-                let found = batches.read(files, from, limit)?;
+                let last = if pending.from.role == Role::Poster { self.anchorable } else { batches.rooted() };
+                let count = last.0.saturating_sub(from.0.saturating_sub(1)).min(limit.into());
+                let found = batches.read(files, from, count as u32)?;
                 Some(LookupResult::Headers(found.iter().map(|batch| batch.header).collect()))
             }
             Lookup::HeaderOf(seq)
@@ -172,7 +140,10 @@ impl<'a> Responder<'a> {
             Lookup::Reference { ref reference, min_seq } => self.reference(reference, min_seq)?,
             // The historian cannot reach its index just now, so nothing can be passed over.
             Lookup::Skip { from, .. } => Some(LookupResult::Skip(from)),
-            Lookup::Entries { .. } | Lookup::Statement(_) => None,
+            Lookup::Entries { from, limit, min_seq } => {
+                self.entries(from.max(Seq(1)), limit, min_seq, pending.is_half_over(io.now()))?
+            }
+            Lookup::Statement(_) => None,
         })
     }
 

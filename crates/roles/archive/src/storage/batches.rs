@@ -4,7 +4,10 @@
 //! header names the one before. The root comes from the executors' votes, from a peer's finished header,
 //! or after a restart from the file of headers, in which each batch has a slot of the same size.
 
-use std::{collections::VecDeque, io};
+use std::{
+    collections::VecDeque,
+    io::{self, BufWriter, Write},
+};
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
@@ -28,6 +31,7 @@ use crate::{
 const SLOT_BYTES: u64 = 216;
 /// The most headers in one answer.
 pub(crate) const HEADERS_MAX: u32 = 2048;
+const HASHING: &str = "hashing cannot fail";
 
 /// A batch's slot in the file of headers.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -47,28 +51,15 @@ struct Draft {
 }
 
 /// A hash of many short pieces. BLAKE3 is several times faster on long ones, so they are gathered first.
-#[derive(Default)]
-struct Digest {
-    hasher: blake3::Hasher,
-    gathered: Vec<u8>,
+type Digest = BufWriter<blake3::Hasher>;
+
+fn new_digest() -> Digest {
+    BufWriter::with_capacity(64 << 10, blake3::Hasher::new())
 }
 
-impl Digest {
-    const GATHERED_BYTES: usize = 64 << 10;
-
-    fn update(&mut self, bytes: &[u8]) {
-        self.gathered.extend_from_slice(bytes);
-        let whole_bytes = self.gathered.len() / Self::GATHERED_BYTES * Self::GATHERED_BYTES;
-        if whole_bytes > 0 {
-            self.hasher.update(self.gathered.drain(..whole_bytes).as_slice());
-        }
-    }
-
-    /// The hash of all that it was given since this was last called.
-    fn take(&mut self) -> Hash {
-        let Self { mut hasher, gathered } = std::mem::take(self);
-        hasher.update(&gathered).finalize().into()
-    }
+/// The hash of all that it was given since this was last called.
+fn take_hash(digest: &mut Digest) -> Hash {
+    std::mem::replace(digest, new_digest()).into_inner().expect(HASHING).finalize().into()
 }
 
 pub(crate) struct Batches {
@@ -93,8 +84,8 @@ impl Batches {
             drafts: VecDeque::new(),
             votes: RootVotes::default(),
             count_at: Time::ZERO,
-            transactions: Digest::default(),
-            outcomes: Digest::default(),
+            transactions: new_digest(),
+            outcomes: new_digest(),
             total_bytes: last.map_or(0, |batch| batch.total_bytes),
             published_bytes,
         }
@@ -121,11 +112,11 @@ impl Batches {
 
     /// Takes in the next entry of the log.
     pub fn take(&mut self, entry: &HistoryRecord, sealed: bool, now: Time) {
-        for submission in entry.submissions() {
-            self.transactions.update(submission.transactions.bytes());
-            self.total_bytes += submission.transactions.bytes().len() as u64;
+        for transactions in entry.sequenced_transactions() {
+            self.transactions.write_all(transactions.bytes()).expect(HASHING);
+            self.total_bytes += transactions.bytes().len() as u64;
         }
-        self.outcomes.update(entry.outcomes.bytes());
+        self.outcomes.write_all(entry.outcomes.bytes()).expect(HASHING);
         if sealed {
             let before = self.drafts.back().map(|draft| &draft.batch).or(self.last.as_ref());
             let header = Header {
@@ -135,8 +126,8 @@ impl Batches {
                 parent: Hash::default(),
                 previous_root: Hash::default(),
                 root: Hash::default(),
-                transactions_hash: self.transactions.take(),
-                results_hash: self.outcomes.take(),
+                transactions_hash: take_hash(&mut self.transactions),
+                results_hash: take_hash(&mut self.outcomes),
             };
             self.drafts.push_back(Draft {
                 batch: Batch { header, total_bytes: self.total_bytes },

@@ -74,7 +74,9 @@ impl Manifest {
     /// The newest from which the archive can start, and its registry. Damage anywhere else in the state file is
     /// found while the archive runs.
     pub fn load_newest(files: &mut Files) -> io::Result<(Self, Registry)> {
-        for manifest in Self::load_all(files)? {
+        for name in files.disk.list()?.iter().rev() {
+            let Some((MANIFEST, index)) = records::parse_name(name) else { continue };
+            let Some(manifest) = files.load::<Self>(&records::numbered(MANIFEST, index))? else { continue };
             match manifest.read_registry(files) {
                 Ok(registry) => return Ok((manifest, registry)),
                 Err(ReadError::Damaged(_)) => {
@@ -84,17 +86,6 @@ impl Manifest {
             }
         }
         Ok(Default::default())
-    }
-
-    /// Every manifest that is intact, the newest first.
-    pub fn load_all(files: &mut Files) -> io::Result<Vec<Self>> {
-        let mut manifests = Vec::new();
-        for name in files.disk.list()?.iter().rev() {
-            if let Some((MANIFEST, index)) = records::parse_name(name) {
-                manifests.extend(files.load::<Self>(&records::numbered(MANIFEST, index))?);
-            }
-        }
-        Ok(manifests)
     }
 
     pub fn read_registry(&self, files: &mut Files) -> Result<Registry, ReadError> {

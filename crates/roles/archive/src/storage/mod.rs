@@ -9,7 +9,6 @@
 
 pub(crate) mod batches;
 pub(crate) mod checkpoint;
-pub(crate) mod recent_bundles;
 mod root_votes;
 pub(crate) mod segment;
 pub(crate) mod split;
@@ -21,6 +20,7 @@ use keelhaul_protocol::{
     Time,
     archive::{ArchiveFile, Block, Position},
     chain::Fork,
+    history::ExecutedBundle,
     log::{Command, LogIndex},
     results::Disposition,
 };
@@ -30,7 +30,6 @@ use serde::{Deserialize, Serialize};
 use self::{
     batches::Batches,
     checkpoint::{Checkpoints, Manifest},
-    recent_bundles::RecentBundles,
     segment::{HistoryRecord, Segment, Tail, WritesRecord},
 };
 use crate::{
@@ -59,6 +58,19 @@ struct Floors {
     is_short: bool,
 }
 
+/// A block in memory.
+pub(crate) struct Recent {
+    pub change: WritesRecord,
+    /// Its transactions, if it has any.
+    pub bundle: Option<ExecutedBundle>,
+}
+
+impl Recent {
+    fn size_bytes(&self) -> u64 {
+        self.change.size_bytes() + self.bundle.as_ref().map_or(0, ExecutedBundle::size_bytes) as u64
+    }
+}
+
 pub(crate) struct Storage {
     pub settings: Settings,
     pub registry: Registry,
@@ -73,10 +85,10 @@ pub(crate) struct Storage {
     /// The registry at some ends of segments, where a checkpoint can be taken.
     pub candidates: VecDeque<Registry>,
     pub tail: Tail,
-    /// The newest blocks' changes, up to half a segment of them, so that executors are fed without the disk.
-    pub recent: VecDeque<WritesRecord>,
+    /// The newest blocks, up to a segment of them. Executors, every gateway's feed and the historian ask for these many
+    /// times a second, and to read them from the files would mean waiting for the write that is under way.
+    pub recent: VecDeque<Recent>,
     recent_bytes: u64,
-    pub recent_bundles: RecentBundles,
     /// The last block that is synced.
     pub durable: LogIndex,
     /// The same once the block writer is idle.
@@ -106,7 +118,6 @@ impl Storage {
             tail: Tail::new(manifest.position),
             recent: VecDeque::new(),
             recent_bytes: 0,
-            recent_bundles: RecentBundles::new(settings.segment_bytes as usize / 2),
             durable: manifest.position.index,
             syncing: manifest.position.index,
             unsynced_bytes: 0,
@@ -191,7 +202,7 @@ impl Storage {
             "a checkpoint keeps its blocks, and is made only of those that are durable"
         );
         assert!([checkpoint.batch, self.batches.rooted(), position.batch].is_sorted());
-        assert!(self.recent.back().is_none_or(|newest| newest.end == position));
+        assert!(self.recent.back().is_none_or(|newest| newest.change.end == position));
     }
 
     pub fn position(&self) -> Position {
@@ -322,8 +333,7 @@ impl Storage {
             (WritesRecord { end, previous: link.previous, sealed, writes }, self.tail.segment.block_bytes());
         self.tail.push(&entry, &change);
         self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
-        self.remember(change);
-        self.recent_bundles.push(&entry);
+        self.remember(Recent { change, bundle: entry.executed() });
         self.batches.take(&entry, sealed, now);
         let segment = &self.tail.segment;
         Ok(entry.command == Command::Seal
@@ -331,10 +341,10 @@ impl Storage {
                 || end.batch.0 - segment.start.batch.0 >= self.settings.segment_batches))
     }
 
-    fn remember(&mut self, change: WritesRecord) {
-        self.recent_bytes += change.size_bytes();
-        self.recent.push_back(change);
-        while self.recent_bytes > self.settings.segment_bytes / 2
+    fn remember(&mut self, block: Recent) {
+        self.recent_bytes += block.size_bytes();
+        self.recent.push_back(block);
+        while self.recent_bytes > self.settings.segment_bytes
             && let Some(oldest) = self.recent.pop_front()
         {
             self.recent_bytes -= oldest.size_bytes();

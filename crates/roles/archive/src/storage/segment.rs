@@ -7,12 +7,12 @@
 
 use std::{collections::BTreeMap, io};
 
-use keelhaul_clearing::{Outcome, Packed, Seq, Transaction, Write};
+use keelhaul_clearing::{Outcome, Packed, Packer, Seq, Transaction, Write};
 use keelhaul_protocol::{
     Time, Timestamp,
     archive::{ArchiveFile, Position},
     chain::{ChainHash, Link},
-    history::Particulars,
+    history::{ExecutedBundle, Particulars},
     log::{Command, LogIndex, Reference, Request, StreamId},
 };
 use keelhaul_sequencing::StreamKey;
@@ -52,12 +52,6 @@ pub struct HistoryRecord {
     pub particulars: Particulars,
 }
 
-/// A request whose transactions got sequence numbers.
-pub(crate) struct Submission<'a> {
-    pub reference: Option<&'a Reference>,
-    pub transactions: &'a Packed<Transaction>,
-}
-
 impl HistoryRecord {
     /// Its place in the hash chain.
     pub fn link(&self) -> Link {
@@ -69,11 +63,34 @@ impl HistoryRecord {
         Seq(self.end.seq.0 + 1 - self.outcomes.len() as u64)
     }
 
-    pub(crate) fn submissions(&self) -> impl Iterator<Item = Submission<'_>> {
+    /// The requests whose transactions got sequence numbers.
+    pub(crate) fn submissions(&self) -> impl Iterator<Item = (Option<&Reference>, &Packed<Transaction>)> {
         let requests = if let Command::Bundle(bundle) = &self.command { &bundle.requests[..] } else { &[] };
-        requests.iter().zip(&self.sequenced).filter_map(|pair| {
-            let (Request::Submit { reference, transactions }, true) = pair else { return None };
-            Some(Submission { reference: reference.as_ref(), transactions })
+        requests.iter().zip(&self.sequenced).filter_map(|pair| match pair {
+            (Request::Submit { reference, transactions }, true) => Some((reference.as_ref(), transactions)),
+            _ => None,
+        })
+    }
+
+    /// The transactions that got sequence numbers.
+    pub fn sequenced_transactions(&self) -> impl Iterator<Item = &Packed<Transaction>> {
+        self.submissions().map(|(_, transactions)| transactions)
+    }
+
+    /// What brokers may be shown of it, if it has transactions.
+    pub(crate) fn executed(&self) -> Option<ExecutedBundle> {
+        let (mut requests, mut transactions) = (Packer::default(), Packer::default());
+        for (reference, packed) in self.submissions() {
+            requests.push_alike(&(packed.len() as u32, reference));
+            transactions.append(packed);
+        }
+        (!self.outcomes.is_empty()).then(|| ExecutedBundle {
+            first: self.first(),
+            time: self.time,
+            requests: requests.take(),
+            transactions: transactions.take(),
+            outcomes: self.outcomes.clone(),
+            particulars: self.particulars.clone(),
         })
     }
 }
@@ -252,7 +269,7 @@ impl Tail {
         if block_bytes >= last.history_offset + last.writes_offset + MARK_SPAN_BYTES {
             marks.push(here);
         }
-        for (stream, number) in entry.submissions().filter_map(|submission| submission.reference?.stream()) {
+        for (stream, number) in entry.submissions().filter_map(|(reference, _)| reference?.stream()) {
             let (bucket, place) = (&mut buckets[bucket_of(stream)], (number, here.history_offset));
             let known = bucket.entry(StreamKey::of(stream)).or_default();
             if known.last().is_none_or(|&(_, offset)| place.1 >= offset + STREAM_SPAN_BYTES) {

@@ -100,6 +100,26 @@ fn checkpoints_wait_for_roots_and_then_replace_the_writes() {
 }
 
 #[test]
+fn the_limits_on_the_sequence_follow_the_roots_and_the_tables() {
+    let mut rig = Rig::new(3, 600, Settings { unrooted_max: 100, ..Settings::small() });
+    let limits = |rig: &Rig| {
+        let limits =
+            rig.world.node::<keelhaul_archive::Archive>(archive(0)).unwrap().status().limits.unwrap();
+        (limits.by_restart.0, limits.by_store.0)
+    };
+    rig.world.kill(node(Role::Executor, 0));
+    rig.store.set_condition(keelhaul_store::Condition::Away);
+    rig.play(600);
+    assert_eq!(limits(&rig), (100, 600));
+
+    rig.start(node(Role::Executor, 0));
+    rig.store.set_condition(keelhaul_store::Condition::Healthy);
+    rig.world.run_for(Duration::from_secs(30));
+    let stored = rig.metric(0, "history_stored_seq");
+    assert!(stored > 0 && limits(&rig) == (rig.position().seq.0 + 100, stored + 600));
+}
+
+#[test]
 fn an_archive_cut_off_from_resolvers_and_executors_follows_its_peers() {
     let mut rig = Rig::new(4, 400, Settings::small());
     for index in 0..SHARDS {

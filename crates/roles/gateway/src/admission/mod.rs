@@ -9,9 +9,11 @@
 //! with more than a fair share are then refused, and *restrained* for a moment: they go last, and their window, deadline
 //! and largest request are all smaller.
 //!
-//! The backlog and the state fill up too slowly for a queue to guard them, so a broker has `shares` of those.
+//! The backlog and the state fill up too slowly for a queue to guard them, so a broker has `shares` of those. A
+//! `brake` keeps the venue from outrunning its background work.
 //! docs/shares.md describes all this as brokers see it, and journal/admission-by-measurement.md has the reasons.
 
+mod brake;
 mod broker;
 mod metrics;
 mod price;
@@ -31,14 +33,15 @@ use keelhaul_protocol::{
     timing::{FAILOVER_MAX, Periodic, QUEUE_DEADLINE},
 };
 
-pub(crate) use self::{broker::Reservation, shares::Backlog};
 use self::{
+    brake::Brake,
     broker::{Broker, Class, Turn},
     metrics::Refusals,
     price::{AssetRules, CallTimes, Size},
     shares::Shares,
     window::{Place, Sample, Window},
 };
+pub(crate) use self::{broker::Reservation, shares::Backlog};
 use crate::{call::Submission, job::Job, settings::Settings};
 
 /// However long the cluster stalls, nothing waits longer than this, so that what is sent has time to get its result.
@@ -95,6 +98,7 @@ pub(crate) struct Admission<Ticket> {
     /// Those of all brokers together.
     call_times: CallTimes,
     shares: Shares,
+    brake: Brake,
     /// Only the venue can make a key for another broker, so none need be forgotten.
     brokers: BTreeMap<BrokerId, Broker<Ticket>>,
     /// The fair queue: the brokers that have requests waiting.
@@ -122,6 +126,7 @@ impl<Ticket> Admission<Ticket> {
             tolerance: margin * 5 / 2,
             call_times: CallTimes::new(topology.of(Role::Executor).count()),
             shares: Shares::new(settings),
+            brake: Brake::default(),
             brokers: BTreeMap::new(),
             turns: BTreeSet::new(),
             refused: VecDeque::new(),
@@ -167,6 +172,7 @@ impl<Ticket> Admission<Ticket> {
         if broker.memory_bytes + self.memory_bytes > MEMORY_BYTES_MAX {
             return Err(Code::Overloaded.because("too much of this broker's is under way"));
         }
+        self.brake.check(submission.broker)?;
         let transactions = submission.transactions.iter();
         if submission.broker == BrokerId::VENUE {
             let size = transactions.fold(Size::EMPTY_REQUEST, |size, it| self.rules.add(size, &it));
@@ -366,6 +372,7 @@ impl<Ticket> Admission<Ticket> {
             broker.execution += (price::fixed(size) + rule_time).as_secs_f64();
             broker.holding.add_sequenced(count, bytes, new_entries);
             self.shares.add_backlog(bytes);
+            self.brake.add_sequenced(id, count);
             if !size.risk.is_zero() && rule_time > UNVETTED_TIME_MAX {
                 self.suspended_until = now + SUSPENSION;
             }
@@ -387,6 +394,7 @@ impl<Ticket> Admission<Ticket> {
     pub fn review(&mut self, backlog: Backlog, now: Time) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.shares.review(self.brokers.values_mut().map(|broker| &mut broker.holding), elapsed, backlog);
+        self.brake.review(backlog.limits, backlog.executed);
         self.age_rates(elapsed);
     }
 

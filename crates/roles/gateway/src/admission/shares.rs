@@ -6,7 +6,10 @@
 use std::time::Duration;
 
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::api::{Code, Failure, Share};
+use keelhaul_protocol::{
+    api::{Code, Failure, Share},
+    archive::Limits,
+};
 
 use crate::settings::Settings;
 
@@ -20,12 +23,13 @@ const NEW_ENTRIES_HALF_LIFE: Duration = Duration::from_secs(3_600);
 /// A request that gets no numbers still takes room on the disks, so each so many bytes of it count as an entry.
 const UNSEQUENCED_BYTES_PER_ENTRY: f64 = 256.0;
 
-/// How far settlement lags.
+/// How far settlement and the other background work lag.
 #[derive(Clone, Copy)]
 pub(crate) struct Backlog {
     pub bytes: u64,
     pub published: Seq,
     pub executed: Seq,
+    pub limits: Option<Limits>,
 }
 
 /// What one broker holds.

@@ -37,6 +37,7 @@ pub struct Model {
     /// What the leader stamps on a bundle.
     pub time: Timestamp,
     pub backlog_bytes: u64,
+    pub limits: Option<keelhaul_protocol::archive::Limits>,
     /// How many balances each transaction adds to the state.
     pub new_entries_each: i32,
     /// The archives that have forgotten all history.
@@ -276,7 +277,11 @@ impl Node for Part {
         let (message, period_ms) = match self.id.role {
             Role::Resolver => (Message::Results(ResultMessage::Progress(model.progress())), 25),
             Role::Archive => {
-                let status = ArchiveStatus { backlog_bytes: model.backlog_bytes, ..ArchiveStatus::default() };
+                let status = ArchiveStatus {
+                    backlog_bytes: model.backlog_bytes,
+                    limits: model.limits,
+                    ..ArchiveStatus::default()
+                };
                 (Message::Archive(ArchiveMessage::Status(status.into())), 100)
             }
             _ => return Ok(now + Duration::from_millis(1)),

@@ -1,8 +1,8 @@
 //! More than the capacity, from the whole market or from a few flooders, in simulated time.
 
-use keelhaul_clearing::AssetId;
+use keelhaul_clearing::{AssetId, Seq};
 use keelhaul_gateway::{Gateway, Settings};
-use keelhaul_protocol::{Role, api::Code, timing::QUEUE_DEADLINE};
+use keelhaul_protocol::{Role, api::Code, archive::Limits, timing::QUEUE_DEADLINE};
 use keelhaul_sim_world::Delivery;
 
 use crate::{
@@ -238,4 +238,33 @@ fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
     // In the overload's first second, what waited until the deadline is late.
     assert!(summary.by_second[2..10].iter().all(|&served| served >= 75_000 * 9 / 10), "{summary:?}");
     assert!(summary.unknown == 0 && summary.refusal_wait_max_ms <= 200, "{summary:?}");
+}
+
+/// Roots are made for 100,000 transactions a second, and at most 100,000 may wait for theirs.
+#[test]
+fn a_venue_slows_down_to_the_pace_of_its_roots_at_the_cost_of_whoever_sends_most() {
+    let make_roots = |scene: &mut Scene, now_ms: u64| {
+        let limit = Seq(100_000 + 100 * now_ms.min(SECONDS * 1_000));
+        scene.model.borrow_mut().limits = Some(Limits { by_restart: limit, by_store: Seq(u64::MAX) });
+    };
+    let small = Load { brokers: 2..BROKERS, during_ms: 2_000..SECONDS * 1_000, ..market(5_000) };
+    let loads = [Load { brokers: 1..2, during_ms: 200..SECONDS * 1_000, ..market(500_000) }, small];
+    let [flood, small] = offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, make_roots);
+    small.assert_undisturbed();
+    let (confirmed, rooted) = (flood.confirmed() + small.confirmed(), 100_000 * SECONDS);
+    assert!((rooted / 2..rooted + 100_000).contains(&confirmed), "{flood:?}");
+}
+
+#[test]
+fn a_store_that_is_far_behind_slows_the_venue_down_but_never_below_the_close() {
+    for (rate, is_slowed) in [(80_000, false), (500_000, true)] {
+        let mut scene = Scene::new(1, 1_000_000, Settings::default());
+        scene.model.borrow_mut().limits = Some(Limits { by_restart: Seq(u64::MAX), by_store: Seq(0) });
+        let loads = [
+            Load { brokers: 1..2, ..market(rate / 4) },
+            Load { brokers: 2..BROKERS, ..market(rate / 4 * 3) },
+        ];
+        let summaries = offer(&mut scene, loads, |_, _| {});
+        assert_eq!(summaries.iter().any(|summary| summary.refused > 0), is_slowed, "{summaries:?}");
+    }
 }

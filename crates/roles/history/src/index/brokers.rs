@@ -14,7 +14,7 @@ use super::{
     Manifest,
     sorted::{Cursor, Table, key_of},
 };
-use crate::parquet_file::{Column, Files, Key, Kind};
+use crate::parquet_file::{Column, Files, Kind};
 
 /// With 200 busy brokers the table then has a twentieth of a row for each transaction, where the lines have four.
 pub(crate) const BLOCK_LENGTH: u64 = 4_096;
@@ -29,13 +29,9 @@ pub(crate) type Row = [i64; WIDTH];
 pub(crate) struct Brokers;
 
 impl Table<WIDTH> for Brokers {
-    const NAME: &str = "brokers";
+    const NUMBER: usize = 2;
     const COLUMNS: &[Column] =
         &[Column::new("broker", Kind::Rising), Column::new("block_last_seq", Kind::Rising)];
-
-    fn parts(run: &Manifest) -> &[Key] {
-        &run.brokers
-    }
 }
 
 /// Consecutive accounts that were opened for one broker, which carries them for good.

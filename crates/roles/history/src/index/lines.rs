@@ -17,7 +17,7 @@ use super::{
     Manifest,
     sorted::{Cursor, Table},
 };
-use crate::parquet_file::{Column, Files, Key, Kind, NULL, Rows};
+use crate::parquet_file::{Column, Files, Kind, NULL, Rows};
 
 pub(crate) const WIDTH: usize = 7;
 pub(crate) type Row = [i64; WIDTH];
@@ -36,7 +36,7 @@ pub(crate) struct Lines {
 }
 
 impl Table<WIDTH> for Lines {
-    const NAME: &str = "lines";
+    const NUMBER: usize = 0;
     const COLUMNS: &[Column] = &[
         Column::new("account", Kind::Rising),
         Column::new("seq", Kind::Rising),
@@ -46,10 +46,6 @@ impl Table<WIDTH> for Lines {
         Column::new("amount", Kind::Scattered),
         Column::nullable("counterparty", Kind::Scattered),
     ];
-
-    fn parts(run: &Manifest) -> &[Key] {
-        &run.lines
-    }
 
     #[inline]
     fn observe(&mut self, &[account, _, _, _, asset, amount, _]: &Row) {

@@ -43,9 +43,11 @@ pub(crate) async fn merge(files: Files, runs: Vec<Arc<Manifest>>, sizes: Sizes) 
         merged.opened.extend(&run.opened);
         merged.dates.extend(&run.dates);
     }
-    merged.lines = merge_table::<Lines, _>(&files, &runs, sizes).await?;
-    merged.references = merge_table::<References, _>(&files, &runs, sizes).await?;
-    merged.brokers = merge_table::<Brokers, _>(&files, &runs, sizes).await?;
+    merged.parts = [
+        merge_table::<Lines, _>(&files, &runs, sizes).await?,
+        merge_table::<References, _>(&files, &runs, sizes).await?,
+        merge_table::<Brokers, _>(&files, &runs, sizes).await?,
+    ];
     commit(&files.store, &[merged])
 }
 

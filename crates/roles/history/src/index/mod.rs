@@ -20,11 +20,11 @@ use keelhaul_clearing::{AssetId, Date, Seq, Terms};
 use keelhaul_protocol::{Hash, history::Entry};
 use serde::{Deserialize, Serialize};
 
-use self::sorted::Table;
 use crate::parquet_file::Key;
 
 pub(crate) const FOLDER: &str = "index";
 pub(crate) const MANIFESTS: &str = "index/manifests";
+const TABLES: [&str; 3] = ["lines", "references", "brokers"];
 
 /// The transactions that a run covers, both ends included. All its objects are named after it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,8 +38,8 @@ impl Span {
         format!("{MANIFESTS}/{self}")
     }
 
-    fn part_key(self, table: &str, part: usize) -> String {
-        format!("{FOLDER}/{table}/{self}-{part:06}.parquet")
+    fn part_key(self, table: usize, part: usize) -> String {
+        format!("{FOLDER}/{}/{self}-{part:06}.parquet", TABLES[table])
     }
 
     /// The span of the run that an object of the index belongs to.
@@ -75,25 +75,16 @@ pub(crate) struct Manifest {
     pub dates: Vec<(Seq, Date)>,
     /// The accounts that were opened in its span.
     pub opened: Vec<brokers::Opening>,
-    /// The first key of each part of its lines.
-    pub lines: Vec<Key>,
-    /// The same for its references.
-    pub references: Vec<Key>,
-    /// The same for its brokers.
-    pub brokers: Vec<Key>,
+    /// For each of the [`TABLES`], the first key of each part.
+    pub parts: [Vec<Key>; TABLES.len()],
 }
 
 impl Manifest {
     /// The keys of all the run's objects.
     pub fn keys(&self) -> impl Iterator<Item = String> {
-        let tables = [
-            (lines::Lines::NAME, self.lines.len()),
-            (references::References::NAME, self.references.len()),
-            (brokers::Brokers::NAME, self.brokers.len()),
-        ];
-        let parts = tables
-            .into_iter()
-            .flat_map(move |(name, count)| (0..count).map(move |part| self.span.part_key(name, part)));
+        let of_table =
+            move |table: usize| (0..self.parts[table].len()).map(move |part| self.span.part_key(table, part));
+        let parts = (0..TABLES.len()).flat_map(of_table);
         parts.chain([self.span.manifest_key()])
     }
 }

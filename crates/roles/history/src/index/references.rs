@@ -22,16 +22,12 @@ pub(crate) type Row = [i64; WIDTH];
 pub(crate) struct References;
 
 impl Table<WIDTH> for References {
-    const NAME: &str = "references";
+    const NUMBER: usize = 1;
     const COLUMNS: &[Column] = &[
         Column::new("stream_hash_or_time", Kind::Repeating),
         Column::new("number_or_id_hash", Kind::Rising),
         Column::new("seq", Kind::Rising),
     ];
-
-    fn parts(run: &Manifest) -> &[Key] {
-        &run.references
-    }
 }
 
 /// The hash is cryptographic, so that no broker can choose a name that hides another's stream.

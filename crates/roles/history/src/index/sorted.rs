@@ -13,12 +13,10 @@ use crate::{
 
 /// One of the index's tables. A value of the type follows the rows as they are written.
 pub(crate) trait Table<const WIDTH: usize>: Default + Send {
-    const NAME: &str;
+    /// Its place among a run's tables.
+    const NUMBER: usize;
     /// The first two are the key.
     const COLUMNS: &[Column];
-
-    /// The first key of each of a run's parts.
-    fn parts(run: &Manifest) -> &[Key];
 
     /// Takes note of a row that is written.
     fn observe(&mut self, _row: &[i64; WIDTH]) {}
@@ -114,7 +112,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
 
     fn end_part(&mut self) {
         let file = std::mem::replace(&mut self.file, FileWriter::new(T::COLUMNS));
-        let key = self.span.part_key(T::NAME, self.parts.len() - 1);
+        let key = self.span.part_key(T::NUMBER, self.parts.len() - 1);
         self.unstored.push(file.finish(&self.store, key));
     }
 
@@ -132,7 +130,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
 pub(crate) struct Cursor<const WIDTH: usize> {
     files: Files,
     span: Span,
-    table: (&'static str, &'static [Column]),
+    table: (usize, &'static [Column]),
     part_count: usize,
     /// The part that is being read, its number, and the number of its next row group.
     place: Option<(FileReader, usize, usize)>,
@@ -141,7 +139,7 @@ pub(crate) struct Cursor<const WIDTH: usize> {
 impl<const WIDTH: usize> Cursor<WIDTH> {
     /// Stands before the last row group that begins at or before a key, or else before the first.
     pub fn seek<T: Table<WIDTH>>(files: &Files, run: &Manifest, key: Key) -> io::Result<Self> {
-        let (parts, table) = (T::parts(run), (T::NAME, T::COLUMNS));
+        let (parts, table) = (&run.parts[T::NUMBER], (T::NUMBER, T::COLUMNS));
         let mut cursor =
             Self { files: files.clone(), span: run.span, table, part_count: parts.len(), place: None };
         cursor.open_part(parts.partition_point(|&first| first <= key).saturating_sub(1))?;
@@ -152,10 +150,10 @@ impl<const WIDTH: usize> Cursor<WIDTH> {
     }
 
     fn open_part(&mut self, part: usize) -> io::Result<()> {
-        let (name, columns) = self.table;
+        let (table, columns) = self.table;
         self.place = None;
         if part < self.part_count {
-            self.place = Some((self.files.open(self.span.part_key(name, part), columns)?, part, 0));
+            self.place = Some((self.files.open(self.span.part_key(table, part), columns)?, part, 0));
         }
         Ok(())
     }

@@ -6,7 +6,6 @@
 //! The footer also holds a *proof*, made with the venue's key, of the file's name and of the whole footer. So a file that
 //! is damaged, forged or under another's name gives an error, never a wrong answer.
 
-mod cache;
 mod reader;
 mod writer;
 

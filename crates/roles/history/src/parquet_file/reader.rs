@@ -2,13 +2,16 @@
 
 use std::{
     collections::BTreeSet,
+    hash::Hash,
     io,
+    num::NonZero,
     sync::{Arc, Mutex, MutexGuard},
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use keelhaul_store::{Store, VenueStore, is_damage};
+use lru::LruCache;
 use parquet::{
     column::reader::{ColumnReader, get_column_reader},
     errors::Result,
@@ -19,8 +22,8 @@ use parquet::{
 };
 
 use super::{
-    Column, DIRECTORY_KEY, Group, Key, NULL, Rows, TRAILER_BYTES, cache::Cache, damaged, decode,
-    footer_bytes, proof_place, writer::schema_of,
+    Column, DIRECTORY_KEY, Group, Key, NULL, Rows, TRAILER_BYTES, damaged, decode, footer_bytes, proof_place,
+    writer::schema_of,
 };
 
 /// How a file begins.
@@ -28,19 +31,19 @@ const MAGIC: &[u8] = b"PAR1";
 /// One read of a file's end nearly always brings its whole footer.
 const FOOTER_GUESS_BYTES: u64 = 128 << 10;
 /// A directory takes up to 16 KB, so these take up to 32 MB.
-const DIRECTORIES_KEPT: usize = 1024;
+const DIRECTORIES_KEPT: NonZero<usize> = NonZero::new(2048).unwrap();
 /// A broker that asks for its accounts' statements one after another needs the same row group of each run again and
 /// again. One takes about 70 KB.
-const GROUPS_KEPT: usize = 128;
+const GROUPS_KEPT: NonZero<usize> = NonZero::new(256).unwrap();
 const KEPT_GROUP_BYTES_MAX: u64 = 256 << 10;
 
 /// The store, with what was read from it lately. No file ever changes, so that stays true.
 #[derive(Clone)]
 pub(crate) struct Files {
     pub store: VenueStore,
-    directories: Arc<Cache<String, Arc<[Group]>>>,
+    directories: Arc<Mutex<LruCache<String, Arc<[Group]>>>>,
     /// By file and by offset.
-    groups: Arc<Cache<(String, u64), Bytes>>,
+    groups: Arc<Mutex<LruCache<(String, u64), Bytes>>>,
     /// The keys of files that have failed a read.
     suspects: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -48,7 +51,7 @@ pub(crate) struct Files {
 /// A file whose directory is at hand.
 pub(crate) struct FileReader {
     files: Files,
-    key: String,
+    pub key: String,
     columns: &'static [Column],
     groups: Arc<[Group]>,
 }
@@ -57,8 +60,8 @@ impl Files {
     pub fn new(store: VenueStore) -> Self {
         Self {
             store,
-            directories: Arc::new(Cache::new(DIRECTORIES_KEPT)),
-            groups: Arc::new(Cache::new(GROUPS_KEPT)),
+            directories: Arc::new(LruCache::new(DIRECTORIES_KEPT).into()),
+            groups: Arc::new(LruCache::new(GROUPS_KEPT).into()),
             suspects: Arc::default(),
         }
     }
@@ -70,33 +73,29 @@ impl Files {
 
     /// A file that has failed a read.
     pub fn take_suspect(&self) -> Option<String> {
-        let suspect = self.suspects().pop_first()?;
+        let suspect = lock(&self.suspects).pop_first()?;
         // It may have been made again since its directory was read.
         self.forget();
         Some(suspect)
     }
 
-    fn suspects(&self) -> MutexGuard<'_, BTreeSet<String>> {
-        self.suspects.lock().expect("nothing panics while it holds the suspects")
-    }
-
     fn note_failure(&self, key: &str, error: &io::Error) {
         // A store that is away tells nothing about the file, but some give no clear word for a range beyond its end.
         if is_damage(error) || error.kind() == io::ErrorKind::Other {
-            self.suspects().insert(key.to_owned());
+            lock(&self.suspects).insert(key.to_owned());
         }
     }
 
     pub fn open(&self, key: String, columns: &'static [Column]) -> io::Result<FileReader> {
-        let groups = self.directories.get_or_load(key.clone(), || self.read_directory(&key));
+        let groups = cached(&self.directories, key.clone(), || self.read_directory(&key));
         let groups = groups.inspect_err(|error| self.note_failure(&key, error))?;
         Ok(FileReader { files: self.clone(), key, columns, groups })
     }
 
     /// Forgets all that was read. A store that has lost files may come to hold others under their names.
     pub fn forget(&self) {
-        self.directories.clear();
-        self.groups.clear();
+        lock(&self.directories).clear();
+        lock(&self.groups).clear();
     }
 
     /// Reads a whole file, fails unless every byte of it is as it was written, and gives its size.
@@ -151,6 +150,20 @@ impl Files {
     }
 }
 
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("nothing panics while it holds a cache")
+}
+
+/// No lock is held while `load` runs, so two threads may both load one value.
+fn cached<K: Hash + Eq, V: Clone>(
+    cache: &Mutex<LruCache<K, V>>,
+    key: K,
+    load: impl FnOnce() -> io::Result<V>,
+) -> io::Result<V> {
+    let known = lock(cache).get(&key).cloned();
+    known.map_or_else(|| load().inspect(|value| _ = lock(cache).put(key, value.clone())), Ok)
+}
+
 impl Group {
     fn range(&self) -> std::ops::Range<u64> {
         self.offset..self.offset + self.column_bytes.iter().copied().map(u64::from).sum::<u64>()
@@ -158,10 +171,6 @@ impl Group {
 }
 
 impl FileReader {
-    pub fn key(&self) -> &str {
-        &self.key
-    }
-
     pub fn group_count(&self) -> usize {
         self.groups.len()
     }
@@ -193,7 +202,7 @@ impl FileReader {
         };
         // A row group of transactions that install rules can be a thousand times as large as others.
         let bytes = match group.range().end - group.offset {
-            ..=KEPT_GROUP_BYTES_MAX => self.files.groups.get_or_load((self.key.clone(), group.offset), load),
+            ..=KEPT_GROUP_BYTES_MAX => cached(&self.files.groups, (self.key.clone(), group.offset), load),
             _ => load(),
         };
         let bytes = bytes.inspect_err(|error| self.files.note_failure(&self.key, error))?;

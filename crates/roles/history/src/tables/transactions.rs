@@ -236,7 +236,7 @@ pub(crate) fn read(file: &FileReader, from: Seq, limit: usize) -> io::Result<Vec
         Some(entries) if entries.first().is_some_and(|entry| entry.seq == from) => {
             Ok(entries.chunk_by(|a, b| (a.time, a.date) == (b.time, b.date)).map(bundle_of).collect())
         }
-        _ => Err(damaged(file.key(), format_args!("it does not hold transaction {from}"))),
+        _ => Err(damaged(&file.key, format_args!("it does not hold transaction {from}"))),
     }
 }
 

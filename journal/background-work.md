@@ -1,0 +1,1 @@
+# Background work yields, and a brake bounds it
