@@ -186,3 +186,16 @@ fn a_gateway_that_gives_up_on_a_request_and_then_finds_it_applied_does_not_call_
         assert_eq!(scene.model.borrow().marks, [1]);
     }
 }
+
+/// A sequencer would close the connection, and the same proposal would be sent for ever.
+#[test]
+fn a_backlog_of_small_requests_is_proposed_in_messages_that_a_sequencer_will_decode() {
+    let mut scene = Scene::new(0, 1_000_000, Settings { window_ms: 3_600_000, ..Settings::default() });
+    let sequencers: Vec<_> = scene.topology.of(Role::Sequencer).collect();
+    sequencers.iter().for_each(|&sequencer| scene.world.cut(gateway(0), sequencer));
+    (0..60_000).for_each(|mark| scene.call(0, mark, submission(7, None, [mark % 100])));
+    scene.world.run_for(ms(300));
+    scene.world.heal();
+    let acknowledged = (0..1_000).flat_map(|_| scene.step()).filter(|(_, reply)| reply.is_ok()).count();
+    assert!(acknowledged > 30_000, "{acknowledged}");
+}

@@ -223,6 +223,10 @@ impl Node for Part {
         let model = self.model.borrow();
         let reply = match message {
             Message::Log(LogMessage::Propose(proposal) | LogMessage::Relay(proposal)) => {
+                // A request with an id has at most this many bytes outside its transactions.
+                let item_bytes =
+                    proposal.bundles.iter().map(|bundle| 64 * bundle.requests.len()).sum::<usize>();
+                assert!(item_bytes < Message::item_bytes_max(from.role), "{item_bytes}");
                 self.inbox.push_back((io.now(), proposal));
                 return Ok(());
             }
