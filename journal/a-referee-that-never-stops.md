@@ -33,6 +33,8 @@ True snapshots had two forms, we found: an archive left out the date and the fee
 
 We had ruled this out [as too costly](audit-and-referee.md). But the referee sees only what the ledger carries, 3,900 transactions a second, and executes some 34,000. So it needs about an eighth of a core, in a burst after each slot, and one more copy of the state.
 
+On real processes, with 192 batches final, a challenge had its verdict in 0.26 s, and in 0.27 s just after 40 challenges of old batches. That was one run on a busy machine, and nearly all of it is the command's polling.
+
 The price is a lost disk. The referee then starts from batch 1, and at those rates needs about a day for each week of a full ledger. Trading does not wait for it, and anyone can still prove a fault with `audit --snapshot`.
 
 The checkpoint is the file that `audit --state` writes. It names the last entry that was read, and is believed only once the ledger has shown that entry.

@@ -63,4 +63,14 @@ each fault, and a round's figure is its longest wait. All are in milliseconds.
 | Rust | 2.5 to 2.9 | 7 to 10 | 13 to 35 | 89 | 13 to 17 | 18 |
 
 The median rounds are within the target of 60 ms, as are all of Python's and Go's. Java and Rust missed it in one run of the three; we did not find out whether the busy machine was the cause.
+
+We ran it once more, at a high priority on 16 cores of that machine, with a build without link-time optimization. Every round was then within the target.
+
+| | p50 | p99 | gateway paused: worst of 5 rounds | gateway killed: worst of 5 rounds |
+|---|---|---|---|---|
+| Python | 3.6 | 9.5 | 31 | 16 |
+| Java | 2.7 | 5.4 | 30 | 30 |
+| Go | 2.5 | 8.5 | 35 | 15 |
+| Rust | 2.8 | 6.4 | 14 | 10 |
+
 Python's wait includes its driver's starting a thread for each request.
