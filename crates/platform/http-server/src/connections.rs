@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Share,
+    metered::Meter,
     scheduler::{Task, lock, move_current},
 };
 
@@ -75,6 +76,7 @@ pub(crate) struct Record {
     /// Whether it was opened, or finished a request, in this [`IDLE_PERIOD`].
     pub was_used: AtomicBool,
     held_bytes: AtomicUsize,
+    pub meter: Meter,
     is_evicted: AtomicBool,
     /// Of its task, which looks whether it must close whenever it runs.
     pub waker: AtomicWaker,
@@ -110,6 +112,11 @@ impl Connection {
     pub(crate) fn release(&self, bytes: usize) {
         let before = self.0.held_bytes.fetch_sub(bytes, Relaxed);
         assert!(before >= bytes, "only what was held is released");
+        _ = self
+            .0
+            .table
+            .growth_bytes
+            .fetch_update(Relaxed, Relaxed, |growth| Some(growth.saturating_sub(bytes)));
     }
 
     pub(crate) fn is_evicted(&self) -> bool {
@@ -130,7 +137,7 @@ impl Connection {
 /// All the connections of one port.
 pub(crate) struct Connections {
     budgets: Budgets,
-    /// How much has been held since the budgets of memory were last enforced, whether released since or not.
+    /// How much more is held than at the lowest point since the budgets of memory were last enforced.
     growth_bytes: AtomicUsize,
     is_stopping: AtomicBool,
     open: Mutex<Open>,
@@ -172,6 +179,7 @@ impl Connections {
             open_requests: AtomicUsize::new(0),
             was_used: AtomicBool::new(true),
             held_bytes: AtomicUsize::new(0),
+            meter: Meter::default(),
             is_evicted: AtomicBool::new(false),
             waker: AtomicWaker::new(),
             table: self.clone(),

@@ -22,5 +22,5 @@ pub use coalesced::Coalesced;
 pub use connections::{Budgets, Connection, Owner};
 pub use fair_queue::Share;
 pub use listener::{Routes, Unsent, serve};
-pub use scheduler::{is_shed, spawn, waiting_since};
+pub use scheduler::{is_shed, lock, spawn, waiting_since};
 pub use stopping::Stopping;

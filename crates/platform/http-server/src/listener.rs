@@ -25,7 +25,7 @@ use tower_service::Service;
 use crate::{
     Share, Stopping,
     connections::{Budgets, Connection, Connections, IDLE_PERIOD},
-    metered::{Meter, MeteredSocket, OpenRequest},
+    metered::{MeteredSocket, OpenRequest},
     scheduler::{Scheduler, spawn_child},
 };
 
@@ -158,13 +158,12 @@ async fn serve_requests(
     routes: Arc<impl Routes>,
     connection: &Connection,
 ) -> Result<(), BoxError> {
-    let meter = Meter::new(connection.clone());
-    let socket = MeteredSocket { socket, meter: meter.clone() };
+    let socket = MeteredSocket { socket, connection: connection.clone() };
     let service = service_fn(move |request: Request<Incoming>| {
         let (open_request, routes) =
-            (OpenRequest::new(&meter, request.version() == Version::HTTP_2), routes.clone());
+            (OpenRequest::new(connection.clone(), request.version() == Version::HTTP_2), routes.clone());
         async move {
-            let connection = &open_request.meter.connection;
+            let connection = &open_request.connection;
             // Each stream of HTTP/2 has a task of its own, and thousands may be queued when the connection is closed.
             if connection.is_evicted() {
                 return Err(io::Error::from(io::ErrorKind::ConnectionAborted));

@@ -8,10 +8,7 @@
 use std::{
     io,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     task::{Context, Poll, ready},
 };
 
@@ -32,81 +29,78 @@ const FRAME_BYTES: usize = 2 << 10;
 /// A stranger who sends or fetches this much at once is among the [`Share::BulkStrangers`].
 const BULK_BYTES: usize = 8 << 10;
 
-/// The accounts of one connection.
+/// What a connection holds until its socket is next flushed.
+#[derive(Default)]
 pub(crate) struct Meter {
-    pub connection: Connection,
     /// What a stranger has sent since it last had no request open. The library may still hold any of it.
     received_bytes: AtomicUsize,
     /// What is held for the headers of answers, until the socket has taken all that was written to it.
     unflushed_bytes: AtomicUsize,
 }
 
-impl Meter {
-    pub fn new(connection: Connection) -> Arc<Self> {
-        Arc::new(Self { connection, received_bytes: 0.into(), unflushed_bytes: 0.into() })
-    }
-
+impl Connection {
     fn hold_in(&self, account: &AtomicUsize, bytes: usize) {
-        self.connection.hold(bytes);
+        self.hold(bytes);
         account.fetch_add(bytes, Relaxed);
     }
 
     fn note_flush(&self) {
-        let mut released = self.unflushed_bytes.swap(0, Relaxed);
+        let mut released = self.0.meter.unflushed_bytes.swap(0, Relaxed);
         // An owner's requests are counted where they are served, against its quota.
-        if self.connection.0.open_requests.load(Relaxed) == 0 || self.connection.owner().is_some() {
-            released += self.received_bytes.swap(0, Relaxed);
+        if self.0.open_requests.load(Relaxed) == 0 || self.owner().is_some() {
+            released += self.0.meter.received_bytes.swap(0, Relaxed);
         }
-        self.connection.release(released);
+        if released > 0 {
+            self.release(released);
+        }
     }
-}
 
-fn count_bytes(connection: &Connection, bytes: usize) {
-    scheduler::count_bytes(bytes);
-    if bytes >= BULK_BYTES && connection.owner().is_none() {
-        // A broker's first request may be a large one.
-        move_share(connection, Share::Strangers, Share::BulkStrangers);
+    fn count_bytes(&self, bytes: usize) {
+        scheduler::count_bytes(bytes);
+        if bytes >= BULK_BYTES && self.owner().is_none() {
+            // A broker's first request may be a large one.
+            self.move_share(Share::Strangers, Share::BulkStrangers);
+        }
     }
-}
 
-/// Moves the running task and its connection's to another share, if they are in the first.
-fn move_share(connection: &Connection, from: Share, to: Share) {
-    let change = |place: &mut Place| place.share = if place.share == from { to } else { place.share };
-    move_current(change);
-    change(&mut connection.0.task.place());
+    /// Moves its own task and the running one to another share, if they are in the first.
+    fn move_share(&self, from: Share, to: Share) {
+        let change = |place: &mut Place| place.share = if place.share == from { to } else { place.share };
+        move_current(change);
+        change(&mut self.0.task.place());
+    }
 }
 
 /// Counts a request from its arrival until the last of its answer has been handed to the library.
 pub(crate) struct OpenRequest {
-    pub meter: Arc<Meter>,
+    pub connection: Connection,
     /// With HTTP/1.1 a request has no task but its connection's.
     is_multiplexed: bool,
 }
 
 impl OpenRequest {
-    pub fn new(meter: &Arc<Meter>, is_multiplexed: bool) -> Self {
-        let record = &meter.connection.0;
-        record.open_requests.fetch_add(1, Relaxed);
-        meter.connection.hold(REQUEST_BYTES);
-        record.task.place().is_new = false;
-        Self { meter: meter.clone(), is_multiplexed }
+    pub fn new(connection: Connection, is_multiplexed: bool) -> Self {
+        connection.0.open_requests.fetch_add(1, Relaxed);
+        connection.hold(REQUEST_BYTES);
+        connection.0.task.place().is_new = false;
+        Self { connection, is_multiplexed }
     }
 
     /// Called in the request's first step. From here on a newcomer is a stranger, unless it shows a key.
     pub fn begin(&self) {
         move_current(|place| place.is_new = false);
-        move_share(&self.meter.connection, Share::Newcomers, Share::Strangers);
+        self.connection.move_share(Share::Newcomers, Share::Strangers);
     }
 
     pub fn answer(self, body: Body, unsent: Unsent) -> MeteredAnswer {
-        self.meter.hold_in(&self.meter.unflushed_bytes, FRAME_BYTES);
+        self.connection.hold_in(&self.connection.0.meter.unflushed_bytes, FRAME_BYTES);
         MeteredAnswer { body, request: self, unsent }
     }
 }
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
-        let connection = &self.meter.connection;
+        let connection = &self.connection;
         connection.0.was_used.store(true, Relaxed);
         connection.0.open_requests.fetch_sub(1, Relaxed);
         connection.release(REQUEST_BYTES);
@@ -135,9 +129,9 @@ impl HttpBody for MeteredAnswer {
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context)?);
         let count = |piece: Bytes| {
-            let connection = self.request.meter.connection.clone();
+            let connection = self.request.connection.clone();
             connection.hold(piece.len() + FRAME_BYTES);
-            count_bytes(&connection, piece.len());
+            connection.count_bytes(piece.len());
             Bytes::from_owner(UnsentPiece { piece, connection, _unsent: self.unsent.clone() })
         };
         Poll::Ready(frame.map(|frame| Ok(frame.map_data(count))))
@@ -173,7 +167,7 @@ impl Drop for UnsentPiece {
 /// A socket, above any TLS, that tells the meter what is read and when all is written.
 pub(crate) struct MeteredSocket<S> {
     pub socket: S,
-    pub meter: Arc<Meter>,
+    pub connection: Connection,
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
@@ -182,12 +176,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (Self { socket, meter }, before) = (&mut *self, buffer.filled().len());
+        let (Self { socket, connection }, before) = (&mut *self, buffer.filled().len());
         ready!(Pin::new(socket).poll_read(context, buffer))?;
         let bytes = buffer.filled().len() - before;
-        count_bytes(&meter.connection, bytes);
-        if meter.connection.owner().is_none() {
-            meter.hold_in(&meter.received_bytes, bytes);
+        connection.count_bytes(bytes);
+        if connection.owner().is_none() {
+            connection.hold_in(&connection.0.meter.received_bytes, bytes);
         }
         Poll::Ready(Ok(()))
     }
@@ -216,7 +210,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(Pin::new(&mut self.socket).poll_flush(context))?;
-        self.meter.note_flush();
+        self.connection.note_flush();
         Poll::Ready(Ok(()))
     }
 

@@ -12,7 +12,7 @@ use axum::{
 use futures_util::{FutureExt, future::BoxFuture};
 use hyper::body::Incoming;
 use keelhaul_api_types::status_of;
-use keelhaul_http_server::{Connection, Routes, Share, Stopping, Unsent, is_shed};
+use keelhaul_http_server::{Connection, Owner, Routes, Share, Stopping, Unsent, is_shed, lock};
 use keelhaul_protocol::{
     api::{Code, Failure},
     keys::KeyProof,
@@ -30,7 +30,6 @@ use crate::{
     console,
     error_response::ErrorResponse,
     follower, gateway_node, grpc, grpc_health, http,
-    open_call::OpenCall,
     service::Service,
 };
 
@@ -45,25 +44,13 @@ pub struct Api {
     exchange: Mutex<Option<BoxFuture<'static, ()>>>,
 }
 
-/// Which of its broker's shares a call takes, and whether it is a stream.
-#[derive(Clone, Copy, PartialEq)]
-enum CallKind {
-    Session,
-    Feed,
-    /// A statement, or a page of the log.
-    History,
-    Other,
-}
-
-impl CallKind {
-    fn of(path: &str) -> Self {
-        let mut parts = path.split('/').skip(2);
-        match [(); 3].map(|()| parts.next().unwrap_or_default()) {
-            ["Session", ..] => Self::Session,
-            ["feed" | "Feed", ..] => Self::Feed,
-            ["log" | "GetLog" | "GetStatement", ..] | ["accounts", _, "statement"] => Self::History,
-            _ => Self::Other,
-        }
+/// Which of its broker's shares a call takes.
+fn share_of(path: &str) -> fn(Owner) -> Share {
+    let mut parts = path.split('/').skip(2);
+    match [(); 3].map(|()| parts.next().unwrap_or_default()) {
+        ["feed" | "Feed", ..] => Share::Feeds,
+        ["log" | "GetLog" | "GetStatement", ..] | ["accounts", _, "statement"] => Share::History,
+        _ => Share::Calls,
     }
 }
 
@@ -79,8 +66,7 @@ impl Api {
         let (calls, queue) = mpsc::unbounded_channel();
         let service = Service::new(calls, keys, stopping);
         tokio::spawn(follower::run(service.clone()));
-        let router = http::routes()
-            .with_state(service.clone())
+        let router = http::routes(service.clone())
             .merge(http::snapshots::routes(service.clone(), store))
             .merge(grpc::reflection())
             .merge(grpc_health::routes(service.clone()))
@@ -101,19 +87,14 @@ impl Api {
         self.service.await_keys().await;
         self.service.ensure_running()?;
         let grant = self.service.authenticate(&key)?;
-        let share = match CallKind::of(request.uri().path()) {
-            CallKind::Feed => Share::Feeds,
-            CallKind::History => Share::History,
-            CallKind::Session | CallKind::Other => Share::Calls,
-        };
-        connection.identify(grant.broker.0, share);
+        connection.identify(grant.broker.0, share_of(request.uri().path()));
         if is_shed() {
             return Err(Code::Overloaded.because("this broker sends more than this gateway can read in time"));
         }
         let quota = self.service.quota(grant.broker);
-        let call =
-            OpenCall { key, connection: connection.clone(), memory: quota.memory.reserve(CALL_BYTES)? };
-        Ok(Caller { broker: grant.broker, key, grant, form, call: Arc::new(call), quota })
+        let (service, connection, memory) =
+            (self.service.clone(), connection.clone(), quota.memory.reserve(CALL_BYTES)?);
+        Ok(Caller { service, connection, broker: grant.broker, key, grant, form, quota, memory })
     }
 
     async fn call(
@@ -123,7 +104,7 @@ impl Api {
         form: Form,
     ) -> Result<(Response, Unsent), Failure> {
         let caller = match self.identify(&request, connection, form).await {
-            Ok(caller) => caller,
+            Ok(caller) => Arc::new(caller),
             Err(failure) if form == Form::Typed => return Err(failure),
             Err(failure) => {
                 discard(request.body_mut()).await;
@@ -131,15 +112,15 @@ impl Api {
             }
         };
         let response = if form == Form::Typed {
-            grpc::call(&self.service, &caller, request).await?
+            grpc::call(&caller, request).await?
         } else {
             request.extensions_mut().insert(caller.clone());
             let Ok(response) = self.router.clone().call(request.map(Body::new)).await;
             response
         };
-        caller.call.memory.cover(response.body().size_hint().lower() as usize);
-        caller.quota.calls.add(&caller.call, &self.service);
-        Ok((response, Some(caller.call)))
+        caller.memory.cover(response.body().size_hint().lower() as usize);
+        caller.begin_answer();
+        Ok((response, Some(caller)))
     }
 }
 
@@ -163,7 +144,7 @@ impl Routes for Api {
     }
 
     fn between_turns(&self) -> impl Future<Output = ()> + Send {
-        self.exchange.lock().expect("nothing panics under this lock").take().expect("it is served only once")
+        lock(&self.exchange).take().expect("it is served only once")
     }
 }
 
@@ -174,19 +155,22 @@ fn bearer(request: &Request<Incoming>) -> Option<&str> {
 
 #[cfg(test)]
 mod tests {
-    use super::CallKind;
+    use super::{Share, share_of};
 
     #[test]
     fn only_feeds_statements_and_pages_of_the_log_take_other_shares() {
         let grpc = |method| format!("/keelhaul.v1.Keelhaul/{method}");
-        for (kind, paths, methods) in [
-            (CallKind::Session, &[][..], &["Session"][..]),
-            (CallKind::Feed, &["/v1/feed"], &["Feed"]),
-            (CallKind::History, &["/v1/log", "/v1/accounts/7/statement"], &["GetLog", "GetStatement"]),
-            (CallKind::Other, &["/v1/transactions", "/v1/query", "/v1/streams/feed"], &["Submit", "Query"]),
+        for (share, paths, methods) in [
+            (Share::Feeds(1), &["/v1/feed"][..], &["Feed"][..]),
+            (Share::History(1), &["/v1/log", "/v1/accounts/7/statement"], &["GetLog", "GetStatement"]),
+            (
+                Share::Calls(1),
+                &["/v1/transactions", "/v1/query", "/v1/streams/feed"],
+                &["Submit", "Query", "Session"],
+            ),
         ] {
             for path in paths.iter().map(|&path| path.to_owned()).chain(methods.iter().map(grpc)) {
-                assert!(CallKind::of(&path) == kind, "{path}");
+                assert_eq!(share_of(&path)(1), share, "{path}");
             }
         }
     }

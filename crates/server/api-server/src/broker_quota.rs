@@ -10,6 +10,7 @@ use std::{
 };
 
 use keelhaul_clearing::BrokerId;
+use keelhaul_http_server::lock;
 use keelhaul_protocol::api::{Code, Failure};
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -18,7 +19,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{memory::Memory, open_call::OpenCalls};
+use crate::{caller::Answering, memory::Memory};
 
 /// Accounts that one broker may be reading at once with `min_seq`, and as many again without. A larger query goes alone.
 const ACCOUNTS_MAX: u32 = 1_024;
@@ -57,14 +58,13 @@ pub struct BrokerQuotas(Mutex<FxHashMap<BrokerId, Arc<BrokerQuota>>>);
 impl BrokerQuotas {
     pub fn of(&self, broker: BrokerId) -> Arc<BrokerQuota> {
         let factor = if broker == BrokerId::VENUE { VENUE_FACTOR } else { 1 };
-        let mut quotas = self.0.lock().expect("nothing panics under this lock");
-        quotas.entry(broker).or_insert_with(|| BrokerQuota::new(factor)).clone()
+        lock(&self.0).entry(broker).or_insert_with(|| BrokerQuota::new(factor)).clone()
     }
 }
 
 pub struct BrokerQuota {
     pub memory: Memory,
-    pub calls: OpenCalls,
+    pub answering: Mutex<Vec<Answering>>,
     reading: Arc<Semaphore>,
     reading_latest: Arc<Semaphore>,
     lookups: Arc<Semaphore>,
@@ -78,7 +78,7 @@ impl BrokerQuota {
         let permits = |count: u32| Arc::new(Semaphore::new((count * factor) as usize));
         Arc::new(Self {
             memory: Memory::default(),
-            calls: OpenCalls::default(),
+            answering: Mutex::default(),
             reading: permits(ACCOUNTS_MAX),
             reading_latest: permits(ACCOUNTS_MAX),
             lookups: permits(LOOKUPS_MAX),

@@ -1,14 +1,30 @@
-//! The caller of a request, once its key has been checked.
+//! The caller of a request, once its key has been checked, and the end of its call when that key ends.
+//!
+//! A session or a feed whose key is revoked or has expired says so and ends. But a client that reads nothing never
+//! takes that last message, and would hold its broker's memory for ever. It loses its connection.
 
-use std::sync::Arc;
+use std::{
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
 
 use keelhaul_clearing::BrokerId;
+use keelhaul_http_server::{Connection, lock, spawn};
 use keelhaul_protocol::{
     api::{Code, Failure},
     keys::{KeyGrant, KeyProof},
+    timing::API_RESPONSE_TIMEOUT,
+};
+use tokio::time::sleep;
+
+use crate::{
+    broker_quota::{BrokerQuota, Work},
+    memory::{ITEM_BYTES, Reservation},
+    service::Service,
 };
 
-use crate::{broker_quota::BrokerQuota, memory::ITEM_BYTES, open_call::OpenCall};
+/// How often the keys of open calls are checked.
+pub const KEY_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// How a transaction is written in an entry.
 #[derive(Clone, Copy, PartialEq)]
@@ -21,17 +37,22 @@ pub enum Form {
     Packed,
 }
 
-/// Who is calling. While a copy of this lives, the call counts against that broker.
-#[derive(Clone)]
+/// Who is calling. The call counts against that broker until the last of its answer has left.
 pub struct Caller {
+    pub service: Service,
+    pub connection: Connection,
     pub broker: BrokerId,
     pub key: KeyProof,
     pub grant: KeyGrant,
     /// How its transport carries a transaction.
     pub form: Form,
     pub quota: Arc<BrokerQuota>,
-    pub call: Arc<OpenCall>,
+    /// The most that it has held of its request and its answer. Buffers do not shrink, so neither does this.
+    pub memory: Reservation,
 }
+
+/// A call that has begun to answer, and since when its key has been no good.
+pub type Answering = (Weak<Caller>, Option<Instant>);
 
 /// A broker whose key may change things, and the proof of that key.
 #[derive(Clone, Copy)]
@@ -50,13 +71,23 @@ impl Writer {
 }
 
 impl Caller {
+    /// The service, once this broker has a permit for some work.
+    pub async fn with_permit(&self, work: Work) -> Result<Service, Failure> {
+        self.service.with_permit(self.broker, work).await
+    }
+
+    /// Fails once a stream must end.
+    pub fn ensure_welcome(&self) -> Result<(), Failure> {
+        self.service.ensure_running().and(self.service.authenticate(&self.key)).map(drop)
+    }
+
     pub fn writer(&self) -> Result<Writer, Failure> {
         Writer::new(self.key, self.grant)
     }
 
     /// Reserves the memory for so many more items of the answer, before they are built.
     pub fn expect_items(&self, count: usize) -> Result<(), Failure> {
-        self.call.memory.add(count * ITEM_BYTES)
+        self.memory.add(count * ITEM_BYTES)
     }
 
     pub fn require_venue(&self) -> Result<(), Failure> {
@@ -64,5 +95,37 @@ impl Caller {
             return Err(Code::Forbidden.because("only the venue may do this"));
         }
         Ok(())
+    }
+
+    /// Has its key watched for as long as its answer lasts.
+    pub fn begin_answer(self: &Arc<Self>) {
+        let mut calls = lock(&self.quota.answering);
+        if calls.is_empty() {
+            spawn(watch_keys(self.quota.clone()));
+        }
+        // Most answers leave at once.
+        while calls.pop_if(|(call, _)| call.strong_count() == 0).is_some() {}
+        calls.push((Arc::downgrade(self), None));
+    }
+}
+
+/// Runs for as long as the broker has calls that are answering.
+async fn watch_keys(quota: Arc<BrokerQuota>) {
+    loop {
+        sleep(KEY_CHECK_PERIOD).await;
+        let mut calls = lock(&quota.answering);
+        calls.retain_mut(|(call, ended_at)| {
+            let Some(call) = call.upgrade() else { return false };
+            // An answer that is still being made has its usual time.
+            if call.service.authenticate(&call.key).is_err()
+                && ended_at.get_or_insert_with(Instant::now).elapsed() > API_RESPONSE_TIMEOUT
+            {
+                call.connection.close("it leaves answers unread whose key is revoked or has expired");
+            }
+            true
+        });
+        if calls.is_empty() {
+            return;
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! library's own server would take two buffers of 8 KiB for each call, and encode an answer only when the client is ready
 //! to read it, so that nobody could count it.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, sync::Arc};
 
 use axum::{
     Router,
@@ -22,7 +22,7 @@ use keelhaul_protocol::api::{Code, Failure};
 use prost::Message;
 use tonic::{Status, metadata::GRPC_CONTENT_TYPE, server::NamedService};
 
-use crate::{body, caller::Caller, handlers, memory::Reservation, service::Service, session};
+use crate::{body, caller::Caller, handlers, memory::Reservation, session};
 
 /// What the path of each call that needs a key begins with.
 pub const PREFIX: &str = "/keelhaul.v1.Keelhaul/";
@@ -34,16 +34,12 @@ const MESSAGE_BYTES_MAX: usize = 8 << 20;
 const HEAD_BYTES: usize = 5;
 
 /// Runs a call. It fails only before any of its answer is sent.
-pub async fn call(
-    service: &Service,
-    caller: &Caller,
-    request: Request<Incoming>,
-) -> Result<Response, Failure> {
-    let ((head, mut body), memory) = (request.into_parts(), &caller.call.memory);
+pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Response, Failure> {
+    let ((head, mut body), memory) = (request.into_parts(), &caller.memory);
     let method = &head.uri.path()[PREFIX.len()..];
     if method == "Session" {
-        let answers = session::open(service, caller, Messages { body, buffer: BytesMut::new() })?;
-        return Ok(respond_each(answers, caller));
+        let answers = session::open(caller, Messages { body, buffer: BytesMut::new() })?;
+        return Ok(respond_each(answers, caller.clone()));
     }
     let mut bytes = body::read(&mut body, HEAD_BYTES + MESSAGE_BYTES_MAX, memory).await?;
     if length(&bytes)? != Some(bytes.len()) {
@@ -53,19 +49,19 @@ pub async fn call(
     // Boxing the others keeps small the future that every call needs.
     macro_rules! one {
         ($module:ident::$handler:ident) => {
-            encode(&handlers::$module::$handler(service, caller, rpc::decode(bytes)?).boxed().await?, memory)
+            encode(&handlers::$module::$handler(caller, rpc::decode(bytes)?).boxed().await?, memory)
         };
     }
     let reply = match method {
         "Feed" => {
-            let batches = handlers::feed::open(service, caller, rpc::decode(bytes)?).boxed().await?;
-            return Ok(respond_each(batches, caller));
+            let batches = handlers::feed::open(caller, rpc::decode(bytes)?).boxed().await?;
+            return Ok(respond_each(batches, caller.clone()));
         }
         "Submit" => {
             let mut request: rpc::SubmitRequest = rpc::decode(bytes)?;
             request.id = handlers::submit::id_of(request.id, &head.headers)?;
             drop(head);
-            encode(&handlers::submit::submit_message(service, caller, request).boxed().await?, memory)
+            encode(&handlers::submit::submit_message(caller, request).boxed().await?, memory)
         }
         "Query" => one!(reads::query),
         "GetStream" => one!(reads::stream),
@@ -132,10 +128,9 @@ fn encode(message: &impl Message, memory: &Reservation) -> Bytes {
 
 fn respond_each(
     messages: impl Stream<Item = Result<impl Message, Failure>> + Send + 'static,
-    caller: &Caller,
+    caller: Arc<Caller>,
 ) -> Response {
-    let call = caller.call.clone();
-    respond(messages.map(move |message| Ok(encode(&message?, &call.memory))))
+    respond(messages.map(move |message| Ok(encode(&message?, &caller.memory))))
 }
 
 /// Sends messages until they end, or one is a failure.

@@ -26,7 +26,6 @@ mod http;
 mod live_log;
 mod memory;
 mod metrics;
-mod open_call;
 mod service;
 mod session;
 mod skipper;

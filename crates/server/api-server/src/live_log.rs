@@ -6,6 +6,7 @@ use std::{
 };
 
 use keelhaul_clearing::Seq;
+use keelhaul_http_server::lock;
 use keelhaul_protocol::api::Failure;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -64,7 +65,7 @@ impl Default for LiveLog {
 
 impl LiveLog {
     pub fn shared(&self) -> MutexGuard<'_, Shared> {
-        self.shared.lock().expect("nothing panics while it holds the stretches")
+        lock(&self.shared)
     }
 
     /// A stretch that holds a transaction, if one is at hand.

@@ -7,7 +7,7 @@ use std::{
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
-use keelhaul_http_server::{Stopping, waiting_since};
+use keelhaul_http_server::{Stopping, lock, waiting_since};
 use keelhaul_protocol::{
     Timestamp,
     api::{Code, Failure},
@@ -41,7 +41,6 @@ pub struct Service {
     reader: BrokerId,
 }
 
-/// The router clones the service many times for each request, so all this is behind one pointer.
 struct Shared {
     gateway: UnboundedSender<QueuedCall>,
     keys: KeyWatch,
@@ -105,7 +104,7 @@ impl Service {
         let keys =
             keys.as_ref().ok_or_else(|| Code::Unavailable.because("this gateway reaches no resolver"))?;
         let grant = keys.get(&key.key_id()).copied().ok_or_else(|| {
-            let mut bad_keys = self.shared.bad_keys.lock().expect("nothing panics under this lock");
+            let mut bad_keys = lock(&self.shared.bad_keys);
             if let Some(suppressed) = bad_keys.admit(self.shared.started.elapsed()) {
                 warn!(suppressed, "refused a request whose API key is unknown or revoked");
             }

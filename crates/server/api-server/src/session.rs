@@ -4,7 +4,7 @@
 //! more once that memory is spent, its key has ended or the gateway is stopping.
 //! It then answers what it has taken, and ends with the cause.
 
-use std::task::Poll;
+use std::{sync::Arc, task::Poll};
 
 use futures_util::{FutureExt, Stream, StreamExt, poll, stream};
 use keelhaul_api_types::{self as rpc, Answer, Answers, Submission, Submissions, SubmitReply, answer};
@@ -18,13 +18,12 @@ use tokio::{
 };
 
 use crate::{
-    caller::{Caller, Writer},
+    caller::{Caller, KEY_CHECK_PERIOD, Writer},
     gateway_node::Ticket,
     grpc::Messages,
     handlers::submit,
     memory::Reservation,
-    open_call::KEY_CHECK_PERIOD,
-    service::{Service, wrong_reply_kind},
+    service::wrong_reply_kind,
 };
 
 /// A session counts as at least this much, which its client may send before any of it is read.
@@ -68,20 +67,18 @@ impl SessionTicket {
 }
 
 struct Session {
-    service: Service,
-    caller: Caller,
+    caller: Arc<Caller>,
     outbox: mpsc::UnboundedSender<Finished>,
 }
 
 /// Serves a session, until the client has stopped sending and has all its answers.
 pub fn open(
-    service: &Service,
-    caller: &Caller,
+    caller: &Arc<Caller>,
     messages: Messages,
 ) -> Result<impl Stream<Item = Result<Answers, Failure>> + use<>, Failure> {
-    caller.call.memory.grow_to(SESSION_BYTES)?;
+    caller.memory.grow_to(SESSION_BYTES)?;
     let ((outbox, mut finished), (ended, end)) = (mpsc::unbounded_channel(), oneshot::channel());
-    let session = Session { service: service.clone(), caller: caller.clone(), outbox };
+    let session = Session { caller: caller.clone(), outbox };
     spawn(async move {
         _ = ended.send(tokio::select! {
             biased;
@@ -100,13 +97,13 @@ impl Session {
     async fn watch_key(&self) -> Result<(), Failure> {
         loop {
             sleep(KEY_CHECK_PERIOD).await;
-            self.service.ensure_running().and(self.service.authenticate(&self.caller.key))?;
+            self.caller.ensure_welcome()?;
         }
     }
 
     async fn take_all(&self, mut messages: Messages) -> Result<(), Failure> {
-        while let Some(bytes) = messages.next(&self.caller.call.memory).await? {
-            self.service.ensure_running()?;
+        while let Some(bytes) = messages.next(&self.caller.memory).await? {
+            self.caller.service.ensure_running()?;
             let Submissions { submissions, ping, ping_id } = rpc::decode(bytes)?;
             let requests = submissions.iter().filter_map(|submission| submission.request.as_ref());
             let decoded_bytes = submissions.capacity() * size_of::<Submission>()
@@ -114,7 +111,11 @@ impl Session {
             let _decoded = self.caller.quota.memory.reserve(decoded_bytes)?;
             if ping {
                 let place = self.caller.quota.place_in_queue().await;
-                self.service.send(Ticket::Session(self.ticket(ping_id, false)?), Call::Ping, Some(place));
+                self.caller.service.send(
+                    Ticket::Session(self.ticket(ping_id, false)?),
+                    Call::Ping,
+                    Some(place),
+                );
             }
             for submission in submissions {
                 self.take(submission).await?;
@@ -129,12 +130,12 @@ impl Session {
         // The key is checked every time, as it may be revoked while the session lasts.
         let key = if key.is_empty() { self.caller.key } else { KeyProof::of(&key) };
         let checked = async {
-            let writer = Writer::new(key, self.service.authenticate(&key)?)?;
-            submit::check_message(&self.service, writer, request).await
+            let writer = Writer::new(key, self.caller.service.authenticate(&key)?)?;
+            submit::check_message(&self.caller.service, writer, request).await
         };
         match checked.await {
             Ok(submission) if is_dry_run || submission.wants_legs => {
-                let service = self.service.clone();
+                let service = self.caller.service.clone();
                 let mut answering = async move {
                     let answer =
                         submit::answer(&service, &ticket.memory, submission, is_dry_run, false).await;
@@ -148,7 +149,7 @@ impl Session {
             }
             Ok(submission) => {
                 ticket.memory.add(submit::held_bytes(&submission, ticket.packed))?;
-                self.service.send(Ticket::Session(ticket), Call::Submit(submission), Some(place));
+                self.caller.service.send(Ticket::Session(ticket), Call::Submit(submission), Some(place));
             }
             Err(failure) => ticket.finish(Err(failure)),
         }

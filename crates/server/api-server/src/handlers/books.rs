@@ -12,11 +12,7 @@ use keelhaul_protocol::{
 };
 
 use super::{reads::not_carried, status::executed};
-use crate::{
-    broker_quota::Work,
-    caller::Caller,
-    service::{Service, wrong_reply_kind},
-};
+use crate::{broker_quota::Work, caller::Caller, service::wrong_reply_kind};
 
 const LINES_DEFAULT: u64 = 10_000;
 /// Listing the assets keeps a resolver as long as the largest query of an ordinary broker's does.
@@ -39,11 +35,7 @@ fn check_carrier(caller: &Caller, account: u32, carrier: Option<BrokerId>) -> Re
     }
 }
 
-pub async fn statement(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::StatementRequest,
-) -> Result<rpc::Statement, Failure> {
+pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Result<rpc::Statement, Failure> {
     let date = request.date.as_deref().map(str::parse).transpose();
     let date = date.map_err(|problem| Code::Malformed.because(format_args!("`date` {problem}")))?;
     let limit = request.limit.unwrap_or(LINES_DEFAULT).clamp(1, STATEMENT_LINES_MAX.into()) as u32;
@@ -51,8 +43,8 @@ pub async fn statement(
     let wanted = Seq(request.to.unwrap_or(u64::MAX));
 
     // The past can be stated without a majority, but "everything acknowledged" cannot.
-    let end = executed(service, wanted).await?;
-    let service = &service.with_permit(caller.broker, Work::Lookup).await?;
+    let end = executed(&caller.service, wanted).await?;
+    let service = &caller.with_permit(Work::Lookup).await?;
     let (_, ReadResult::Brokers(carriers)) =
         service.read(Read::Brokers(vec![(account, 1)]), Some(end)).await?
     else {
@@ -86,11 +78,10 @@ pub async fn statement(
 }
 
 pub async fn account(
-    service: &Service,
     caller: &Caller,
     rpc::AccountRequest { account }: rpc::AccountRequest,
 ) -> Result<rpc::AccountRecord, Failure> {
-    let service = &service.with_permit(caller.broker, ACCOUNT_WORK).await?;
+    let service = &caller.with_permit(ACCOUNT_WORK).await?;
     // Whose it is comes first, so that nobody can make a resolver copy out another's account.
     let (seq, ReadResult::Brokers(carriers)) =
         service.read(Read::Brokers(vec![(AccountId(account), 1)]), None).await?
@@ -122,11 +113,10 @@ pub async fn account(
 }
 
 pub async fn asset(
-    service: &Service,
     caller: &Caller,
     rpc::AssetRequest { asset }: rpc::AssetRequest,
 ) -> Result<rpc::AssetRecord, Failure> {
-    let service = &service.with_permit(caller.broker, Work::ReadingLatest(1)).await?;
+    let service = &caller.with_permit(Work::ReadingLatest(1)).await?;
     let (_, ReadResult::Assets(found)) = service.read(Read::Assets(vec![AssetId(asset)]), None).await? else {
         wrong_reply_kind()
     };
@@ -134,13 +124,9 @@ pub async fn asset(
     record.ok_or_else(|| Code::NotFound.because(format_args!("there is no asset {asset}")))
 }
 
-pub async fn assets(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::AssetsRequest,
-) -> Result<rpc::AssetsReply, Failure> {
+pub async fn assets(caller: &Caller, request: rpc::AssetsRequest) -> Result<rpc::AssetsReply, Failure> {
     const PAGE_ASSETS: u32 = READ_RECORDS_MAX as u32;
-    let service = &service.with_permit(caller.broker, ASSETS_WORK).await?;
+    let service = &caller.with_permit(ASSETS_WORK).await?;
     caller.expect_items(PAGE_ASSETS as usize)?;
     let read = Read::AssetsFrom { first: AssetId(request.from), limit: PAGE_ASSETS + 1 };
     let (seq, ReadResult::Assets(found)) = service.read(read, None).await? else { wrong_reply_kind() };

@@ -10,11 +10,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     broker_quota::{Permit, Work},
-    caller::{Caller, Form},
+    caller::{Caller, Form, KEY_CHECK_PERIOD},
     entries::{Stretch, size_bytes},
     follower::Follower,
-    open_call::KEY_CHECK_PERIOD,
-    service::Service,
 };
 
 /// A quiet feed says this often that it is alive, and checks its key whenever it says anything.
@@ -23,8 +21,7 @@ const HEARTBEAT_PERIOD: Duration = KEY_CHECK_PERIOD;
 const BATCH_BYTES_MAX: usize = 256 << 10;
 
 struct Feed {
-    service: Service,
-    caller: Caller,
+    caller: Arc<Caller>,
     form: Form,
     next: Seq,
     heartbeat_due: Instant,
@@ -33,20 +30,18 @@ struct Feed {
 
 /// Batches of entries without end, unless one is a failure. A batch may be empty, and then only shows progress.
 pub async fn open(
-    service: &Service,
-    caller: &Caller,
+    caller: &Arc<Caller>,
     request: rpc::FeedRequest,
 ) -> Result<impl Stream<Item = Result<rpc::LogReply, Failure>> + use<>, Failure> {
-    caller.call.memory.add(BATCH_BYTES_MAX)?;
+    caller.memory.add(BATCH_BYTES_MAX)?;
     let feed = Feed {
-        service: service.clone(),
         caller: caller.clone(),
         form: if request.packed { Form::Packed } else { caller.form },
         next: Seq(request.from.max(1)),
         heartbeat_due: Instant::now(),
-        _permit: service.quota(caller.broker).permit(Work::Listening).await?,
+        _permit: caller.quota.permit(Work::Listening).await?,
     };
-    let fetch = Box::pin(fetch(Follower::new(service, caller.broker), feed.next));
+    let fetch = Box::pin(fetch(Follower::new(&caller.service, caller.broker), feed.next));
     Ok(stream::unfold(Some((feed, fetch)), async |state| {
         let (mut feed, mut fetching) = state?;
         let batch = loop {
@@ -65,19 +60,15 @@ pub async fn open(
             }
         };
         feed.heartbeat_due = Instant::now() + HEARTBEAT_PERIOD;
-        let batch = feed.service.ensure_running().and(feed.service.authenticate(&feed.caller.key)).and(batch);
+        let batch = feed.caller.ensure_welcome().and(batch);
         let rest = batch.is_ok().then_some((feed, fetching));
         Some((batch, rest))
     }))
 }
 
 /// The next entries, as soon as there are any, or none after a second.
-pub async fn next(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::FeedRequest,
-) -> Result<rpc::LogReply, Failure> {
-    let mut batches = pin!(open(service, caller, request).await?);
+pub async fn next(caller: &Arc<Caller>, request: rpc::FeedRequest) -> Result<rpc::LogReply, Failure> {
+    let mut batches = pin!(open(caller, request).await?);
     let mut next = async || batches.next().await.expect("only a failure ends a feed");
     // A feed's first batch comes at once, with entries or without.
     let first = next().await?;
@@ -92,12 +83,12 @@ async fn fetch(mut follower: Follower, seq: Seq) -> (Follower, Result<Arc<Stretc
 impl Feed {
     /// Takes entries from this stretch, and from those that follow it and are at hand.
     fn take_batch(&mut self, mut stretch: Arc<Stretch>) -> rpc::LogReply {
-        let (broker, known) = (self.caller.broker, self.service.directory().known());
+        let (broker, known) = (self.caller.broker, self.caller.service.directory().known());
         let (mut entries, mut bytes) = (Vec::new(), 0);
         while bytes < BATCH_BYTES_MAX {
             let Some(seq) = stretch.next_visible(broker, self.next) else {
                 self.next = stretch.end();
-                let Some(following) = self.service.live_log().find(self.next) else { break };
+                let Some(following) = self.caller.service.live_log().find(self.next) else { break };
                 stretch = following;
                 continue;
             };

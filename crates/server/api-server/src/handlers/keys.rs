@@ -24,11 +24,7 @@ const KEY_BYTES: usize = 24;
 const SPREAD_WAIT_MAX: Duration = Duration::from_millis(1_200);
 const SPREAD_POLL: Duration = Duration::from_millis(20);
 
-pub async fn add_key(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::AddKeyRequest,
-) -> Result<rpc::Key, Failure> {
+pub async fn add_key(caller: &Caller, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
     caller.require_venue()?;
     let broker = u16::try_from(request.broker)
         .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
@@ -44,31 +40,23 @@ pub async fn add_key(
     let expires =
         request.valid_for_seconds.map(|seconds| Timestamp(Timestamp::now().0 + 1000 * u64::from(seconds)));
     let grant = KeyGrant { broker: BrokerId(broker), is_read_only: request.read_only(), expires };
-    set_key(service, caller, id, Some(grant)).await?;
+    set_key(caller, id, Some(grant)).await?;
     Ok(rpc::Key { key: Some(key), ..describe(&id, grant) })
 }
 
-pub async fn revoke_key(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::RevokeKeyRequest,
-) -> Result<rpc::Key, Failure> {
+pub async fn revoke_key(caller: &Caller, request: rpc::RevokeKeyRequest) -> Result<rpc::Key, Failure> {
     caller.require_venue()?;
-    let keyring = keyring(service).await?;
+    let keyring = keyring(&caller.service).await?;
     let found = Hash::from_hex(&request.id).ok().and_then(|hash| keyring.get_key_value(&hash));
     let (&hash, &grant) = found.ok_or_else(|| Code::NotFound.because("no key in force has this id"))?;
-    set_key(service, caller, hash, None).await?;
+    set_key(caller, hash, None).await?;
     Ok(describe(&hash, grant))
 }
 
-pub async fn list_keys(
-    service: &Service,
-    caller: &Caller,
-    _: rpc::ListKeysRequest,
-) -> Result<rpc::ListKeysReply, Failure> {
+pub async fn list_keys(caller: &Caller, _: rpc::ListKeysRequest) -> Result<rpc::ListKeysReply, Failure> {
     caller.require_venue()?;
     let mut keys: Vec<_> =
-        keyring(service).await?.iter().map(|(hash, &grant)| describe(hash, grant)).collect();
+        keyring(&caller.service).await?.iter().map(|(hash, &grant)| describe(hash, grant)).collect();
     keys.sort_by_key(|key| key.broker);
     Ok(rpc::ListKeysReply { keys })
 }
@@ -80,21 +68,16 @@ async fn keyring(service: &Service) -> Result<Arc<Keyring>, Failure> {
 }
 
 /// Changes a key, and waits a little until every gateway that is up says that it knows.
-async fn set_key(
-    service: &Service,
-    caller: &Caller,
-    key: Hash,
-    grant: Option<KeyGrant>,
-) -> Result<(), Failure> {
-    service.call(Call::SetKey { key, grant, author: caller.writer()?.key }).await?;
+async fn set_key(caller: &Caller, key: Hash, grant: Option<KeyGrant>) -> Result<(), Failure> {
+    caller.service.call(Call::SetKey { key, grant, author: caller.writer()?.key }).await?;
     let spread = async {
-        let (_, ReadResult::Keys(version, _)) = service.read(Read::Keys, None).await? else {
+        let (_, ReadResult::Keys(version, _)) = caller.service.read(Read::Keys, None).await? else {
             wrong_reply_kind()
         };
         let lags = |node: &NodeView| {
             node.id.role == Role::Gateway && node.is_up && node.keys_version < Some(version)
         };
-        while service.overview().await?.nodes.iter().any(lags) {
+        while caller.service.overview().await?.nodes.iter().any(lags) {
             sleep(SPREAD_POLL).await;
         }
         Ok::<_, Failure>(())

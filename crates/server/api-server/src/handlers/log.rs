@@ -53,15 +53,11 @@ impl Page {
     }
 }
 
-pub async fn log(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::LogRequest,
-) -> Result<rpc::LogReply, Failure> {
+pub async fn log(caller: &Caller, request: rpc::LogRequest) -> Result<rpc::LogReply, Failure> {
     let (broker, began, start) = (caller.broker, Instant::now(), request.from.max(1));
     let form = if request.packed { Form::Packed } else { caller.form };
-    let end = executed(service, Seq(start)).await?;
-    let service = &service.with_permit(broker, Work::Lookup).await?;
+    let end = executed(&caller.service, Seq(start)).await?;
+    let service = &caller.with_permit(Work::Lookup).await?;
     let limit = request.limit.unwrap_or(LIMIT_DEFAULT).min(PAGE_ENTRIES_MAX) as usize;
     let reply = rpc::LogReply { entries: Vec::new(), next: start };
     // Most pages are far from full, so once it is made only its real size counts.
@@ -110,16 +106,15 @@ async fn entry(service: &Service, caller: &Caller, seq: Seq) -> Result<Option<rp
 }
 
 pub async fn transaction(
-    service: &Service,
     caller: &Caller,
     request: rpc::TransactionRequest,
 ) -> Result<rpc::TransactionReply, Failure> {
     let seq = Seq(request.seq);
     let not_found = || Code::NotFound.because(format_args!("this broker has no transaction {seq}"));
-    if seq == Seq(0) || seq > executed(service, seq).await? {
+    if seq == Seq(0) || seq > executed(&caller.service, seq).await? {
         return Err(not_found());
     }
-    let service = &service.with_permit(caller.broker, Work::Lookup).await?;
+    let service = &caller.with_permit(Work::Lookup).await?;
     let entry = entry(service, caller, seq).await?.ok_or_else(not_found)?;
     let LookupResult::HeaderOf(header) = service.look_up(Lookup::HeaderOf(seq)).await? else {
         wrong_reply_kind()
@@ -167,27 +162,19 @@ async fn find(service: &Service, reference: &Reference, min_seq: Seq) -> Result<
     }
 }
 
-pub async fn by_reference(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::ReferenceRequest,
-) -> Result<rpc::LogEntry, Failure> {
+pub async fn by_reference(caller: &Caller, request: rpc::ReferenceRequest) -> Result<rpc::LogEntry, Failure> {
     let reference = Reference::Stream(stream_id(caller.broker, request.stream)?, request.number);
-    let min_seq = executed(service, Seq(0)).await?;
-    let service = &service.with_permit(caller.broker, Work::Lookup).await?;
+    let min_seq = executed(&caller.service, Seq(0)).await?;
+    let service = &caller.with_permit(Work::Lookup).await?;
     let not_found = || Code::NotFound.because(format_args!("this stream has no number {}", request.number));
     let (seq, _) = find(service, &reference, min_seq).await?.ok_or_else(not_found)?;
     Ok(entry(service, caller, seq).await?.expect("a broker sees what was submitted with its key"))
 }
 
-pub async fn by_id(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::RequestLookup,
-) -> Result<rpc::RequestEntries, Failure> {
+pub async fn by_id(caller: &Caller, request: rpc::RequestLookup) -> Result<rpc::RequestEntries, Failure> {
     let reference = Reference::Id(caller.broker, request.id.parse()?);
-    let min_seq = executed(service, Seq(0)).await?;
-    let service = &service.with_permit(caller.broker, Work::Lookup).await?;
+    let min_seq = executed(&caller.service, Seq(0)).await?;
+    let service = &caller.with_permit(Work::Lookup).await?;
     let not_found = || Code::NotFound.because("no request of this broker with that id has been applied");
     let (mut from, through) = find(service, &reference, min_seq).await?.ok_or_else(not_found)?;
     let mut shown = Vec::new();

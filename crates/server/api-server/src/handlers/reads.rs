@@ -15,7 +15,7 @@ use super::status::header;
 use crate::{
     broker_quota::Work,
     caller::Caller,
-    service::{Service, stream_id, wrong_reply_kind},
+    service::{stream_id, wrong_reply_kind},
 };
 
 /// A resolver reads between two transactions, so a query must not keep it long.
@@ -28,11 +28,7 @@ pub fn not_carried(account: u32) -> Failure {
     Code::Forbidden.because(format_args!("this broker does not carry account {account}"))
 }
 
-pub async fn query(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::QueryRequest,
-) -> Result<rpc::QueryReply, Failure> {
+pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::QueryReply, Failure> {
     let broker = caller.broker;
     let most = if broker == BrokerId::VENUE { VENUE_QUERY_ACCOUNTS_MAX } else { QUERY_ACCOUNTS_MAX };
     if request.accounts.len() > most {
@@ -43,7 +39,7 @@ pub async fn query(
     distinct.sort_unstable();
     distinct.dedup();
     let work = if request.min_seq.is_some() { Work::Reading } else { Work::ReadingLatest };
-    let service = &service.with_permit(broker, work(request.accounts.len())).await?;
+    let service = &caller.with_permit(work(request.accounts.len())).await?;
     let read = service.read(Read::Accounts(distinct.clone()), request.min_seq.map(Seq));
     let balances_max = if broker == BrokerId::VENUE { QUERY_BALANCES_MAX } else { BROKER_QUERY_BALANCES_MAX };
     let too_large =
@@ -75,28 +71,19 @@ pub async fn query(
     Ok(rpc::QueryReply { seq: seq.0, accounts })
 }
 
-pub async fn stream(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::StreamRequest,
-) -> Result<rpc::StreamReply, Failure> {
+pub async fn stream(caller: &Caller, request: rpc::StreamRequest) -> Result<rpc::StreamReply, Failure> {
     let broker = caller.broker;
     let read = Read::Stream(stream_id(broker, request.name)?);
-    let service = service.with_permit(broker, Work::ReadingLatest(1)).await?;
+    let service = caller.with_permit(Work::ReadingLatest(1)).await?;
     let (_, ReadResult::Stream(next)) = service.read(read, None).await? else { wrong_reply_kind() };
     Ok(rpc::StreamReply { next })
 }
 
-pub async fn proof(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::ProofRequest,
-) -> Result<rpc::ProofReply, Failure> {
-    let broker = caller.broker;
+pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::ProofReply, Failure> {
     let rpc::ProofRequest { account, asset } = request;
-    let executed = service.overview().await?.progress.executed;
-    query(service, caller, rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0) }).await?;
-    let service = &service.with_permit(broker, PROOF_WORK).await?;
+    let executed = caller.service.overview().await?.progress.executed;
+    query(caller, rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0) }).await?;
+    let service = &caller.with_permit(PROOF_WORK).await?;
     let Reply::Path(batch, path) = service.call(Call::Prove(AccountId(account), AssetId(asset))).await?
     else {
         wrong_reply_kind()
@@ -122,17 +109,13 @@ pub async fn proof(
     })
 }
 
-pub async fn state(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::StateRequest,
-) -> Result<rpc::StateReply, Failure> {
+pub async fn state(caller: &Caller, request: rpc::StateRequest) -> Result<rpc::StateReply, Failure> {
     caller.require_venue()?;
     // A gateway that is cut off from the resolvers may not know that this key is revoked.
-    service.read(Read::Accounts(Vec::new()), Some(Seq(0))).await?;
+    caller.service.read(Read::Accounts(Vec::new()), Some(Seq(0))).await?;
     let cursor = (!request.cursor.is_empty()).then(|| postcard::from_bytes(&request.cursor)).transpose();
     let cursor = cursor.map_err(|_| Code::Malformed.because("field `cursor` is not from a reply"))?;
-    let Reply::State(page) = service.call(Call::State(cursor)).await? else { wrong_reply_kind() };
+    let Reply::State(page) = caller.service.call(Call::State(cursor)).await? else { wrong_reply_kind() };
     let encode = |next| postcard::to_stdvec(&next).expect("encoding into memory cannot fail").into();
     Ok(rpc::StateReply {
         restart: page.restart,

@@ -40,14 +40,11 @@ pub async fn executed(service: &Service, wanted: Seq) -> Result<Seq, Failure> {
     Ok(reached)
 }
 
-pub async fn status(
-    service: &Service,
-    caller: &Caller,
-    _: rpc::StatusRequest,
-) -> Result<rpc::StatusReply, Failure> {
+pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::StatusReply, Failure> {
     let broker = caller.broker;
-    let reached = timeout(READ_BARRIER_TIMEOUT, executed(service, Seq(0))).await.ok().and_then(Result::ok);
-    let service = &service.with_permit(broker, STATUS_WORK).await?;
+    let reached =
+        timeout(READ_BARRIER_TIMEOUT, executed(&caller.service, Seq(0))).await.ok().and_then(Result::ok);
+    let service = &caller.with_permit(STATUS_WORK).await?;
     let overview = service.overview().await?;
     let (progress, settled) = (&overview.progress, &overview.settled);
     let header = timeout(HEADER_WAIT_MAX, header(service, overview.rooted)).await.ok().and_then(Result::ok);
@@ -81,23 +78,18 @@ pub async fn status(
     })
 }
 
-pub async fn batch(
-    service: &Service,
-    caller: &Caller,
-    request: rpc::BatchRequest,
-) -> Result<rpc::Batch, Failure> {
-    let broker = caller.broker;
+pub async fn batch(caller: &Caller, request: rpc::BatchRequest) -> Result<rpc::Batch, Failure> {
     let number = BatchNumber(request.number);
-    let rooted = service.overview().await?.rooted;
-    let header = header(&service.with_permit(broker, Work::Lookup).await?, number).await?;
+    let rooted = caller.service.overview().await?.rooted;
+    let header = header(&caller.with_permit(Work::Lookup).await?, number).await?;
     if let Some(header) = header {
-        return Ok(describe(&header, &service.overview().await?.settled));
+        return Ok(describe(&header, &caller.service.overview().await?.settled));
     }
     // That one archive lacks it proves nothing, if that archive is behind or this side is cut off.
     if (1..=rooted.0).contains(&number.0) {
         return Err(Code::Unavailable.because("the archive that was asked is behind"));
     }
-    executed(service, Seq(u64::MAX)).await?;
+    executed(&caller.service, Seq(u64::MAX)).await?;
     Err(Code::NotFound.because(format_args!("batch {} has no header yet", number.0)))
 }
 

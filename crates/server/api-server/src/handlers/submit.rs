@@ -28,13 +28,8 @@ use crate::{
 const QUICK_TYPED_PARTS_MAX: usize = 1_024;
 const QUICK_PACKED_BYTES_MAX: usize = 256 << 10;
 
-/// A request that is checked, but for the transactions that install rules, each with its place.
-pub struct CheckedRequest {
-    submission: Submission,
-    installations: Vec<(usize, Transaction)>,
-    /// The highest feature level that it would set.
-    level: FeatureLevel,
-}
+/// A checked request, and the highest feature level that it would set.
+pub struct CheckedRequest(Submission, FeatureLevel);
 
 fn malformed(index: usize, fault: &Malformed) -> Failure {
     Code::Malformed.because(format_args!("txs[{index}]: {fault}"))
@@ -73,12 +68,12 @@ pub fn pack(
     if transactions.size_hint().0 > REQUEST_TRANSACTIONS_MAX {
         return Err(too_large());
     }
-    let (mut packer, mut installations) = (Packer::default(), Vec::new());
-    let mut level = FeatureLevel::FIRST;
+    let (mut packer, mut level) = (Packer::default(), FeatureLevel::FIRST);
     for (index, transaction) in transactions.enumerate() {
         let transaction = transaction.map_err(|fault| malformed(index, &fault))?;
         match transaction.operation {
-            Operation::InstallRule { .. } => installations.push((index, transaction.clone())),
+            // Checking a module takes long, and a broker's is refused below.
+            Operation::InstallRule { .. } if broker != BrokerId::VENUE => {}
             Operation::SetFeatureLevel { level: wanted } => level = level.max(wanted),
             _ => transaction.check().map_err(|fault| malformed(index, &fault))?,
         }
@@ -98,11 +93,7 @@ pub fn pack(
     if transactions.bytes().len() > REQUEST_BYTES_MAX {
         return Err(too_large());
     }
-    Ok(CheckedRequest {
-        submission: Submission { broker, key, reference, transactions, wants_legs: false },
-        installations,
-        level,
-    })
+    Ok(CheckedRequest(Submission { broker, key, reference, transactions, wants_legs: false }, level))
 }
 
 fn pack_message(writer: Writer, request: SubmitRequest) -> Result<CheckedRequest, Failure> {
@@ -123,12 +114,6 @@ fn pack_message(writer: Writer, request: SubmitRequest) -> Result<CheckedRequest
 
 fn unreadable(error: impl std::fmt::Display) -> Malformed {
     Malformed { field: None, problem: format!("cannot be decoded: {error}") }
-}
-
-fn validate(installations: &[(usize, Transaction)]) -> Result<(), Failure> {
-    installations
-        .iter()
-        .try_for_each(|(index, transaction)| transaction.check().map_err(|fault| malformed(*index, &fault)))
 }
 
 fn unpack(mut bytes: &[u8]) -> impl Iterator<Item = Result<Transaction, Malformed>> {
@@ -194,14 +179,11 @@ pub fn timing_headers(timing: Timing) -> [(&'static str, String); 2] {
     [("x-request-id", timing.id.to_string()), ("server-timing", stages)]
 }
 
-/// Checks what [`pack`] left over.
+/// Checks that every node is ready for it.
 pub async fn check(
     service: &Service,
-    CheckedRequest { submission, installations, level }: CheckedRequest,
+    CheckedRequest(submission, level): CheckedRequest,
 ) -> Result<Submission, Failure> {
-    if !installations.is_empty() {
-        service.quota(submission.broker).compute(move || validate(&installations)).await?;
-    }
     if level > FeatureLevel::FIRST {
         service.overview().await?.ensure_ready_for(level)?;
     }
@@ -271,14 +253,10 @@ pub async fn answer(
 }
 
 /// A submission that came as one gRPC call.
-pub async fn submit_message(
-    service: &Service,
-    caller: &Caller,
-    request: SubmitRequest,
-) -> Result<SubmitReply, Failure> {
+pub async fn submit_message(caller: &Caller, request: SubmitRequest) -> Result<SubmitReply, Failure> {
     let (is_dry_run, packed) = (request.dry_run(), !request.packed.is_empty());
     let decoded = caller.quota.memory.reserve(decoded_bytes(&request))?;
-    let submission = check_message(service, caller.writer()?, request).await?;
+    let submission = check_message(&caller.service, caller.writer()?, request).await?;
     drop(decoded);
-    Ok(answer(service, &caller.call.memory, submission, is_dry_run, packed).await?.0)
+    Ok(answer(&caller.service, &caller.memory, submission, is_dry_run, packed).await?.0)
 }

@@ -1,11 +1,10 @@
 //! The feed as server-sent events.
 
-use std::{convert::Infallible, io::Write};
+use std::{convert::Infallible, io::Write, sync::Arc};
 
 use axum::{
     Extension,
     body::Body,
-    extract::State,
     http::{HeaderMap, header},
     response::{IntoResponse, Response},
 };
@@ -16,7 +15,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::input::Parameters;
-use crate::{caller::Caller, error_response::ErrorResponse, handlers, service::Service};
+use crate::{caller::Caller, error_response::ErrorResponse, handlers};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -36,8 +35,7 @@ pub struct FeedParameters {
         description = "The last event that was received. The feed goes on after it, whatever `from` says.")),
     responses((status = OK, content_type = "text/event-stream", body = String)))]
 pub async fn feed_events(
-    State(service): State<Service>,
-    Extension(caller): Extension<Caller>,
+    Extension(caller): Extension<Arc<Caller>>,
     headers: HeaderMap,
     Parameters(start): Parameters<FeedParameters>,
 ) -> Result<Response, ErrorResponse> {
@@ -49,7 +47,7 @@ pub async fn feed_events(
             last.ok_or_else(malformed)?.saturating_add(1)
         }
     };
-    let batches = handlers::feed::open(&service, &caller, rpc::FeedRequest { from, packed: false });
+    let batches = handlers::feed::open(&caller, rpc::FeedRequest { from, packed: false });
     let body = batches.await?.map(|batch| Ok::<_, Infallible>(events(batch)));
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, Body::from_stream(body)).into_response())

@@ -1,6 +1,6 @@
 //! Reading requests. Whatever is wrong with one, the answer is an error in the API's own form.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use axum::{
     extract::{FromRequestParts, Path, Query, Request},
@@ -31,10 +31,10 @@ fn malformed(problem: impl fmt::Display) -> ErrorResponse {
 /// Reads a body in JSON, whatever its content type says. Such a call takes no parameters.
 pub async fn body<T: DeserializeOwned + Send + 'static>(
     request: &mut Request,
-) -> Result<(Caller, T), Failure> {
-    let caller: Caller =
+) -> Result<(Arc<Caller>, T), Failure> {
+    let caller: Arc<Caller> =
         request.extensions_mut().remove().expect("every call with a body has been authenticated");
-    let bytes = match body::read(request.body_mut(), MESSAGE_BYTES_MAX, &caller.call.memory).await {
+    let bytes = match body::read(request.body_mut(), MESSAGE_BYTES_MAX, &caller.memory).await {
         Ok(bytes) => bytes,
         Err(failure) => {
             body::discard(request.body_mut()).await;

@@ -7,7 +7,7 @@ pub mod snapshots;
 mod table;
 
 use axum::{
-    Extension, Json, Router,
+    Json, Router,
     body::Bytes,
     extract::{Request, State},
     http::{StatusCode, header::CONTENT_TYPE},
@@ -29,7 +29,7 @@ use crate::{
 use input::{Drafts, Whole};
 
 /// Those under `/v1` find their caller among the request's extensions.
-pub fn routes() -> Router<Service> {
+pub fn routes(service: Service) -> Router {
     let description = Description::openapi().merge_from(table::Description::openapi());
     let description = Bytes::from(description::refine(&description).to_string());
     table::routes()
@@ -42,7 +42,7 @@ pub fn routes() -> Router<Service> {
             (StatusCode::METHOD_NOT_ALLOWED, ErrorResponse(failure))
         })
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], description)))
-        .route("/metrics", get(metrics).layer(Extension(SharedMetrics::default())))
+        .route("/metrics", get(metrics).with_state((service, SharedMetrics::default())))
         .fallback(async || ErrorResponse(Code::NotFound.because("no such path; /openapi.json lists them")))
 }
 
@@ -64,16 +64,17 @@ struct SubmitBody {
 #[utoipa::path(post, path = "/v1/transactions", request_body = rpc::SubmitRequest,
     params(("Idempotency-Key" = Option<String>, Header, format = "uuid", description = "In place of `id` in the body.")),
     responses((status = OK, body = rpc::SubmitReply)))]
-async fn submit(service: State<Service>, mut request: Request) -> Result<impl IntoResponse, ErrorResponse> {
+async fn submit(mut request: Request) -> Result<impl IntoResponse, ErrorResponse> {
     let (caller, body) = input::body::<SubmitBody>(&mut request).await?;
     let place = (submit::id_of(body.id, request.headers())?, body.stream, body.first.map(|first| first.0));
     drop(request);
     let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
     let mut submission =
-        submit::check(&service, submit::pack(caller.writer()?, place, transactions)?).await?;
+        submit::check(&caller.service, submit::pack(caller.writer()?, place, transactions)?).await?;
     submission.wants_legs = body.legs == Some(true);
     let (reply, timing) =
-        submit::answer(&service, &caller.call.memory, submission, body.dry_run == Some(true), false).await?;
+        submit::answer(&caller.service, &caller.memory, submission, body.dry_run == Some(true), false)
+            .await?;
     Ok((timing.map(submit::timing_headers), Json(reply)))
 }
 
@@ -87,11 +88,11 @@ struct QueryBody {
 /// The balances of some accounts, all at one point of the sequence.
 #[utoipa::path(post, path = "/v1/query", request_body = rpc::QueryRequest,
     responses((status = OK, body = rpc::QueryReply)))]
-async fn query(service: State<Service>, mut request: Request) -> Answer<rpc::QueryReply> {
+async fn query(mut request: Request) -> Answer<rpc::QueryReply> {
     let (caller, body) = input::body::<QueryBody>(&mut request).await?;
     let accounts = body.accounts.into_iter().map(|account| account.0).collect();
     let request = rpc::QueryRequest { accounts, min_seq: body.min_seq.map(|seq| seq.0) };
-    Ok(Json(handlers::reads::query(&service, &caller, request).await?))
+    Ok(Json(handlers::reads::query(&caller, request).await?))
 }
 
 #[derive(Deserialize)]
@@ -104,7 +105,7 @@ struct KeyBody {
 
 /// For the venue: makes a key for a broker.
 #[utoipa::path(post, path = "/v1/keys", request_body = rpc::AddKeyRequest, responses((status = OK, body = rpc::Key)))]
-async fn add_key(service: State<Service>, mut request: Request) -> Answer<rpc::Key> {
+async fn add_key(mut request: Request) -> Answer<rpc::Key> {
     let (caller, body) = input::body::<KeyBody>(&mut request).await?;
     let request = rpc::AddKeyRequest {
         broker: body.broker.0,
@@ -112,13 +113,12 @@ async fn add_key(service: State<Service>, mut request: Request) -> Answer<rpc::K
         valid_for_seconds: body.valid_for_seconds.map(|seconds| seconds.0),
         ..Default::default()
     };
-    Ok(Json(handlers::keys::add_key(&service, &caller, request).await?))
+    Ok(Json(handlers::keys::add_key(&caller, request).await?))
 }
 
 /// Anyone may ask for this page, so however many do, it is made only now and then.
 async fn metrics(
-    State(service): State<Service>,
-    Extension(page): Extension<SharedMetrics>,
+    State((service, page)): State<(Service, SharedMetrics)>,
 ) -> Result<PrometheusPage, ErrorResponse> {
     let make_page = async move {
         let nodes = service.overview().await?.nodes;

@@ -1,7 +1,9 @@
 //! The routes that take no body. Each row makes a handler, its parameters, its description and its route, so those
 //! cannot disagree.
 
-use axum::{Extension, Json, Router, extract::State, routing};
+use std::sync::Arc;
+
+use axum::{Extension, Json, Router, routing};
 use keelhaul_api_types::*;
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
@@ -10,7 +12,7 @@ use super::{
     Answer,
     input::{Name, Parameters},
 };
-use crate::{caller::Caller, handlers, service::Service};
+use crate::{caller::Caller, handlers};
 
 /// A row is `name: method path (the path's parts) (the query's parameters) => handler(request) -> reply`.
 macro_rules! table {
@@ -36,12 +38,11 @@ macro_rules! table {
             $(#[$($about)*])*
             #[utoipa::path($method, path = $path, params(Parts, Query), responses((status = OK, body = $reply)))]
             pub async fn $name(
-                State(service): State<Service>,
-                Extension(caller): Extension<Caller>,
+                Extension(caller): Extension<Arc<Caller>>,
                 Parameters(Query { $($parameter),* }): Parameters<Query>,
                 Name(Parts { $($part),* }): Name<Parts>,
             ) -> Answer<$reply> {
-                Ok(Json(handlers::$module::$handler(&service, &caller, $request).await?))
+                Ok(Json(handlers::$module::$handler(&caller, $request).await?))
             }
         })*
 
@@ -49,7 +50,7 @@ macro_rules! table {
         #[openapi(paths($($name::$name),*))]
         pub struct Description;
 
-        pub fn routes() -> Router<Service> {
+        pub fn routes() -> Router {
             Router::new()$(.route($path, routing::$method($name::$name)))*
         }
     };
