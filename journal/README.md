@@ -61,7 +61,6 @@ If you read only a few, read these, in this order:
 - [Resending safely](resending-safely.md)
 - [Five million ids](five-million-ids.md)
 - [A late request goes twice](a-late-request-goes-twice.md)
-- [A gateway that lags](retired/a-gateway-that-lags.md) (deleted)
 - [Admission by measurement](admission-by-measurement.md)
 
 **Security**
@@ -81,7 +80,6 @@ If you read only a few, read these, in this order:
 - [The store is the backup](the-store-is-the-backup.md)
 - [Recovering into a new backup](recovering-into-a-new-backup.md)
 - [One way to mend an archive, and a backup that is checked](one-way-to-mend.md)
-- [An archive falls back when nobody can mend it](retired/falling-back.md) (deleted)
 - [A day's backlog](a-days-backlog.md)
 - [Background work yields, and a brake bounds it](background-work.md)
 
@@ -110,6 +108,7 @@ If you read only a few, read these, in this order:
 - [One thread for a role and all its links](the-runtime.md)
 - [What health means](what-health-means.md)
 - [Pinning the formats](pinning-formats.md)
+- [One way to do each thing](one-way-to-do-each-thing.md)
 - [Leaving no process behind](leaving-no-process-behind.md)
 - [Killing nodes from the console](killing-nodes-from-the-console.md)
 
@@ -137,6 +136,14 @@ If you read only a few, read these, in this order:
 - [The first run of version 0.2 on the reference cluster](first-reference-run.md) (overtaken)
 - [The last run of version 0.2 on the reference cluster](last-reference-run.md)
 - [The first version's independent check](first-independent-check.md)
+
+**Designs that are gone**
+
+- [A gateway that lags](retired/a-gateway-that-lags.md)
+- [An archive falls back when nobody can mend it](retired/falling-back.md)
+- [Brokers' shares](retired/brokers-shares.md)
+- [Overload by Little's law](retired/overload-by-littles-law.md)
+- [Telling overload from a stall](retired/telling-overload-from-a-stall.md)
 
 ## Reading an entry
 
@@ -187,9 +194,3 @@ From the OP Stack's derivation specification and batcher, and Arbitrum Nitro's b
 - **Changed: roots go ahead of data.** A rollup posts data first and roots later. Our traffic outruns the ledger more than
   tenfold at the peak, so headers jump the queue and bind the venue at once.
 - **Left: interactive fraud proofs.** A referee that re-executes is enough where the referee is not a contract.
-
-**Designs that are gone**
-
-- [Brokers' shares](retired/brokers-shares.md)
-- [Overload by Little's law](retired/overload-by-littles-law.md)
-- [Telling overload from a stall](retired/telling-overload-from-a-stall.md)
