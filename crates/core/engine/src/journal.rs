@@ -1,7 +1,7 @@
 //! What executed transactions did, in order, until it is packed into the blocks of their entries.
 //!
 //! The journal holds only the outcome of each transaction and the changes of those that succeeded. It does not
-//! show how they were executed, so every resolver packs the same bytes, whatever its waves and workers were.
+//! show how they were executed, so every resolver packs the same bytes, whatever its steps and workers were.
 
 use std::ops::Range;
 
@@ -94,7 +94,7 @@ pub(crate) struct Packers {
     new_entries: Vec<(u32, i32)>,
 }
 
-/// RunPolicy that are being packed.
+/// Runs that are being packed.
 pub(crate) struct Packing<'a> {
     journal: &'a Journal,
     pieces: Vec<(Piece, Executed)>,

@@ -23,7 +23,10 @@ use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, HostCall, Verdict};
 use keelhaul_state::State;
 
-use crate::verdicts::{TraceView, Verdicts};
+use crate::{
+    traces::{Cursor, Traces},
+    verdicts::BUDGET,
+};
 
 #[derive(Clone, Copy)]
 struct Version {
@@ -56,6 +59,7 @@ pub(crate) struct Call {
 /// A walk ahead of the serial pass.
 pub(crate) struct Walk<'a> {
     pub state: &'a State,
+    pub traces: &'a Traces,
     /// The transactions from the first that is not executed, and that one's number.
     pub transactions: &'a [Transaction],
     pub first: Seq,
@@ -66,41 +70,46 @@ pub(crate) struct Walk<'a> {
 
 impl Walk<'_> {
     /// Finds the calls that can run side by side, which are those before the next link of the chain.
-    pub fn find_calls(&self, verdicts: Verdicts<'_>, budget: u64) -> (Versions, Vec<Call>) {
-        self.walk(verdicts, budget, false)
+    pub fn find_calls(&self) -> (Versions, Vec<Call>) {
+        self.walk(None, BUDGET)
     }
 
-    /// RunPolicy the next links of the chain, until it has spent `budget`.
-    pub fn run_chain(&self, verdicts: Verdicts<'_>, budget: u64) -> Vec<Call> {
+    /// Runs the next links of the chain, until it has spent `budget`.
+    pub fn run_chain(&self, runner: &mut Runner, budget: u64) -> Vec<Call> {
         if self.contended.is_empty() {
             return Vec::new();
         }
         // It passes the calls that are being run meanwhile, and goes as far again.
-        let (_, mut calls) = Self { calls_max: 2 * self.calls_max, ..*self }.walk(verdicts, budget, true);
+        let (_, mut calls) = Self { calls_max: 2 * self.calls_max, ..*self }.walk(Some(runner), budget);
         calls.retain(|call| call.exact_reads.is_some());
         calls
     }
 
-    /// Goes through the legs and lists the calls. At a link of the chain it stops, unless it `runs_chain`.
-    fn walk(&self, verdicts: Verdicts<'_>, budget: u64, runs_chain: bool) -> (Versions, Vec<Call>) {
+    /// Goes through the legs and lists the calls. At a link of the chain it stops, unless it has a `runner` for it.
+    fn walk(&self, runner: Option<&mut Runner>, budget: u64) -> (Versions, Vec<Call>) {
         let mut view = PredictedState::new(self.state, Cow::Owned(Versions::default()), usize::MAX);
-        let mut finder = CallFinder { verdicts, seq: self.first, calls: Vec::new(), runs_now: false };
+        let mut finder = CallFinder {
+            cursor: self.traces.cursor(),
+            runner,
+            seq: self.first,
+            calls: Vec::new(),
+            is_link: false,
+            spent: 0,
+        };
         for transaction in self.transactions {
             let movements = transaction.movements().iter();
             let charged = movements.filter_map(|movement| charged_balances(self.state, movement)).flatten();
-            let is_link = charged.clone().any(|key| self.contended.contains(&key));
+            finder.is_link = charged.clone().any(|key| self.contended.contains(&key));
             let calls_before = finder.calls.len();
-            finder.runs_now = is_link && runs_chain;
-            finder.verdicts.begin(finder.seq);
             execute(transaction, &mut view, &mut finder);
             if finder.calls[calls_before..].iter().any(|call| call.trace.is_none()) {
-                if is_link && !runs_chain {
+                if finder.is_link && finder.runner.is_none() {
                     finder.calls.truncate(calls_before);
                     break;
                 }
                 charged.for_each(|key| view.push(key, Version { is_estimate: true, ..view.version(key) }));
             }
-            if finder.calls.len() >= self.calls_max || finder.verdicts.spent > budget {
+            if finder.calls.len() >= self.calls_max || finder.spent > budget {
                 break;
             }
             finder.seq.0 += 1;
@@ -128,7 +137,7 @@ fn charged_balances(state: &State, movement: &Movement) -> Option<[Key; 2]> {
 }
 
 impl Call {
-    /// RunPolicy the rule on what the state is expected to be at its turn, and returns what that cost.
+    /// Runs the rule on what the state is expected to be at its turn, and returns what that cost.
     pub fn run(&mut self, state: &State, versions: &Versions, runner: &mut Runner) -> u64 {
         let view = PredictedState::new(state, Cow::Borrowed(versions), self.versions);
         let mut read_set = ReadSet::new();
@@ -184,8 +193,6 @@ impl<'a> PredictedState<'a> {
     }
 }
 
-impl TraceView for PredictedState<'_> {}
-
 impl View for PredictedState<'_> {
     keelhaul_clearing::read_records_from!(state);
 
@@ -218,23 +225,27 @@ impl View for PredictedState<'_> {
 
 /// Lists the calls that have no valid trace, and guesses their verdicts.
 struct CallFinder<'a> {
-    verdicts: Verdicts<'a>,
+    cursor: Cursor<'a>,
+    runner: Option<&'a mut Runner>,
     seq: Seq,
     calls: Vec<Call>,
-    /// Whether the present transaction's calls are run instead, because others will read what they charge.
-    runs_now: bool,
+    /// Whether others will read what the present transaction's calls charge, so that the runner runs them instead.
+    is_link: bool,
+    spent: u64,
 }
 
 impl Rules<PredictedState<'_>> for CallFinder<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &PredictedState<'_>) -> Verdict {
-        if let (Some((verdict, _)), _) = self.verdicts.find_valid_trace(rule, arguments, view) {
+        if let (Some((verdict, _)), _) =
+            self.cursor.find_valid(self.seq, rule, arguments, view, &mut self.spent)
+        {
             return verdict;
         }
         let versions = view.versions.all.len();
         let mut call =
             Call { seq: self.seq, rule, arguments: *arguments, versions, exact_reads: None, trace: None };
-        if self.runs_now {
-            self.verdicts.spent += call.run(view.state, &view.versions, self.verdicts.runner);
+        if let Some(runner) = self.runner.as_mut().filter(|_| self.is_link) {
+            self.spent += call.run(view.state, &view.versions, runner);
         }
         let verdict = call.trace.as_ref().map_or(Verdict::Charge(0), |trace| trace.verdict);
         self.calls.push(call);

@@ -2,15 +2,21 @@
 
 use std::collections::{BTreeMap, VecDeque, vec_deque};
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{RuleId, Seq, View};
 use keelhaul_protocol::speculation::{PackedTraces, Trace, TraceReader};
+use keelhaul_rules::{Arguments, Verdict};
+
+use crate::{
+    conflict::{Conflict, find_conflict},
+    verdicts::{LOOKUP_COST, Source},
+};
 
 type BySeq = BTreeMap<Seq, Vec<Trace>>;
 
 /// Traces that wait for their turn. One that is missing or useless costs time, and never changes a result.
 #[derive(Default)]
 pub struct Traces {
-    /// Whole chunks in sequence order. They stay packed, so that the worker which validates a trace decodes it.
+    /// Whole chunks in sequence order. They stay packed, until a trace is validated.
     in_order: VecDeque<PackedTraces>,
     /// Executors' traces that came in any order.
     filed: BySeq,
@@ -38,10 +44,6 @@ impl Traces {
         self.local.entry(trace.seq).or_default().push(trace);
     }
 
-    pub(crate) fn local(&self, seq: Seq) -> &[Trace] {
-        self.local.get(&seq).map_or(&[], Vec::as_slice)
-    }
-
     /// Drops the traces that no transaction after `executed` can use.
     pub fn release(&mut self, executed: Seq) {
         while self.in_order.pop_front_if(|chunk| chunk.last() <= executed).is_some() {}
@@ -54,6 +56,7 @@ impl Traces {
 
     pub(crate) fn cursor(&self) -> Cursor<'_> {
         Cursor {
+            traces: self,
             chunks: self.in_order.iter(),
             reader: TraceReader::default(),
             found: Vec::new(),
@@ -64,6 +67,7 @@ impl Traces {
 
 /// Finds the admitted traces of one transaction after another, and decodes no others.
 pub(crate) struct Cursor<'a> {
+    traces: &'a Traces,
     chunks: vec_deque::Iter<'a, PackedTraces>,
     reader: TraceReader<'a>,
     /// The traces of the transaction `seq`, which was asked for last.
@@ -72,8 +76,35 @@ pub(crate) struct Cursor<'a> {
 }
 
 impl Cursor<'_> {
-    /// The traces of a transaction, which must not come before the last one asked for.
-    pub fn seek(&mut self, seq: Seq) -> &[Trace] {
+    /// The verdict and cost in a valid trace of a call, if there is one, and what became of the executors' traces.
+    /// The work of validating them is added to `spent`.
+    pub fn find_valid(
+        &mut self,
+        seq: Seq,
+        rule: RuleId,
+        arguments: &Arguments,
+        view: &impl View,
+        spent: &mut u64,
+    ) -> (Option<(Verdict, u64)>, Source) {
+        let mut validate = |trace: &Trace| {
+            *spent += LOOKUP_COST * trace.read_set.len() as u64;
+            find_conflict(trace, rule, arguments, view)
+        };
+        let (traces, mut source) = (self.traces, Source::Untraced);
+        for trace in traces.filed(seq).iter().rev().chain(self.seek(seq)) {
+            match validate(trace) {
+                None => return (Some((trace.verdict, trace.cost)), Source::Validated),
+                // It is probably the trace of another member of the group, so an earlier conflict says more.
+                Some(Conflict::Arguments) if source != Source::Untraced => {}
+                Some(conflict) => source = Source::Rerun(conflict),
+            }
+        }
+        let local = traces.local.get(&seq).into_iter().flatten().rev().find(|it| validate(it).is_none());
+        (local.map(|trace| (trace.verdict, trace.cost)), source)
+    }
+
+    /// The admitted traces of a transaction, which must not come before the last one asked for.
+    fn seek(&mut self, seq: Seq) -> &[Trace] {
         if seq != self.seq {
             self.seq = seq;
             self.found.clear();

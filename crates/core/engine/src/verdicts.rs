@@ -1,18 +1,20 @@
 //! Where a rule's verdict comes from: a valid trace if there is one, and otherwise running the rule.
 
 use keelhaul_clearing::{AssetId, RuleId, Rules, Seq, View, answer};
-use keelhaul_protocol::speculation::Trace;
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Run, Verdict};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    conflict::{Conflict, find_conflict},
+    conflict::Conflict,
     traces::{Cursor, Traces},
 };
 
 /// A call that costs this much, some 25 µs, takes long enough to be worth waking another core for.
 const COSTLY: u64 = 100_000;
+/// What one thread may spend on rules and other slow work in one step, in a rule's instructions: about a
+/// millisecond. The transaction that passes it is finished first.
+pub(crate) const BUDGET: u64 = 4_000_000;
 /// What it costs to look at one account or to answer one question, counted in a rule's instructions.
 pub(crate) const LOOKUP_COST: u64 = 100;
 
@@ -59,33 +61,16 @@ impl LatestCosts {
     }
 }
 
-/// Which rules to run when there is no valid trace. A transaction that needs any other is *deferred* to a later pass.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum RunPolicy {
-    /// Every one.
-    All,
-    /// Those that are expected to be cheap.
-    Cheap,
-    /// Those that are expected to be cheap and that nobody has traced. On a snapshot, a conflict may only mean that
-    /// the trace is newer than the snapshot is.
-    CheapAndUntraced,
-}
-
-/// A view that traces can be validated on.
-pub(crate) trait TraceView: View {
-    /// Tells it of the trace that is about to be validated, in case it has no balances of its own to answer from.
-    fn expect(&self, _trace: &Trace) {}
-}
-
 /// Gives verdicts to one transaction after another.
 pub(crate) struct Verdicts<'a> {
-    traces: &'a Traces,
     cursor: Cursor<'a>,
     costs: &'a LatestCosts,
-    pub runner: &'a mut Runner,
+    runner: &'a mut Runner,
     calls: &'a mut Vec<RuleCall>,
-    seq: Seq,
-    pub policy: RunPolicy,
+    /// The present transaction.
+    pub seq: Seq,
+    /// The last transaction whose costly rules may be run. A later one that needs any is *deferred* to the next pass.
+    runs_through: Seq,
     /// Whether this transaction was denied only because its rule may not run now. Like any denied transaction it
     /// has changed nothing, and its outcome must be thrown away.
     pub is_deferred: bool,
@@ -99,59 +84,19 @@ impl<'a> Verdicts<'a> {
         costs: &'a LatestCosts,
         runner: &'a mut Runner,
         calls: &'a mut Vec<RuleCall>,
-        policy: RunPolicy,
+        runs_through: Seq,
     ) -> Self {
         let cursor = traces.cursor();
-        Self { traces, cursor, costs, runner, calls, seq: Seq(0), policy, is_deferred: false, spent: 0 }
-    }
-
-    /// Turns to a later transaction.
-    #[inline]
-    pub fn begin(&mut self, seq: Seq) {
-        self.seq = seq;
-        self.is_deferred = false;
-    }
-
-    /// The verdict and cost in a valid trace of this call, if there is one, and what became of the executors' traces.
-    pub fn find_valid_trace(
-        &mut self,
-        rule: RuleId,
-        arguments: &Arguments,
-        view: &impl TraceView,
-    ) -> (Option<(Verdict, u64)>, Source) {
-        let mut validate = |trace: &Trace| {
-            self.spent += LOOKUP_COST * trace.read_set.len() as u64;
-            view.expect(trace);
-            find_conflict(trace, rule, arguments, view)
-        };
-        let mut source = Source::Untraced;
-        for trace in self.traces.filed(self.seq).iter().rev().chain(self.cursor.seek(self.seq)) {
-            match validate(trace) {
-                None => return (Some((trace.verdict, trace.cost)), Source::Validated),
-                // It is probably the trace of another member of the group, so an earlier conflict says more.
-                Some(Conflict::Arguments) if source != Source::Untraced => {}
-                Some(conflict) => source = Source::Rerun(conflict),
-            }
-        }
-        let local = self.traces.local(self.seq).iter().rev().find(|trace| validate(trace).is_none());
-        (local.map(|trace| (trace.verdict, trace.cost)), source)
-    }
-
-    fn may_run(&self, rule: RuleId, arguments: &Arguments, source: Source) -> bool {
-        match self.policy {
-            RunPolicy::All => true,
-            RunPolicy::CheapAndUntraced if source != Source::Untraced => false,
-            RunPolicy::Cheap | RunPolicy::CheapAndUntraced => !self.costs.is_costly(rule, arguments),
-        }
+        Self { cursor, costs, runner, calls, seq: Seq(0), runs_through, is_deferred: false, spent: 0 }
     }
 }
 
-impl<V: TraceView> Rules<V> for Verdicts<'_> {
+impl<V: View> Rules<V> for Verdicts<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
-        let (traced, source) = self.find_valid_trace(rule, arguments, view);
+        let (traced, source) = self.cursor.find_valid(self.seq, rule, arguments, view, &mut self.spent);
         let (verdict, cost) = match traced {
             Some(traced) => traced,
-            None if self.may_run(rule, arguments, source) => {
+            None if self.seq <= self.runs_through || !self.costs.is_costly(rule, arguments) => {
                 let module = view.rule(rule).expect("an asset's rule is installed");
                 let run = self.runner.run(rule.0, module, arguments, &mut |asked| Some(answer(view, asked)));
                 self.spent += run.cost;

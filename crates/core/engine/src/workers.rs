@@ -24,12 +24,29 @@ const SPIN_MAX: Duration = Duration::from_millis(1);
 const PAUSES: u32 = 32;
 
 /// Work that the engine's caller hands to whichever worker is free.
-pub type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
+pub struct Job<'a> {
+    pub(crate) size: usize,
+    work: Box<dyn FnOnce() + Send + 'a>,
+}
+
+impl<'a> Job<'a> {
+    /// A job that deals with about `size` transactions.
+    pub fn new(size: usize, work: impl FnOnce() + Send + 'a) -> Self {
+        Self { size, work: Box::new(work) }
+    }
+
+    /// Does it on this thread.
+    pub fn run(self) {
+        (self.work)();
+    }
+}
 
 /// A fixed number of workers, of which the calling thread is one.
 pub struct Workers {
     count: NonZero<usize>,
     scheduler: Scheduler,
+    /// Work on fewer transactions than this is done sooner on one thread than the others can be woken.
+    pub size_min: usize,
 }
 
 enum Scheduler {
@@ -43,12 +60,12 @@ impl Workers {
     pub fn threads(count: NonZero<usize>) -> std::io::Result<Self> {
         let builder = ThreadPoolBuilder::new().num_threads(count.get()).use_current_thread();
         let pool = builder.thread_name(|index| format!("engine-{index}")).build();
-        Ok(Self { count, scheduler: Scheduler::Threads(pool.map_err(std::io::Error::other)?) })
+        Ok(Self { count, scheduler: Scheduler::Threads(pool.map_err(std::io::Error::other)?), size_min: 1 })
     }
 
     /// Workers that take turns on the calling thread, in an order that `seed` decides.
     pub fn simulated(count: NonZero<usize>, seed: u64) -> Self {
-        Self { count, scheduler: Scheduler::Simulated(SmallRng::seed_from_u64(seed)) }
+        Self { count, scheduler: Scheduler::Simulated(SmallRng::seed_from_u64(seed)), size_min: 1 }
     }
 
     /// How many there are.
@@ -56,34 +73,36 @@ impl Workers {
         self.count.get()
     }
 
-    /// Does `work` on every task.
-    pub fn for_each<T: Send>(&mut self, tasks: impl Iterator<Item = T>, work: impl Fn(T) + Sync) {
-        self.for_each_with(&mut vec![(); self.count()], tasks, |(), task| work(task));
+    /// Whether work on this many transactions is shared out.
+    pub fn pay_for(&self, size: usize) -> bool {
+        size >= self.size_min && self.count() > 1
     }
 
-    /// Does `work` on every task, with the use of one of `locals`, which has an element for each worker.
-    pub(crate) fn for_each_with<L: Send, T: Send>(
+    /// Does `work` on every task. Together they deal with `size` transactions.
+    pub fn for_each<T: Send>(
         &mut self,
-        locals: &mut [L],
-        mut tasks: impl Iterator<Item = T>,
-        work: impl Fn(&mut L, T) + Sync,
+        size: usize,
+        tasks: impl Iterator<Item = T>,
+        work: impl Fn(T) + Sync,
     ) {
-        let first = tasks.next();
-        self.run_alongside(locals, tasks, &work, |local| {
-            first.into_iter().for_each(|task| work(local, task))
-        });
+        self.run_alongside(size, &mut vec![(); self.count()], tasks, |(), task| work(task), |()| ());
     }
 
     /// Does `own` on the calling thread, while the others do `work` on every task. Then it helps with what is left.
-    /// Tasks are begun in order, so the longest should come first.
+    /// Each worker has the use of one of the `locals`. Tasks are begun in order, so the longest should come first.
     pub(crate) fn run_alongside<L: Send, T: Send, R>(
         &mut self,
+        size: usize,
         locals: &mut [L],
         tasks: impl Iterator<Item = T>,
         work: impl Fn(&mut L, T) + Sync,
         own: impl FnOnce(&mut L) -> R,
     ) -> R {
         assert_eq!(locals.len(), self.count(), "each worker has a local of its own");
+        if !self.pay_for(size) {
+            tasks.for_each(|task| work(&mut locals[0], task));
+            return own(&mut locals[0]);
+        }
         match &mut self.scheduler {
             Scheduler::Threads(pool) => fork_join(pool, locals, tasks, work, own),
             Scheduler::Simulated(random) => {

@@ -25,17 +25,22 @@ pub enum Submitter {
 
 impl Submitter {
     /// Decodes and checks all of a request. This is nearly all the work of authorizing it, and needs no state.
-    pub fn of(request: &Request) -> Self {
+    /// Each transaction that it decodes is given to `keep`.
+    pub fn of(request: &Request, keep: impl FnMut(Transaction)) -> Self {
         match request {
             Request::Submit { reference, transactions } => {
-                Self::of_transactions(reference.as_ref().map(Reference::broker), transactions)
+                Self::of_transactions(reference.as_ref().map(Reference::broker), transactions, keep)
             }
             Request::SetKey(_) => Self::Broker(BrokerId::VENUE),
             Request::Unauthorized => Self::Nobody,
         }
     }
 
-    fn of_transactions(mut named: Option<BrokerId>, transactions: &Packed<Transaction>) -> Self {
+    fn of_transactions(
+        mut named: Option<BrokerId>,
+        transactions: &Packed<Transaction>,
+        mut keep: impl FnMut(Transaction),
+    ) -> Self {
         let is_well_formed = (1..=REQUEST_TRANSACTIONS_MAX).contains(&transactions.len())
             && transactions.decodes_all(|transaction| {
                 if *named.get_or_insert(transaction.by) != transaction.by
@@ -43,7 +48,9 @@ impl Submitter {
                 {
                     named = Some(BrokerId::VENUE);
                 }
-                transaction.check().is_ok()
+                let is_valid = transaction.check().is_ok();
+                keep(transaction);
+                is_valid
             });
         match named {
             Some(broker) if is_well_formed => Self::Broker(broker),

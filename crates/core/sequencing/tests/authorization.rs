@@ -27,7 +27,7 @@ impl Venue {
         let index = self.registry.position().index;
         let channel =
             Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
-        let submitters = [Submitter::of(&request)];
+        let submitters = [Submitter::of(&request, drop)];
         let mut bundle =
             Bundle { channel, number: index.0, requests: vec![request], time: self.time, key_proofs };
         Authorizer::new(keys.into()).authorize(&mut bundle, &submitters, &self.registry);

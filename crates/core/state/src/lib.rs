@@ -20,7 +20,6 @@ pub use catalog::Catalog;
 pub use coalescer::WriteCoalescer;
 pub use commitment::{BalanceProof, Commitment, Hash, PartitionPath, genesis_root, state_root};
 pub use page_table::PREFETCH_BATCH;
-pub use prefetch::{Prefetcher, prefetch};
 pub use recording::{Recording, Sink};
 pub use serial::Serial;
 pub use state::State;

@@ -85,7 +85,7 @@ impl PageTable {
 
     /// Starts loading the entry that points to an account's page.
     #[inline]
-    pub fn prefetch_directory(&self, account: AccountId) {
+    fn prefetch_directory(&self, account: AccountId) {
         if let Some(directory) = self.directory(account) {
             prefetch(&raw const directory[Path::of(account).page]);
         }

@@ -101,11 +101,6 @@ impl State {
         self.accounts.prefetch_balances(balances);
     }
 
-    #[inline]
-    pub(crate) fn prefetch_directory(&self, account: AccountId) {
-        self.accounts.prefetch_directory(account);
-    }
-
     /// Starts loading a batch of accounts that are about to be read whole.
     pub(crate) fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
         let slots = accounts.filter_map(|account| self.slot(account));
@@ -147,18 +142,6 @@ impl State {
             .chain([Write::Date(self.catalog.date()), Write::DateLimit(self.catalog.date_limit())])
             .chain(rules)
             .chain(assets)
-    }
-
-    /// Writes that rebuild the accounts' records and authorities, and none of their balances.
-    pub fn account_record_writes(&self) -> impl Iterator<Item = Write> {
-        let accounts = self.accounts.open(0..PARTITIONS);
-        let records = accounts
-            .filter_map(|(first, slot)| Some(Write::Accounts { first, count: 1, record: slot.record? }));
-        records.chain(self.authorities.iter().map(|(&(account, broker), &record)| Write::Authority {
-            account,
-            broker,
-            record: Some(Box::new(record)),
-        }))
     }
 
     /// Writes that rebuild a partition's accounts. Each account's writes begin with its record.

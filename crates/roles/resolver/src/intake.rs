@@ -6,20 +6,23 @@
 
 use std::collections::VecDeque;
 
-use keelhaul_engine::{Job, WAVE_MAX};
+use keelhaul_clearing::Transaction;
+use keelhaul_engine::{Job, STEP_MAX};
 use keelhaul_protocol::{
     Time,
+    api::REQUEST_TRANSACTIONS_MAX,
     chain::{Fork, Link},
     keys::Keyring,
     log::{Command, LogEntry, LogIndex, Request},
+    results::Disposition,
     timing::LogLimiter,
 };
-use keelhaul_sequencing::{Authorizer, Registry, Submitter};
+use keelhaul_sequencing::{Admitted, Authorizer, Registry, Submitter};
 
 use crate::entry::Entry;
 
-/// How much is examined in one round of jobs. It is more than a wave, so that execution does not run dry.
-const ROUND_WEIGHT: usize = WAVE_MAX * 3 / 2;
+/// How much is examined in one round of jobs. It is more than a step executes, so that execution does not run dry.
+const ROUND_WEIGHT: usize = STEP_MAX * 3 / 2;
 /// About so much is examined by one worker in one go.
 const JOB_WEIGHT: usize = 1024;
 /// Admitting a request takes about as long as the serial pass does over so many transactions.
@@ -44,6 +47,16 @@ struct Waiting {
     weight: usize,
     /// Once it is examined, who could have made each request.
     submitters: Vec<Submitter>,
+    /// And each request's transactions.
+    decoded: Vec<Vec<Transaction>>,
+}
+
+/// What a round of jobs admitted.
+#[derive(Default)]
+pub(crate) struct Taken {
+    pub entries: Vec<Entry>,
+    /// The transactions of each of their requests that was given sequence numbers.
+    pub transactions: Vec<Vec<Transaction>>,
 }
 
 struct KeyCheck {
@@ -62,9 +75,10 @@ impl Intake {
     /// Takes entries that follow [`Self::last`].
     pub fn push(&mut self, entries: Vec<(LogIndex, LogEntry)>) {
         for (index, LogEntry { link, command }) in entries {
-            let (weight, submitters) = (weight(&command), vec![Submitter::Nobody; requests(&command).len()]);
+            let (weight, count) = (weight(&command), requests(&command).len());
+            let (submitters, decoded) = (vec![Submitter::Nobody; count], vec![Vec::new(); count]);
             self.weight += weight;
-            self.received.push_back(Waiting { index, link, command, weight, submitters });
+            self.received.push_back(Waiting { index, link, command, weight, submitters, decoded });
         }
     }
 
@@ -92,28 +106,27 @@ impl Intake {
     pub fn jobs<'a>(
         &'a mut self,
         registry: &'a mut Registry,
-        admitted: &'a mut Vec<Entry>,
+        taken: &'a mut Taken,
         now: Time,
     ) -> Vec<Job<'a>> {
-        let mut jobs: Vec<Job> = Vec::new();
+        let mut jobs = Vec::new();
         let (examined, key_check) = (std::mem::take(&mut self.examined), &mut self.key_check);
-        let fork = &mut self.fork;
-        if !examined.is_empty() {
-            self.weight -= examined.iter().map(|entry| entry.weight).sum::<usize>();
-            jobs.push(Box::new(move || {
-                for Waiting { index, link, command, submitters, .. } in examined {
-                    // A block may have brought the entry meanwhile.
-                    if index == registry.position().index.next() {
-                        let command = key_check.authorize(command, &submitters, registry, now);
-                        let link = link.unwrap_or(Link::unchanged(registry.position().hash));
-                        match Entry::admit(registry, index, link, command) {
-                            Ok(entry) => admitted.push(entry),
-                            Err(found) => *fork = Some(found),
-                        }
+        let (fork, weight) = (&mut self.fork, examined.iter().map(|entry| entry.weight).sum());
+        self.weight -= weight;
+        let admit = move || {
+            for Waiting { index, link, command, submitters, decoded, .. } in examined {
+                // A block may have brought the entry meanwhile.
+                if index == registry.position().index.next() {
+                    let command = key_check.authorize(command, &submitters, registry, now);
+                    let link = link.unwrap_or(Link::unchanged(registry.position().hash));
+                    match Entry::admit(registry, index, link, command) {
+                        Ok(entry) => taken.push(entry, decoded),
+                        Err(found) => *fork = Some(found),
                     }
                 }
-            }));
-        }
+            }
+        };
+        jobs.extend((weight > 0).then(|| Job::new(weight, admit)));
         let mut round_weight = 0;
         while round_weight < ROUND_WEIGHT
             && let Some(entry) = self.received.pop_front()
@@ -121,16 +134,31 @@ impl Intake {
             round_weight += entry.weight;
             self.examined.push(entry);
         }
-        for Waiting { command, weight, submitters, .. } in &mut self.examined {
-            let length = (submitters.len() * JOB_WEIGHT / *weight).max(1);
-            for (requests, submitters) in requests(command).chunks(length).zip(submitters.chunks_mut(length))
-            {
-                jobs.push(Box::new(move || {
-                    requests.iter().zip(submitters).for_each(|(request, it)| *it = Submitter::of(request));
+        for Waiting { command, weight, submitters, decoded, .. } in &mut self.examined {
+            let (count, weight) = (submitters.len(), *weight);
+            let length = (count * JOB_WEIGHT / weight).max(1);
+            let found = submitters.chunks_mut(length).zip(decoded.chunks_mut(length));
+            for (requests, (submitters, decoded)) in requests(command).chunks(length).zip(found) {
+                jobs.push(Job::new(weight * requests.len() / count, move || {
+                    for ((request, submitter), decoded) in requests.iter().zip(submitters).zip(decoded) {
+                        decoded.reserve_exact(length_of(request));
+                        *submitter = Submitter::of(request, |transaction| decoded.push(transaction));
+                    }
                 }));
             }
         }
         jobs
+    }
+}
+
+impl Taken {
+    fn push(&mut self, entry: Entry, decoded: Vec<Vec<Transaction>>) {
+        if let Admitted::Bundle(dispositions) = &entry.admitted {
+            let is_sequenced = |(_, it): &(_, &Disposition)| matches!(it, Disposition::Sequenced { .. });
+            self.transactions
+                .extend(decoded.into_iter().zip(dispositions).filter(is_sequenced).map(|it| it.0));
+        }
+        self.entries.push(entry);
     }
 }
 
@@ -166,10 +194,12 @@ fn requests(command: &Command) -> &[Request] {
 }
 
 fn weight(command: &Command) -> usize {
-    let length = |request: &Request| match request {
-        // Nothing has checked the count yet, and each transaction takes at least a byte.
-        Request::Submit { transactions, .. } => transactions.len().min(transactions.bytes().len()),
-        _ => 0,
-    };
-    1 + requests(command).iter().map(|request| REQUEST_WEIGHT + length(request)).sum::<usize>()
+    1 + requests(command).iter().map(|request| REQUEST_WEIGHT + length_of(request)).sum::<usize>()
+}
+
+/// The most transactions that a request can turn out to have.
+fn length_of(request: &Request) -> usize {
+    let Request::Submit { transactions, .. } = request else { return 0 };
+    // Nothing has checked the count yet, and each transaction takes at least a byte.
+    transactions.len().min(transactions.bytes().len()).min(REQUEST_TRANSACTIONS_MAX)
 }

@@ -7,8 +7,8 @@
 //! | module | does |
 //! |---|---|
 //! | `subscription` | gets entries from the sequencers |
-//! | `intake` | checks their requests against their keys, and numbers their transactions |
-//! | `pipeline` | queues them, has them decoded by `decoding`, and executes each on the exact state |
+//! | `intake` | decodes their requests, checks them against their keys, and numbers their transactions |
+//! | `pipeline` | queues them, and executes each on the exact state |
 //! | `validator` | drives the engine, which takes a rule's verdict from a trace if that still holds, or else runs the rule |
 //! | `gateway_service`, `read_service` | send gateways their results, and answer their reads |
 //! | `recent_requests` | remembers the latest results, to answer repeats |
@@ -25,7 +25,6 @@
 mod archive_watch;
 mod block_buffer;
 mod block_fetcher;
-mod decoding;
 mod dispatch;
 mod dry_run;
 mod entry;
@@ -87,8 +86,6 @@ pub struct Resolver {
     catch_up: CatchUp<LogIndex>,
     archive_watch: ArchiveWatch,
     timers: Timers,
-    /// Whether the last turn could neither execute nor finish anything.
-    is_held_up: bool,
     subscription: Subscription,
     block_fetcher: BlockFetcher,
     intake: Intake,
@@ -108,11 +105,11 @@ impl Resolver {
         topology: &Topology,
         settings: Settings,
         initial_keys: Keyring,
-        workers: Workers,
+        mut workers: Workers,
     ) -> Self {
         let archives = ReplicaClient::new(id, Role::Archive, topology);
         let state = State::genesis(Shard::WHOLE);
-        let engine = Engine::new(&state, workers, settings.wave_transactions_min);
+        workers.size_min = settings.parallel_transactions_min;
         Self {
             id,
             topology: topology.clone(),
@@ -121,13 +118,12 @@ impl Resolver {
             catch_up: CatchUp::default(),
             archive_watch: ArchiveWatch::new(id, topology),
             timers: Timers::new(),
-            is_held_up: false,
             subscription: Subscription::new(id, topology),
             block_fetcher: BlockFetcher::default(),
             intake: Intake::new(initial_keys),
             pipeline: Pipeline::new(state, Registry::default()),
             dispatcher: Dispatcher::new(id, topology, settings),
-            validator: Validator::new(engine),
+            validator: Validator::new(Engine::new(workers)),
             gateway_service: GatewayService::default(),
             read_service: ReadService::default(),
             entry_timer: EntryTimer::default(),
@@ -159,7 +155,7 @@ impl Resolver {
             tracing::info!(seq = page.position.seq.0, "loaded a checkpoint");
             self.catch_up = CatchUp::default();
             self.intake.clear();
-            self.validator.engine.restart(&state);
+            self.validator.engine.restart();
             self.pipeline = Pipeline::new(state, registry);
             self.block_buffer = BlockBuffer::new(page.position.index);
             self.readiness = Readiness::CatchingUp(None);

@@ -3,13 +3,13 @@
 //! An entry is finished in one of two ways: by executing it, or by applying the block that another resolver
 //! made of it. Both give the same state, so a resolver can change from one to the other at any time.
 //!
-//! From the back of the queue to its front, an entry is *taken* in and numbered, *decoded*, *executed*, has its
-//! results *packed*, and is *finished* when it leaves as a block.
+//! From the back of the queue to its front, an entry is *taken* in and numbered, *executed*, has its results
+//! *packed*, and is *finished* when it leaves as a block.
 
 use std::{collections::VecDeque, sync::Arc};
 
 use keelhaul_clearing::{Date, Seq, Transaction, View};
-use keelhaul_engine::{Engine, Executed, Job, WAVE_MAX};
+use keelhaul_engine::{Engine, Executed, Job};
 use keelhaul_protocol::{
     Time,
     archive::Block,
@@ -22,15 +22,11 @@ use keelhaul_sequencing::{Admitted, Registry};
 use keelhaul_state::State;
 
 use crate::{
-    decoding::{DECODED_MAX, DecodedQueue, Decoding, decode},
     entry::Entry,
-    intake::Intake,
+    intake::{Intake, Taken},
     recent_requests::RecentRequests,
     validator::Validator,
 };
-
-/// The most rounds of the intake's jobs in one turn, unless they are done beside the serial pass.
-const INTAKE_ROUNDS_MAX: usize = 3;
 
 pub(crate) struct Pipeline {
     pub state: State,
@@ -39,13 +35,12 @@ pub(crate) struct Pipeline {
     entries: VecDeque<Entry>,
     finished: LogIndex,
     executed: Seq,
-    /// The transactions after `executed`, as far as the entry `decoded`.
-    transactions: DecodedQueue,
-    decoded: LogIndex,
+    /// The transactions after `executed`.
+    transactions: VecDeque<Transaction>,
     /// What came of the entries at the front that are all executed and packed. The engine has the rest.
     packed: VecDeque<Executed>,
-    /// Blocks that are no longer needed, which a worker will free.
-    discarded: Vec<Arc<Block>>,
+    /// Blocks that are no longer needed. Each request is an allocation, so freeing them is a job for the next step.
+    pub discarded: Vec<Arc<Block>>,
     /// The business date before the front entry.
     date: Date,
     pub recent_requests: RecentRequests,
@@ -61,8 +56,7 @@ impl Pipeline {
             entries: VecDeque::new(),
             finished: position.index,
             executed: position.seq,
-            transactions: DecodedQueue::default(),
-            decoded: position.index,
+            transactions: VecDeque::new(),
             packed: VecDeque::new(),
             discarded: Vec::new(),
             recent_requests: RecentRequests::default(),
@@ -98,24 +92,29 @@ impl Pipeline {
         !self.packed.is_empty()
     }
 
-    /// The last transaction that is decoded.
-    pub fn decoded_through(&self) -> Seq {
-        Seq(self.executed.0 + self.transactions.waiting().len() as u64)
+    /// Takes in what the intake holds, unless that is enough for the workers to do beside the next steps.
+    pub fn take_in(&mut self, intake: &mut Intake, engine: &Engine, now: Time) {
+        // One round examines entries, and the next admits them.
+        for _ in 0..2 {
+            if intake.weight() > 0 && !engine.workers.pay_for(intake.weight()) {
+                let mut taken = Taken::default();
+                intake.jobs(&mut self.registry, &mut taken, now).into_iter().for_each(Job::run);
+                self.append(taken);
+            }
+        }
     }
 
-    /// Takes in what the intake holds, or as much as takes a few milliseconds.
-    pub fn take_in(&mut self, intake: &mut Intake, engine: &mut Engine, now: Time) {
-        for _ in 0..INTAKE_ROUNDS_MAX {
-            let (mut admitted, weight) = (Vec::new(), intake.weight());
-            run_jobs(intake.jobs(&mut self.registry, &mut admitted, now), weight, engine);
-            self.entries.extend(admitted);
-        }
+    fn append(&mut self, taken: Taken) {
+        self.entries.extend(taken.entries);
+        taken.transactions.into_iter().for_each(|request| self.transactions.extend(request));
     }
 
     /// Takes a block that another node has made. It may bring its entry with it, if that comes next.
     pub fn push_block(&mut self, block: Block) -> Result<(), Fork> {
         if block.index == self.taken().next() {
-            self.entries.push_back(Entry::admit(&mut self.registry, block.index, block.link, block.command)?);
+            let entry = Entry::admit(&mut self.registry, block.index, block.link, block.command)?;
+            self.transactions.extend(entry.admitted.sequenced(&entry.command).flat_map(|(_, it)| it.iter()));
+            self.entries.push_back(entry);
         }
         let place = block.index.0.checked_sub(self.finished.next().0);
         if let Some(entry) = place.and_then(|place| self.entries.get_mut(place as usize)) {
@@ -127,89 +126,40 @@ impl Pipeline {
         Ok(())
     }
 
-    /// A transaction that is sequenced and not yet executed. All entries up to its own are decoded, if they were not.
-    pub fn transaction(&mut self, seq: Seq) -> Option<&Transaction> {
-        let place = (seq.0 - self.executed.0 - 1) as usize;
-        while place >= self.transactions.waiting().len() {
-            let entry = self.entries.get((self.decoded.0 - self.finished.0) as usize)?;
-            self.transactions.append(decode(entry.admitted.sequenced(&entry.command)));
-            self.decoded = entry.index;
-        }
-        self.transactions.waiting().get(place)
+    /// A transaction that is sequenced and not yet executed.
+    pub fn transaction(&self, seq: Seq) -> &Transaction {
+        &self.transactions[(seq.0 - self.executed.0 - 1) as usize]
     }
 
-    /// A transaction that is decoded already, as [`Self::transaction`] ensures.
-    pub fn decoded(&self, seq: Seq) -> &Transaction {
-        &self.transactions.waiting()[(seq.0 - self.executed.0 - 1) as usize]
-    }
-
-    /// The transactions after `seq` that are decoded already.
-    pub fn decoded_after(&self, seq: Seq) -> &[Transaction] {
-        self.transactions.waiting().get((seq.0 - self.executed.0) as usize..).unwrap_or_default()
-    }
-
-    /// Decodes the next entries on all cores, if so many wait that it is worth waking them.
-    pub fn decode_ahead(&mut self, engine: &mut Engine) {
-        let (reached, mut decoding) = (self.decoded_through(), Decoding::default());
-        let waiting = self.sequenced().0.min(self.executed.0 + DECODED_MAX).saturating_sub(reached.0);
-        if let Some(workers) = engine.workers_for(waiting as usize) {
-            let entries = self.entries.range((self.decoded.0 - self.finished.0) as usize..);
-            workers.for_each(decoding.jobs(entries, reached, self.executed).into_iter(), |job| job());
-            self.append_decoded(decoding);
-        }
-    }
-
-    /// Executes transactions for a few milliseconds at most, and none after `through`. If a wave is planned, the
-    /// workers meanwhile examine, admit and decode later entries. False if there was nothing to do.
-    pub fn execute(
-        &mut self,
-        through: Seq,
-        intake: &mut Intake,
-        validator: &mut Validator,
-        now: Time,
-    ) -> bool {
-        let through = through.min(self.sequenced()).min(Seq(self.executed.0 + 2 * WAVE_MAX as u64));
-        // With the front entry packed, the blocks that are at hand can take over from executing.
+    /// Executes transactions for a few milliseconds at most, and none after `through`. The workers meanwhile pack
+    /// earlier entries and take in later ones. False if there was nothing to do.
+    pub fn step(&mut self, through: Seq, intake: &mut Intake, validator: &mut Validator, now: Time) -> bool {
+        let run_lengths = self.complete_lengths();
+        // Once the front entry is packed, the blocks that are at hand can take over from executing.
         let has_block = self.entries.front().is_some_and(|entry| entry.fetched.is_some());
-        if (through <= self.executed || has_block) && self.pack(&mut validator.engine) {
-            return true;
-        }
-        if through <= self.executed {
+        let allowed =
+            if has_block && !run_lengths.is_empty() { 0 } else { through.0.saturating_sub(self.executed.0) };
+        let (transactions, _) = self.transactions.as_slices();
+        let transactions = &transactions[..transactions.len().min(allowed as usize)];
+        if transactions.is_empty() && run_lengths.is_empty() && intake.weight() == 0 {
             return false;
         }
-        self.transaction(through);
-        let (run_lengths, reached) = (self.complete_lengths(), self.decoded_through());
-        let (mut admitted, mut decoding, mut jobs) = (Vec::new(), Decoding::default(), Vec::new());
-        let discarded = std::mem::take(&mut self.discarded);
-        if validator.engine.has_plans() {
-            let entries = self.entries.range((self.decoded.0 - self.finished.0) as usize..);
-            jobs = intake.jobs(&mut self.registry, &mut admitted, now);
-            jobs.push(Box::new(|| drop(discarded)));
-            jobs.extend(decoding.jobs(entries, reached, self.executed));
-        }
-        let transactions = &self.transactions.waiting()[..(through.0 - self.executed.0) as usize];
+        let (mut taken, discarded) = (Taken::default(), std::mem::take(&mut self.discarded));
+        let mut jobs = intake.jobs(&mut self.registry, &mut taken, now);
+        jobs.push(Job::new(0, || drop(discarded)));
         let first = Seq(self.executed.0 + 1);
         let (count, packed) = validator.execute(&mut self.state, first, transactions, &run_lengths, jobs);
         self.packed.extend(packed);
-        self.transactions.advance(count);
+        self.transactions.drain(..count);
         self.executed.0 += count as u64;
-        self.entries.extend(admitted);
-        self.append_decoded(decoding);
-        // If a wave is planned, the results are packed beside its serial pass instead.
-        if !validator.engine.has_plans() {
-            self.pack(&mut validator.engine);
+        self.append(taken);
+        // Results that would not keep the workers busy need not wait for the next step.
+        let run_lengths = self.complete_lengths();
+        if !validator.engine.workers.pay_for(run_lengths.iter().sum()) {
+            self.packed
+                .extend(validator.engine.step(&mut self.state, first, &[], &run_lengths, Vec::new()).packed);
         }
         true
-    }
-
-    /// Frees blocks, beside the next serial pass if one is planned. That is slow, as each request is an allocation.
-    pub fn discard(&mut self, blocks: Vec<Arc<Block>>, engine: &Engine) {
-        self.discarded = if engine.has_plans() { blocks } else { Vec::new() };
-    }
-
-    fn append_decoded(&mut self, decoding: Decoding) {
-        decoding.lists.into_iter().for_each(|list| self.transactions.append(list));
-        self.decoded = self.decoded.max(decoding.through);
     }
 
     /// The lengths of the entries that are all executed, and not yet packed.
@@ -217,13 +167,6 @@ impl Pipeline {
         let complete =
             self.entries.range(self.packed.len()..).take_while(|entry| entry.last <= self.executed);
         complete.map(|entry| entry.length).collect()
-    }
-
-    /// Packs the entries that are all executed, and says whether there were any.
-    fn pack(&mut self, engine: &mut Engine) -> bool {
-        let run_lengths = self.complete_lengths();
-        self.packed.extend(engine.pack(&run_lengths));
-        !run_lengths.is_empty()
     }
 
     /// Finishes the front entry, if it is all executed and packed, or its block is at hand.
@@ -239,14 +182,13 @@ impl Pipeline {
             } else if front.length == 0 {
                 Executed::default()
             } else if front.last <= self.executed {
-                // It is executed, and will be packed beside the next wave.
+                // It is executed, and will be packed in the next step.
                 return None;
             } else {
                 let fetched = front.fetched.take()?;
                 assert_eq!(fetched.outcomes.len(), front.length, "a block fits its entry");
                 validator.engine.apply(&mut self.state, &fetched.writes);
-                let left = (front.last.0 - self.executed.0) as usize;
-                self.transactions.advance(left.min(self.transactions.waiting().len()));
+                self.transactions.drain(..(front.last.0 - self.executed.0) as usize);
                 self.executed = front.last;
                 Executed { new_date: Some(self.state.date()), ..fetched }
             };
@@ -254,7 +196,6 @@ impl Pipeline {
         self.date = new_date.unwrap_or(self.date);
         let Entry { index, link, command, admitted, last, .. } = self.entries.pop_front()?;
         self.finished = index;
-        self.decoded = self.decoded.max(index);
         let answer = match (&command, admitted) {
             (Command::Bundle(bundle), Admitted::Bundle(dispositions)) => {
                 let (channel, number, outcomes) = (bundle.channel, bundle.number, outcomes.clone());
@@ -284,12 +225,20 @@ impl Pipeline {
         };
         Some((Block { index, link, command, outcomes, particulars, writes }, answer))
     }
-}
 
-/// Does jobs on all cores, if they are for so many transactions that it is worth waking them.
-fn run_jobs(jobs: Vec<Job<'_>>, transactions: usize, engine: &mut Engine) {
-    match engine.workers_for(transactions) {
-        Some(workers) => workers.for_each(jobs.into_iter(), |job| job()),
-        None => jobs.into_iter().for_each(|job| job()),
+    pub fn check_invariants(&self) {
+        assert_eq!(self.entries.len() as u64, self.taken().0 - self.finished.0);
+        assert_eq!(self.transactions.len() as u64, self.sequenced().0 - self.executed.0);
+        let mut before = None;
+        for (index, entry) in (self.finished.next().0..).zip(&self.entries) {
+            assert_eq!(entry.index.0, index);
+            let start = entry.last.0 - entry.length as u64;
+            assert!(before.map_or(start <= self.executed.0, |before| start == before), "numbers have no gap");
+            before = Some(entry.last.0);
+        }
+        assert!(self.packed.len() <= self.entries.len());
+        for (packed, entry) in self.packed.iter().zip(&self.entries) {
+            assert!(entry.last <= self.executed && packed.outcomes.len() == entry.length);
+        }
     }
 }

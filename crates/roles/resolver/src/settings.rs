@@ -41,10 +41,10 @@ pub struct Settings {
     pub early_dispatch: bool,
     /// Whether each chunk runs on two executors, and a verdict is believed only if both give it.
     pub cross_check: bool,
-    /// How many cores execute transactions. By default it is all that the machine has, up to 8.
+    /// How many cores it uses. By default it is all that the machine has, up to 8.
     pub cores: Option<NonZero<usize>>,
-    /// Fewer waiting transactions than this are executed on one core, as that takes less time than waking the others.
-    pub wave_transactions_min: usize,
+    /// Fewer transactions than this are decoded and packed on one core, as that takes less time than waking the others.
+    pub parallel_transactions_min: usize,
     /// Who reads for a chunk.
     pub reads: Reads,
     /// What is done about conflicts.
@@ -75,7 +75,7 @@ impl Default for Settings {
             cross_check: false,
             reads: Reads::Inlined,
             cores: None,
-            wave_transactions_min: 4096,
+            parallel_transactions_min: 4096,
             reruns: Reruns::Parallel,
             block_buffer_bytes: 32 << 20,
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{FeatureLevel, TooOld, View};
+use keelhaul_clearing::{FeatureLevel, Seq, TooOld, View};
 use keelhaul_protocol::{
     Io, Message, Role, Time,
     log::LogIndex,
@@ -46,12 +46,7 @@ impl Resolver {
     pub(crate) fn turn(&mut self, io: &mut dyn Io) -> Result<Time, TooOld> {
         self.pipeline.state.feature_level().ensure_supported()?;
         let now = io.now();
-        // With a wave planned, entries are taken in beside its serial pass. But that pass may be held up, as by a full
-        // block buffer, and the revocation of a key must not wait for it.
-        let is_overlapping = self.validator.engine.has_plans() && !self.is_held_up;
-        if !is_overlapping {
-            self.pipeline.take_in(&mut self.intake, &mut self.validator.engine, now);
-        }
+        self.pipeline.take_in(&mut self.intake, &self.validator.engine, now);
         self.entry_timer.begin_turn(self.pipeline.finished(), self.received(), now);
         self.block_fetcher.poll(&self.pipeline, io);
         self.subscription.poll(self.received(), self.wants_entries(now), io);
@@ -60,14 +55,10 @@ impl Resolver {
         // While fetched blocks wait to be applied, they would overtake any chunk, so none is sent.
         if self.pipeline.fetched_through() == self.pipeline.finished() {
             let made_elsewhere = self.block_fetcher.made_elsewhere(self.pipeline.executed(), now);
-            if !is_overlapping {
-                self.pipeline.decode_ahead(&mut self.validator.engine);
-            }
-            wake = self.dispatcher.poll(made_elsewhere, &mut self.pipeline, &mut self.validator, io);
+            wake = self.dispatcher.poll(made_elsewhere, &self.pipeline, &mut self.validator, io);
             io.flush();
         }
-        self.is_held_up = !self.work(now + WORK_SLICE, io)?;
-        if !self.is_held_up || self.intake.last().is_some() {
+        if self.work(now + WORK_SLICE, io)? {
             wake = now;
         } else if self.pipeline.executed() < self.pipeline.sequenced() {
             self.entry_timer.wait_for_executors(io.now());
@@ -98,11 +89,13 @@ impl Resolver {
     fn work(&mut self, deadline: Time, io: &mut dyn Io) -> Result<bool, TooOld> {
         let executors = self.dispatcher.executor_pool().usable();
         let mut worked = false;
-        let mut has_done_wave = false;
-        while !self.block_buffer.is_full() {
+        loop {
+            // With no room for blocks nothing is executed, but entries are still taken in, so that keys can be revoked.
+            let has_room = !self.block_buffer.is_full();
             let is_late = worked && io.now() >= deadline;
             // What is packed costs little to finish, and its brokers are waiting.
-            if (!is_late || self.pipeline.has_packed())
+            if has_room
+                && (!is_late || self.pipeline.has_packed())
                 && let Some((block, result)) = self.pipeline.finish(&mut self.validator, executors)
             {
                 self.block_buffer.push(block, io.now());
@@ -110,17 +103,19 @@ impl Resolver {
                     result.timing = self.entry_timer.timing(result.index, io.now());
                     self.gateway_service.push_result(result, self.is_current());
                 }
-            } else if is_late || has_done_wave {
-                // One wave a turn is enough. The entries and traces that came meanwhile are needed to plan the next.
+            } else if is_late {
                 break;
             } else {
-                let through = self.dispatcher.release(&self.pipeline, &mut self.validator);
+                let through = if has_room {
+                    self.dispatcher.release(&self.pipeline, &mut self.validator)
+                } else {
+                    Seq(0)
+                };
                 let began = io.now();
-                if !self.pipeline.execute(through, &mut self.intake, &mut self.validator, began) {
+                if !self.pipeline.step(through, &mut self.intake, &mut self.validator, began) {
                     break;
                 }
                 self.validator.usage.end_step(io.now() - began);
-                has_done_wave = self.validator.engine.is_in_waves();
             }
             // A step may have executed past a raise of the feature level, but none of its results has left this node yet.
             self.pipeline.state.feature_level().ensure_supported()?;
@@ -133,11 +128,10 @@ impl Resolver {
     fn on_heartbeat_timer(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.dispatcher.executor_pool().review(io);
-        let trimmed = self.block_buffer.trim(
+        self.pipeline.discarded = self.block_buffer.trim(
             self.block_fetcher.archives(now).map(|(_, holding)| holding.durable),
             self.settings.block_buffer_bytes,
         );
-        self.pipeline.discard(trimmed, &self.validator.engine);
         self.pipeline.recent_requests.trim(self.settings.block_buffer_bytes);
         self.validator.engine.prepare_rules(&self.pipeline.state);
         self.review_readiness(now);

@@ -187,7 +187,7 @@ impl<'a, 'b> Replay<'a, 'b> {
     /// Takes an entry that only the sequencers have, as a resolver would.
     fn take_entry(&mut self, link: Link, mut command: Command) -> anyhow::Result<()> {
         if let Command::Bundle(bundle) = &mut command {
-            let submitters: Vec<_> = bundle.requests.iter().map(Submitter::of).collect();
+            let submitters: Vec<_> = bundle.requests.iter().map(|it| Submitter::of(it, drop)).collect();
             self.survey.authorizer.authorize(bundle, &submitters, &self.registry);
         }
         let sequenced = self.admit(link, &command)?;

@@ -82,7 +82,7 @@ impl Scenario {
                 block_buffer_bytes: pick(rng, &[0, 16 << 10, 32 << 20]),
                 reads: pick(rng, &[Reads::Inlined, Reads::Inlined, Reads::Fetched]),
                 cross_check: rng.random_ratio(1, 4),
-                wave_transactions_min: 2,
+                parallel_transactions_min: 2,
                 ..Default::default()
             },
             archive: archive(rng),

@@ -4,17 +4,11 @@
 //! That is sent as soon as an executor has room, and grows until then.
 
 use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
-use keelhaul_engine::WAVE_MAX;
+use keelhaul_engine::STEP_MAX;
 use keelhaul_protocol::Time;
 use keelhaul_state::State;
 
-use super::{
-    Dispatcher,
-    executor_pool::Urgency,
-    open_chunk::OpenChunk,
-    survey::{Finding, Survey},
-    upcoming::Upcoming,
-};
+use super::{Dispatcher, executor_pool::Urgency, open_chunk::OpenChunk, upcoming::Upcoming};
 use crate::{
     pipeline::Pipeline,
     read_predictor,
@@ -22,7 +16,7 @@ use crate::{
 };
 
 /// The most transactions that are looked at in one turn.
-const CUT_SLICE: usize = 2 * WAVE_MAX;
+const CUT_SLICE: usize = 2 * STEP_MAX;
 /// How far cutting may run ahead of executing.
 const LOOKAHEAD_MAX: u64 = 200_000;
 
@@ -31,14 +25,13 @@ impl Dispatcher {
     pub(super) fn cut_and_send(
         &mut self,
         made_elsewhere: Seq,
-        pipeline: &mut Pipeline,
+        pipeline: &Pipeline,
         validator: &mut Validator,
         now: Time,
     ) -> Time {
         let (executed, mut wake) = (pipeline.executed(), Time::MAX);
         let mut budget = CUT_SLICE;
         loop {
-            self.survey_ahead(pipeline, validator);
             let is_full = self.cut(pipeline, validator, &mut budget);
             if !self.predict(pipeline, validator, now) || (budget == 0 && !is_full) {
                 return now;
@@ -76,21 +69,17 @@ impl Dispatcher {
     }
 
     /// Adds to the open chunk, and says whether it can take no more.
-    fn cut(&mut self, pipeline: &mut Pipeline, validator: &mut Validator, budget: &mut usize) -> bool {
+    fn cut(&mut self, pipeline: &Pipeline, validator: &mut Validator, budget: &mut usize) -> bool {
         let full_cost = self.chunk_cost();
         // The predictor works from the exact state, and knows only committed transactions.
         let end = match self.sender.read_predictor {
             Some(_) => pipeline.sequenced().min(Seq(pipeline.executed().0 + read_predictor::RANGE_MAX)),
             None => self.sender.uncommitted.last().min(Seq(pipeline.executed().0 + LOOKAHEAD_MAX)),
         };
-        // The workers will decode the next transactions beside the serial pass, which is sooner than this thread could.
-        let end = if validator.engine.has_plans() { end.min(pipeline.decoded_through()) } else { end };
         let mut covered =
             self.flights.next_covered(self.open.range().map_or(Seq(self.cursor.0 + 1), |it| *it.start()));
         while self.open.cost < full_cost && *budget > 0 && self.cursor < end {
-            let surveyed = self.survey.covers(self.cursor).then(|| self.survey.next(self.cursor));
-            let surveyed = surveyed.filter(|&(seq, _)| seq <= end);
-            let seq = surveyed.map_or(Seq(self.cursor.0 + 1), |(seq, _)| seq);
+            let seq = Seq(self.cursor.0 + 1);
             // A chunk stops short of one that the other resolver has sent.
             if !self.open.seqs.is_empty() && covered.as_ref().is_some_and(|range| *range.start() <= seq) {
                 return true;
@@ -100,59 +89,22 @@ impl Dispatcher {
             }
             let is_covered =
                 seq <= self.released || covered.as_ref().is_some_and(|range| range.contains(&seq));
-            if seq <= pipeline.sequenced() {
-                pipeline.transaction(seq);
-            }
-            *budget = budget.saturating_sub((seq.0 - self.cursor.0) as usize);
+            *budget -= 1;
             self.cursor = seq;
             let transaction = Upcoming { pipeline, uncommitted: &self.sender.uncommitted }.get(seq);
-            let examine = || self.examine(seq, transaction, &pipeline.state, &validator.cost_estimator);
-            match surveyed.map_or_else(examine, |(_, finding)| finding) {
-                Some(Finding::ChangesCatalog) => {
-                    if let Operation::SetRule { asset, rule, .. } = transaction.operation {
-                        validator.cost_estimator.expect_rule(seq, asset, rule);
-                        // The survey took the asset's transactions to cost what they did under the old rule.
-                        self.survey = Survey::default();
-                    }
-                    self.sender.catalog_changes.push(seq, transaction);
+            if changes_catalog(transaction) {
+                if let Operation::SetRule { asset, rule, .. } = transaction.operation {
+                    validator.cost_estimator.expect_rule(seq, asset, rule);
                 }
-                Some(Finding::Costly(cost)) if !is_covered => self.open.push(seq, cost),
-                _ => {}
+                self.sender.catalog_changes.push(seq, transaction);
+            } else if !is_covered
+                && let Some(cost) =
+                    self.worth_sending(seq, transaction, &pipeline.state, &validator.cost_estimator)
+            {
+                self.open.push(seq, cost);
             }
         }
         self.open.cost >= full_cost
-    }
-
-    /// Has the workers look at the next transactions, if enough wait to be cut.
-    fn survey_ahead(&mut self, pipeline: &Pipeline, validator: &mut Validator) {
-        let waiting = pipeline.decoded_after(self.cursor);
-        let waiting = &waiting[..waiting.len().min(CUT_SLICE)];
-        // With costly rules the cutting waits for executors anyway, and estimates that were made long before their
-        // turn would have missed what was learnt meanwhile. So there is a survey only while there are waves.
-        if self.survey.covers(self.cursor) || !validator.engine.is_in_waves() {
-            return;
-        }
-        if validator.cost_estimator.expects_no_rules(&pipeline.state) {
-            let examine = |_, it: &_| changes_catalog(it).then_some(Finding::ChangesCatalog);
-            self.survey = Survey::make(self.cursor, waiting, None, examine);
-        } else if let workers @ Some(_) = validator.engine.workers_for(waiting.len()) {
-            let examine = |seq, it: &_| self.examine(seq, it, &pipeline.state, &validator.cost_estimator);
-            self.survey = Survey::make(self.cursor, waiting, workers, examine);
-        }
-    }
-
-    /// Why a transaction matters to the cutting, if it does.
-    fn examine(
-        &self,
-        seq: Seq,
-        transaction: &Transaction,
-        state: &State,
-        costs: &CostEstimator,
-    ) -> Option<Finding> {
-        if changes_catalog(transaction) {
-            return Some(Finding::ChangesCatalog);
-        }
-        self.worth_sending(seq, transaction, state, costs).map(Finding::Costly)
     }
 
     /// What a transaction's rules are expected to cost, if they should run on an executor.

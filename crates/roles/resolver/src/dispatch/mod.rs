@@ -18,13 +18,11 @@ mod lead;
 mod open_chunk;
 mod sender;
 mod speculation_policy;
-mod survey;
 mod upcoming;
 
 use std::time::Duration;
 
 use keelhaul_clearing::Seq;
-use keelhaul_engine::WAVE_MAX;
 use keelhaul_protocol::{
     Io, NodeId, Report, Time, Topology,
     log::{Command, LogIndex},
@@ -39,7 +37,6 @@ use self::{
     open_chunk::OpenChunk,
     sender::Sender,
     speculation_policy::SpeculationPolicy,
-    survey::Survey,
     upcoming::Upcoming,
 };
 use crate::{Reruns, Settings, pipeline::Pipeline, read_predictor::ReadPredictor, validator::Validator};
@@ -56,7 +53,6 @@ pub(crate) struct Dispatcher {
     cursor: Seq,
     /// The last transaction whose traces the validator has been given.
     released: Seq,
-    survey: Survey,
     open: OpenChunk,
     flights: Flights,
     policy: SpeculationPolicy,
@@ -72,7 +68,6 @@ impl Dispatcher {
             lead: Lead::new(id),
             cursor: Seq(0),
             released: Seq(0),
-            survey: Survey::default(),
             open: OpenChunk::default(),
             flights: Flights::default(),
             policy: SpeculationPolicy::default(),
@@ -117,9 +112,8 @@ impl Dispatcher {
     pub fn release(&mut self, pipeline: &Pipeline, validator: &mut Validator) -> Seq {
         let (next, sequenced) = (Seq(pipeline.executed().0 + 1), pipeline.sequenced());
         let cut = self.open.range().map_or(self.cursor, |open| Seq(open.start().0 - 1));
-        // The two waves of a step span many chunks, so traces are handed over that far ahead. But they must go in order,
-        // and beyond the cut an earlier chunk may yet be sent.
-        let reach = next.max(Seq(cut.0.min(next.0 + 2 * WAVE_MAX as u64)));
+        // Traces must go in order, and beyond the cut an earlier chunk may yet be sent.
+        let reach = next.max(cut);
         while let Some(flight) = self.flights.front_mut() {
             match &flight.traces {
                 // A block has overtaken it.
@@ -165,7 +159,7 @@ impl Dispatcher {
     pub fn poll(
         &mut self,
         made_elsewhere: Seq,
-        pipeline: &mut Pipeline,
+        pipeline: &Pipeline,
         validator: &mut Validator,
         io: &mut dyn Io,
     ) -> Time {
@@ -174,10 +168,6 @@ impl Dispatcher {
         self.cursor = self.cursor.max(executed);
         if self.open.range().is_some_and(|open| *open.start() <= executed) {
             self.open.retain(|seq| seq > executed);
-        }
-        // What was looked at while it was uncommitted must now be read from the pipeline.
-        if self.cursor.min(pipeline.sequenced()) > executed {
-            pipeline.transaction(self.cursor.min(pipeline.sequenced()));
         }
         validator.cost_estimator.catch_up(executed);
         self.review_policy(validator, now);

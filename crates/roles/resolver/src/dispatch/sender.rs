@@ -137,10 +137,8 @@ impl Sender {
                 (None, Reads::Fetched) => Packed::default(),
             };
         };
-        match validator.engine.workers_for(self.outbox.iter().map(|unsent| unsent.seqs.len()).sum()) {
-            Some(workers) => workers.for_each(self.outbox.iter_mut(), fill),
-            None => self.outbox.iter_mut().for_each(fill),
-        }
+        let size = self.outbox.iter().map(|unsent| unsent.seqs.len()).sum();
+        validator.engine.workers.for_each(size, self.outbox.iter_mut(), fill);
         for Unsent { executor, chunk, .. } in self.outbox.drain(..) {
             self.counters.reads_inlined += chunk.predictions.len() as u64;
             io.send(executor, SpeculationMessage::Chunk(chunk).into());

@@ -114,11 +114,11 @@ pub(super) struct Upcoming<'a> {
 }
 
 impl<'a> Upcoming<'a> {
-    /// A transaction that is not yet executed. If it is committed, the pipeline must have decoded it.
+    /// A transaction that is not yet executed.
     pub fn get(self, seq: Seq) -> &'a Transaction {
         match seq.0.checked_sub(self.uncommitted.after.0 + 1) {
             Some(place) => &self.uncommitted.transactions[place as usize],
-            None => self.pipeline.decoded(seq),
+            None => self.pipeline.transaction(seq),
         }
     }
 }

@@ -74,7 +74,7 @@ impl ReadPredictor {
         }
         self.outdated = self.outdated.split_off(&Seq(executed.0 + 1));
         for seq in (self.cursor.0 + 1..=goal.0.min(self.cursor.0 + PREDICTION_SLICE)).map(Seq) {
-            self.visit(seq, seq <= sent, pipeline.decoded(seq), &pipeline.state, validator);
+            self.visit(seq, seq <= sent, pipeline.transaction(seq), &pipeline.state, validator);
             self.cursor = seq;
         }
         self.cursor >= goal

@@ -66,11 +66,6 @@ impl CostEstimator {
         self.rules.entry(rule).or_default().observe(op, cost);
     }
 
-    /// Whether no asset has a rule, or is about to be given one.
-    pub fn expects_no_rules(&self, state: &State) -> bool {
-        self.coming.is_empty() && state.catalog().rules_digest() == 0
-    }
-
     /// The expected cost in instructions, or `None` if no rule will run.
     pub fn cost(&self, transaction: &Transaction, state: &State) -> Option<u64> {
         let costs = transaction.movements().iter().filter_map(|movement| self.cost_of(movement, state));

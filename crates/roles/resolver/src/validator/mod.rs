@@ -152,13 +152,7 @@ impl Validator {
                 "Transactions executed in sequence order.",
                 self.costs.transactions,
             )
-            .counter("waves_total", "Runs of transactions that were planned in parallel.", engine.waves)
-            .counter("plans_followed_total", "Transactions in waves whose plans held.", engine.plans_followed)
-            .counter(
-                "plans_void_total",
-                "Transactions in waves that were executed serially.",
-                engine.plans_void,
-            )
+            .counter("overlapped_total", "Those executed while other cores worked too.", engine.overlapped)
             .counter("lookahead_runs_total", "Rule calls that were run side by side.", engine.lookahead_runs)
             .counter(
                 "rule_cost_validated_total",

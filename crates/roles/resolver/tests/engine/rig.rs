@@ -135,7 +135,7 @@ impl Rig {
             speculation_cost_min: 0,
             chunk_cost_min: 100_000,
             reads: [Reads::Inlined, Reads::Fetched][seed as usize % 2],
-            wave_transactions_min: 4,
+            parallel_transactions_min: 4,
             block_buffer_bytes: 0,
             ..Settings::default()
         };
