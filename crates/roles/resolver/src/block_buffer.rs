@@ -61,6 +61,11 @@ impl BlockBuffer {
         self.after
     }
 
+    /// The last block that it was given.
+    pub fn end(&self) -> LogIndex {
+        LogIndex(self.after.0 + self.blocks.len() as u64)
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -115,7 +120,7 @@ impl BlockBuffer {
 
     /// Serves the readers whose turn has come, and says when the next one's will.
     pub fn serve(&mut self, io: &mut dyn Io) -> Time {
-        let (now, end) = (io.now(), LogIndex(self.after.0 + self.blocks.len() as u64));
+        let (now, end) = (io.now(), self.end());
         let mut next = Time::MAX;
         for (&node, reader) in &mut self.readers {
             // The other resolver asks only when it has room, so it gets nothing unasked.

@@ -320,6 +320,12 @@ impl Node for Resolver {
         self.topology = topology.clone();
     }
 
+    fn check_invariants(&self) {
+        self.pipeline.check_invariants();
+        self.dispatcher.check_invariants();
+        assert_eq!(self.block_buffer.end(), self.pipeline.finished(), "every finished entry became a block");
+    }
+
     fn report(&self) -> Report {
         let executions = self.validator.executions() + self.dispatcher.speculated_again();
         let report = Report::healthy()

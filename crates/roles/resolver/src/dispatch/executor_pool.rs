@@ -269,6 +269,12 @@ impl ExecutorPool {
         self.members.get_mut(&attempt.executor).expect("only members are booked, and none is removed")
     }
 
+    /// Checks that the room which is booked is just that of the `attempts`. Any that leaked would be lost for ever.
+    pub(super) fn check_invariants<'a>(&self, attempts: impl Iterator<Item = &'a Attempt>) {
+        assert_eq!(attempts.count(), self.booked as usize);
+        assert_eq!(self.members.values().map(|member| member.chunks).sum::<u32>(), self.booked);
+    }
+
     /// How much later than their work alone chunks come back from the median executor.
     pub(super) fn median_lateness(&self) -> Duration {
         let mut all: Vec<_> = self.members.values().map(Member::lateness).collect();

@@ -85,6 +85,15 @@ impl Flights {
         self.0.pop_front()
     }
 
+    pub fn check_invariants(&self) {
+        assert!(self.iter().is_sorted_by_key(|flight| flight.first));
+        assert!(self.iter().all(|flight| flight.traces.is_none() || flight.attempts.is_empty()));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Flight> + Clone {
+        self.0.iter()
+    }
+
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Flight> {
         self.0.iter_mut()
     }

@@ -328,6 +328,12 @@ impl Dispatcher {
         }
     }
 
+    pub fn check_invariants(&self) {
+        self.flights.check_invariants();
+        self.sender.pool.check_invariants(self.flights.iter().flat_map(|flight| &flight.attempts));
+        assert!(self.open.seqs.is_sorted() && self.open.seqs.last().is_none_or(|&last| last <= self.cursor));
+    }
+
     /// Executions beyond one a transaction that this resolver caused on executors.
     pub fn speculated_again(&self) -> u64 {
         self.sender.counters.speculated_again
