@@ -122,9 +122,12 @@ impl Engine {
         self.calls.clear();
         let size = jobs.iter().map(|job| job.size).chain(run_lengths.iter().copied()).sum();
         let mut packing = Packing::begin(&mut self.journal, &mut self.closed_journal, run_lengths);
+        let undecoded = self.traces.undecoded(Seq(first.0 + 2 * STEP_MAX as u64));
+        let decoding = undecoded.map(|chunk| -> Task { Box::new(|_| _ = chunk.decoded()) });
         let jobs = jobs.into_iter().map(|job| -> Task { Box::new(|_| job.run()) });
-        let tasks =
-            jobs.chain(packing.tasks().map(|task| -> Task { Box::new(|it| task.run(&mut it.packers)) }));
+        let tasks = decoding
+            .chain(jobs)
+            .chain(packing.tasks().map(|task| -> Task { Box::new(|it| task.run(&mut it.packers)) }));
         // With no other core to run a costly rule on, there is no point in deferring it.
         let runs_through = if self.workers.count() == 1 { Seq(u64::MAX) } else { Seq(0) };
         let pass = |worker: &mut WorkerState| {

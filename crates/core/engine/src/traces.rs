@@ -1,23 +1,43 @@
 //! The traces of transactions that are yet to be executed.
 
-use std::collections::{BTreeMap, VecDeque, vec_deque};
+use std::{
+    collections::{BTreeMap, VecDeque, vec_deque},
+    sync::OnceLock,
+};
 
 use keelhaul_clearing::{RuleId, Seq, View};
-use keelhaul_protocol::speculation::{PackedTraces, Trace, TraceReader};
+use keelhaul_protocol::speculation::{PackedTraces, Trace};
 use keelhaul_rules::{Arguments, Verdict};
+use keelhaul_state::prefetch;
 
 use crate::{
     conflict::{Conflict, find_conflict},
     verdicts::{LOOKUP_COST, Source},
 };
 
+/// How many traces ahead of the present one are loaded into the cache.
+const PREFETCH_DISTANCE: usize = 4;
+
 type BySeq = BTreeMap<Seq, Vec<Trace>>;
+
+/// The traces of one chunk. They take far more room once decoded, so that is done just before their turn.
+pub(crate) struct Chunk {
+    packed: PackedTraces,
+    decoded: OnceLock<Vec<Trace>>,
+}
+
+impl Chunk {
+    /// Decodes them, unless another thread has.
+    pub fn decoded(&self) -> &[Trace] {
+        self.decoded.get_or_init(|| self.packed.iter().collect())
+    }
+}
 
 /// Traces that wait for their turn. One that is missing or useless costs time, and never changes a result.
 #[derive(Default)]
 pub struct Traces {
-    /// Whole chunks in sequence order. They stay packed, until a trace is validated.
-    in_order: VecDeque<PackedTraces>,
+    /// Whole chunks in sequence order.
+    in_order: VecDeque<Chunk>,
     /// Executors' traces that came in any order.
     filed: BySeq,
     /// Traces that this node's own workers made, while looking ahead.
@@ -27,7 +47,7 @@ pub struct Traces {
 impl Traces {
     /// Takes the traces of a chunk that follows all those taken this way before.
     pub fn admit(&mut self, traces: &PackedTraces) {
-        self.in_order.push_back(traces.clone());
+        self.in_order.push_back(Chunk { packed: traces.clone(), decoded: OnceLock::new() });
     }
 
     /// Takes the traces of any chunk.
@@ -46,7 +66,7 @@ impl Traces {
 
     /// Drops the traces that no transaction after `executed` can use.
     pub fn release(&mut self, executed: Seq) {
-        while self.in_order.pop_front_if(|chunk| chunk.last() <= executed).is_some() {}
+        while self.in_order.pop_front_if(|chunk| chunk.packed.last() <= executed).is_some() {}
         for traces in [&mut self.filed, &mut self.local] {
             while let Some(first) = traces.first_entry().filter(|first| *first.key() <= executed) {
                 first.remove();
@@ -54,25 +74,23 @@ impl Traces {
         }
     }
 
+    /// The chunks that end by `through` and are yet to be decoded.
+    pub(crate) fn undecoded(&self, through: Seq) -> impl Iterator<Item = &Chunk> {
+        let near = self.in_order.iter().take_while(move |chunk| chunk.packed.last() <= through);
+        near.filter(|chunk| chunk.decoded.get().is_none())
+    }
+
     pub(crate) fn cursor(&self) -> Cursor<'_> {
-        Cursor {
-            traces: self,
-            chunks: self.in_order.iter(),
-            reader: TraceReader::default(),
-            found: Vec::new(),
-            seq: Seq(0),
-        }
+        Cursor { traces: self, chunks: self.in_order.iter(), rest: &[] }
     }
 }
 
-/// Finds the admitted traces of one transaction after another, and decodes no others.
+/// Finds the traces of one transaction after another.
 pub(crate) struct Cursor<'a> {
     traces: &'a Traces,
-    chunks: vec_deque::Iter<'a, PackedTraces>,
-    reader: TraceReader<'a>,
-    /// The traces of the transaction `seq`, which was asked for last.
-    found: Vec<Trace>,
-    seq: Seq,
+    chunks: vec_deque::Iter<'a, Chunk>,
+    /// What is left of the present chunk.
+    rest: &'a [Trace],
 }
 
 impl Cursor<'_> {
@@ -105,19 +123,15 @@ impl Cursor<'_> {
 
     /// The admitted traces of a transaction, which must not come before the last one asked for.
     fn seek(&mut self, seq: Seq) -> &[Trace] {
-        if seq != self.seq {
-            self.seq = seq;
-            self.found.clear();
-            self.reader.read(seq, &mut self.found);
-            // A transaction is in one chunk only, so the next is needed only if this one had nothing.
-            if self.found.is_empty()
-                && self.reader.is_empty()
-                && let Some(chunk) = self.chunks.find(|chunk| chunk.last() >= seq)
-            {
-                self.reader = chunk.reader();
-                self.reader.read(seq, &mut self.found);
-            }
+        // A transaction is in one chunk only.
+        if self.rest.last().is_none_or(|trace| trace.seq < seq) {
+            let chunk = self.chunks.find(|chunk| chunk.packed.last() >= seq).map_or(&[][..], Chunk::decoded);
+            self.rest = &chunk[chunk.partition_point(|trace| trace.seq < seq)..];
         }
-        &self.found
+        self.rest = &self.rest[self.rest.iter().take_while(|trace| trace.seq < seq).count()..];
+        // They were most likely decoded on another core.
+        let ahead = self.rest.as_ptr().wrapping_add(PREFETCH_DISTANCE).cast::<[u8; 64]>();
+        (0..size_of::<Trace>().div_ceil(64)).for_each(|line| prefetch(ahead.wrapping_add(line)));
+        &self.rest[..self.rest.iter().take_while(|trace| trace.seq == seq).count()]
     }
 }

@@ -47,6 +47,8 @@ pub struct Workers {
     scheduler: Scheduler,
     /// Work on fewer transactions than this is done sooner on one thread than the others can be woken.
     pub size_min: usize,
+    /// The transactions that wait for the calling thread. They count too, as whatever else it does delays them.
+    pub backlog: usize,
 }
 
 enum Scheduler {
@@ -60,12 +62,22 @@ impl Workers {
     pub fn threads(count: NonZero<usize>) -> std::io::Result<Self> {
         let builder = ThreadPoolBuilder::new().num_threads(count.get()).use_current_thread();
         let pool = builder.thread_name(|index| format!("engine-{index}")).build();
-        Ok(Self { count, scheduler: Scheduler::Threads(pool.map_err(std::io::Error::other)?), size_min: 1 })
+        Ok(Self {
+            count,
+            scheduler: Scheduler::Threads(pool.map_err(std::io::Error::other)?),
+            size_min: 1,
+            backlog: 0,
+        })
     }
 
     /// Workers that take turns on the calling thread, in an order that `seed` decides.
     pub fn simulated(count: NonZero<usize>, seed: u64) -> Self {
-        Self { count, scheduler: Scheduler::Simulated(SmallRng::seed_from_u64(seed)), size_min: 1 }
+        Self {
+            count,
+            scheduler: Scheduler::Simulated(SmallRng::seed_from_u64(seed)),
+            size_min: 1,
+            backlog: 0,
+        }
     }
 
     /// How many there are.
@@ -75,17 +87,18 @@ impl Workers {
 
     /// Whether work on this many transactions is shared out.
     pub fn pay_for(&self, size: usize) -> bool {
-        size >= self.size_min && self.count() > 1
+        size > 0 && size.saturating_add(self.backlog) >= self.size_min && self.count() > 1
     }
 
     /// Does `work` on every task. Together they deal with `size` transactions.
     pub fn for_each<T: Send>(
         &mut self,
         size: usize,
-        tasks: impl Iterator<Item = T>,
+        mut tasks: impl Iterator<Item = T>,
         work: impl Fn(T) + Sync,
     ) {
-        self.run_alongside(size, &mut vec![(); self.count()], tasks, |(), task| work(task), |()| ());
+        let (first, locals) = (tasks.next(), &mut vec![(); self.count()]);
+        self.run_alongside(size, locals, tasks, |(), task| work(task), |()| first.map(&work));
     }
 
     /// Does `own` on the calling thread, while the others do `work` on every task. Then it helps with what is left.

@@ -31,9 +31,7 @@ pub struct Trace {
     pub cost: u64,
 }
 
-/// Traces in sequence order, packed so that a reader can pass over one without decoding it.
-///
-/// Each is its length in two bytes, and then its encoding, which begins with its sequence number.
+/// Traces in sequence order. Each is its length in two bytes, and then its encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackedTraces {
     last: Seq,
@@ -46,16 +44,16 @@ impl PackedTraces {
         self.last
     }
 
-    /// A reader at the first trace.
-    pub fn reader(&self) -> TraceReader<'_> {
-        TraceReader(&self.bytes)
-    }
-
-    /// Decodes them all.
+    /// Decodes them. An executor runs code that nobody trusts, so what it sends may be anything. A trace that cannot
+    /// be read is as good as none: the resolver runs that rule itself.
     pub fn iter(&self) -> impl Iterator<Item = Trace> {
-        let mut reader = self.reader();
-        std::iter::from_fn(move || reader.take_through(Seq(u64::MAX)))
-            .filter_map(|(_, encoding)| decode_trace(encoding))
+        let mut rest = &self.bytes[..];
+        let encodings = std::iter::from_fn(move || {
+            let length = rest.try_get_u16_le().ok()?;
+            rest.split_off(..usize::from(length))
+        });
+        let traces = encodings.filter_map(|encoding| postcard::from_bytes::<Trace>(encoding).ok());
+        traces.filter(|trace| trace.cost <= trace.arguments.cost_max.into())
     }
 }
 
@@ -73,57 +71,6 @@ impl<T: std::borrow::Borrow<Trace>> FromIterator<T> for PackedTraces {
         }
         Self { last, bytes: bytes.into() }
     }
-}
-
-/// The part of a [`PackedTraces`] that is yet to be read.
-#[derive(Default)]
-pub struct TraceReader<'a>(&'a [u8]);
-
-impl<'a> TraceReader<'a> {
-    /// Whether it is at the end.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Passes over the traces of earlier transactions, and adds those of `seq` to `found`.
-    pub fn read(&mut self, seq: Seq, found: &mut Vec<Trace>) {
-        while let Some((traced, encoding)) = self.take_through(seq) {
-            if traced == seq {
-                found.extend(decode_trace(encoding));
-            }
-        }
-    }
-
-    /// Takes the next trace's number and encoding, unless it is of a transaction after `through`.
-    #[inline]
-    fn take_through(&mut self, through: Seq) -> Option<(Seq, &'a [u8])> {
-        let next = |mut rest: &'a [u8]| {
-            let length = rest.try_get_u16_le().ok()?;
-            let (encoding, rest) = rest.split_at_checked(length.into())?;
-            Some((decode::<Seq>(encoding)?, encoding, rest))
-        };
-        let Some((seq, encoding, rest)) = next(self.0) else {
-            self.0 = &[];
-            return None;
-        };
-        if seq > through {
-            return None;
-        }
-        self.0 = rest;
-        Some((seq, encoding))
-    }
-}
-
-#[inline]
-fn decode_trace(encoding: &[u8]) -> Option<Trace> {
-    decode(encoding).filter(|trace: &Trace| trace.cost <= trace.arguments.cost_max.into())
-}
-
-/// An executor runs code that nobody trusts, so what it sends may be anything. A trace that cannot be read is as good
-/// as none: the resolver runs that rule itself.
-#[inline]
-fn decode<T: serde::de::DeserializeOwned>(encoding: &[u8]) -> Option<T> {
-    postcard::from_bytes(encoding).ok()
 }
 
 /// What the resolvers need to know of a chunk in order to wait for it.

@@ -20,6 +20,7 @@ pub use catalog::Catalog;
 pub use coalescer::WriteCoalescer;
 pub use commitment::{BalanceProof, Commitment, Hash, PartitionPath, genesis_root, state_root};
 pub use page_table::PREFETCH_BATCH;
+pub use prefetch::prefetch;
 pub use recording::{Recording, Sink};
 pub use serial::Serial;
 pub use state::State;

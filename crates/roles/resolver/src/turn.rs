@@ -46,6 +46,9 @@ impl Resolver {
     pub(crate) fn turn(&mut self, io: &mut dyn Io) -> Result<Time, TooOld> {
         self.pipeline.state.feature_level().ensure_supported()?;
         let now = io.now();
+        let ready =
+            self.dispatcher.release(&self.pipeline, &mut self.validator).min(self.pipeline.sequenced());
+        self.validator.engine.workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
         self.pipeline.take_in(&mut self.intake, &self.validator.engine, now);
         self.entry_timer.begin_turn(self.pipeline.finished(), self.received(), now);
         self.block_fetcher.poll(&self.pipeline, io);
