@@ -1,6 +1,6 @@
 package main
 
-// A resolver executes on several cores only while thousands of transactions wait. Surges bring that about, and faults strike in their midst.
+// A resolver works on several cores only while thousands of transactions wait. Surges bring that about, and faults strike in their midst.
 
 import (
 	"math/rand/v2"
@@ -13,7 +13,7 @@ import (
 const (
 	surgeGap, surgeTime         = 8 * time.Second, 600 * time.Millisecond
 	surgeRequests, surgeRequest = 6, 4000
-	parallelMetric              = "plans_followed_total" // transactions that a resolver has executed in parallel
+	parallelMetric              = "overlapped_total" // transactions that a resolver has executed while its other cores worked too
 )
 
 // cheapDealing has the usual conflicts over hot accounts, but keeps to cash and to the bonds that have no rule at first.

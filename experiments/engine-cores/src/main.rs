@@ -8,7 +8,7 @@
 use std::time::Instant;
 
 use keelhaul_clearing::{RuleId, Rules, Seq, Shard, Transaction, View, answer, execute};
-use keelhaul_engine::{Engine, WAVE_MAX, Workers};
+use keelhaul_engine::{Engine, STEP_MAX, Workers};
 use keelhaul_protocol::speculation::{PackedTraces, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Verdict};
@@ -79,7 +79,7 @@ fn measure(input: &Input, engine: &mut Engine) -> f64 {
     let (mut state, mut executed, mut packed) = (input.state.clone(), 0, 0);
     let began = Instant::now();
     while executed < input.log.len() {
-        let offered = &input.log[executed..input.log.len().min(executed + 2 * WAVE_MAX)];
+        let offered = &input.log[executed..input.log.len().min(executed + STEP_MAX)];
         let runs = vec![ENTRY_TRANSACTIONS; executed / ENTRY_TRANSACTIONS - packed];
         let step = engine.step(&mut state, Seq(executed as u64 + 1), offered, &runs, Vec::new());
         executed += step.executed;
@@ -96,7 +96,7 @@ fn main() {
         // Each engine's pool takes over the thread that makes it.
         let run = || {
             let workers = Workers::threads(cores.parse().expect("CORES is a number above 0"));
-            let mut engine = Engine::new(&input.state, workers.expect("threads can be started"), 4096);
+            let mut engine = Engine::new(workers.expect("threads can be started"));
             let ns = measure(&input, &mut engine) * 1e9 / count as f64;
             println!("{name} cores={cores} rate={:.0} ns={ns:.0} {:?}", 1e9 / ns, engine.totals());
         };

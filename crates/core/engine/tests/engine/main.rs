@@ -1,4 +1,5 @@
 //! The engine's tests, in one program so that they are linked once.
 
 mod differential;
+mod swarm;
 mod validation;

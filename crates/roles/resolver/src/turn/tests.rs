@@ -47,7 +47,7 @@ fn entry(index: u64, request: Request) -> Vec<(LogIndex, LogEntry)> {
 }
 
 #[test]
-fn a_key_is_revoked_while_a_planned_wave_waits_for_the_archives() {
+fn a_key_is_revoked_while_thousands_of_transactions_wait_for_the_archives() {
     let [venue, broker] = ["venue", "broker"].map(|key| KeyProof::of(key).key_id());
     let keys = [(venue, KeyGrant::full(BrokerId::VENUE)), (broker, KeyGrant::full(BrokerId(1)))].into();
     let topology = Topology { nodes: vec![GATEWAY, RESOLVER], ..Topology::default() };
@@ -56,14 +56,6 @@ fn a_key_is_revoked_while_a_planned_wave_waits_for_the_archives() {
     let mut resolver = Resolver::new(RESOLVER, &topology, settings, keys, workers);
     resolver.readiness = Readiness::Current;
     let mut gateway = Gateway::default();
-
-    let sweep = Movement::Sweep { from: AccountId(3), to: AccountId(4), asset: AssetId(1), keep: Amount(0) };
-    let transactions = vec![Transaction { by: BrokerId::VENUE, operation: Operation::Move(sweep) }; 2000];
-    resolver
-        .intake
-        .push(entry(1, Request::Submit { reference: None, transactions: transactions.iter().collect() }));
-    resolver.turn(&mut gateway).unwrap();
-    assert!(resolver.validator.engine.has_plans());
 
     // No archive takes this block, so the resolver may execute nothing more.
     let writes = Packed::from_parts(0, vec![0; FULL_BYTES].into());
@@ -79,13 +71,20 @@ fn a_key_is_revoked_while_a_planned_wave_waits_for_the_archives() {
     resolver.block_buffer.push(block, gateway.now);
     let executed = resolver.pipeline.executed();
 
+    let sweep = Movement::Sweep { from: AccountId(3), to: AccountId(4), asset: AssetId(1), keep: Amount(0) };
+    let transactions = vec![Transaction { by: BrokerId::VENUE, operation: Operation::Move(sweep) }; 2000];
+    resolver
+        .intake
+        .push(entry(1, Request::Submit { reference: None, transactions: transactions.iter().collect() }));
+    resolver.turn(&mut gateway).unwrap();
+    assert_eq!(resolver.pipeline.sequenced(), Seq(2000));
+
     let revocation = KeyChange { key: broker, grant: None, author: venue, initial_venue_keys: vec![venue] };
     resolver.intake.push(entry(2, Request::SetKey(revocation)));
-    // The first turn finds that the wave is held up, and the second takes the entry in.
     for _ in 0..2 {
         gateway.now += timing::RESOLVER_PROGRESS_PERIOD;
         resolver.turn(&mut gateway).unwrap();
     }
-    assert!(resolver.validator.engine.has_plans() && resolver.pipeline.executed() == executed);
+    assert_eq!(resolver.pipeline.executed(), executed);
     assert_eq!(gateway.keys_version, 1);
 }

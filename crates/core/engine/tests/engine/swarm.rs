@@ -1,0 +1,358 @@
+//! Swarm testing: each seed has its own mix of transactions, ids, rules, traces, workers and interruptions.
+//!
+//! `SWARM_SEEDS=100000 cargo test --release -p keelhaul-engine swarm` is a long run.
+
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Coupon, Date, Listing, Movement, Operation, Price, RuleId,
+    Security, Seq, Shard, Symbol, Transaction, execute_in_detail,
+};
+use keelhaul_engine::{Engine, Executed, Totals, Workers};
+use keelhaul_rule_engine::Runner;
+use keelhaul_rules::Module;
+use keelhaul_state::State;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use crate::differential::{pack, traces};
+
+const TRAFFIC: usize = 4000;
+const FIRST_DAY: u32 = 20_000;
+const LARGEST: u64 = i64::MAX as u64;
+
+fn pick<T: Copy>(random: &mut SmallRng, choices: &[T]) -> T {
+    choices[random.random_range(0..choices.len())]
+}
+
+fn carrier(account: AccountId) -> BrokerId {
+    BrokerId(if account.0 == 0 { 0 } else { (account.0 % 3 + 1) as u16 })
+}
+
+fn by_venue(operation: Operation) -> Transaction {
+    Transaction { by: BrokerId::VENUE, operation }
+}
+
+fn open(account: AccountId) -> Operation {
+    Operation::OpenAccounts {
+        first: account,
+        count: 1,
+        broker: carrier(account),
+        class: (account.0 % 5) as u8,
+    }
+}
+
+/// Draws the transactions of one seed.
+struct Market {
+    random: SmallRng,
+    accounts: Vec<AccountId>,
+    assets: Vec<AssetId>,
+    /// About what an account holds of an asset.
+    scale: u64,
+    today: u32,
+}
+
+impl Market {
+    fn new(seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let count: u32 = pick(&mut random, &[3, 6, 40, 300]);
+        let accounts = (0..count).map(|it| AccountId(if it % 2 == 0 { it / 2 } else { u32::MAX - it / 2 }));
+        let assets =
+            (0..pick(&mut random, &[3, 6, 24])).map(|it| AssetId(if it == 2 { u32::MAX } else { it }));
+        let scale = pick(&mut random, &[10, 1000, 1 << 40, LARGEST / (4 * u64::from(count))]);
+        Self { accounts: accounts.collect(), assets: assets.collect(), random, scale, today: FIRST_DAY }
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        pick(&mut self.random, choices)
+    }
+
+    /// The first three accounts are hot.
+    fn account(&mut self) -> AccountId {
+        let among = if self.random.random_ratio(1, 4) { 3 } else { self.accounts.len() };
+        pick(&mut self.random, &self.accounts[..among])
+    }
+
+    fn asset(&mut self) -> AssetId {
+        pick(&mut self.random, &self.assets)
+    }
+
+    fn amount(&mut self) -> Amount {
+        Amount(match self.random.random_range(0..60) {
+            0 => LARGEST,
+            1 => 1,
+            _ => self.random.random_range(1..=self.scale / 2),
+        })
+    }
+
+    fn price(&mut self) -> Price {
+        Price(match self.random.random_range(0..80) {
+            0 => 1,
+            1 => LARGEST,
+            _ => self.random.random_range(950_000..1_050_000),
+        })
+    }
+
+    /// A question about the state, whose ids are the call's own, fixed, or out of range.
+    fn question(&mut self) -> String {
+        let fixed = [self.account().0, self.asset().0].map(|id| format!("(i64.const {id})"));
+        let account =
+            self.pick(&["(local.get 1)", "(local.get 1)", "(local.get 2)", "(i64.const -1)", &fixed[0]]);
+        let asset =
+            self.pick(&["(local.get 3)", "(local.get 3)", "(i64.const 4294967296)", &fixed[1], &fixed[1]]);
+        let amount = match self.random.random_range(0..6) {
+            0 => "(local.get 4)".into(),
+            1 => "(i64.add (local.get $sum) (local.get 4))".into(),
+            _ => format!("(i64.const {})", self.pick(&[0, -5, 1, 900])),
+        };
+        match self.random.random_range(0..9) {
+            0..2 => format!("(call $balance {account} {asset})"),
+            2..5 => format!("(call $holds {account} {asset} {amount})"),
+            5 => format!("(call $class {account})"),
+            6 => format!("(call $price {asset})"),
+            7 => format!("(call $coupons_left {asset})"),
+            _ => "(call $date)".into(),
+        }
+    }
+
+    /// A rule whose verdict depends on every answer. Some ask too much, and some are costly.
+    fn install_rule(&mut self, rule: u32) -> Operation {
+        let import = |(name, operands)| {
+            let operands = " i64".repeat(operands);
+            format!(r#"(import "keelhaul" "{name}" (func ${name} (param{operands}) (result i64)))"#)
+        };
+        let imports =
+            [("balance", 2), ("holds", 3), ("class", 1), ("price", 1), ("coupons_left", 1), ("date", 0)];
+        let imports = imports.map(import).concat();
+        let add =
+            |answer| format!("(local.set $sum (i64.add (i64.mul (local.get $sum) (i64.const 3)) {answer}))");
+        let questions: String = (0..self.random.random_range(0..5)).map(|_| add(self.question())).collect();
+        let (repeats, spins) = (self.pick(&[1, 1, 1, 2, 7, 33, 64, 130]), self.pick(&[1, 1, 1, 20_000]));
+        let again = "(br_if 0 (local.tee $left (i32.sub (local.get $left) (i32.const 1))))";
+        let text = format!(
+            r#"(module {imports}
+                (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (local $sum i64) (local $left i32)
+                    (local.set $left (i32.const {repeats})) (loop {questions} {again})
+                    (local.set $left (i32.const {spins})) (loop {again})
+                    (local.set $sum (i64.add (local.get $sum) (i64.add (local.get 5) (local.get 6))))
+                    (i64.sub (i64.rem_u (local.get $sum) (i64.const 23)) (i64.const 1))))"#
+        );
+        Operation::InstallRule {
+            rule: RuleId(rule),
+            module: Box::new(Module(wat::parse_str(text).unwrap().into())),
+        }
+    }
+
+    fn list(&mut self, asset: AssetId) -> Operation {
+        let coupon = Coupon::new(700, 12, Date(FIRST_DAY + self.random.random_range(2..3000)));
+        let security = Security {
+            cash: AssetId(0),
+            issuer: self.account(),
+            price: Price(1_000_000),
+            band_bps: self.pick(&[700, 10_000]),
+            fee_bps: self.pick(&[0, 100, 10_000]),
+            coupon: self.pick(&[None, Some(coupon)]),
+        };
+        let listing = Listing { symbol: Symbol("X".into()), security: (asset.0 != 0).then_some(security) };
+        Operation::ListAsset { asset, listing: Box::new(listing) }
+    }
+
+    fn set_rule(&mut self, asset: AssetId) -> Operation {
+        Operation::SetRule {
+            asset,
+            rule: RuleId(self.random.random_range(0..7)),
+            param: Amount(self.random.random_range(0..3)),
+            cost_max: self.pick(&[10_000_000, 10_000_000, 600]),
+            charge_max: self.pick(&[Amount::MAX, Amount::MAX, Amount(0), Amount(12)]),
+        }
+    }
+
+    fn set_authority(&mut self) -> Operation {
+        let limit = Amount(self.scale.min(LARGEST / 4) * self.random.random_range(0..4));
+        Operation::SetAuthority {
+            account: self.account(),
+            broker: BrokerId(self.random.random_range(1..4)),
+            allowed: self.random.random_ratio(9, 10),
+            band_bps: self.pick(&[300, 10_000]),
+            limit: self.pick(&[None, None, Some(limit)]),
+        }
+    }
+
+    /// It leaves some accounts and assets out, for the traffic to add.
+    fn setup(&mut self) -> Vec<Transaction> {
+        let mut setup = vec![Operation::SetDate { date: Date(self.today) }];
+        setup.extend(self.accounts.iter().copied().filter(|_| self.random.random_ratio(9, 10)).map(open));
+        setup.extend((1..5).map(|rule| self.install_rule(rule)));
+        for asset in self.assets.clone() {
+            if asset.0 == 0 || self.random.random_ratio(3, 4) {
+                setup.extend([self.list(asset), self.set_rule(asset)]);
+                let amount = Amount(2 * self.scale);
+                setup.extend(self.accounts.iter().map(|&first| Operation::Issue {
+                    asset,
+                    first,
+                    count: 1,
+                    amount,
+                }));
+            }
+        }
+        setup.extend((0..2 * self.accounts.len()).map(|_| self.set_authority()));
+        setup.into_iter().map(by_venue).collect()
+    }
+
+    /// One of the ten kinds of change to the records.
+    fn administer(&mut self, kind: usize) -> Transaction {
+        let (asset, account, amount) = (self.asset(), self.account(), self.amount());
+        let operation = match kind {
+            0 => Operation::SetPrice { asset, price: self.price() },
+            1 => Operation::SetFrozen { account, frozen: self.random.random_ratio(1, 4) },
+            2 => self.set_rule(asset),
+            3 => Operation::Issue {
+                asset,
+                first: AccountId(self.pick(&[0, 1])),
+                count: self.pick(&[1, 2, 3]),
+                amount,
+            },
+            4 => Operation::Retire { asset, account, amount },
+            5 => {
+                self.today += self.random.random_range(0..3);
+                Operation::SetDate { date: Date(self.today) }
+            }
+            6 => open(account),
+            7 => self.list(asset),
+            8 => self.set_authority(),
+            _ => {
+                let rule = self.random.random_range(1..7);
+                self.install_rule(rule)
+            }
+        };
+        Transaction { by: BrokerId(self.random.random_ratio(1, 20).into()), operation }
+    }
+
+    fn movement(&mut self, client: AccountId) -> Movement {
+        let other = std::iter::repeat_with(|| self.account()).find(|&other| other != client).unwrap();
+        let (asset, amount, price) = (self.asset(), self.amount(), self.price());
+        let keep = Amount(self.random.random_range(0..3) * self.scale);
+        match self.random.random_range(0..10) {
+            0..3 => Movement::Transfer { from: client, to: other, asset, amount },
+            3 => Movement::Sweep { from: client, to: other, asset, keep },
+            4..6 => Movement::Trade { buyer: client, seller: other, asset, quantity: amount, price },
+            6..8 => Movement::Trade { buyer: other, seller: client, asset, quantity: amount, price },
+            8 => Movement::Subscribe { account: client, asset, cash_amount: amount },
+            _ => Movement::Redeem { account: client, asset, units: amount },
+        }
+    }
+
+    fn log(mut self) -> Vec<Transaction> {
+        let mut log = self.setup();
+        let (changes, groups) = (self.pick(&[0.001, 0.006, 0.04, 0.4]), self.pick(&[0.0, 0.05, 0.5]));
+        let weights = [(); 10].map(|()| self.pick(&[0, 1, 1, 10]));
+        for _ in 0..TRAFFIC {
+            let (kind, client) = (self.random.random_range(0..weights.len()), self.account());
+            if self.random.random_bool(changes) && self.random.random_ratio(weights[kind], 10) {
+                log.push(self.administer(kind));
+            }
+            let operation = if self.random.random_bool(groups) {
+                Operation::Atomic((0..self.pick(&[2, 2, 3, 16])).map(|_| self.movement(client)).collect())
+            } else {
+                Operation::Move(self.movement(client))
+            };
+            log.push(Transaction {
+                by: self.pick(&[BrokerId::VENUE, carrier(client), carrier(client)]),
+                operation,
+            });
+        }
+        log.iter().for_each(|transaction| transaction.check().unwrap());
+        log
+    }
+}
+
+/// The blocks that one worker makes of entries which end at `ends`, and the state, both held to serial execution.
+fn reference(log: &[Transaction], ends: &[usize]) -> (Vec<Executed>, State) {
+    let (mut state, mut done) = (State::genesis(Shard::WHOLE), 0);
+    let mut engine = Engine::new(Workers::simulated(1.try_into().unwrap(), 0));
+    while done < log.len() {
+        done += engine.step(&mut state, Seq(done as u64 + 1), &log[done..], &[], vec![]).executed;
+    }
+    let blocks = pack(&mut engine, &Vec::from_iter(ends.windows(2).map(|it| it[1] - it[0])));
+    let (mut serial, mut runner) = (State::genesis(Shard::WHOLE), Runner::new());
+    for (block, bounds) in blocks.iter().zip(ends.windows(2)) {
+        let results =
+            log[bounds[0]..bounds[1]].iter().map(|it| execute_in_detail(it, &mut serial, &mut runner));
+        let (outcomes, details): (Vec<_>, Vec<_>) = results.unzip();
+        assert!(block.outcomes.iter().eq(outcomes));
+        assert!(block.details.iter().eq((0..).zip(details).filter_map(|(place, it)| Some((place, it?)))));
+    }
+    (blocks, serial)
+}
+
+fn run(seed: u64) -> Totals {
+    let (log, random) = (Market::new(seed).log(), &mut SmallRng::seed_from_u64(!seed));
+    let next_end = |&end: &usize| {
+        (end < log.len()).then(|| log.len().min(end + pick(random, &[0, 1, 7, 100, 512, 1500])))
+    };
+    let ends = Vec::from_iter(std::iter::successors(Some(0), next_end));
+    let (blocks, serial) = reference(&log, &ends);
+
+    let cores = random.random_range(2..6).try_into().unwrap();
+    let mut workers = if seed.is_multiple_of(4) {
+        Workers::threads(cores).unwrap()
+    } else {
+        Workers::simulated(cores, seed)
+    };
+    workers.size_min = pick(random, &[1, 2, 50]);
+    let (mut engine, mut state) = (Engine::new(workers), State::genesis(Shard::WHOLE));
+    let (stale, lost) = (pick(random, &[0.0, 0.002, 0.1]), pick(random, &[0.0, 0.05, 0.05, 1.0]));
+    // The executors miss changes to the records too: these are refused, as they come from a broker.
+    let mut seen = log.clone();
+    for change in seen.iter_mut().rev().take(TRAFFIC).filter(|it| it.movements().is_empty()) {
+        if !matches!(change.operation, Operation::InstallRule { .. }) && random.random_bool(stale) {
+            change.by = BrokerId(1);
+        }
+    }
+    for chunk in traces(&seen, stale, seed).chunk_by(|a, b| a.seq.0 / 37 == b.seq.0 / 37) {
+        if !random.random_bool(lost) {
+            engine.traces.admit(&chunk.iter().collect());
+        }
+    }
+    let complete = |done: usize, packed: usize| {
+        Vec::from_iter(ends.windows(2).skip(packed).take_while(|it| it[1] <= done).map(|it| it[1] - it[0]))
+    };
+    let (mut done, mut packed, interruptions) = (0, 0, pick(random, &[0.0, 0.02, 0.2]));
+    while packed < blocks.len() {
+        let offered = &log[done..log.len().min(done + pick(random, &[5, 60, 600, 6000, 6000]))];
+        let runs = if random.random() { complete(done, packed) } else { Vec::new() };
+        let step = engine.step(&mut state, Seq(done as u64 + 1), offered, &runs, vec![]);
+        done += step.executed;
+        let (mut made, is_interrupted) = (step.packed, random.random_bool(interruptions));
+        if is_interrupted || done == log.len() {
+            made.extend(pack(&mut engine, &complete(done, packed + made.len())));
+        }
+        assert!(blocks[packed..].starts_with(&made), "the blocks from transaction {} differ", ends[packed]);
+        packed += made.len();
+        // Another node's block finishes the entry, or a checkpoint from its end does.
+        if is_interrupted && packed < blocks.len() {
+            if random.random_ratio(3, 4) {
+                engine.apply(&mut state, &blocks[packed].writes);
+            } else {
+                state = State::genesis(Shard::WHOLE);
+                blocks[..=packed].iter().for_each(|block| state.apply_all(block.writes.iter()));
+                engine.restart();
+            }
+            packed += 1;
+            done = ends[packed];
+        }
+    }
+    assert!(state.writes().eq(serial.writes()), "the state is not the serial one");
+    engine.totals()
+}
+
+#[test]
+fn every_swarm_gives_the_serial_results() {
+    let seeds = std::env::var("SWARM_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    let (mut overlapped, mut ahead) = (0, 0);
+    for seed in 0..seeds {
+        // A pool of workers takes over the thread that makes it, and a panic gives the thread's name.
+        let thread = std::thread::Builder::new().name(format!("seed {seed}"));
+        let totals = thread.spawn(move || run(seed)).unwrap().join().unwrap();
+        overlapped += totals.overlapped;
+        ahead += totals.lookahead_runs;
+    }
+    assert!(overlapped > 1000 && ahead > 100, "a path was hardly taken: {overlapped} {ahead}");
+}
