@@ -173,16 +173,16 @@ impl Engine {
         let calls_max = 2 * self.last_round_runs.max(2 * self.workers.count());
         let walk =
             Walk { state, traces: &self.traces, transactions, first, contended: &self.contended, calls_max };
-        let (versions, mut calls) = walk.find_calls();
+        let (forecast, mut calls) = walk.find_calls();
         self.worker_states.iter_mut().for_each(|worker| worker.spent = 0);
         let run = |worker: &mut WorkerState, call: &mut Call| {
             if worker.spent < BUDGET {
-                worker.spent += call.run(state, &versions, &mut worker.runner);
+                worker.spent += call.run(state, &forecast, &mut worker.runner);
             }
         };
         let run_chain = |worker: &mut WorkerState| walk.run_chain(&mut worker.runner, CHAIN_BUDGET);
         // A lone call is done before another core could be woken for it.
-        let size = if calls.len() > 1 { usize::MAX } else { 0 };
+        let size = if calls.len() > 1 || !self.contended.is_empty() { usize::MAX } else { 0 };
         let chain =
             self.workers.run_alongside(size, &mut self.worker_states, calls.iter_mut(), run, run_chain);
         calls.extend(chain);

@@ -8,11 +8,13 @@
 //! other cores, the `workers`, take all other work off it. They pack the `journal` of the step before into blocks, and
 //! do the caller's jobs, such as decoding the transactions that come next.
 //!
-//! If the pass comes to a costly rule that has no valid trace, `lookahead` runs that and the next ones side by side.
+//! If the pass comes to a costly rule that has no valid trace, `lookahead` runs that and the next ones side by side,
+//! on a `forecast` of the balances.
 //! That only makes more traces, so [`execute`](keelhaul_clearing::execute) alone says what a transaction does.
 
 mod conflict;
 mod engine;
+mod forecast;
 mod journal;
 mod lookahead;
 mod serial_pass;
@@ -22,6 +24,7 @@ mod workers;
 
 pub use conflict::{Conflict, find_conflict};
 pub use engine::{Engine, STEP_MAX, Step, Totals};
+pub use forecast::{Expected, Forecast, Moment};
 pub use journal::Executed;
 pub use traces::Traces;
 pub use verdicts::{RuleCall, Source};

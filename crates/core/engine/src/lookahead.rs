@@ -1,22 +1,15 @@
 //! Running costly rules side by side, when the serial pass cannot go on without one.
 //!
-//! This is Block-STM's idea, applied to calls to rules rather than to whole transactions. A transaction's legs hardly
-//! depend on its rule, so one thread walks ahead through the legs alone, and keeps every *version* of each balance.
-//! It guesses that each rule allows its movement. What the rule will charge is unknown, so the two balances that the
-//! charge changes are marked as *estimates*. The workers then run the rules, each on the versions from before its
-//! own transaction, and a rule that reads an estimate is abandoned at once.
+//! This is Block-STM's idea, applied to calls to rules rather than to whole transactions. One thread walks ahead and
+//! makes a [`Forecast`]. What a rule will charge is unknown, so the two balances that the charge changes are marked as
+//! *estimates*. The workers then run the rules, and one that reads an estimate is abandoned at once.
 //!
 //! A balance that most rules read is *contended*, and an estimate of it would have them all abandoned. The calls whose
 //! charges change such a balance form a *chain*. So one thread runs the next links of the chain, one after another,
 //! while the workers run the calls between its earlier links.
-//!
-//! The outcome is only traces. The serial pass validates them like any others, so a wrong guess costs only time.
-
-use std::{borrow::Cow, cell::Cell, collections::HashMap};
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, Leg, Movement, RuleId, Rules, Seq, Transaction, View, Write, answer,
-    charge_leg, execute,
+    AccountId, Amount, AssetId, Movement, RuleId, Rules, Seq, Transaction, View, answer, charge_leg, execute,
 };
 use keelhaul_protocol::speculation::{Key, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
@@ -24,32 +17,17 @@ use keelhaul_rules::{Arguments, HostCall, Verdict};
 use keelhaul_state::State;
 
 use crate::{
+    forecast::{Expected, Forecast, GUESS, Moment},
     traces::{Cursor, Traces},
     verdicts::BUDGET,
 };
-
-#[derive(Clone, Copy)]
-struct Version {
-    amount: Amount,
-    is_estimate: bool,
-    /// Where the same balance's version before this one is.
-    previous: Option<usize>,
-}
-
-/// Every value that balances are expected to take, in the order in which they will.
-#[derive(Clone, Default)]
-pub(crate) struct Versions {
-    all: Vec<Version>,
-    latest: HashMap<Key, usize, foldhash::fast::RandomState>,
-}
 
 /// A call that has no valid trace.
 pub(crate) struct Call {
     seq: Seq,
     rule: RuleId,
     arguments: Arguments,
-    /// How many versions came before it.
-    versions: usize,
+    moment: Moment,
     /// The balances that it read exactly, once it is begun.
     exact_reads: Option<Vec<Key>>,
     /// What came of it, unless it was abandoned or never begun.
@@ -70,7 +48,7 @@ pub(crate) struct Walk<'a> {
 
 impl Walk<'_> {
     /// Finds the calls that can run side by side, which are those before the next link of the chain.
-    pub fn find_calls(&self) -> (Versions, Vec<Call>) {
+    pub fn find_calls(&self) -> (Forecast, Vec<Call>) {
         self.walk(None, BUDGET)
     }
 
@@ -86,8 +64,8 @@ impl Walk<'_> {
     }
 
     /// Goes through the legs and lists the calls. At a link of the chain it stops, unless it has a `runner` for it.
-    fn walk(&self, runner: Option<&mut Runner>, budget: u64) -> (Versions, Vec<Call>) {
-        let mut view = PredictedState::new(self.state, Cow::Owned(Versions::default()), usize::MAX);
+    fn walk(&self, runner: Option<&mut Runner>, budget: u64) -> (Forecast, Vec<Call>) {
+        let mut view = Expected::from(self.state);
         let mut finder = CallFinder {
             cursor: self.traces.cursor(),
             runner,
@@ -107,14 +85,14 @@ impl Walk<'_> {
                     finder.calls.truncate(calls_before);
                     break;
                 }
-                charged.for_each(|key| view.push(key, Version { is_estimate: true, ..view.version(key) }));
+                charged.for_each(|key| view.mark_estimate(key));
             }
             if finder.calls.len() >= self.calls_max || finder.spent > budget {
                 break;
             }
             finder.seq.0 += 1;
         }
-        (view.versions.into_owned(), finder.calls)
+        (view.forecast.into_owned(), finder.calls)
     }
 }
 
@@ -138,8 +116,8 @@ fn charged_balances(state: &State, movement: &Movement) -> Option<[Key; 2]> {
 
 impl Call {
     /// Runs the rule on what the state is expected to be at its turn, and returns what that cost.
-    pub fn run(&mut self, state: &State, versions: &Versions, runner: &mut Runner) -> u64 {
-        let view = PredictedState::new(state, Cow::Borrowed(versions), self.versions);
+    pub fn run(&mut self, state: &State, forecast: &Forecast, runner: &mut Runner) -> u64 {
+        let view = forecast.at(state, self.moment);
         let mut read_set = ReadSet::new();
         let mut host = |question| {
             let answer = answer(&view, question);
@@ -163,66 +141,6 @@ impl Call {
     }
 }
 
-/// The exact state, with the first `visible` versions on top. Records are taken not to change.
-struct PredictedState<'a> {
-    state: &'a State,
-    versions: Cow<'a, Versions>,
-    visible: usize,
-    has_read_estimate: Cell<bool>,
-}
-
-impl<'a> PredictedState<'a> {
-    fn new(state: &'a State, versions: Cow<'a, Versions>, visible: usize) -> Self {
-        Self { state, versions, visible, has_read_estimate: Cell::new(false) }
-    }
-
-    fn version(&self, key: Key) -> Version {
-        let all = &self.versions.all;
-        let mut places =
-            std::iter::successors(self.versions.latest.get(&key).copied(), |&it| all[it].previous);
-        match places.find(|&place| place < self.visible) {
-            Some(place) => all[place],
-            None => Version { amount: self.state.balance(key.0, key.1), is_estimate: false, previous: None },
-        }
-    }
-
-    fn push(&mut self, key: Key, version: Version) {
-        let versions = self.versions.to_mut();
-        let previous = versions.latest.insert(key, versions.all.len());
-        versions.all.push(Version { previous, ..version });
-    }
-}
-
-impl View for PredictedState<'_> {
-    keelhaul_clearing::read_records_from!(state);
-
-    fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
-        let version = self.version((account, asset));
-        self.has_read_estimate.update(|has_read| has_read || version.is_estimate);
-        version.amount
-    }
-
-    /// A charge is seldom large enough to change the answer, so an estimate will do.
-    fn holds(&self, account: AccountId, asset: AssetId, amount: Amount) -> bool {
-        self.version((account, asset)).amount >= amount
-    }
-
-    fn try_leg(&mut self, leg: Leg) -> bool {
-        let payer = self.version((leg.from, leg.asset));
-        let Some(left) = payer.amount.0.checked_sub(leg.amount.0) else { return false };
-        self.push((leg.from, leg.asset), Version { amount: Amount(left), ..payer });
-        let payee = self.version((leg.to, leg.asset));
-        self.push((leg.to, leg.asset), Version { amount: Amount(payee.amount.0 + leg.amount.0), ..payee });
-        true
-    }
-
-    fn undo_leg(&mut self, leg: Leg) {
-        self.try_leg(leg.reversed());
-    }
-
-    fn write(&mut self, _: Write) {}
-}
-
 /// Lists the calls that have no valid trace, and guesses their verdicts.
 struct CallFinder<'a> {
     cursor: Cursor<'a>,
@@ -234,20 +152,18 @@ struct CallFinder<'a> {
     spent: u64,
 }
 
-impl Rules<PredictedState<'_>> for CallFinder<'_> {
-    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &PredictedState<'_>) -> Verdict {
-        if let (Some((verdict, _)), _) =
-            self.cursor.find_valid(self.seq, rule, arguments, view, &mut self.spent)
-        {
-            return verdict;
+impl Rules<Expected<'_>> for CallFinder<'_> {
+    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &Expected<'_>) -> Verdict {
+        if let (Some(trace), _) = self.cursor.find_valid(self.seq, rule, arguments, view, &mut self.spent) {
+            return trace.verdict;
         }
-        let versions = view.versions.all.len();
+        let moment = view.forecast.now();
         let mut call =
-            Call { seq: self.seq, rule, arguments: *arguments, versions, exact_reads: None, trace: None };
+            Call { seq: self.seq, rule, arguments: *arguments, moment, exact_reads: None, trace: None };
         if let Some(runner) = self.runner.as_mut().filter(|_| self.is_link) {
-            self.spent += call.run(view.state, &view.versions, runner);
+            self.spent += call.run(view.state, &view.forecast, runner);
         }
-        let verdict = call.trace.as_ref().map_or(Verdict::Charge(0), |trace| trace.verdict);
+        let verdict = call.trace.as_ref().map_or(GUESS, |trace| trace.verdict);
         self.calls.push(call);
         verdict
     }

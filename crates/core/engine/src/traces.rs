@@ -7,7 +7,7 @@ use std::{
 
 use keelhaul_clearing::{RuleId, Seq, View};
 use keelhaul_protocol::speculation::{PackedTraces, Trace};
-use keelhaul_rules::{Arguments, Verdict};
+use keelhaul_rules::Arguments;
 use keelhaul_state::prefetch;
 
 use crate::{
@@ -17,8 +17,6 @@ use crate::{
 
 /// How many traces ahead of the present one are loaded into the cache.
 const PREFETCH_DISTANCE: usize = 4;
-
-type BySeq = BTreeMap<Seq, Vec<Trace>>;
 
 /// The traces of one chunk. They take far more room once decoded, so that is done just before their turn.
 pub(crate) struct Chunk {
@@ -38,26 +36,14 @@ impl Chunk {
 pub struct Traces {
     /// Whole chunks in sequence order.
     in_order: VecDeque<Chunk>,
-    /// Executors' traces that came in any order.
-    filed: BySeq,
     /// Traces that this node's own workers made, while looking ahead.
-    local: BySeq,
+    local: BTreeMap<Seq, Vec<Trace>>,
 }
 
 impl Traces {
-    /// Takes the traces of a chunk that follows all those taken this way before.
+    /// Takes the traces of a chunk that follows all those before.
     pub fn admit(&mut self, traces: &PackedTraces) {
         self.in_order.push_back(Chunk { packed: traces.clone(), decoded: OnceLock::new() });
-    }
-
-    /// Takes the traces of any chunk.
-    pub fn file(&mut self, traces: &PackedTraces) {
-        traces.iter().for_each(|trace| self.filed.entry(trace.seq).or_default().push(trace));
-    }
-
-    /// What [`Self::file`] has taken for one transaction.
-    pub fn filed(&self, seq: Seq) -> &[Trace] {
-        self.filed.get(&seq).map_or(&[], Vec::as_slice)
     }
 
     pub(crate) fn file_local(&mut self, trace: Trace) {
@@ -67,10 +53,8 @@ impl Traces {
     /// Drops the traces that no transaction after `executed` can use.
     pub fn release(&mut self, executed: Seq) {
         while self.in_order.pop_front_if(|chunk| chunk.packed.last() <= executed).is_some() {}
-        for traces in [&mut self.filed, &mut self.local] {
-            while let Some(first) = traces.first_entry().filter(|first| *first.key() <= executed) {
-                first.remove();
-            }
+        while let Some(first) = self.local.first_entry().filter(|first| *first.key() <= executed) {
+            first.remove();
         }
     }
 
@@ -93,8 +77,8 @@ pub(crate) struct Cursor<'a> {
     rest: &'a [Trace],
 }
 
-impl Cursor<'_> {
-    /// The verdict and cost in a valid trace of a call, if there is one, and what became of the executors' traces.
+impl<'a> Cursor<'a> {
+    /// A valid trace of a call, if there is one, and what became of the executors' traces.
     /// The work of validating them is added to `spent`.
     pub fn find_valid(
         &mut self,
@@ -103,26 +87,25 @@ impl Cursor<'_> {
         arguments: &Arguments,
         view: &impl View,
         spent: &mut u64,
-    ) -> (Option<(Verdict, u64)>, Source) {
+    ) -> (Option<&'a Trace>, Source) {
         let mut validate = |trace: &Trace| {
             *spent += LOOKUP_COST * trace.read_set.len() as u64;
             find_conflict(trace, rule, arguments, view)
         };
-        let (traces, mut source) = (self.traces, Source::Untraced);
-        for trace in traces.filed(seq).iter().rev().chain(self.seek(seq)) {
+        let mut source = Source::Untraced;
+        for trace in self.seek(seq) {
             match validate(trace) {
-                None => return (Some((trace.verdict, trace.cost)), Source::Validated),
+                None => return (Some(trace), Source::Validated),
                 // It is probably the trace of another member of the group, so an earlier conflict says more.
                 Some(Conflict::Arguments) if source != Source::Untraced => {}
                 Some(conflict) => source = Source::Rerun(conflict),
             }
         }
-        let local = traces.local.get(&seq).into_iter().flatten().rev().find(|it| validate(it).is_none());
-        (local.map(|trace| (trace.verdict, trace.cost)), source)
+        (self.traces.local.get(&seq).into_iter().flatten().rev().find(|it| validate(it).is_none()), source)
     }
 
     /// The admitted traces of a transaction, which must not come before the last one asked for.
-    fn seek(&mut self, seq: Seq) -> &[Trace] {
+    fn seek(&mut self, seq: Seq) -> &'a [Trace] {
         // A transaction is in one chunk only.
         if self.rest.last().is_none_or(|trace| trace.seq < seq) {
             let chunk = self.chunks.find(|chunk| chunk.packed.last() >= seq).map_or(&[][..], Chunk::decoded);

@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{AssetId, RuleId, Rules, Seq, View, answer};
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, Run, Verdict};
+use keelhaul_rules::{Arguments, HostCall, Run, Verdict};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -31,6 +31,8 @@ pub struct RuleCall {
     pub op: u8,
     /// What the rule cost, wherever it ran.
     pub cost: u64,
+    /// Whether its trace has read an exact balance.
+    pub is_exact: bool,
     /// Where it ran.
     pub source: Source,
 }
@@ -95,7 +97,7 @@ impl<V: View> Rules<V> for Verdicts<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
         let (traced, source) = self.cursor.find_valid(self.seq, rule, arguments, view, &mut self.spent);
         let (verdict, cost) = match traced {
-            Some(traced) => traced,
+            Some(trace) => (trace.verdict, trace.cost),
             None if self.seq <= self.runs_through || !self.costs.is_costly(rule, arguments) => {
                 let module = view.rule(rule).expect("an asset's rule is installed");
                 let run = self.runner.run(rule.0, module, arguments, &mut |asked| Some(answer(view, asked)));
@@ -108,7 +110,9 @@ impl<V: View> Rules<V> for Verdicts<'_> {
             }
         };
         let (asset, op) = (AssetId(arguments.asset as u32), arguments.op as u8);
-        self.calls.push(RuleCall { seq: self.seq, rule, asset, op, cost, source });
+        let is_exact =
+            traced.is_some_and(|it| it.read_set.iter().any(|it| matches!(it.0, HostCall::Balance { .. })));
+        self.calls.push(RuleCall { seq: self.seq, rule, asset, op, cost, is_exact, source });
         verdict
     }
 }

@@ -90,8 +90,6 @@ pub struct ChunkHeader {
     pub cost: u64,
     /// Whether its resolver means to send the next chunk too.
     pub is_leading: bool,
-    /// Whether its transactions were sent before, with predictions that have since changed.
-    pub is_repair: bool,
 }
 
 impl ChunkHeader {

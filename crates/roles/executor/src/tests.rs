@@ -88,7 +88,6 @@ fn chunk(first: u64, operations: &[Operation]) -> Chunk {
         count: 2,
         cost: 0,
         is_leading: true,
-        is_repair: false,
     };
     Chunk { header, transactions, predictions: Packed::default(), sources: vec![EXECUTOR] }
 }

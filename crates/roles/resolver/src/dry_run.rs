@@ -13,7 +13,7 @@ use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Run, Verdict, limits::COST_MAX};
 use keelhaul_state::State;
 
-use crate::overlay::{Expected, Overlay};
+use crate::overlay::{Changes, Overlay};
 
 const TIME_MAX: Duration = Duration::from_millis(20);
 const WORK_MAX: u64 = 2 * COST_MAX as u64;
@@ -66,7 +66,7 @@ pub(crate) fn rehearse(
     runner: &mut Runner,
     io: &dyn Io,
 ) -> Vec<Rehearsed> {
-    let mut view = Overlay { exact, changes: &mut Expected::default() };
+    let mut view = Overlay { exact, changes: Changes::default() };
     let mut rules = MeteredRules {
         runner,
         passing_runner: Runner::new(),

@@ -19,7 +19,6 @@
 //! | module | decides |
 //! |---|---|
 //! | `dispatch` | which transactions go to which executor, and what is done when one is late |
-//! | `read_predictor` | what rules are likely to read, while they keep conflicting |
 //! | `block_fetcher` | when to catch up by applying another node's blocks in place of executing |
 
 mod archive_watch;
@@ -33,7 +32,6 @@ mod gateway_service;
 mod intake;
 mod overlay;
 mod pipeline;
-mod read_predictor;
 mod read_service;
 mod recent_requests;
 mod settings;

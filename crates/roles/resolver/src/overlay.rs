@@ -1,4 +1,4 @@
-//! The exact state, with changes on top that have not happened: what the read predictor expects, or a dry run's.
+//! The exact state, with changes on top that have not happened, for a dry run.
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RuleId, View,
@@ -10,7 +10,7 @@ use keelhaul_state::State;
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
-pub(crate) struct Expected {
+pub(crate) struct Changes {
     balances: FxHashMap<Key, Amount>,
     accounts: FxHashMap<AccountId, Account>,
     authorities: FxHashMap<(AccountId, BrokerId), Option<Authority>>,
@@ -21,16 +21,9 @@ pub(crate) struct Expected {
     feature_level: Option<FeatureLevel>,
 }
 
-impl Expected {
-    pub fn clear(&mut self) {
-        self.balances.clear();
-        *self = Self { balances: std::mem::take(&mut self.balances), ..Self::default() };
-    }
-}
-
 pub(crate) struct Overlay<'a> {
     pub exact: &'a State,
-    pub changes: &'a mut Expected,
+    pub changes: Changes,
 }
 
 impl Overlay<'_> {
@@ -40,9 +33,7 @@ impl Overlay<'_> {
     }
 
     fn credit(&mut self, account: AccountId, asset: AssetId, amount: Amount) {
-        // The exact state moves on underneath a prediction, so the two together may hold more than the supply.
-        let held = self.held(account, asset);
-        *held = (*held + amount.0).min(Amount::MAX.0);
+        *self.held(account, asset) += amount.0;
     }
 }
 
@@ -94,7 +85,7 @@ impl View for Overlay<'_> {
     }
 
     fn write(&mut self, write: Write) {
-        let changes = &mut *self.changes;
+        let changes = &mut self.changes;
         match write {
             Write::Balance { account, asset, amount } => {
                 _ = changes.balances.insert((account, asset), amount)

@@ -167,7 +167,7 @@ mod tests {
     use super::*;
 
     fn call(seq: u64, cost: u64, source: Source) -> RuleCall {
-        RuleCall { seq: Seq(seq), rule: RuleId(1), asset: AssetId(1), op: 1, cost, source }
+        RuleCall { seq: Seq(seq), rule: RuleId(1), asset: AssetId(1), op: 1, cost, is_exact: false, source }
     }
 
     /// The microseconds of two requests of two transactions each, on eight executors.
@@ -212,7 +212,6 @@ mod tests {
             last: Seq(4),
             count: 2,
             cost: 44_000_000,
-            is_repair: false,
             is_leading: true,
         };
         let mut meter = UsageMeter::default();

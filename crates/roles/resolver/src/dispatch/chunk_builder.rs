@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use keelhaul_clearing::{Packed, Packer, RuleId, Seq, Transaction, View};
+use keelhaul_engine::{Forecast, Moment};
 use keelhaul_protocol::speculation::{Cell, Key};
-use keelhaul_speculation::AccessPatterns;
+use keelhaul_speculation::{AccessPatterns, read_cell};
 
-use super::upcoming::Upcoming;
-use crate::{read_cells, read_predictor::ReadPredictor};
+use super::{speculation_policy::PREDICTION_COST, upcoming::Upcoming};
+use crate::{read_cells, validator::Validator};
 
 /// Changes to the catalog that are remembered for executors that have not seen them.
 const CATALOG_CHANGES_MAX: usize = 4096;
@@ -47,22 +48,65 @@ impl CatalogChanges {
     }
 }
 
+/// Calls `want` with every key that a transaction is expected to read.
+fn expected_keys(seq: Seq, upcoming: Upcoming, patterns: &AccessPatterns, mut want: impl FnMut(Key)) {
+    for movement in upcoming.get(seq).movements() {
+        let rule = upcoming.pipeline.state.asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
+        patterns.predict(rule, movement, &mut want);
+    }
+}
+
 /// The present values of all that some transactions are expected to read.
 pub(super) fn current_reads(
     seqs: &[Seq],
     upcoming: Upcoming,
     patterns: &AccessPatterns,
 ) -> Packed<(Seq, Key, Cell)> {
-    let (state, mut keys) = (&upcoming.pipeline.state, Vec::new());
-    for movement in seqs.iter().flat_map(|&seq| upcoming.get(seq).movements()) {
-        let rule = state.asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
-        patterns.predict(rule, movement, |key| keys.push(key));
-    }
-    read_cells(state, &keys).map(|(key, cell)| (upcoming.pipeline.executed(), key, cell)).collect()
+    let mut keys = Vec::new();
+    seqs.iter().for_each(|&seq| expected_keys(seq, upcoming, patterns, |key| keys.push(key)));
+    read_cells(&upcoming.pipeline.state, &keys)
+        .map(|(key, cell)| (upcoming.pipeline.executed(), key, cell))
+        .collect()
 }
 
-/// What the read predictor expects each transaction to find when its turn comes.
-pub(super) fn predicted_reads(seqs: &[Seq], predictor: &ReadPredictor) -> Packed<(Seq, Key, Cell)> {
-    let predicted = |&seq| predictor.predictions(seq).iter().map(move |&(key, cell)| (seq, key, cell));
-    seqs.iter().flat_map(predicted).collect()
+/// Keeps a forecast of the balances ahead of the chunks, so that rules which conflict can still run on the executors.
+#[derive(Default)]
+pub(super) struct ReadPredictor {
+    forecast: Forecast,
+    /// The last transaction that was executed when the forecast began, and what stale reads had cost by then.
+    after: Seq,
+    stale_cost: u64,
+    /// The turn of each transaction since.
+    turns: Vec<Moment>,
+}
+
+impl ReadPredictor {
+    /// What each of some transactions is expected to find when its turn comes.
+    pub fn reads(
+        &mut self,
+        seqs: &[Seq],
+        upcoming: Upcoming,
+        validator: &Validator,
+    ) -> Packed<(Seq, Key, Cell)> {
+        let (state, executed) = (&upcoming.pipeline.state, upcoming.pipeline.executed());
+        // A wrong guess at one verdict spoils every later version of its balances. So the forecast starts again from
+        // the exact state once re-runs have cost as much as that will, or when half of it is past.
+        let ahead = (self.after.0 + self.turns.len() as u64).saturating_sub(executed.0);
+        if validator.costs.stale - self.stale_cost > ahead * PREDICTION_COST
+            || executed.0 - self.after.0 >= ahead
+        {
+            *self = Self { after: executed, stale_cost: validator.costs.stale, ..Self::default() };
+        }
+        let mut reads = Packer::default();
+        for &seq in seqs {
+            for next in self.after.0 + self.turns.len() as u64 + 1..=seq.0 {
+                self.turns.push(self.forecast.now());
+                self.forecast.assume(state, upcoming.get(Seq(next)));
+            }
+            let view = self.forecast.at(state, self.turns[(seq.0 - self.after.0 - 1) as usize]);
+            let patterns = &validator.access_patterns;
+            expected_keys(seq, upcoming, patterns, |key| reads.push(&(seq, key, read_cell(&view, key))));
+        }
+        reads.take()
+    }
 }

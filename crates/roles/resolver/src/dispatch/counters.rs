@@ -13,8 +13,6 @@ pub(super) struct Counters {
     pub wrong_guesses: u64,
     pub speculated_again: u64,
     pub reads_inlined: u64,
-    pub repairs: u64,
-    pub repaired: u64,
     pub leads_taken: u64,
     pub contradictions: u64,
 }
@@ -42,8 +40,6 @@ impl Counters {
                 self.wrong_guesses,
             )
             .counter("reads_inlined_total", "Balances sent along with chunks.", self.reads_inlined)
-            .counter("repairs_total", "Chunks sent again because their predictions changed.", self.repairs)
-            .counter("repaired_total", "Transactions in those chunks.", self.repaired)
             .counter(
                 "dispatch_leads_total",
                 "Times that this resolver began to send the chunks.",

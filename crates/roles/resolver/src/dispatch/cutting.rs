@@ -11,7 +11,6 @@ use keelhaul_state::State;
 use super::{Dispatcher, executor_pool::Urgency, open_chunk::OpenChunk, upcoming::Upcoming};
 use crate::{
     pipeline::Pipeline,
-    read_predictor,
     validator::{CostEstimator, Validator},
 };
 
@@ -19,6 +18,8 @@ use crate::{
 const CUT_SLICE: usize = 2 * STEP_MAX;
 /// How far cutting may run ahead of executing.
 const LOOKAHEAD_MAX: u64 = 200_000;
+/// And how far while reads are predicted. Further out, too many predictions would rest on a wrong guess.
+const PREDICTED_MAX: u64 = 16_384;
 
 impl Dispatcher {
     /// Cuts chunks for as long as executors have room, and says when there may be more to do.
@@ -33,7 +34,7 @@ impl Dispatcher {
         let mut budget = CUT_SLICE;
         loop {
             let is_full = self.cut(pipeline, validator, &mut budget);
-            if !self.predict(pipeline, validator, now) || (budget == 0 && !is_full) {
+            if budget == 0 && !is_full {
                 return now;
             }
             let Some(range) = self.open.range().filter(|range| *range.end() > made_elsewhere) else {
@@ -53,7 +54,7 @@ impl Dispatcher {
                 return wake.min(due);
             }
             self.sender.counters.leads_taken += u64::from(self.lead.on_send(*range.end(), now));
-            let mut flight = self.sender.launch(std::mem::take(&mut self.open), self.lead.is_held(), false);
+            let mut flight = self.sender.launch(std::mem::take(&mut self.open), self.lead.is_held());
             self.sender.send(&mut flight, &executors, pipeline, now);
             wake = wake.min(flight.deadline);
             self.flights.insert(flight);
@@ -71,11 +72,8 @@ impl Dispatcher {
     /// Adds to the open chunk, and says whether it can take no more.
     fn cut(&mut self, pipeline: &Pipeline, validator: &mut Validator, budget: &mut usize) -> bool {
         let full_cost = self.chunk_cost();
-        // The predictor works from the exact state, and knows only committed transactions.
-        let end = match self.sender.read_predictor {
-            Some(_) => pipeline.sequenced().min(Seq(pipeline.executed().0 + read_predictor::RANGE_MAX)),
-            None => self.sender.uncommitted.last().min(Seq(pipeline.executed().0 + LOOKAHEAD_MAX)),
-        };
+        let reach = if self.sender.read_predictor.is_some() { PREDICTED_MAX } else { LOOKAHEAD_MAX };
+        let end = self.sender.uncommitted.last().min(Seq(pipeline.executed().0 + reach));
         let mut covered =
             self.flights.next_covered(self.open.range().map_or(Seq(self.cursor.0 + 1), |it| *it.start()));
         while self.open.cost < full_cost && *budget > 0 && self.cursor < end {

@@ -36,7 +36,7 @@ const PROBE_PERIOD: u64 = 16;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Urgency {
     Ordinary,
-    /// A hedge or a repair, which an executor takes even if it has its fill of chunks.
+    /// A hedge, which an executor takes even if it has its fill of chunks.
     Urgent,
 }
 

@@ -55,7 +55,7 @@ impl Flight {
     /// Whether a chunk's traces will do for this flight. Those of `own`'s chunks do only for the flight that they
     /// were sent for, because it may have sent others before on a wrong guess at the sequence numbers.
     fn is_served_by(&self, header: &ChunkHeader, own: NodeId) -> bool {
-        if header.resolver == own || header.is_repair || self.header.is_repair {
+        if header.resolver == own {
             return (header.resolver, header.number) == (self.header.resolver, self.header.number);
         }
         header.first <= self.first && self.header.last <= header.last
@@ -68,7 +68,7 @@ impl Flight {
     }
 }
 
-/// Flights in the order of their first transactions. Repairs aside, no two overlap.
+/// Flights in the order of their first transactions. No two overlap.
 #[derive(Default)]
 pub(super) struct Flights(VecDeque<Flight>);
 
@@ -86,7 +86,7 @@ impl Flights {
     }
 
     pub fn check_invariants(&self) {
-        assert!(self.iter().is_sorted_by_key(|flight| flight.first));
+        assert!(self.iter().is_sorted_by(|one, next| one.header.last < next.first), "no two flights overlap");
         assert!(self.iter().all(|flight| flight.traces.is_none() || flight.attempts.is_empty()));
     }
 
@@ -113,17 +113,14 @@ impl Flights {
         &mut self.0[place]
     }
 
-    /// The range of the first flight that ends at or after a transaction, repairs aside.
+    /// The range of the first flight that ends at or after a transaction.
     pub fn next_covered(&self, seq: Seq) -> Option<RangeInclusive<Seq>> {
-        let place = self.count_through(seq);
-        let is_chunk = |flight: &&Flight| !flight.header.is_repair;
-        let around = self.0.range(..place).rev().find(is_chunk).filter(|flight| flight.header.last >= seq);
-        around.or_else(|| self.0.range(place..).find(is_chunk)).map(Flight::range)
+        self.0.get(self.0.partition_point(|flight| flight.header.last < seq)).map(Flight::range)
     }
 
     /// The first transaction of `range` from which no flight covers any, if there is one.
     pub fn uncovered_tail(&self, range: RangeInclusive<Seq>) -> Option<Seq> {
-        let before = self.0.range(..self.count_through(*range.end())).rev().find(|it| !it.header.is_repair);
+        let before = self.0.range(..self.count_through(*range.end())).next_back();
         let first = before.map_or(Seq(0), |flight| Seq(flight.header.last.0 + 1)).max(*range.start());
         (first <= *range.end()).then_some(first)
     }

@@ -49,10 +49,6 @@ impl Lead {
         self.is_held
     }
 
-    pub fn frontier(&self) -> Seq {
-        self.frontier
-    }
-
     pub fn forget_after(&mut self, seq: Seq) {
         self.frontier = self.frontier.min(seq);
     }

@@ -6,7 +6,7 @@
 //!
 //! `cutting` makes the chunks. Both resolvers keep track of every chunk in `flights`, and the `lead` says which of them
 //! sends it. The `executor_pool` says to whom. The `speculation_policy` says when to predict reads, and when to speculate
-//! on a sample only. A *repair* is a chunk that is sent again because the predictions for it have changed.
+//! on a sample only.
 
 mod chunk_builder;
 mod counters;
@@ -31,7 +31,7 @@ use keelhaul_protocol::{
 };
 
 use self::{
-    executor_pool::{ExecutorPool, Urgency},
+    executor_pool::ExecutorPool,
     flights::{Flight, Flights, clip},
     lead::Lead,
     open_chunk::OpenChunk,
@@ -39,7 +39,7 @@ use self::{
     speculation_policy::SpeculationPolicy,
     upcoming::Upcoming,
 };
-use crate::{Reruns, Settings, pipeline::Pipeline, read_predictor::ReadPredictor, validator::Validator};
+use crate::{Reruns, Settings, pipeline::Pipeline, validator::Validator};
 
 /// A resolver that is far behind keeps no more of the other's chunks than this. It will get their blocks instead.
 const FLIGHTS_MAX: usize = 4096;
@@ -118,14 +118,13 @@ impl Dispatcher {
             match &flight.traces {
                 // A block has overtaken it.
                 _ if flight.header.last < next => self.sender.release(flight),
-                Some(traces) if flight.header.is_repair => validator.file(traces),
                 Some(traces) if flight.first <= reach && flight.header.last <= sequenced => {
-                    validator.admit(traces);
+                    validator.engine.traces.admit(traces);
                     self.released = flight.header.last;
                 }
                 // The rest of it is not committed, and its numbers may still prove wrong.
                 Some(traces) if flight.first <= next.min(sequenced) => {
-                    validator.admit(&clip(traces, flight.first..=sequenced));
+                    validator.engine.traces.admit(&clip(traces, flight.first..=sequenced));
                     self.released = sequenced;
                     flight.first = Seq(sequenced.0 + 1);
                     flight.traces = Some(clip(traces, flight.range()));
@@ -170,7 +169,10 @@ impl Dispatcher {
             self.open.retain(|seq| seq > executed);
         }
         validator.cost_estimator.catch_up(executed);
-        self.review_policy(validator, now);
+        let tolerance = self.settings.chunk_cost_min;
+        let predicts = self.policy.should_predict(validator.costs, tolerance, executed, self.cursor)
+            && self.settings.reruns == Reruns::Parallel;
+        self.sender.read_predictor = predicts.then(|| self.sender.read_predictor.take().unwrap_or_default());
         let hedge_at = self.hedge(made_elsewhere, pipeline, validator, now);
         let cut_at = self.cut_and_send(made_elsewhere, pipeline, validator, now);
         self.sender.flush(pipeline, validator, io);
@@ -193,7 +195,7 @@ impl Dispatcher {
                 && flight.header.last <= self.cursor;
             if now >= flight.deadline && is_needed {
                 let upcoming = Upcoming { pipeline, uncommitted: &self.sender.uncommitted };
-                if flight.header.resolver != self.id && !flight.header.is_repair {
+                if flight.header.resolver != self.id {
                     let range = (flight.first.0..=flight.header.last.0)
                         .map(Seq)
                         .filter(|&seq| seq > pipeline.executed());
@@ -215,42 +217,6 @@ impl Dispatcher {
         next
     }
 
-    /// Starts or stops predicting reads, and lets the predictor see the traces that are back.
-    fn review_policy(&mut self, validator: &mut Validator, now: Time) {
-        let is_wanted = self.policy.should_predict(validator.costs, self.settings.chunk_cost_min, now);
-        // One executor is no quicker than the resolver.
-        if !is_wanted || self.settings.reruns == Reruns::Serial || self.sender.pool.usable() < 2 {
-            self.sender.read_predictor = None;
-            return;
-        }
-        self.sender
-            .read_predictor
-            .get_or_insert_with(|| ReadPredictor::new(self.settings.speculation_cost_min));
-        for traces in self.flights.iter_mut().filter_map(|flight| flight.traces.as_mut()) {
-            validator.file(&std::mem::take(traces));
-        }
-    }
-
-    /// Has the read predictor, if there is one, catch up with the cutting, and sends its repairs. False if it is
-    /// not there yet.
-    fn predict(&mut self, pipeline: &Pipeline, validator: &Validator, now: Time) -> bool {
-        let Some(predictor) = &mut self.sender.read_predictor else { return true };
-        let goal = self.cursor.min(pipeline.sequenced());
-        let is_there = predictor.advance(goal, self.lead.frontier(), pipeline, validator);
-        let sizes = self.settings.chunk_cost_min..=self.settings.chunk_cost_max;
-        while self.lead.is_held()
-            && let Some(executors) = self.sender.pick(*sizes.start(), Urgency::Urgent, None, now)
-            && let Some(predictor) = &mut self.sender.read_predictor
-            && let Some(chunk) =
-                OpenChunk::repair(&mut predictor.outdated, sizes.clone(), self.sender.pool.usable())
-        {
-            let mut flight = self.sender.launch(chunk, false, true);
-            self.sender.send(&mut flight, &executors, pipeline, now);
-            self.flights.insert(flight);
-        }
-        is_there
-    }
-
     /// Notes that an executor has taken a chunk from another resolver.
     pub fn on_claim(&mut self, executor: NodeId, header: ChunkHeader, executed: Seq, now: Time) {
         self.sender.pool.hear(executor, now);
@@ -258,9 +224,7 @@ impl Dispatcher {
         if needed.is_empty() || header.resolver == self.id {
             return;
         }
-        if !header.is_repair {
-            self.lead.on_claim(&header, now);
-        }
+        self.lead.on_claim(&header, now);
         let deferral = self.lead.deferral();
         // It may be a hedge, or the second of two executors, or a chunk that this resolver has sent too.
         if let Some(flight) = self.flights.served_by(&header, self.id).last() {
@@ -269,16 +233,15 @@ impl Dispatcher {
                 return;
             }
         }
-        let first =
-            if header.is_repair { Some(*needed.start()) } else { self.flights.uncovered_tail(needed) };
-        let Some(first) = first.filter(|_| self.flights.len() < FLIGHTS_MAX) else { return };
+        let Some(first) = self.flights.uncovered_tail(needed).filter(|_| self.flights.len() < FLIGHTS_MAX)
+        else {
+            return;
+        };
         self.sender.counters.peer_chunks += 1;
         let flight = self.flights.insert(Flight { first, ..Flight::new(header, Vec::new()) });
         self.sender.watch(flight, executor, deferral, now);
         // The open chunk must lie wholly before the flight or wholly after it. What it loses is looked at again.
-        if !header.is_repair
-            && let Some(open) = self.open.range().filter(|open| first <= *open.end())
-        {
+        if let Some(open) = self.open.range().filter(|open| first <= *open.end()) {
             if first <= *open.start() {
                 self.open.retain(|seq| seq > header.last);
             } else {
@@ -323,7 +286,7 @@ impl Dispatcher {
             }
         }
         if header.resolver == self.id {
-            let wasted = if is_used && !header.is_repair { 0 } else { header.count };
+            let wasted = if is_used { 0 } else { header.count };
             self.sender.counters.speculated_again += u64::from(returned.repeated) + u64::from(wasted);
         }
     }

@@ -1,6 +1,6 @@
 //! A chunk that is still being cut from the log.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::Time;
@@ -36,28 +36,5 @@ impl OpenChunk {
         if self.seqs.first().copied() != first {
             self.deferred_since = None;
         }
-    }
-
-    /// A repair: the first of the transactions whose predictions are `outdated`, as many as are one executor's
-    /// share, within the `sizes` that a chunk may have.
-    pub fn repair(
-        outdated: &mut BTreeMap<Seq, u64>,
-        sizes: RangeInclusive<u64>,
-        executors: usize,
-    ) -> Option<Self> {
-        let (least, most) = sizes.into_inner();
-        let total: u64 = outdated.values().sum();
-        // Less than this is re-run in place sooner than it could come back.
-        if total <= least {
-            return None;
-        }
-        let share = (total / executors as u64).min(most).max(least);
-        let mut chunk = Self::default();
-        while (chunk.cost <= share || total <= chunk.cost + least)
-            && let Some((seq, cost)) = outdated.pop_first()
-        {
-            chunk.push(seq, cost);
-        }
-        Some(chunk)
     }
 }

@@ -2,21 +2,21 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{Packed, Seq};
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Io, NodeId, Time, Topology,
     speculation::{Chunk, ChunkHeader, PackedTraces, SpeculationMessage},
 };
 
 use super::{
-    chunk_builder::{self, CatalogChanges},
+    chunk_builder::{self, CatalogChanges, ReadPredictor},
     counters::Counters,
     executor_pool::{ExecutorPool, Urgency},
     flights::Flight,
     open_chunk::OpenChunk,
     upcoming::{Uncommitted, Upcoming},
 };
-use crate::{Reads, Settings, pipeline::Pipeline, read_predictor::ReadPredictor, validator::Validator};
+use crate::{Reads, Settings, pipeline::Pipeline, validator::Validator};
 
 /// The executors, and all that goes into a chunk besides the pipeline's transactions and state.
 pub(super) struct Sender {
@@ -75,27 +75,13 @@ impl Sender {
     }
 
     /// Names a chunk, which must not be empty.
-    pub fn launch(&mut self, chunk: OpenChunk, is_leading: bool, is_repair: bool) -> Flight {
+    pub fn launch(&mut self, chunk: OpenChunk, is_leading: bool) -> Flight {
         let (first, last) = chunk.range().expect("an empty chunk is never sent").into_inner();
-        if is_repair {
-            self.counters.repairs += 1;
-            self.counters.repaired += chunk.seqs.len() as u64;
-        } else {
-            self.counters.dispatched += chunk.seqs.len() as u64;
-        }
+        self.counters.dispatched += chunk.seqs.len() as u64;
         self.last_number += 1;
         let (resolver, number, cost) = (self.id, self.last_number, chunk.cost);
         Flight::new(
-            ChunkHeader {
-                resolver,
-                number,
-                first,
-                last,
-                count: chunk.seqs.len() as u32,
-                cost,
-                is_leading,
-                is_repair,
-            },
+            ChunkHeader { resolver, number, first, last, count: chunk.seqs.len() as u32, cost, is_leading },
             chunk.seqs,
         )
     }
@@ -127,15 +113,16 @@ impl Sender {
     /// about as long as executing it will, so a busy resolver does this on all of its cores.
     pub fn flush(&mut self, pipeline: &Pipeline, validator: &mut Validator, io: &mut dyn Io) {
         let upcoming = Upcoming { pipeline, uncommitted: &self.uncommitted };
+        if let Some(predictor) = &mut self.read_predictor {
+            for Unsent { seqs, chunk, .. } in &mut self.outbox {
+                chunk.predictions = predictor.reads(seqs, upcoming, validator);
+            }
+        }
         let fill = |Unsent { head, seqs, chunk, .. }: &mut Unsent| {
             chunk.transactions = self.catalog_changes.interleave(seqs, *head, upcoming);
-            chunk.predictions = match (&self.read_predictor, self.settings.reads) {
-                (Some(predictor), _) => chunk_builder::predicted_reads(seqs, predictor),
-                (None, Reads::Inlined) => {
-                    chunk_builder::current_reads(seqs, upcoming, &validator.access_patterns)
-                }
-                (None, Reads::Fetched) => Packed::default(),
-            };
+            if self.read_predictor.is_none() && self.settings.reads == Reads::Inlined {
+                chunk.predictions = chunk_builder::current_reads(seqs, upcoming, &validator.access_patterns);
+            }
         };
         let size = self.outbox.iter().map(|unsent| unsent.seqs.len()).sum();
         validator.engine.workers.for_each(size, self.outbox.iter_mut(), fill);

@@ -1,27 +1,18 @@
-//! When predicting pays, and when speculation does not.
+//! When predicting what rules will read pays, and when speculation does not.
 //!
-//! Predicting costs the resolver's one thread some time for every transaction, so it starts only when stale
-//! reads cost more. It is given up if rules have become too cheap to matter, or if most are re-run all the
-//! same, as they are when each depends on the verdict before it. Such a failure is followed by a *backoff*. If
-//! hardly a trace holds during the backoff, speculation itself is futile, and only a sample goes out, to tell
-//! when that changes.
-
-use std::time::Duration;
+//! Predicting costs the resolver's one thread some time for every transaction, so it starts only when stale reads
+//! cost more. Once it works there are none, so it goes on for as long as costly rules read exact balances. If hardly
+//! a trace holds in spite of it, as when each rule depends on the verdict before, speculation is *futile*. Then only
+//! a sample goes out, to tell when that changes.
 
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::Time;
 
-use crate::{read_predictor::PREDICTION_COST, validator::Costs};
+use crate::validator::Costs;
 
-/// Predicting that works leaves no sign that it is needed, so it lapses this long after the last.
-const PREDICTION_PERIOD: Duration = Duration::from_secs(5);
-/// Several round trips, for repairs to tell.
-const REVIEW_PERIOD: Duration = Duration::from_millis(100);
-/// Or sooner, once re-runs have cost this much more than the traces that held: some 10 ms.
-const EVIDENCE_COST: u64 = 40_000_000;
-/// The backoff after a failure, which doubles with each in a row.
-const BACKOFF_MIN: Duration = Duration::from_millis(250);
-const BACKOFF_MAX: Duration = Duration::from_secs(8);
+/// What predicting one transaction costs, in a rule's instructions.
+pub(super) const PREDICTION_COST: u64 = 2_000;
+/// Predicting outlasts the last sign that it is needed by this much, which is about a second of the close.
+const NEED_MAX: u64 = 100_000 * PREDICTION_COST;
 /// Speculation is futile when stale traces outweigh those that held by this much.
 const FUTILE_RATIO: u64 = 8;
 /// The sample is one run of so many transactions in every so many.
@@ -31,77 +22,55 @@ const SAMPLE_PERIOD: u64 = 512;
 #[derive(Default)]
 pub(super) struct SpeculationPolicy {
     seen: Costs,
-    /// What stale reads have lately cost beyond what predicting would have.
-    loss: u64,
-    predicting_until: Time,
-    /// The costs at the last review, or during a backoff at the last sample.
-    reviewed: Costs,
-    review_at: Time,
-    backoff_until: Time,
-    backoff: Duration,
-    /// During a backoff, whether the last sample showed that speculating is no use.
+    /// What stale reads have lately cost, or would have, beyond what predicting does.
+    need: u64,
+    /// While it predicts, the last transaction that went out before it began to.
+    predicts_after: Option<Seq>,
+    /// The costs when the present sample began.
+    sampled: Costs,
     is_futile: bool,
 }
 
 impl SpeculationPolicy {
-    /// Whether to read predictor now. A loss of up to `tolerance` is borne.
-    pub fn should_predict(&mut self, costs: Costs, tolerance: u64, now: Time) -> bool {
+    /// Whether to predict reads for the transactions after `cursor`. A loss of up to `tolerance` is borne.
+    pub fn should_predict(&mut self, costs: Costs, tolerance: u64, executed: Seq, cursor: Seq) -> bool {
         let new = costs.since(std::mem::replace(&mut self.seen, costs));
-        if now < self.backoff_until {
-            let sample = costs.since(self.reviewed);
-            if sample.transactions >= SAMPLE_PERIOD {
-                self.is_futile = sample.stale > sample.validated * FUTILE_RATIO;
-                self.reviewed = costs;
-            }
-            return false;
+        let averted = self.predicts_after.map_or(0, |_| new.exact);
+        self.need = (self.need + new.stale + averted)
+            .saturating_sub(new.transactions * PREDICTION_COST)
+            .min(NEED_MAX);
+        if self.need == 0 {
+            self.predicts_after = None;
+        } else if self.predicts_after.is_none() && self.need > tolerance.min(NEED_MAX / 2) {
+            tracing::info!("stale reads cost more than predicting them would: predicting reads");
+            self.predicts_after = Some(cursor);
         }
-        self.is_futile = false;
-        self.loss = (self.loss + new.stale).saturating_sub(new.transactions * PREDICTION_COST);
-        if self.loss > tolerance {
-            if now >= self.predicting_until {
-                tracing::info!("stale reads cost more than predicting them would: predicting reads");
-                (self.reviewed, self.review_at) = (costs, now + REVIEW_PERIOD);
-            }
-            (self.loss, self.predicting_until) = (0, now + PREDICTION_PERIOD);
+        let sample = costs.since(self.sampled);
+        let is_fair = self.predicts_after.is_some_and(|unpredicted| executed > unpredicted);
+        if !is_fair || sample.transactions >= SAMPLE_PERIOD {
+            self.is_futile = is_fair && sample.stale > sample.validated * FUTILE_RATIO;
+            self.sampled = costs;
         }
-        let period = costs.since(self.reviewed);
-        let is_due = now >= self.review_at || period.stale > period.validated + EVIDENCE_COST;
-        if now < self.predicting_until && is_due {
-            self.review(period, tolerance, now);
-            (self.reviewed, self.review_at) = (costs, now + REVIEW_PERIOD);
-        }
-        now < self.predicting_until
+        self.predicts_after.is_some()
     }
 
     /// Whether a transaction with an expensive rule should go to an executor.
     pub fn speculates_on(&self, seq: Seq) -> bool {
         !self.is_futile || seq.0 % SAMPLE_PERIOD < SAMPLE_RUN
     }
-
-    fn review(&mut self, period: Costs, tolerance: u64, now: Time) {
-        if period.stale > period.validated + tolerance.min(EVIDENCE_COST) {
-            tracing::info!("most rules are re-run in spite of predicted reads: backing off from predicting");
-            self.backoff = (self.backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
-            (self.predicting_until, self.backoff_until) = (now, now + self.backoff);
-        } else if period.validated + period.stale < period.transactions * PREDICTION_COST {
-            self.predicting_until = now;
-        } else if period.validated > period.stale * 4 {
-            self.backoff /= 2;
-        }
-    }
 }
 
 #[test]
-fn predicting_is_tried_less_and_less_often_while_it_keeps_failing() {
+fn predicting_goes_on_while_rules_read_exact_balances_and_no_longer() {
     let (mut policy, mut costs) = (SpeculationPolicy::default(), Costs::default());
-    let (mut tries, mut was_predicting) = (0, false);
-    for now in (0..30_000).map(Time::from_millis) {
-        costs.transactions += 10;
-        costs.stale += 4_000_000;
-        let is_predicting = policy.should_predict(costs, 5_000_000, now);
-        tries += u32::from(is_predicting && !was_predicting);
-        was_predicting = is_predicting;
-    }
-    // At the shortest backoff there would be over a hundred.
-    assert!((2..10).contains(&tries), "{tries}");
+    let mut after_a_million = |exact, stale| {
+        let step = |_| {
+            costs.transactions += 1_000;
+            (costs.exact, costs.stale) = (costs.exact + exact, costs.stale + stale);
+            policy.should_predict(costs, 5_000_000, Seq(costs.transactions), Seq(costs.transactions))
+        };
+        Vec::from_iter((0..1_000).map(step))[999]
+    };
+    assert!(!after_a_million(10_000_000, 0) && after_a_million(0, 10_000_000));
+    assert!(after_a_million(10_000_000, 0) && !after_a_million(0, 0));
 }

@@ -8,10 +8,7 @@ mod hot_accounts;
 
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_engine::{Conflict, Engine, Executed, Job, RuleCall, Source, Step, Traces};
-use keelhaul_protocol::{
-    Report,
-    speculation::{PackedTraces, Trace},
-};
+use keelhaul_protocol::Report;
 use keelhaul_speculation::AccessPatterns;
 use keelhaul_state::State;
 
@@ -29,6 +26,8 @@ pub(super) struct Costs {
     pub transactions: u64,
     /// Rules whose traces held.
     pub validated: u64,
+    /// Those of them that read an exact balance.
+    pub exact: u64,
     /// Rules that were re-run because of a stale balance.
     pub stale: u64,
 }
@@ -38,6 +37,7 @@ impl Costs {
         Self {
             transactions: self.transactions - earlier.transactions,
             validated: self.validated - earlier.validated,
+            exact: self.exact - earlier.exact,
             stale: self.stale - earlier.stale,
         }
     }
@@ -81,20 +81,6 @@ impl Validator {
         }
     }
 
-    /// Takes the traces of the next chunk.
-    pub fn admit(&mut self, traces: &PackedTraces) {
-        self.engine.traces.admit(traces);
-    }
-
-    /// Takes those of any chunk.
-    pub fn file(&mut self, traces: &PackedTraces) {
-        self.engine.traces.file(traces);
-    }
-
-    pub fn filed(&self, seq: Seq) -> &[Trace] {
-        self.engine.traces.filed(seq)
-    }
-
     /// Forgets every trace. The cost estimates stay, because without them chunks start out tiny.
     pub fn forget(&mut self) {
         self.engine.traces = Traces::default();
@@ -120,6 +106,7 @@ impl Validator {
             }
             if call.source == Source::Validated {
                 self.costs.validated += call.cost;
+                self.costs.exact += if call.is_exact { call.cost } else { 0 };
                 continue;
             }
             self.cost_run += call.cost;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keelhaul_clearing::Transaction;
 use keelhaul_protocol::Role;
 use keelhaul_resolver::Reruns;
 use keelhaul_sim_world::NetworkConditions;
@@ -17,10 +18,14 @@ fn venue(name: &str, reruns: Reruns, seed: u64) -> (Rig, Workload) {
     )
 }
 
-/// The share of the rules' cost that fell on a resolver.
-fn percent_in_place(rig: &Rig) -> u64 {
-    let in_place = rig.total("rule_cost_in_place_total");
-    in_place * 100 / (in_place + rig.total("rule_cost_validated_total"))
+/// Sends some traffic, and gives the share of its rules' cost that fell on a resolver.
+fn percent_in_place(rig: &mut Rig, traffic: impl Iterator<Item = Transaction>) -> u64 {
+    let costs = |rig: &Rig| ["in_place", "validated"].map(|it| rig.total(&format!("rule_cost_{it}_total")));
+    let before = costs(rig);
+    rig.send(traffic, 50);
+    rig.check();
+    let [in_place, validated] = [0, 1].map(|kind| costs(rig)[kind] - before[kind]);
+    in_place * 100 / (in_place + validated)
 }
 
 fn is_predicting(rig: &Rig) -> bool {
@@ -31,37 +36,27 @@ fn is_predicting(rig: &Rig) -> bool {
 fn conflicts_in_separate_groups_leave_the_resolver() {
     let [serial, parallel] = [Reruns::Serial, Reruns::Parallel].map(|reruns| {
         let (mut rig, workload) = venue("storm-groups", reruns, 1);
-        rig.send(workload.traffic().take(10_000), 50);
-        rig.check();
-        percent_in_place(&rig)
+        let mut traffic = workload.traffic();
+        [2_000, 10_000].map(|count| percent_in_place(&mut rig, traffic.by_ref().take(count)))
     });
-    assert!(serial > 50 && parallel < 5, "{serial}% and {parallel}% ran in place");
+    // The 800 transactions that are out when the first conflict is seen have no predictions.
+    assert!(serial[0] > 50 && parallel[0] <= 40, "at first {}% and {}% ran in place", serial[0], parallel[0]);
+    assert!(serial[1] > 50 && parallel[1] < 2, "{}% and {}% ran in place", serial[1], parallel[1]);
 }
 
 #[test]
-fn repairs_that_are_lost_late_or_repeated_change_no_result() {
-    let repairs = |name, seed| {
-        let (mut rig, workload) = venue(name, Reruns::Parallel, seed);
-        rig.world.set_network_conditions(NetworkConditions::LOSSY);
-        rig.send(workload.traffic().take(4000), 50);
-        rig.check();
-        rig.total("repairs_total")
-    };
-    // In groups the read predictor is wrong in about one run of three, and in one chain it always is.
-    let with_repairs = (0..32).filter(|&seed| repairs("storm-groups", seed) > 0);
-    assert_eq!(with_repairs.take(4).count(), 4, "too few runs in groups had a repair");
-    assert!((0..4).all(|seed| repairs("storm", seed) > 0));
-}
-
-#[test]
-fn predicting_is_given_up_where_every_rule_depends_on_the_verdict_before() {
-    let (mut rig, workload) = venue("storm", Reruns::Parallel, 2);
-    rig.send(workload.traffic().take(20_000), 50);
-    rig.wait_for("predicting", is_predicting);
-    rig.wait_for("its end", |rig| !is_predicting(rig));
-    assert!(rig.total("transactions_total") < 20_000, "it was given up, and did not just lapse");
-    rig.check();
-    assert!(rig.total("repaired_total") <= 3 * rig.total("dispatched_total"));
+fn predictions_that_are_wrong_lost_late_or_repeated_change_no_result() {
+    // In groups a prediction is wrong now and then, and in one chain it nearly always is.
+    for (name, seeds) in [("storm-groups", 32), ("storm", 4)] {
+        for seed in 0..seeds {
+            let (mut rig, workload) = venue(name, Reruns::Parallel, seed);
+            rig.world.set_network_conditions(NetworkConditions::LOSSY);
+            rig.send(workload.traffic().take(4000), 50);
+            rig.wait_for("predicting", is_predicting);
+            rig.check();
+            assert!(rig.total("reruns_balance_total") > 0);
+        }
+    }
 }
 
 #[test]
