@@ -50,6 +50,7 @@ impl Dispatcher {
                 return wake;
             };
             let due = *self.open.deferred_since.get_or_insert(now) + self.lead.deferral();
+            let due = if self.lead.is_held() { due } else { self.put_off(due) };
             if now < due {
                 return wake.min(due);
             }

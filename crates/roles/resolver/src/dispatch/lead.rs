@@ -26,6 +26,8 @@ pub(super) struct Lead {
     preferred: NodeId,
     /// The last transaction of the furthest chunk, whoever sent it.
     frontier: Seq,
+    /// When another resolver last went further.
+    claimed_at: Time,
     log: LogLimiter,
 }
 
@@ -36,6 +38,7 @@ impl Lead {
             is_held: false,
             preferred: NodeId { index: 0, ..id },
             frontier: Seq(0),
+            claimed_at: Time::ZERO,
             log: LogLimiter::default(),
         }
     }
@@ -56,6 +59,11 @@ impl Lead {
     /// How long this resolver leaves a piece of work to the one that leads.
     pub fn deferral(&self) -> Duration {
         if self.is_held { Duration::ZERO } else { CLAIM_TIMEOUT + CLAIM_TIMEOUT_STEP * self.id.index.into() }
+    }
+
+    /// Until when another resolver is known to be leading.
+    pub fn is_left_until(&self) -> Time {
+        if self.is_held { Time::ZERO } else { self.claimed_at + self.deferral() }
     }
 
     /// Notes that this resolver sends a chunk that ends at `last`. True if it takes the lead by that.
@@ -81,6 +89,8 @@ impl Lead {
                 tracing::info!(to = %header.resolver, suppressed, "leaving the chunks to a resolver that is level or ahead");
             }
         }
-        self.frontier = self.frontier.max(header.last);
+        if header.last > self.frontier {
+            (self.frontier, self.claimed_at) = (header.last, now);
+        }
     }
 }

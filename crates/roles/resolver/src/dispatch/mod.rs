@@ -43,6 +43,8 @@ use crate::{Reruns, Settings, pipeline::Pipeline, validator::Validator};
 
 /// A resolver that is far behind keeps no more of the other's chunks than this. It will get their blocks instead.
 const FLIGHTS_MAX: usize = 4096;
+/// The longest that work is put off because it may be running already. It is a little more than the largest chunk takes.
+const PATIENCE: Duration = Duration::from_millis(30);
 
 pub(crate) struct Dispatcher {
     id: NodeId,
@@ -179,21 +181,36 @@ impl Dispatcher {
         hedge_at.min(cut_at)
     }
 
+    /// When to send work that may be running already, if that would otherwise be `due`.
+    ///
+    /// With no executor idle it would only take other work's place. And while the other resolver's claims keep coming,
+    /// it will see to its own chunks.
+    fn put_off(&self, due: Time) -> Time {
+        let (pool, latest) = (&self.sender.pool, due + PATIENCE);
+        if pool.booked() as usize >= pool.usable().max(1) {
+            latest
+        } else {
+            self.lead.is_left_until().clamp(due, latest)
+        }
+    }
+
     /// Deals with overdue chunks, and says when the next will be.
     fn hedge(&mut self, made_elsewhere: Seq, pipeline: &Pipeline, validator: &Validator, now: Time) -> Time {
         let mut next = Time::MAX;
         let mut flights = std::mem::take(&mut self.flights);
         for flight in flights.iter_mut().filter(|flight| flight.traces.is_none()) {
+            let due = self.put_off(flight.deadline);
+            if now < due {
+                next = next.min(due);
+                continue;
+            }
             // The other resolver may have claimed transactions that have not come here, and perhaps never will.
-            if now >= flight.deadline
-                && flight.header.resolver != self.id
-                && flight.range().contains(&self.cursor)
-            {
+            if flight.header.resolver != self.id && flight.range().contains(&self.cursor) {
                 flight.header.last = self.cursor;
             }
             let is_needed = made_elsewhere.max(pipeline.executed()) < flight.header.last
                 && flight.header.last <= self.cursor;
-            if now >= flight.deadline && is_needed {
+            if is_needed {
                 let upcoming = Upcoming { pipeline, uncommitted: &self.sender.uncommitted };
                 if flight.header.resolver != self.id {
                     let range = (flight.first.0..=flight.header.last.0)
@@ -206,7 +223,7 @@ impl Dispatcher {
                     flight.seqs = range.filter(is_sent).collect();
                 }
                 self.sender.hedge(flight, pipeline, now);
-            } else if now >= flight.deadline {
+            } else {
                 // Its executors must not stay booked for ever.
                 self.sender.release(flight);
                 continue;

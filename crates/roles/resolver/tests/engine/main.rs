@@ -211,3 +211,33 @@ fn chunks_grow_once_the_executors_are_busy() {
     let (idle, busy) = (mean_chunk(200, 4, 20), mean_chunk(4000, 500, 0));
     assert!(idle <= 2 && busy > 20, "{idle} and {busy} transactions in a chunk");
 }
+
+#[test]
+fn a_late_chunk_is_not_sent_again_while_no_executor_is_idle() {
+    let rig = Rig::with(2, 4, |settings| settings.chunk_cost_max = 500_000);
+    let (mut rig, workload) = set_up(rig, Params::named("close", 2000, 2));
+    rig.send(workload.traffic().take(8000), 500);
+    rig.wait_for("a queue", |rig| rig.total("traces_validated_total") > 200);
+    rig.world.set_paused(node(Role::Executor, 0), true);
+    rig.world.run_for(Duration::from_millis(25));
+    rig.world.set_paused(node(Role::Executor, 0), false);
+    rig.check();
+    assert_eq!(rig.total("chunks_hedged_total") + rig.total("chunks_abandoned_total"), 0);
+}
+
+#[test]
+fn a_resolver_sends_nothing_while_the_others_claims_keep_coming() {
+    let (mut rig, workload) = venue(Params::named("close", 2000, 2), 16);
+    let (follower, mut sent) = (node(Role::Resolver, 1), 0);
+    for (turn, bundle) in workload.traffic().take(2000).collect::<Vec<_>>().chunks(10).enumerate() {
+        if turn == 50 {
+            // The chunks that go to these executors are gaps to the follower.
+            (0..8).for_each(|index| rig.world.cut(node(Role::Executor, 2 * index), follower));
+            sent = rig.metric(follower, "chunks_total");
+        }
+        rig.send(bundle.to_vec(), 10);
+        rig.world.run_for(Duration::from_millis(1));
+    }
+    assert_eq!(rig.metric(follower, "chunks_total"), sent);
+    rig.check();
+}
