@@ -135,6 +135,7 @@ impl Transaction {
     }
 
     /// The movements that it makes: one, a group's, or none.
+    #[inline]
     pub fn movements(&self) -> &[Movement] {
         match &self.operation {
             Operation::Move(movement) => std::slice::from_ref(movement),
@@ -163,6 +164,7 @@ impl Movement {
     }
 
     /// The asset that it names.
+    #[inline]
     pub fn asset(&self) -> AssetId {
         let (Self::Transfer { asset, .. }
         | Self::Sweep { asset, .. }
@@ -173,6 +175,7 @@ impl Movement {
     }
 
     /// The one or two accounts that it names.
+    #[inline]
     pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
         let (first, second) = match *self {
             Self::Transfer { from, to, .. } | Self::Sweep { from, to, .. } => (from, Some(to)),

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The most transactions in a step. They take a few milliseconds, which only a resolver that is behind ever spends.
-pub const STEP_MAX: usize = 4096;
+pub const STEP_MAX: usize = 8192;
 /// What a round of looking ahead may spend on the chain, which [`lookahead`] describes. It is more than a worker's
 /// budget, so that the chain seldom waits for the calls beside it.
 const CHAIN_BUDGET: u64 = 2 * BUDGET;

@@ -47,9 +47,10 @@ pub fn execute_in_detail<V: View>(
     let by = transaction.by;
     let ok = |amount| Outcome { status: Status::Ok, amount };
     let failed = |status| Outcome { status, amount: Amount(0) };
+    let mut plan = Plan::new();
     match &transaction.operation {
-        Operation::Move(movement) => match settle(movement, by, view, rules) {
-            Ok(plan) => {
+        Operation::Move(movement) => match settle(movement, by, view, rules, &mut plan) {
+            Ok(()) => {
                 if plan.is_limited {
                     count_against_limits(movement, plan.amount, by, view, &mut Vec::new());
                 }
@@ -77,15 +78,16 @@ fn settle<V: View>(
     by: BrokerId,
     view: &mut V,
     rules: &mut impl Rules<V>,
-) -> Result<Plan, Stop> {
-    let plan = movement::plan(movement, by, view, rules)?;
+    plan: &mut Plan,
+) -> Result<(), Stop> {
+    movement::plan(movement, by, view, rules, plan)?;
     for (applied, &leg) in plan.legs().iter().enumerate() {
         if !view.try_leg(leg) {
             undo(&plan.legs()[..applied], view);
             return Err(Status::InsufficientFunds.into());
         }
     }
-    Ok(plan)
+    Ok(())
 }
 
 /// Gives each member's amount and charge, or else which member failed, and why.
@@ -99,7 +101,8 @@ fn settle_group<V: View>(
     let mut applied = Vec::with_capacity(movements.len() * Plan::LEGS_MAX);
     let mut earlier_authorities = Vec::new();
     for movement in movements {
-        let plan = settle(movement, by, view, rules).map_err(|stop| {
+        let mut plan = Plan::new();
+        settle(movement, by, view, rules, &mut plan).map_err(|stop| {
             undo(&applied, view);
             earlier_authorities.drain(..).rev().for_each(|write| view.write(write));
             (members.len() as u8, stop)

@@ -27,9 +27,15 @@ impl Plan {
     pub const LEGS_MAX: usize = 4;
 
     #[inline]
-    fn new(amount: Amount) -> Self {
+    pub fn new() -> Self {
         let unused = Leg { from: AccountId(0), to: AccountId(0), asset: AssetId(0), amount: Amount(0) };
-        Self { amount, charge: Amount(0), is_limited: false, legs: [unused; Self::LEGS_MAX], leg_count: 0 }
+        Self {
+            amount: Amount(0),
+            charge: Amount(0),
+            is_limited: false,
+            legs: [unused; Self::LEGS_MAX],
+            leg_count: 0,
+        }
     }
 
     /// Adds a leg. One of nothing can neither fail nor change anything, and is left out.
@@ -45,13 +51,15 @@ impl Plan {
     }
 }
 
+/// Fills in a new `plan`. Returning one would copy it several times, which took a tenth of all execution.
 #[inline]
 pub(super) fn plan<V: View>(
     movement: &Movement,
     by: BrokerId,
     view: &V,
     rules: &mut impl Rules<V>,
-) -> Result<Plan, Stop> {
+    plan: &mut Plan,
+) -> Result<(), Stop> {
     let record = view.asset(movement.asset()).ok_or(Status::UnknownAsset)?;
     let security = record.listing.security.as_ref();
     let right_kind = match movement {
@@ -64,22 +72,22 @@ pub(super) fn plan<V: View>(
     ensure(right_kind, Status::WrongKind)?;
     let bounds = check_accounts(movement, by, view)?;
 
-    let mut plan = own_legs(movement, security, bounds, view)?;
+    own_legs(movement, security, bounds, view, plan)?;
     match security {
         Some(security) if record.rule != RuleId::NONE && !plan.legs().is_empty() => {
-            let arguments = rule_call(movement, &plan, record, security.price);
+            let arguments = rule_call(movement, plan, record, security.price);
             match rules.verdict(record.rule, &arguments, view) {
                 Verdict::Charge(charge) if charge <= record.charge_max.0 => {
                     plan.charge = Amount(charge);
                     plan.push(charge_leg(movement, security.terms(), plan.charge));
-                    Ok(plan)
+                    Ok(())
                 }
                 Verdict::Charge(_) => Err(Reason::OverChargeMax.into()),
                 Verdict::Denied(number) => Err(Reason::Returned(number).into()),
                 Verdict::Failed(failure) => Err(Reason::Failed(failure).into()),
             }
         }
-        _ => Ok(plan),
+        _ => Ok(()),
     }
 }
 
@@ -117,9 +125,9 @@ fn own_legs(
     security: Option<&Security>,
     bounds: Bounds,
     view: &impl View,
-) -> Result<Plan, Status> {
+    plan: &mut Plan,
+) -> Result<(), Status> {
     let terms = || security.expect("step 1 checked the asset's kind");
-    let mut is_limited = false;
     let amount = match *movement {
         Movement::Transfer { amount, .. } => amount,
         Movement::Sweep { from, asset, keep, .. } => {
@@ -128,15 +136,15 @@ fn own_legs(
         Movement::Trade { quantity, price, .. } => {
             let due = pricing::trade(terms(), quantity, price, bounds.band_bps, view.date())?;
             ensure(bounds.headroom.is_none_or(|headroom| due <= headroom), Status::OverLimit)?;
-            is_limited = bounds.headroom.is_some();
+            plan.is_limited = bounds.headroom.is_some();
             due
         }
         Movement::Subscribe { cash_amount, .. } => pricing::subscription(cash_amount, terms().price)?,
         Movement::Redeem { units, .. } => pricing::redemption(units, terms().price)?,
     };
-    let mut plan = Plan { is_limited, ..Plan::new(amount) };
+    plan.amount = amount;
     lay_out(movement, security.map(Security::terms), amount, |_, leg| plan.push(leg));
-    Ok(plan)
+    Ok(())
 }
 
 /// What the asset's rule is told.

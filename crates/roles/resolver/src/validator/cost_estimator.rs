@@ -68,6 +68,9 @@ impl CostEstimator {
 
     /// The expected cost in instructions, or `None` if no rule will run.
     pub fn cost(&self, transaction: &Transaction, state: &State) -> Option<u64> {
+        if self.coming.is_empty() && state.catalog().rules_digest() == 0 {
+            return None;
+        }
         let costs = transaction.movements().iter().filter_map(|movement| self.cost_of(movement, state));
         costs.reduce(|sum, cost| sum + cost)
     }
