@@ -46,7 +46,7 @@ pub(crate) struct Counts {
 pub(crate) struct Job {
     pub header: ChunkHeader,
     /// The resolvers that get the traces.
-    audience: Vec<NodeId>,
+    pub audience: Vec<NodeId>,
     predictions: Vec<(Seq, Key, Cell)>,
     sources: Vec<NodeId>,
     expires: Time,

@@ -36,6 +36,8 @@ use keelhaul_speculation::AccessPatterns;
 const SPECULATION_SLICE: Duration = Duration::from_millis(1);
 /// Folding and hashing give way to chunks until they are this late. Then the two take turns.
 const UPKEEP_DELAY_MAX: Duration = Duration::from_millis(200);
+/// A chunk that starts at once and costs no more is done within some 2 ms, so its traces will do for a claim.
+const UNCLAIMED_COST_MAX: u64 = 8_000_000;
 /// More than the resolvers give one executor at a time.
 const JOBS_MAX: usize = 8;
 /// How often an executor goes back to its preferred archive, so that the load stays spread over them.
@@ -99,10 +101,13 @@ impl Executor {
                 // What the shard already reflects comes from a resolver that was away, and is no news to another.
                 let is_old = chunk.header.last <= held.head().seq;
                 let audience = if is_old { vec![from] } else { self.resolvers.clone() };
-                for &other in audience.iter().filter(|&&resolver| resolver != from) {
-                    io.send(other, SpeculationMessage::Claim(chunk.header).into());
+                let job = Job::start(chunk, audience, held, &mut self.context, io);
+                if !self.jobs.is_empty() || !job.is_runnable() || job.header.cost > UNCLAIMED_COST_MAX {
+                    for &other in job.audience.iter().filter(|&&resolver| resolver != from) {
+                        io.send(other, SpeculationMessage::Claim(job.header).into());
+                    }
                 }
-                self.jobs.push_back(Job::start(chunk, audience, held, &mut self.context, io));
+                self.jobs.push_back(job);
             }
             (SpeculationMessage::Fetch { id, before, keys }, Some(held)) => {
                 let cells = keys.iter().map(|key| held.read(key, before)).collect();

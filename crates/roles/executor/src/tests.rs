@@ -30,6 +30,8 @@ struct TestIo {
     served: Vec<Role>,
     /// The first transaction of each chunk whose traces were sent.
     chunks_done: Vec<Seq>,
+    /// And of each that was claimed.
+    claimed: Vec<Seq>,
     /// The archives that were asked for a checkpoint.
     asked_for_checkpoint: Vec<NodeId>,
 }
@@ -42,6 +44,9 @@ impl Io for TestIo {
     fn send(&mut self, to: NodeId, message: Message) {
         if let Message::Speculation(SpeculationMessage::Traces(traces)) = &message {
             self.chunks_done.push(traces.header.first);
+        }
+        if let Message::Speculation(SpeculationMessage::Claim(header)) = &message {
+            self.claimed.push(header.first);
         }
         if let Message::Archive(ArchiveMessage::GetCheckpoint { .. }) = message {
             self.asked_for_checkpoint.push(to);
@@ -260,4 +265,20 @@ fn an_executor_stops_when_its_shard_is_at_a_level_that_it_does_not_know() {
     let message = ArchiveMessage::Checkpoint(Shard::WHOLE, page).into();
     let failure = executor().receive(ARCHIVE, message, &mut TestIo::default()).unwrap_err();
     assert!(failure.to_string().contains("feature level 65535"), "{failure}");
+}
+
+#[test]
+fn a_chunk_is_claimed_unless_it_is_short_and_starts_at_once() {
+    let (mut executor, mut io) = (executor(), TestIo::default());
+    executor.resolvers.push(NodeId { index: 1, ..RESOLVER });
+    load(&mut executor, Shard::WHOLE, Packed::default(), &mut io);
+    for turn in [&[(1, 0), (3, 0)][..], &[(5, UNCLAIMED_COST_MAX + 1)], &[(7, UNCLAIMED_COST_MAX)]] {
+        for &(first, cost) in turn {
+            let mut chunk = chunk(first, &[]);
+            chunk.header.cost = cost;
+            executor.receive(RESOLVER, SpeculationMessage::Chunk(chunk).into(), &mut io).unwrap();
+        }
+        while executor.advance(&mut io).unwrap() == Time::ZERO {}
+    }
+    assert_eq!(io.claimed, [Seq(3), Seq(5)]);
 }

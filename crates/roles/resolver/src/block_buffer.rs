@@ -39,9 +39,10 @@ struct Reader {
 pub(crate) struct BlockBuffer {
     /// The blocks after this one are here.
     after: LogIndex,
-    /// They are shared with the messages that carry them, since a copy would allocate for every request.
+    /// They are shared with the messages that carry them, since a copy would allocate for every request. Each
+    /// has the size of all that were pushed before it.
     blocks: VecDeque<(Arc<Block>, usize)>,
-    bytes: usize,
+    pushed_bytes: usize,
     readers: BTreeMap<NodeId, Reader>,
     log: LogLimiter,
 }
@@ -51,7 +52,7 @@ impl BlockBuffer {
         Self {
             after,
             blocks: VecDeque::new(),
-            bytes: 0,
+            pushed_bytes: 0,
             readers: BTreeMap::new(),
             log: LogLimiter::default(),
         }
@@ -67,11 +68,11 @@ impl BlockBuffer {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.blocks.front().map_or(0, |&(_, before)| self.pushed_bytes - before)
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes > FULL_BYTES
+        self.bytes() > FULL_BYTES
     }
 
     pub fn push(&mut self, block: Block, now: Time) {
@@ -82,28 +83,27 @@ impl BlockBuffer {
         };
         let results = block.outcomes.bytes().len() + block.writes.bytes().len();
         let bytes = BLOCK_OVERHEAD_BYTES + results + requests.iter().map(size).sum::<usize>();
-        self.bytes += bytes;
+        self.blocks.push_back((Arc::new(block), self.pushed_bytes));
+        self.pushed_bytes += bytes;
         if self.is_full()
             && let Some(suppressed) = self.log.admit(now)
         {
             tracing::warn!(
-                bytes = self.bytes,
+                bytes = self.bytes(),
                 suppressed,
                 "no archive has the latest blocks safe: executing no more"
             );
         }
-        self.blocks.push_back((Arc::new(block), bytes));
     }
 
     /// Removes and returns the blocks that are durable on all archives that can be heard, or on one if room is short.
     pub fn trim(&mut self, durable: impl Iterator<Item = LogIndex>, kept_bytes: usize) -> Vec<Arc<Block>> {
         let mut trimmed = Vec::new();
-        let safe = if self.bytes > FULL_BYTES / 2 { durable.max() } else { durable.min() };
-        while self.bytes > kept_bytes
-            && let Some((block, bytes)) = self.blocks.pop_front_if(|(block, _)| Some(block.index) <= safe)
+        let safe = if self.bytes() > FULL_BYTES / 2 { durable.max() } else { durable.min() };
+        while self.bytes() > kept_bytes
+            && let Some((block, _)) = self.blocks.pop_front_if(|(block, _)| Some(block.index) <= safe)
         {
             self.after = block.index;
-            self.bytes -= bytes;
             trimmed.push(block);
         }
         trimmed
@@ -135,15 +135,10 @@ impl BlockBuffer {
             }
             let start =
                 reader.sent.0.checked_sub(self.after.0).map_or(self.blocks.len(), |start| start as usize);
-            let (mut count, mut bytes) = (0, 0);
-            for (_, size) in self.blocks.range(start..) {
-                count += 1;
-                bytes += size;
-                if bytes >= REPLY_BYTES_MAX {
-                    break;
-                }
-            }
-            let is_full = bytes >= REPLY_BYTES_MAX;
+            let limit =
+                self.blocks.get(start).map_or(self.pushed_bytes, |&(_, before)| before) + REPLY_BYTES_MAX;
+            let count = self.blocks.partition_point(|&(_, before)| before < limit) - start;
+            let is_full = self.pushed_bytes >= limit;
             // Only full replies are sent ahead of a request.
             if !is_asking && !is_full {
                 continue;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{NodeId, Role, Time, Topology, speculation::ChunkHeader, timing::LogLimiter};
 
-/// A claim comes one round trip after the entry, or a millisecond more if its executor is busy.
+/// A claim comes one round trip after the entry, or up to 2 ms more if a short chunk's traces stand for it.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(6);
 /// Each resolver waits this much longer than the one before it, so that two which both defer do not start together.
 const CLAIM_TIMEOUT_STEP: Duration = Duration::from_millis(3);

@@ -272,7 +272,7 @@ impl Dispatcher {
     /// Takes in an executor's traces, of either resolver's chunk.
     pub fn on_traces(&mut self, executor: NodeId, returned: &Traces, executed: Seq, now: Time) {
         let header = &returned.header;
-        // The claim may have been lost.
+        // A short chunk has no claim, and any other's may have been lost.
         self.on_claim(executor, *header, executed, now);
         let mut is_used = false;
         let busy = Duration::from_micros(returned.busy_us.into());
