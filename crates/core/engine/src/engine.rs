@@ -127,7 +127,7 @@ impl Engine {
         let jobs = jobs.into_iter().map(|job| -> Task { Box::new(|_| job.run()) });
         let tasks = decoding
             .chain(jobs)
-            .chain(packing.tasks().map(|task| -> Task { Box::new(|it| task.run(&mut it.packers)) }));
+            .chain(packing.tasks().map(|task| -> Task { Box::new(|it| task(&mut it.packers)) }));
         // With no other core to run a costly rule on, there is no point in deferring it.
         let runs_through = if self.workers.count() == 1 { Seq(u64::MAX) } else { Seq(0) };
         let pass = |worker: &mut WorkerState| {

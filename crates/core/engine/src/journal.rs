@@ -102,9 +102,6 @@ pub(crate) struct Packing<'a> {
     counts: Vec<usize>,
 }
 
-/// The packing of one piece, which any worker may do.
-pub(crate) struct PackingTask<'a>(&'a Journal, &'a mut (Piece, Executed));
-
 impl<'a> Packing<'a> {
     /// Moves the oldest transactions from `open` to `closed`, to be packed there in runs of the given lengths.
     pub fn begin(open: &mut Journal, closed: &'a mut Journal, run_lengths: &[usize]) -> Self {
@@ -122,21 +119,16 @@ impl<'a> Packing<'a> {
         Self { journal: closed, pieces: all, counts }
     }
 
-    pub fn tasks(&mut self) -> impl Iterator<Item = PackingTask<'_>> {
-        self.pieces.iter_mut().map(|piece| PackingTask(self.journal, piece))
+    /// The packing of each piece, which any worker may do.
+    pub fn tasks(&mut self) -> impl Iterator<Item = impl FnOnce(&mut Packers) + Send> {
+        let journal = self.journal;
+        self.pieces.iter_mut().map(move |(piece, packed)| move |it: &mut _| *packed = journal.pack(piece, it))
     }
 
     /// Gives the runs, once every task is done.
     pub fn finish(self) -> Vec<Executed> {
         let mut packed = self.pieces.into_iter().map(|(_, packed)| packed);
         self.counts.into_iter().map(|count| Executed::join(packed.by_ref().take(count).collect())).collect()
-    }
-}
-
-impl PackingTask<'_> {
-    pub fn run(self, packers: &mut Packers) {
-        let Self(journal, (piece, packed)) = self;
-        *packed = journal.pack(piece, packers);
     }
 }
 

@@ -15,7 +15,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::speculation::{Cell, Key, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, Host, HostCall, Module, Verdict};
+use keelhaul_rules::{Arguments, Module, Verdict};
 use keelhaul_state::Catalog;
 use rustc_hash::FxHashMap;
 
@@ -148,35 +148,19 @@ pub(crate) struct Tracer<'a> {
     pub traces: &'a mut Vec<Trace>,
 }
 
-struct RecordingHost<'a, V> {
-    view: &'a V,
-    read_set: ReadSet,
-}
-
-impl<V: View> Host for RecordingHost<'_, V> {
-    fn answer(&mut self, question: HostCall) -> Option<i64> {
-        let answer = keelhaul_clearing::answer(self.view, question);
-        self.read_set.push((question, answer));
-        Some(answer)
-    }
-}
-
 impl<V: View> Rules<V> for Tracer<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
         // The view is only a guess at the state, so it need not be consistent. Without a trace, the resolver
         // runs the rule itself.
         let Some(module) = view.rule(rule) else { return keelhaul_rules::Run::ABANDONED.verdict };
-        let mut witness = RecordingHost { view, read_set: ReadSet::new() };
-        let run = self.runner.run(rule.0, module, arguments, &mut witness);
-        let (seq, read_set) = (self.seq, witness.read_set);
-        self.traces.push(Trace {
-            seq,
-            rule,
-            arguments: *arguments,
-            read_set,
-            verdict: run.verdict,
-            cost: run.cost,
+        let mut read_set = ReadSet::new();
+        let run = self.runner.run(rule.0, module, arguments, &mut |question| {
+            let answer = keelhaul_clearing::answer(view, question);
+            read_set.push((question, answer));
+            Some(answer)
         });
+        let (seq, arguments) = (self.seq, *arguments);
+        self.traces.push(Trace { seq, rule, arguments, read_set, verdict: run.verdict, cost: run.cost });
         run.verdict
     }
 }

@@ -35,8 +35,6 @@ pub struct Settings {
     pub chunk_cost_min: u64,
     /// Its size when they are all busy.
     pub chunk_cost_max: u64,
-    /// How much later than usual a chunk may be before it is sent to another executor, in microseconds.
-    pub hedge_slack_us: u64,
     /// Whether an entry's chunks go out while it is still being replicated.
     pub early_dispatch: bool,
     /// Whether each chunk runs on two executors, and a verdict is believed only if both give it.
@@ -70,7 +68,6 @@ impl Default for Settings {
             speculation_cost_min: 2_000,
             chunk_cost_min: 5_000_000,
             chunk_cost_max: 90_000_000,
-            hedge_slack_us: 3_000,
             early_dispatch: true,
             cross_check: false,
             reads: Reads::Inlined,

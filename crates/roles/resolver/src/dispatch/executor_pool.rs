@@ -21,6 +21,8 @@ const CHUNKS_PER_EXECUTOR: u32 = 2;
 const FIRST_SPEED: f64 = 3000.0;
 /// Two round trips, for a chunk and its fetch, until measured.
 const FIRST_LATENESS: Duration = Duration::from_millis(4);
+/// How much later than usual a chunk may be before it is sent to another executor.
+const HEDGE_SLACK: Duration = Duration::from_millis(3);
 /// No chunk is given longer than this beyond its work, however late chunks have been.
 const LATENESS_MAX: Duration = Duration::from_millis(150);
 
@@ -214,7 +216,7 @@ impl ExecutorPool {
             .map(|(id, _)| id)
     }
 
-    /// Books a chunk. Gives the attempt, and the time by which it would usually be over.
+    /// Books a chunk. Gives the attempt, and the time at which it is overdue.
     pub(super) fn book(
         &mut self,
         executor: NodeId,
@@ -230,7 +232,7 @@ impl ExecutorPool {
         self.booked += 1;
         self.bookings += 1;
         // Costs are only estimates, and the executor has a shard to hash as well, so both parts get some slack.
-        let usual = expected + (expected - now) / 2 + member.lateness() * 2;
+        let usual = expected + (expected - now) / 2 + member.lateness() * 2 + HEDGE_SLACK;
         Some((Attempt { executor, expected, is_own }, usual))
     }
 

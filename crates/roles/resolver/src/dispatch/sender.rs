@@ -91,7 +91,6 @@ impl Sender {
         let seqs = &flight.seqs;
         self.counters.dispatched_early +=
             (seqs.len() - seqs.partition_point(|&seq| seq <= pipeline.sequenced())) as u64;
-        let slack = Duration::from_micros(self.settings.hedge_slack_us);
         for &executor in executors {
             let (transactions, predictions) = Default::default();
             let chunk = Chunk {
@@ -104,7 +103,7 @@ impl Sender {
             let booked = self.pool.book(executor, flight.header.cost, true, now);
             let (attempt, usual) = booked.expect("it was picked from the pool");
             flight.attempts.push(attempt);
-            flight.deadline = flight.deadline.max(usual + slack);
+            flight.deadline = flight.deadline.max(usual);
             self.counters.chunks += 1;
         }
     }
@@ -141,8 +140,7 @@ impl Sender {
             && let Some((attempt, usual)) = self.pool.book(executor, cost, false, now)
         {
             flight.attempts.push(attempt);
-            let slack = Duration::from_micros(self.settings.hedge_slack_us);
-            flight.deadline = flight.deadline.max(usual + slack + deferral);
+            flight.deadline = flight.deadline.max(usual + deferral);
         }
     }
 
