@@ -22,7 +22,9 @@ If you read only a few, read these, in this order:
 - [Two active resolvers](two-active-resolvers.md)
 - [Sending chunks out, and hedging them](dispatching-chunks.md)
 - [How many shards, and who reads](shards-and-reads.md)
-- [Re-running conflicts: one at a time, or side by side](rerunning-conflicts.md)
+- [When to send work twice](sending-work-twice.md)
+- [One forecast for rules that conflict](one-forecast.md)
+- [Re-running conflicts: one at a time, or side by side](rerunning-conflicts.md) (partly replaced)
 - [Executing on all of the resolver's cores](parallel-execution.md) (the rival designs)
 - [Overlapping the waves](overlapping-waves.md) (the one in use)
 - [Which resolver works](which-resolver-works.md) (replaced)

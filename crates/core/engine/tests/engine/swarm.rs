@@ -345,7 +345,7 @@ fn run(seed: u64) -> Totals {
 
 #[test]
 fn every_swarm_gives_the_serial_results() {
-    let seeds = std::env::var("SWARM_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("SWARM_SEEDS").map_or(200, |seeds| seeds.parse().unwrap());
     let (mut overlapped, mut ahead) = (0, 0);
     for seed in 0..seeds {
         // A pool of workers takes over the thread that makes it, and a panic gives the thread's name.
