@@ -42,7 +42,7 @@ new leader cannot know what the last one appended.
 | the gateway's search for bundles committed out of turn | The same. | The same: one number acknowledges all before it. |
 | gateways comparing their distances with each other | A gateway with slow links had to send its clients away. | It tells them its round trip to the leader, and the client adds that to the round trips that it [compared already](retired/a-gateway-that-lags.md). |
 | the resolver's rotation through the sequencers, with its detour and two timeouts | The leader might not reach it. | The second subscription. |
-| the leader comparing its fsyncs with its followers' | A slow disk held up every commit. | At first, the one [detector of a slow leader](../crates/platform/replicated-log/src/slow_leader.rs). Now [the leader does not wait for its disk](faster-failover.md#the-leaders-disk-again). |
+| the leader comparing its fsyncs with its followers' | A slow disk held up every commit. | At first, the one detector of a slow leader, which [a ranking](../crates/platform/replicated-log/src/ranking.rs) has since replaced. Now [the leader does not wait for its disk](faster-failover.md#the-leaders-disk-again). |
 
 Two detectors of slowness stay, each with tests that fail without it: the followers' of a slow leader, and the client's of a slow
 gateway. Doing the work twice does not replace either. Two leaders would be another protocol. A client that sent every late request to

@@ -1,7 +1,7 @@
 //! Changing leaders quickly, and only for a reason.
 //!
 //! Followers take turns to campaign, so that votes are not split: those in the preferred site first, and within a
-//! site the one after the lost leader. Each first asks for pre-votes, which a replica that still hears its leader
+//! site by their `ranking`. Each first asks for pre-votes, which a replica that still hears its leader
 //! ignores, so a replica that returns from a partition disturbs nobody. A leader that should no longer lead resigns
 //! and says so, which spares its followers the wait for their timeout.
 //!
@@ -23,6 +23,7 @@ use raft::{
 use crate::{
     log::Position,
     member::{Member, peer_of},
+    ranking::Ranking,
     wire::{Incarnation, Peer, PeerMessage},
 };
 
@@ -37,7 +38,7 @@ const HANDOVER_DELAY_MAX: Duration = Duration::from_secs(300);
 enum Resignation {
     /// It can commit nothing, but its followers may still hear it, and would then never elect another.
     QuorumIsSilent,
-    QuorumFindsItSlow,
+    HeirIsQuicker,
     PreferredSiteIsReady,
 }
 
@@ -53,6 +54,7 @@ struct Follower {
 pub struct Election {
     /// Where every member runs, this one too.
     sites: BTreeMap<Peer, Site>,
+    pub ranking: Ranking,
     last_leader: Peer,
     /// The last term whose leader resigned. Its appends may still be on their way.
     resigned_term: u64,
@@ -77,6 +79,7 @@ impl Election {
     pub fn new(member: &Member, topology: &Topology) -> Self {
         Self {
             sites: topology.of(member.id.role).map(|node| (peer_of(node), topology.site_of(node))).collect(),
+            ranking: Ranking::new(member),
             last_leader: raft::INVALID_ID,
             resigned_term: 0,
             leader_heard_at: None,
@@ -144,6 +147,7 @@ impl Election {
     pub fn on_resignation(&mut self, member: &Member, term: u64) {
         if term == member.raft.term && !member.is_leader() {
             self.resigned_term = term;
+            self.ranking.on_resignation(member);
             self.leader_heard_at = None;
             self.campaign_after(member, Duration::ZERO);
         }
@@ -155,7 +159,7 @@ impl Election {
     }
 
     /// Campaigns, resigns or sends heartbeats, as is due. Returns the waking time at which to be called again.
-    pub fn advance(&mut self, member: &mut Member, is_found_slow: bool, io: &mut dyn Io) -> Duration {
+    pub fn advance(&mut self, member: &mut Member, io: &mut dyn Io) -> Duration {
         let now = member.now();
         // Without a quorum, haste would only flood the network.
         self.awaited_since.take_if(|since| member.is_leader() || now > *since + member.timers.timeout());
@@ -168,7 +172,7 @@ impl Election {
             member.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
         }
         if member.is_leader()
-            && let Some(cause) = self.cause_to_resign(member, is_found_slow)
+            && let Some(cause) = self.cause_to_resign(member)
         {
             self.resign(member, cause, io);
         }
@@ -191,12 +195,17 @@ impl Election {
         if self.awaited_since.is_some() { member.timers.patience() } else { Duration::MAX }
     }
 
+    /// Members campaign in the order of this key. The lost leader comes last even in the preferred site, as it is the
+    /// least likely to be well. Scores count in whole milliseconds, so that the order seldom changes.
+    fn turn(&self, member: &Member, peer: Peer) -> impl Ord + use<> {
+        let score = self.ranking.score(member, peer).map(|score| score.as_millis());
+        let after_leader = peer.wrapping_sub(self.last_leader + 1);
+        (peer == self.last_leader, score.is_none(), self.sites[&peer], score, after_leader)
+    }
+
     fn campaign_at(&self, member: &Member) -> Duration {
-        // The lost leader comes last even in the preferred site, as it is the least likely to be well.
-        let turn = |peer: Peer| {
-            (peer == self.last_leader, self.sites[&peer], peer.wrapping_sub(self.last_leader + 1))
-        };
-        let earlier = member.peers.iter().filter(|&&peer| turn(peer) < turn(member.raft.id)).count();
+        let own_turn = self.turn(member, member.raft.id);
+        let earlier = member.peers.iter().filter(|&&peer| self.turn(member, peer) < own_turn).count();
         let ((since, wait), wait_max) = (self.planned, self.wait_max(member));
         // A leader that was only idle needs a trip to show that it has the work too.
         let earliest =
@@ -252,6 +261,7 @@ impl Election {
             let fresh = Follower { heard_at: member.now(), steady_since: member.now() };
             self.followers = member.peers.iter().map(|&peer| (peer, fresh)).collect();
             self.last_leader = member.raft.id;
+            self.ranking.outranked_since = None;
             for (&voter, &(term, last)) in &self.voters {
                 if term == member.raft.term {
                     member.replicate_after(voter, last);
@@ -267,8 +277,10 @@ impl Election {
         }
     }
 
-    fn cause_to_resign(&self, member: &Member, is_found_slow: bool) -> Option<Resignation> {
+    fn cause_to_resign(&mut self, member: &Member) -> Option<Resignation> {
         let now = member.now();
+        let heir = member.peers.iter().copied().min_by_key(|&peer| self.turn(member, peer));
+        let is_outranked = heir.is_some_and(|heir| self.ranking.is_outranked(member, heir));
         let mut heard =
             self.followers.iter().filter(|(_, follower)| now < follower.heard_at + member.timers.timeout());
         let can_take_over = |(&peer, follower): (&Peer, &Follower)| {
@@ -282,8 +294,8 @@ impl Election {
         };
         if heard.clone().count() + 1 < member.quorum() {
             Some(Resignation::QuorumIsSilent)
-        } else if is_found_slow {
-            Some(Resignation::QuorumFindsItSlow)
+        } else if is_outranked {
+            Some(Resignation::HeirIsQuicker)
         } else {
             heard.any(can_take_over).then_some(Resignation::PreferredSiteIsReady)
         }
@@ -294,6 +306,7 @@ impl Election {
         if matches!(cause, Resignation::PreferredSiteIsReady) {
             self.handover_delay.fail();
         }
+        self.ranking.on_resignation(member);
         member.broadcast(&PeerMessage::Resign(member.raft.term), io);
         member.step_down(member.raft.term);
         self.campaign_after(member, member.timers.timeout());

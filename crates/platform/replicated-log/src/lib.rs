@@ -8,7 +8,7 @@
 //! a replica that it should have waited for, only on the word of an [`operator`].
 //!
 //! Start reading at `replica`. It passes Raft's output through `persistence`, which syncs before anything is promised,
-//! and `slow_leader` replaces a leader that answers, but late.
+//! and `ranking` moves the lead to the replica that would commit soonest.
 
 mod election;
 mod log;
@@ -17,11 +17,11 @@ pub mod operator;
 mod persistence;
 mod proposals;
 mod raft_storage;
+mod ranking;
 mod recovery;
 mod repair;
 mod replica;
 mod settings;
-mod slow_leader;
 mod stopped;
 mod timers;
 mod wire;

@@ -21,7 +21,7 @@ pub struct Timers {
     pub heartbeat: Duration,
     election: Duration,
     patience: Duration,
-    /// The round trip in which a quorum without the leader answers.
+    /// The mean time in which a quorum answers.
     pub round_trip: Duration,
     clock: Time,
     now: Duration,

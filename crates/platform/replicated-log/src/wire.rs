@@ -34,10 +34,10 @@ pub enum PeerMessage {
     Raft(RaftMessage),
     /// From the leader of this term: elect another without waiting.
     Resign(u64),
-    /// Asks for a pong with the sender's clock. It may complain that the leader of a term is slow.
+    /// Asks for a pong with the sender's clock. It says how quickly the sender would commit if it led.
     Ping {
         sent: Time,
-        complaint: Option<u64>,
+        score: Option<Time>,
     },
     Pong(Time),
     /// From a replica that is recovering: what is the state of your log?

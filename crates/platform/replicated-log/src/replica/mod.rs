@@ -26,7 +26,6 @@ use crate::{
     recovery::{Recovery, server::RecoveryServer},
     repair::{self, Repair},
     settings::Settings,
-    slow_leader::SlowLeaderDetector,
     wire::{Incarnation, Peer, PeerMessage},
 };
 
@@ -47,7 +46,6 @@ pub struct Replica {
     review: Option<Review>,
     recovery_server: RecoveryServer,
     election: Election,
-    slow_leader: SlowLeaderDetector,
     persistence: Persistence,
     repair: Repair,
     proposals: Proposals,
@@ -73,7 +71,6 @@ impl Replica {
             review: None,
             recovery_server: RecoveryServer::default(),
             election: Election::new(&member, topology),
-            slow_leader: SlowLeaderDetector::new(&member),
             persistence: Persistence::new(&settings),
             repair: Repair::new(&settings),
             proposals: Proposals::new(&settings),
@@ -90,7 +87,6 @@ impl Replica {
             return Ok(());
         }
         let from = peer_of(from);
-        self.slow_leader.on_message(from, message.len());
         let Some(message) = PeerMessage::decode(message) else { return Ok(()) };
         let incarnation = self.begin_turn(io);
         let member = &mut self.member;
@@ -103,13 +99,12 @@ impl Replica {
                 }
             }
             (PeerMessage::Resign(term), None) => self.election.on_resignation(member, term),
-            (PeerMessage::Ping { sent, complaint }, None) => {
-                self.slow_leader.on_ping(member, from, sent, complaint)
+            (PeerMessage::Ping { sent, score }, None) => {
+                self.election.ranking.on_ping(member, from, sent, score)
             }
             (PeerMessage::Pong(sent), _) => {
                 self.answered_at.insert(from, member.now());
-                self.slow_leader.on_pong(member, from, io.now().saturating_sub(sent));
-                member.timers.round_trip = self.slow_leader.round_trip_to_quorum(member).unwrap_or_default();
+                self.election.ranking.on_pong(member, from, io.now().saturating_sub(sent));
             }
             (PeerMessage::RecoveryRequest(request), _) => {
                 self.recovery_server.on_request(member, &mut self.proposals, from, request);
@@ -163,6 +158,7 @@ impl Replica {
     /// Appends an entry, unless this replica does not lead or too much is waiting. The entry is lost if
     /// another is committed at its index, so believe only [`read`](Self::read).
     pub fn propose(&mut self, payload: Bytes) -> Option<LogIndex> {
+        self.election.ranking.proposed_bytes += payload.len();
         self.has_room().then(|| LogIndex(self.proposals.enqueue(&self.member, payload)))
     }
 
@@ -291,6 +287,11 @@ impl Replica {
                 &self.election.leader_silences,
             )
             .gauge(
+                "quorum_round_trip_seconds",
+                "The mean time in which a quorum answers its pings. The replica with the least is the next leader.",
+                self.member.timers.round_trip,
+            )
+            .gauge(
                 "election_timeout_seconds",
                 "How long a leader may now be silent.",
                 self.member.timers.timeout(),
@@ -325,8 +326,7 @@ impl Replica {
         if self.member.is_leader() || self.has_answered(self.member.raft.leader_id) {
             self.had_leader_at = self.member.now();
         }
-        let ping_at = self.slow_leader.advance(durable, &self.member, io);
-        let is_found_slow = self.slow_leader.is_found_slow(&self.member);
-        Ok(self.election.advance(&mut self.member, is_found_slow, io).min(ping_at))
+        let ping_at = self.election.ranking.advance(durable, &mut self.member, io);
+        Ok(self.election.advance(&mut self.member, io).min(ping_at))
     }
 }

@@ -1,0 +1,135 @@
+//! Which replica would lead best.
+//!
+//! Each replica pings all its peers, and its *score* is the mean time in which a quorum answers. That is what a commit
+//! would take if it led. Slow links, a slow processor and a machine that often stalls all raise it, so none of them has
+//! to be told apart. Every ping carries its sender's score. Followers campaign in that order, and a leader that is
+//! clearly worse than its heir resigns.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_protocol::{
+    Io, Time,
+    timing::{Backoff, Periodic},
+};
+
+use crate::{
+    member::Member,
+    persistence::Durable,
+    wire::{Peer, PeerMessage},
+};
+
+/// Heartbeats between two pings. A round number would keep in step with whatever throttles a machine.
+const PERIOD_HEARTBEATS: f64 = 5.35;
+/// A round trip is the mean of about so many. A median would not show stalls.
+const SAMPLES: u32 = 64;
+/// One round trip counts for at most this much more than the mean, so a single hiccup moves no leader.
+const OUTLIER_MAX: Duration = Duration::from_millis(30);
+/// A leader is clearly worse if its score is half as much again as its heir's, and at least this much more.
+const MARGIN_MIN: Duration = Duration::from_millis(2);
+/// It resigns once that has lasted so long. The time doubles with each resignation, because elections do not cure a
+/// slowness that comes with leading. It is reset when no leader has resigned for twice the longest.
+const TOLERANCE: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(60));
+const RESET_AFTER: Duration = Duration::from_secs(120);
+/// A leader that replicates more than this is slow from its load, and its heir would be too. The close is about 7 MB.
+const BUSY_BYTES_PER_SECOND: f64 = 10e6;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Rival {
+    round_trip: Duration,
+    samples: u32,
+    answered_at: Duration,
+    /// Its own score, and when it said so.
+    score: Option<(Duration, Duration)>,
+}
+
+#[derive(Debug)]
+pub struct Ranking {
+    period: Duration,
+    ping: Periodic,
+    /// The sender and the timestamp of each ping that is yet to be answered.
+    unanswered: Vec<(Peer, Time)>,
+    /// Every member, this one too, so that all go by the scores that were announced.
+    rivals: BTreeMap<Peer, Rival>,
+    /// What this replica has proposed since its last ping.
+    pub proposed_bytes: usize,
+    pub outranked_since: Option<Duration>,
+    tolerance: Backoff,
+    resigned_at: Duration,
+}
+
+impl Ranking {
+    pub fn new(member: &Member) -> Self {
+        let period = member.timers.heartbeat.mul_f64(PERIOD_HEARTBEATS);
+        let (unanswered, rivals, proposed_bytes, outranked_since, resigned_at) = Default::default();
+        let (ping, tolerance) = (Periodic::new(period), TOLERANCE);
+        Self { period, ping, unanswered, rivals, proposed_bytes, outranked_since, tolerance, resigned_at }
+    }
+
+    /// Answers this turn's pings, and sends its own if they are due. Returns when the next are due.
+    pub fn advance(&mut self, _: &Durable, member: &mut Member, io: &mut dyn Io) -> Duration {
+        for (peer, sent) in self.unanswered.drain(..) {
+            member.send(peer, &PeerMessage::Pong(sent), io);
+        }
+        let (now, due) = (member.now(), self.ping.next());
+        if self.ping.due(now) {
+            let score = self.own_score(member);
+            member.timers.round_trip = score.unwrap_or_default();
+            self.rivals.entry(member.raft.id).or_default().score = score.map(|score| (score, now));
+            // A ping is timed from when it was due, or its sender's own stalls would seldom show.
+            let late = if due.is_zero() { Duration::ZERO } else { now - due };
+            member.broadcast(&PeerMessage::Ping { sent: io.now().saturating_sub(late), score }, io);
+            let bytes = std::mem::take(&mut self.proposed_bytes);
+            self.outranked_since
+                .take_if(|_| bytes as f64 > BUSY_BYTES_PER_SECOND * self.period.as_secs_f64());
+        }
+        self.ping.next()
+    }
+
+    pub fn on_ping(&mut self, member: &Member, from: Peer, sent: Time, score: Option<Duration>) {
+        self.rivals.entry(from).or_default().score = score.map(|score| (score, member.now()));
+        self.unanswered.push((from, sent));
+    }
+
+    pub fn on_pong(&mut self, member: &Member, from: Peer, round_trip: Duration) {
+        let Rival { round_trip: mean, samples, answered_at, .. } = self.rivals.entry(from).or_default();
+        *samples = SAMPLES.min(*samples + 1);
+        *mean = (*mean * (*samples - 1) + round_trip.min(*mean + OUTLIER_MAX)) / *samples;
+        *answered_at = member.now();
+    }
+
+    fn is_recent(&self, member: &Member, moment: Duration) -> bool {
+        member.now() < moment + 3 * self.period
+    }
+
+    /// There is none unless a quorum has answered lately.
+    fn own_score(&self, member: &Member) -> Option<Duration> {
+        let rivals =
+            self.rivals.values().filter(|it| it.samples > 0 && self.is_recent(member, it.answered_at));
+        let mut round_trips: Vec<_> = rivals.map(|rival| rival.round_trip).collect();
+        round_trips.sort_unstable();
+        round_trips.get(member.quorum().checked_sub(2)?).copied()
+    }
+
+    /// The score that a member has announced lately.
+    pub fn score(&self, member: &Member, peer: Peer) -> Option<Duration> {
+        let (score, heard_at) = self.rivals.get(&peer)?.score?;
+        self.is_recent(member, heard_at).then_some(score)
+    }
+
+    /// Whether this replica leads, and has been clearly worse than its heir for long enough.
+    pub fn is_outranked(&mut self, member: &Member, heir: Peer) -> bool {
+        let scores = self.score(member, member.raft.id).zip(self.score(member, heir));
+        let is_worse = scores.is_some_and(|(own, heirs)| own > heirs + MARGIN_MIN.max(heirs / 2));
+        self.outranked_since = is_worse.then(|| self.outranked_since.unwrap_or(member.now()));
+        if member.now() > self.resigned_at + RESET_AFTER {
+            self.tolerance.reset();
+        }
+        self.outranked_since.is_some_and(|since| member.now() >= since + self.tolerance.delay())
+    }
+
+    /// Notes that a leader has resigned, whichever it was.
+    pub fn on_resignation(&mut self, member: &Member) {
+        self.tolerance.fail();
+        (self.outranked_since, self.resigned_at) = (None, member.now());
+    }
+}
