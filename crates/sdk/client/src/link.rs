@@ -153,8 +153,10 @@ pub struct Link {
     pinged_at: Option<Instant>,
     /// When its answer came, and the longest wait there as it would be felt here.
     answer: Option<(Instant, Duration)>,
-    /// Whether it last said that it was in touch with the cluster.
+    /// Whether it is in touch with the cluster. An election is too short to change that.
     is_connected: bool,
+    /// Since when it has said that it is not.
+    cut_off_since: Option<Instant>,
     distances: VecDeque<Duration>,
     distance: Option<Duration>,
 }
@@ -172,13 +174,16 @@ pub fn usable(links: &[Option<Link>], now: Instant) -> Vec<usize> {
 
 impl Link {
     pub fn new(sender: mpsc::Sender<Submissions>) -> Self {
-        let (outbox, is_asked, pinged_at, answer, is_connected, distances, distance) = Default::default();
-        Self { sender, outbox, is_asked, pinged_at, answer, is_connected, distances, distance }
+        let (outbox, is_asked, pinged_at, answer, is_connected, cut_off_since, distances, distance) =
+            Default::default();
+        Self { sender, outbox, is_asked, pinged_at, answer, is_connected, cut_off_since, distances, distance }
     }
 
     pub fn hear(&mut self, Pong { connected, log_round_trip, oldest_wait }: Pong, now: Instant) {
         let Some(round_trip) = self.pinged_at.map(|pinged_at| now - pinged_at) else { return };
-        self.is_connected = connected;
+        self.cut_off_since = (!connected).then(|| self.cut_off_since.unwrap_or(now));
+        self.is_connected =
+            self.cut_off_since.is_none_or(|since| self.is_connected && now < since + PING_TIMEOUT);
         self.answer = Some((now, round_trip + oldest_wait.max(log_round_trip)));
         self.distances.truncate(DISTANCES_KEPT - 1);
         self.distances.push_front(round_trip + log_round_trip);
@@ -194,13 +199,13 @@ impl Link {
 
     /// Whether it has shown, since `late_at`, that it is far quicker than a request which was sent at `sent_at`.
     pub fn has_outrun(&self, sent_at: Instant, late_at: Instant) -> bool {
-        self.is_connected
+        self.cut_off_since.is_none()
             && self.pinged_at >= Some(late_at)
             && self.answer.is_some_and(|(heard_at, wait)| hedging::is_worth_a_copy(heard_at - sent_at, wait))
     }
 
     fn is_ping_due(&self, now: Instant) -> bool {
-        let is_known = self.is_connected && self.distances.len() == DISTANCES_KEPT;
+        let is_known = self.cut_off_since.is_none() && self.distances.len() == DISTANCES_KEPT;
         let period = match self.answer {
             Some(_) if self.is_asked => Duration::ZERO,
             Some(_) if !is_known => PING_TIMEOUT,
@@ -256,6 +261,7 @@ fn a_gateway_is_not_used_while_it_is_silent_cut_off_or_much_farther_than_another
     assert_eq!(usable_after(2, [near, far, near]), [0, 1, 2], "a hiccup moves nobody");
     assert_eq!(usable_after(1, [near, far, near]), [0, 2]);
     assert_eq!(usable_after(5, [far; 3]), [0, 1, 2]);
+    assert_eq!(usable_after(1, [None, Some((false, 40)), far]), [1, 2], "an election moves nobody");
     assert_eq!(usable_after(1, [None, Some((false, 40)), far]), [2]);
     assert_eq!(usable_after(1, [None; 3]), [0, 1, 2]);
 }
