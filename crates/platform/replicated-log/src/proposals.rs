@@ -62,10 +62,11 @@ impl Proposals {
         member.raft.raft_log.last_index() + self.queued.len() as u64 + 1
     }
 
-    /// The payloads of this leader's proposals from index `first` on. There are none if it no longer holds that one.
+    /// The payloads that this leader has handed to Raft, from index `first` on. There are none if it no longer holds that one.
     pub fn payloads_from(&self, first: u64) -> impl Iterator<Item = &Bytes> {
         let start = self.uncommitted.binary_search_by_key(&first, |(index, _)| *index);
-        self.uncommitted.range(start.unwrap_or(self.uncommitted.len())..).map(|(_, payload)| payload)
+        let end = self.uncommitted.len() - self.queued.len();
+        self.uncommitted.range(start.unwrap_or(end).min(end)..end).map(|(_, payload)| payload)
     }
 
     /// Hands what is queued to Raft, if its time has come.

@@ -256,6 +256,9 @@ impl Node for Sequencer {
         self.witnesses.review(&mut self.replica, &self.topology, io)?;
         let committed = self.replica.committed();
         let due = self.replica.advance(io)?;
+        if self.replica.leading().is_some() {
+            self.subscribers.push(&mut self.replica, io)?;
+        }
         if let Some(head) = self.replica.head() {
             self.catch_up.hear(head, io.now());
         }

@@ -1,8 +1,8 @@
 //! Pushing the log to the resolvers that subscribe to it.
 //!
 //! A subscriber names the last entry that it has and the last that it has room for, and each entry between them is
-//! pushed once. If one is lost, the subscriber asks to rewind. The leader pushes an entry *tentatively* as soon as it
-//! has given it an index, and confirms it when it is committed, so that the subscriber can begin on it meanwhile. Each
+//! pushed once. If one is lost, the subscriber asks to rewind. The leader pushes an entry *tentatively* when it
+//! sends it to its followers, and confirms it when it is committed, so that the subscriber can begin on it meanwhile. Each
 //! subscriber gets one message of entries in each turn of the event loop, so one that is far behind does not hold up
 //! commits.
 

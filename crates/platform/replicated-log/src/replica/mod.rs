@@ -192,7 +192,7 @@ impl Replica {
         Ok(entries.into_iter().map(|entry| entry.payload).collect())
     }
 
-    /// As [`read`](Self::read), for what this leader has proposed in its term. These entries may never be committed,
+    /// As [`read`](Self::read), for what this leader has sent its followers in its term. These entries may never be committed,
     /// but if this replica commits their indexes in the same term, they are what it commits.
     pub fn read_proposed(&self, first: LogIndex, bytes_max: usize) -> Vec<Bytes> {
         let mut bytes = 0;
