@@ -6,8 +6,7 @@
 //! and says so, which spares its followers the wait for their timeout.
 //!
 //! Silence alone says little, since an idle leader is silent for a whole heartbeat. But while work is known to wait for
-//! the leader, every wait here is cut to the *patience*, which is a few milliseconds. So a leader whose machine stalls
-//! is replaced before the stall is over, and the lead comes to rest on a machine that does not stall.
+//! the leader, every wait here is cut to the *patience*, which is a few round trips.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -65,6 +64,8 @@ pub struct Election {
     /// When the wait before the next campaign began, and how long it is.
     planned: (Duration, Duration),
     heartbeat: Periodic,
+    /// Where the log ended at the last heartbeat.
+    last_at_heartbeat: u64,
     followers: BTreeMap<Peer, Follower>,
     /// The term in which each peer last voted for this replica, and where its log ended then.
     voters: BTreeMap<Peer, (u64, Position)>,
@@ -86,6 +87,7 @@ impl Election {
             awaited_since: None,
             planned: Default::default(),
             heartbeat: Periodic::new(member.timers.heartbeat),
+            last_at_heartbeat: 0,
             followers: BTreeMap::new(),
             voters: BTreeMap::new(),
             handover_delay: Backoff::new(HANDOVER_DELAY_MIN, HANDOVER_DELAY_MAX),
@@ -180,9 +182,21 @@ impl Election {
             return self.campaign_at(member);
         }
         if self.heartbeat.due(now) {
-            member.raft.bcast_heartbeat();
+            self.send_heartbeats(member);
         }
         self.heartbeat.next()
+    }
+
+    /// A follower that has acknowledged a new entry since the last heartbeat needs none. Its answer would also bring it
+    /// an empty append, so each costs four messages.
+    fn send_heartbeats(&mut self, member: &mut Member) {
+        let known = std::mem::replace(&mut self.last_at_heartbeat, member.raft.raft_log.last_index());
+        let queued = member.raft.msgs.len();
+        member.raft.bcast_heartbeat();
+        let mut heartbeats = member.raft.msgs.split_off(queued);
+        heartbeats
+            .retain(|heartbeat| member.raft.prs().get(heartbeat.to).is_none_or(|sent| sent.matched <= known));
+        member.raft.msgs.append(&mut heartbeats);
     }
 
     /// Plans to campaign after this wait, and after those whose turn is earlier.

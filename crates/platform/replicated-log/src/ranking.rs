@@ -7,10 +7,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_protocol::{
-    Io, Time,
-    timing::{Backoff, Periodic},
-};
+use keelhaul_protocol::{Io, Time, timing::Backoff};
 
 use crate::{
     member::Member,
@@ -18,8 +15,8 @@ use crate::{
     wire::{Peer, PeerMessage},
 };
 
-/// Heartbeats between two pings. A round number would keep in step with whatever throttles a machine.
-const PERIOD_HEARTBEATS: f64 = 5.35;
+/// Heartbeats between two pings, on average. The gaps are random, or they would fall into step with regular stalls.
+const PERIOD_HEARTBEATS: u32 = 5;
 /// A round trip is the mean of about so many. A median would not show stalls.
 const SAMPLES: u32 = 64;
 /// One round trip counts for at most this much more than the mean, so a single hiccup moves no leader.
@@ -45,7 +42,7 @@ struct Rival {
 #[derive(Debug)]
 pub struct Ranking {
     period: Duration,
-    ping: Periodic,
+    ping_at: Option<Duration>,
     /// The sender and the timestamp of each ping that is yet to be answered.
     unanswered: Vec<(Peer, Time)>,
     /// Every member, this one too, so that all go by the scores that were announced.
@@ -59,10 +56,9 @@ pub struct Ranking {
 
 impl Ranking {
     pub fn new(member: &Member) -> Self {
-        let period = member.timers.heartbeat.mul_f64(PERIOD_HEARTBEATS);
-        let (unanswered, rivals, proposed_bytes, outranked_since, resigned_at) = Default::default();
-        let (ping, tolerance) = (Periodic::new(period), TOLERANCE);
-        Self { period, ping, unanswered, rivals, proposed_bytes, outranked_since, tolerance, resigned_at }
+        let (period, tolerance) = (member.timers.heartbeat * PERIOD_HEARTBEATS, TOLERANCE);
+        let (ping_at, unanswered, rivals, proposed_bytes, outranked_since, resigned_at) = Default::default();
+        Self { period, ping_at, unanswered, rivals, proposed_bytes, outranked_since, tolerance, resigned_at }
     }
 
     /// Answers this turn's pings, and sends its own if they are due. Returns when the next are due.
@@ -70,19 +66,21 @@ impl Ranking {
         for (peer, sent) in self.unanswered.drain(..) {
             member.send(peer, &PeerMessage::Pong(sent), io);
         }
-        let (now, due) = (member.now(), self.ping.next());
-        if self.ping.due(now) {
-            let score = self.own_score(member);
-            member.timers.round_trip = score.unwrap_or_default();
-            self.rivals.entry(member.raft.id).or_default().score = score.map(|score| (score, now));
-            // A ping is timed from when it was due, or its sender's own stalls would seldom show.
-            let late = if due.is_zero() { Duration::ZERO } else { now - due };
-            member.broadcast(&PeerMessage::Ping { sent: io.now().saturating_sub(late), score }, io);
-            let bytes = std::mem::take(&mut self.proposed_bytes);
-            self.outranked_since
-                .take_if(|_| bytes as f64 > BUSY_BYTES_PER_SECOND * self.period.as_secs_f64());
+        let now = member.now();
+        let due = self.ping_at.unwrap_or(now);
+        if now < due {
+            return due;
         }
-        self.ping.next()
+        let score = self.own_score(member);
+        member.timers.round_trip = score.unwrap_or_default();
+        self.rivals.entry(member.raft.id).or_default().score = score.map(|score| (score, now));
+        // A ping is timed from when it was due, or its sender's own stalls would seldom show.
+        member.broadcast(&PeerMessage::Ping { sent: io.now().saturating_sub(now - due), score }, io);
+        if std::mem::take(&mut self.proposed_bytes) as f64 > BUSY_BYTES_PER_SECOND * self.period.as_secs_f64()
+        {
+            self.outranked_since = None;
+        }
+        *self.ping_at.insert(now + self.period.mul_f64(0.5 + io.random() as f64 / u64::MAX as f64))
     }
 
     pub fn on_ping(&mut self, member: &Member, from: Peer, sent: Time, score: Option<Duration>) {

@@ -12,8 +12,8 @@ pub struct Settings {
     pub heartbeat_ms: u64,
     /// The silence after which a leader is given up. At least four heartbeats are always allowed.
     pub election_ms: u64,
-    /// The shorter silence after which it is given up while work waits for it. At least two round trips to a quorum
-    /// are always allowed, since an election takes as long.
+    /// The shorter silence after which it is given up while work waits for it. At least four round trips to a quorum
+    /// are always allowed, since a change of leader takes as long.
     pub patience_ms: u64,
     /// The least time between two batches of entries.
     pub batch_gap_us: u64,

@@ -15,6 +15,8 @@ use crate::settings::Settings;
 const DOUBLINGS_MAX: u32 = 5;
 /// One election is forgotten after this many timeouts without another, so faults a second apart cost the same each.
 const STABLE_TIMEOUTS: u32 = 2;
+/// What a change of leader takes: the pre-vote, the vote, the gateways' resends and the first commit.
+const FAILOVER_ROUND_TRIPS: u32 = 4;
 
 #[derive(Debug)]
 pub struct Timers {
@@ -78,6 +80,7 @@ impl Timers {
     /// The silence after which a leader is given up while work waits for it. It is about what replacing the leader
     /// costs, so whichever way the stall turns out, no more than twice the necessary time is lost.
     pub fn patience(&self) -> Duration {
-        self.timeout().min(self.patience.max(2 * self.round_trip) * (1 << self.recent_elections))
+        self.timeout()
+            .min(self.patience.max(FAILOVER_ROUND_TRIPS * self.round_trip) * (1 << self.recent_elections))
     }
 }

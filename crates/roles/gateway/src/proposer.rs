@@ -4,8 +4,8 @@
 //! of leader costs only time. Bundles go to the leader alone while their commits come on time. As a commit grows late,
 //! they take more ways, and nothing has to decide what is broken:
 //!
-//! 1. After a few milliseconds they go to every sequencer. If the leader has stalled, that has the followers replace
-//!    it at once, and its heir has the bundles in hand.
+//! 1. After a few milliseconds the followers are told that work waits, so that they replace a stalled leader at once.
+//!    They are not sent the bundles. Most commits are only late, and five times the bytes would make them later.
 //! 2. Next, one follower is asked to relay them, in case only the link to the leader is broken. New bundles go that way
 //!    too, for as long as the relayed copy is the one that gets an answer first.
 //! 3. From then on all are sent again, to everybody, less and less often.
@@ -274,13 +274,17 @@ impl<Ticket> Proposer<Ticket> {
             self.restart_commit_timer(now, now);
             self.answer_timer = RetryTimer::start(now, ANSWER_TIMEOUT);
         }
+        let timeouts = self.commit_timeouts;
         let retry_at = self.retry(cluster, io);
         self.relay.take_if(|(_, until)| now >= *until);
         for sequencer in cluster.topology.of(Role::Sequencer) {
             if self.relay.is_some_and(|(relay, _)| relay == sequencer) {
                 self.send_to(sequencer, LogMessage::Relay, io);
-            } else if Some(sequencer) == leader || self.commit_timeouts > 0 {
+            } else if Some(sequencer) == leader || self.commit_timeouts > 2 {
                 self.send_to(sequencer, LogMessage::Propose, io);
+            } else if self.commit_timeouts > timeouts {
+                let nothing = Proposal { first_uncommitted: self.first_uncommitted, bundles: Vec::new() };
+                io.send(sequencer, LogMessage::Propose(nothing).into());
             }
         }
         retry_at

@@ -1,7 +1,7 @@
 //! The bundles that gateways have sent to this sequencer, and that it has not appended.
 //!
 //! A leader empties its inbox at once, unless a bundle has overtaken another or the log's queue is full. A follower is
-//! sent only bundles that are late at the leader. It keeps them, so that if it is elected it can append them without
+//! sent bundles only to relay, or when no leader answers. It keeps them, so that if it is elected it can append them without
 //! waiting for the gateways to hear of that.
 
 use std::collections::BTreeMap;
