@@ -46,13 +46,13 @@ pub struct Recovery {
 impl Recovery {
     /// Whether the replica may join a majority that is at work.
     pub fn may_join(&self, _: &Durable, member: &Member) -> bool {
-        holds(member, self.target.warm)
+        holds(member, self.target.warm())
     }
 
     /// Whether it may join in a cold start, as far as its peers can tell.
     pub fn may_start_cold(&self, member: &Member) -> bool {
         let target = if member.peers.is_empty() { Some(Position::default()) } else { self.target.cold };
-        member.log().is_whole() && self.target.warm.is_none() && holds(member, target)
+        member.log().is_whole() && self.target.warm().is_none() && holds(member, target)
     }
 
     /// Whether so many disks are known to be empty that there can be no majority.

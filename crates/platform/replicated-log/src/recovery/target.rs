@@ -26,8 +26,9 @@ pub struct Target {
     answers: BTreeMap<Peer, LogState>,
     /// Who answered the round before this one.
     incarnations: BTreeMap<Peer, Incarnation>,
-    /// How far the log must reach to join a working majority, once there is a proof.
-    pub warm: Option<Position>,
+    /// The nearest marker, and the nearest end of the best log in a census that found a majority at work.
+    marker: Option<Position>,
+    census: Option<Position>,
     /// How far it must reach for a cold start, by the latest census.
     pub cold: Option<Position>,
 }
@@ -35,18 +36,21 @@ pub struct Target {
 impl Target {
     /// Takes in an answer to a request of this incarnation. Returns whether the next round should start at once.
     pub fn on_answer(&mut self, from: Peer, round: u64, state: LogState, member: &Member) -> bool {
-        if let Some(marker) = state.marker {
-            self.prove(marker);
-        }
+        self.marker = nearer(self.marker, state.marker);
         if round == self.round {
             self.answers.insert(from, state);
         }
         member.awaited().all(|peer| self.answers.contains_key(peer)) && !self.end_round(member)
     }
 
+    /// How far the log must reach to join a working majority, once there is a proof.
+    pub fn warm(&self) -> Option<Position> {
+        nearer(self.marker, self.census)
+    }
+
     /// Where to copy up to.
     pub fn position(&self) -> Option<Position> {
-        self.warm.or(self.cold)
+        self.warm().or(self.cold)
     }
 
     /// Returns whether this round completed a census.
@@ -58,8 +62,10 @@ impl Target {
         if is_census {
             let best = answers.values().map(|state| state.last).max().unwrap_or_default();
             let count = |least| answers.values().filter(|state| state.stage >= least).count();
+            // The best log may have ended in uncommitted entries, and those may since have been lost with its disk.
+            self.census.take_if(|earlier| *earlier > best);
             if count(Stage::Joined) >= member.quorum() && member.absent.is_empty() {
-                self.prove(best);
+                self.census.get_or_insert(best);
             }
             self.cold = (count(Stage::Whole) + 1 >= member.quorum()).then_some(best);
         }
@@ -67,9 +73,9 @@ impl Target {
         self.round += 1;
         is_census
     }
+}
 
-    /// Each proof is enough by itself, so the nearest target stands.
-    fn prove(&mut self, target: Position) {
-        self.warm = Some(self.warm.map_or(target, |earlier| earlier.min(target)));
-    }
+/// Each proof is enough by itself, so the nearest target stands.
+fn nearer(first: Option<Position>, second: Option<Position>) -> Option<Position> {
+    first.into_iter().chain(second).min()
 }

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use keelhaul_protocol::log::LogIndex;
+use keelhaul_protocol::{Message, log::LogIndex};
 use keelhaul_sim_world::Delivery;
 
-use crate::cluster::{Cluster, node};
+use crate::{
+    cluster::{Cluster, node},
+    host::Host,
+};
 
 #[test]
 fn a_fresh_cluster_of_any_size_commits_and_resumes() {
@@ -211,4 +214,23 @@ fn a_leader_counts_its_own_copy_only_once_it_is_synced() {
         cluster.world.run_for(Duration::from_millis(20));
         assert_eq!(cluster.committed(), before);
     }
+}
+
+#[test]
+fn a_replica_stops_waiting_for_uncommitted_entries_that_were_lost_with_a_disk() {
+    let mut cluster = Cluster::new(3, 0);
+    let [leader, _, restarted] = cluster.ranks();
+    // The entry is too large to get through, so the restarted replica hears of it and cannot copy it.
+    cluster.world.set_filter(|_, _, message| match message {
+        Message::Consensus(bytes) if bytes.len() > 5_000 => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    cluster.world.call(node(leader), |host: &mut Host, _| host.replica.propose(vec![1; 5_000].into()));
+    cluster.world.run_for(Duration::from_millis(5));
+    cluster.start(restarted);
+    cluster.world.run_for(Duration::from_millis(50));
+    assert!(!cluster.is_ready(restarted));
+    cluster.disks[leader].wipe();
+    cluster.start(leader);
+    cluster.settle();
 }
