@@ -678,7 +678,7 @@ type Answers struct {
 	// After a ping: the round trip from this gateway to the sequencers' leader, or 0 if it is not known.
 	LogRoundTripUs uint64 `protobuf:"varint,4,opt,name=log_round_trip_us,json=logRoundTripUs,proto3" json:"log_round_trip_us,omitempty"`
 	// After a ping: how long the oldest request that this gateway has sent to the sequencers has awaited its results.
-	OldestWaitUs  uint64 `protobuf:"varint,5,opt,name=oldest_wait_us,json=oldestWaitUs,proto3" json:"oldest_wait_us,omitempty"`
+	OldestWaitUs  *uint64 `protobuf:"varint,5,opt,name=oldest_wait_us,json=oldestWaitUs,proto3,oneof" json:"oldest_wait_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,8 +742,8 @@ func (x *Answers) GetLogRoundTripUs() uint64 {
 }
 
 func (x *Answers) GetOldestWaitUs() uint64 {
-	if x != nil {
-		return x.OldestWaitUs
+	if x != nil && x.OldestWaitUs != nil {
+		return *x.OldestWaitUs
 	}
 	return 0
 }
@@ -2837,15 +2837,16 @@ const file_keelhaul_proto_rawDesc = "" +
 	"Submission\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x124\n" +
-	"\arequest\x18\x03 \x01(\v2\x1a.keelhaul.v1.SubmitRequestR\arequest\"\xd3\x01\n" +
+	"\arequest\x18\x03 \x01(\v2\x1a.keelhaul.v1.SubmitRequestR\arequest\"\xeb\x01\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.keelhaul.v1.AnswerR\aanswers\x12!\n" +
 	"\tconnected\x18\x02 \x01(\bH\x00R\tconnected\x88\x01\x01\x12\x17\n" +
 	"\aping_id\x18\x03 \x01(\x04R\x06pingId\x12)\n" +
-	"\x11log_round_trip_us\x18\x04 \x01(\x04R\x0elogRoundTripUs\x12$\n" +
-	"\x0eoldest_wait_us\x18\x05 \x01(\x04R\foldestWaitUsB\f\n" +
+	"\x11log_round_trip_us\x18\x04 \x01(\x04R\x0elogRoundTripUs\x12)\n" +
+	"\x0eoldest_wait_us\x18\x05 \x01(\x04H\x01R\foldestWaitUs\x88\x01\x01B\f\n" +
 	"\n" +
-	"_connected\"\x80\x01\n" +
+	"_connectedB\x11\n" +
+	"\x0f_oldest_wait_us\"\x80\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05reply\x18\x02 \x01(\v2\x18.keelhaul.v1.SubmitReplyH\x00R\x05reply\x12*\n" +

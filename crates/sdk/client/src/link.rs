@@ -139,7 +139,9 @@ fn decode(Answers { answers, connected, log_round_trip_us, oldest_wait_us, .. }:
         None => Err(garbled()),
     };
     let answers = answers.into_iter().map(|answer| (answer.id, results_of(answer.result))).collect();
-    let [log_round_trip, oldest_wait] = [log_round_trip_us, oldest_wait_us].map(Duration::from_micros);
+    let log_round_trip = Duration::from_micros(log_round_trip_us);
+    // A gateway of version 0.2 does not say.
+    let oldest_wait = oldest_wait_us.map_or(PING_TIMEOUT, Duration::from_micros);
     Event::Heard { answers, pong: connected.map(|connected| Pong { connected, log_round_trip, oldest_wait }) }
 }
 

@@ -174,7 +174,7 @@ fn gather(first: Finished, rest: &mut mpsc::UnboundedReceiver<Finished>) -> Answ
             Ok(Outcome::Reply(Reply::Pong { is_connected, log_round_trip, oldest_wait }, _)) => {
                 message.connected = Some(is_connected);
                 message.log_round_trip_us = log_round_trip.as_micros() as u64;
-                message.oldest_wait_us = oldest_wait.as_micros() as u64;
+                message.oldest_wait_us = Some(oldest_wait.as_micros() as u64);
                 message.ping_id = id;
                 continue;
             }
