@@ -1,10 +1,10 @@
 //! The executor: one core that speculates, serves its shard to the others, and hashes it at each seal.
 //!
-//! Each chunk becomes a `job`, which runs its rules on a `speculative_view` of the state. The executor holds one
+//! Each chunk becomes a `chunk_run`, which runs its rules on a `speculative_view` of the state. The executor holds one
 //! `versioned_shard`, which the `shard_follower` keeps current from an archive. The `root_publisher` hands out the
 //! shard's roots and proofs.
 
-mod job;
+mod chunk_run;
 mod root_publisher;
 mod shard_follower;
 mod speculative_view;
@@ -26,7 +26,7 @@ use keelhaul_protocol::{
 use keelhaul_rule_engine::Runner;
 
 use self::{
-    job::{Counts, Job, JobContext},
+    chunk_run::{ChunkRun, Counts, RunContext},
     root_publisher::RootPublisher,
     shard_follower::ShardFollower,
 };
@@ -39,7 +39,7 @@ const UPKEEP_DELAY_MAX: Duration = Duration::from_millis(200);
 /// A chunk that starts at once and costs no more is done within some 2 ms, so its traces will do for a claim.
 const UNCLAIMED_COST_MAX: u64 = 8_000_000;
 /// More than the resolvers give one executor at a time.
-const JOBS_MAX: usize = 8;
+const RUNS_MAX: usize = 8;
 /// How often an executor goes back to its preferred archive, so that the load stays spread over them.
 const REBALANCE_PERIOD: Duration = Duration::from_secs(20);
 
@@ -50,8 +50,8 @@ pub struct Executor {
     root_publisher: RootPublisher,
     /// Whether it has followed and hashed its shard as far as the archives have come.
     catch_up: CatchUp<Position>,
-    jobs: VecDeque<Job>,
-    context: JobContext,
+    runs: VecDeque<ChunkRun>,
+    context: RunContext,
     status: Periodic,
     rebalance: Periodic,
 }
@@ -65,8 +65,8 @@ impl Executor {
             shard_follower: ShardFollower::new(shard, ReplicaClient::new(id, Role::Archive, topology)),
             root_publisher: RootPublisher::default(),
             catch_up: CatchUp::default(),
-            jobs: VecDeque::new(),
-            context: JobContext {
+            runs: VecDeque::new(),
+            context: RunContext {
                 runner: Runner::new(),
                 access_patterns: AccessPatterns::default(),
                 next_fetch: 0,
@@ -95,26 +95,26 @@ impl Executor {
         match (message, self.shard_follower.loaded()) {
             (SpeculationMessage::Chunk(chunk), Some(held)) => {
                 // After a pause, the oldest are those that the resolver has given up on.
-                if self.jobs.len() == JOBS_MAX {
-                    self.jobs.pop_front();
+                if self.runs.len() == RUNS_MAX {
+                    self.runs.pop_front();
                 }
                 // What the shard already reflects comes from a resolver that was away, and is no news to another.
                 let is_old = chunk.header.last <= held.head().seq;
                 let audience = if is_old { vec![from] } else { self.resolvers.clone() };
-                let job = Job::start(chunk, audience, held, &mut self.context, io);
-                if !self.jobs.is_empty() || !job.is_runnable() || job.header.cost > UNCLAIMED_COST_MAX {
-                    for &other in job.audience.iter().filter(|&&resolver| resolver != from) {
-                        io.send(other, SpeculationMessage::Claim(job.header).into());
+                let run = ChunkRun::start(chunk, audience, held, &mut self.context, io);
+                if !self.runs.is_empty() || !run.is_runnable() || run.header.cost > UNCLAIMED_COST_MAX {
+                    for &other in run.audience.iter().filter(|&&resolver| resolver != from) {
+                        io.send(other, SpeculationMessage::Claim(run.header).into());
                     }
                 }
-                self.jobs.push_back(job);
+                self.runs.push_back(run);
             }
             (SpeculationMessage::Fetch { id, before, keys }, Some(held)) => {
                 let cells = keys.iter().map(|key| held.read(key, before)).collect();
                 io.send(from, SpeculationMessage::Fetched { id, cells }.into());
             }
             (SpeculationMessage::Fetched { id, cells }, _) => {
-                self.jobs.iter_mut().for_each(|job| job.on_fetched(id, &cells));
+                self.runs.iter_mut().for_each(|run| run.on_fetched(id, &cells));
             }
             (SpeculationMessage::Adopt(shard), _) if shard != self.shard_follower.shard() => {
                 self.reload(shard)
@@ -175,27 +175,28 @@ impl Executor {
 
     fn speculate(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
-        self.jobs.retain(|job| !job.is_expired(now));
+        self.runs.retain(|run| !run.is_expired(now));
         let Some(held) = self.shard_follower.loaded() else { return Time::MAX };
-        let runnable = (0..self.jobs.len()).filter(|&place| self.jobs[place].is_runnable());
+        let runnable = (0..self.runs.len()).filter(|&place| self.runs[place].is_runnable());
         // What the shard already reflects comes from a resolver that was away, and must not hold up the other.
-        let urgency = |job: &Job| (job.header.first <= held.head().seq, job.header.first);
-        if let Some(next) = runnable.min_by_key(|&place| urgency(&self.jobs[place])) {
+        let urgency = |run: &ChunkRun| (run.header.first <= held.head().seq, run.header.first);
+        if let Some(next) = runnable.min_by_key(|&place| urgency(&self.runs[place])) {
             io.flush();
-            if self.jobs[next].run(SPECULATION_SLICE, held, &mut self.context, io) {
-                self.jobs.remove(next);
+            if self.runs[next].run(SPECULATION_SLICE, held, &mut self.context, io) {
+                self.runs.remove(next);
                 // The traces must not wait for the hashing that may follow.
                 io.flush();
             }
         }
-        self.jobs.iter_mut().map(|job| job.hedge(&mut self.context.counts, io)).fold(Time::MAX, Time::min)
+        self.runs.iter_mut().map(|run| run.hedge(&mut self.context.counts, io)).fold(Time::MAX, Time::min)
     }
 
     fn maintain_shard(&mut self, io: &mut dyn Io) -> Time {
         let Some(held) = self.shard_follower.loaded_mut() else { return Time::MAX };
         self.root_publisher.prove(held, io);
         let mut roots = None;
-        let delay = if self.jobs.iter().any(Job::is_runnable) { UPKEEP_DELAY_MAX } else { Duration::ZERO };
+        let delay =
+            if self.runs.iter().any(ChunkRun::is_runnable) { UPKEEP_DELAY_MAX } else { Duration::ZERO };
         if held.next_work().is_some_and(|due| due + delay <= io.now()) {
             io.flush();
             roots = held.work(io.now());
@@ -221,10 +222,10 @@ impl Node for Executor {
             Message::Archive(message) => self.on_archive(from, message, io)?,
             _ => {}
         }
-        // A job's view of the state is laid over one shard's catalog, and means nothing over another's. Every
+        // A chunk's view of the state is laid over one shard's catalog, and means nothing over another's. Every
         // change of shard passes through a time in which none is loaded.
         match self.shard_follower.loaded() {
-            None => self.jobs.clear(),
+            None => self.runs.clear(),
             Some(held) => held.catalog().feature_level().ensure_supported()?,
         }
         Ok(())
@@ -257,8 +258,8 @@ impl Node for Executor {
     fn check_invariants(&self) {
         let held = self.shard_follower.loaded();
         assert!(
-            self.jobs.len() <= if held.is_some() { JOBS_MAX } else { 0 },
-            "a job lasts no longer than its shard"
+            self.runs.len() <= if held.is_some() { RUNS_MAX } else { 0 },
+            "a chunk run lasts no longer than its shard"
         );
         held.inspect(|held| held.check_invariants());
     }

@@ -8,7 +8,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_sequencing::{Admitted, Registry};
 
-pub(crate) struct Entry {
+pub(crate) struct NumberedEntry {
     pub index: LogIndex,
     pub link: Link,
     pub command: Command,
@@ -21,7 +21,7 @@ pub(crate) struct Entry {
     pub fetched: Option<Executed>,
 }
 
-impl Entry {
+impl NumberedEntry {
     /// Gives the registry its next entry, which numbers the transactions that are new.
     pub fn admit(
         registry: &mut Registry,

@@ -19,7 +19,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_sequencing::{Admitted, Authorizer, Registry, Submitter};
 
-use crate::entry::Entry;
+use crate::entry::NumberedEntry;
 
 /// How much is examined in one round of jobs. It is more than a step executes, so that execution does not run dry.
 const ROUND_WEIGHT: usize = STEP_MAX * 3 / 2;
@@ -54,7 +54,7 @@ struct Waiting {
 /// What a round of jobs admitted.
 #[derive(Default)]
 pub(crate) struct Taken {
-    pub entries: Vec<Entry>,
+    pub entries: Vec<NumberedEntry>,
     /// The transactions of each of their requests that was given sequence numbers.
     pub transactions: Vec<Vec<Transaction>>,
 }
@@ -119,7 +119,7 @@ impl Intake {
                 if index == registry.position().index.next() {
                     let command = key_check.authorize(command, &submitters, registry, now);
                     let link = link.unwrap_or(Link::unchanged(registry.position().hash));
-                    match Entry::admit(registry, index, link, command) {
+                    match NumberedEntry::admit(registry, index, link, command) {
                         Ok(entry) => taken.push(entry, decoded),
                         Err(found) => *fork = Some(found),
                     }
@@ -152,7 +152,7 @@ impl Intake {
 }
 
 impl Taken {
-    fn push(&mut self, entry: Entry, decoded: Vec<Vec<Transaction>>) {
+    fn push(&mut self, entry: NumberedEntry, decoded: Vec<Vec<Transaction>>) {
         if let Admitted::Bundle(dispositions) = &entry.admitted {
             let is_sequenced = |(_, it): &(_, &Disposition)| matches!(it, Disposition::Sequenced { .. });
             self.transactions

@@ -22,7 +22,7 @@ use keelhaul_sequencing::{Admitted, Registry};
 use keelhaul_state::State;
 
 use crate::{
-    entry::Entry,
+    entry::NumberedEntry,
     intake::{Intake, Taken},
     recent_requests::RecentRequests,
     validator::Validator,
@@ -32,7 +32,7 @@ pub(crate) struct Pipeline {
     pub state: State,
     /// Unlike the state, it is as of the last entry in the queue.
     pub registry: Registry,
-    entries: VecDeque<Entry>,
+    entries: VecDeque<NumberedEntry>,
     finished: LogIndex,
     executed: Seq,
     /// The transactions after `executed`.
@@ -112,7 +112,7 @@ impl Pipeline {
     /// Takes a block that another node has made. It may bring its entry with it, if that comes next.
     pub fn push_block(&mut self, block: Block) -> Result<(), Fork> {
         if block.index == self.taken().next() {
-            let entry = Entry::admit(&mut self.registry, block.index, block.link, block.command)?;
+            let entry = NumberedEntry::admit(&mut self.registry, block.index, block.link, block.command)?;
             self.transactions.extend(entry.admitted.sequenced(&entry.command).flat_map(|(_, it)| it.iter()));
             self.entries.push_back(entry);
         }
@@ -194,7 +194,7 @@ impl Pipeline {
             };
         let particulars = Particulars { date: self.date, details };
         self.date = new_date.unwrap_or(self.date);
-        let Entry { index, link, command, admitted, last, .. } = self.entries.pop_front()?;
+        let NumberedEntry { index, link, command, admitted, last, .. } = self.entries.pop_front()?;
         self.finished = index;
         let answer = match (&command, admitted) {
             (Command::Bundle(bundle), Admitted::Bundle(dispositions)) => {

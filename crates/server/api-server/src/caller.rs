@@ -56,12 +56,12 @@ pub type Answering = (Weak<Caller>, Option<Instant>);
 
 /// A broker whose key may change things, and the proof of that key.
 #[derive(Clone, Copy)]
-pub struct Writer {
+pub struct WriteAccess {
     pub broker: BrokerId,
     pub key: KeyProof,
 }
 
-impl Writer {
+impl WriteAccess {
     pub fn new(key: KeyProof, grant: KeyGrant) -> Result<Self, Failure> {
         if grant.is_read_only {
             return Err(Code::Forbidden.because("this key may only read"));
@@ -81,8 +81,8 @@ impl Caller {
         self.service.ensure_running().and(self.service.authenticate(&self.key)).map(drop)
     }
 
-    pub fn writer(&self) -> Result<Writer, Failure> {
-        Writer::new(self.key, self.grant)
+    pub fn write_access(&self) -> Result<WriteAccess, Failure> {
+        WriteAccess::new(self.key, self.grant)
     }
 
     /// Reserves the memory for so many more items of the answer, before they are built.

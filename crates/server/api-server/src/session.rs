@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    caller::{Caller, KEY_CHECK_PERIOD, Writer},
+    caller::{Caller, KEY_CHECK_PERIOD, WriteAccess},
     gateway_node::Ticket,
     grpc::Messages,
     handlers::submit,
@@ -130,8 +130,8 @@ impl Session {
         // The key is checked every time, as it may be revoked while the session lasts.
         let key = if key.is_empty() { self.caller.key } else { KeyProof::of(&key) };
         let checked = async {
-            let writer = Writer::new(key, self.caller.service.authenticate(&key)?)?;
-            submit::check_message(&self.caller.service, writer, request).await
+            let access = WriteAccess::new(key, self.caller.service.authenticate(&key)?)?;
+            submit::check_message(&self.caller.service, access, request).await
         };
         match checked.await {
             Ok(submission) if is_dry_run || submission.wants_legs => {

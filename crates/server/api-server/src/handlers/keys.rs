@@ -69,7 +69,7 @@ async fn keyring(service: &Service) -> Result<Arc<Keyring>, Failure> {
 
 /// Changes a key, and waits a little until every gateway that is up says that it knows.
 async fn set_key(caller: &Caller, key: Hash, grant: Option<KeyGrant>) -> Result<(), Failure> {
-    caller.service.call(Call::SetKey { key, grant, author: caller.writer()?.key }).await?;
+    caller.service.call(Call::SetKey { key, grant, author: caller.write_access()?.key }).await?;
     let spread = async {
         let (_, ReadResult::Keys(version, _)) = caller.service.read(Read::Keys, None).await? else {
             wrong_reply_kind()

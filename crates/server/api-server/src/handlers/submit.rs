@@ -19,7 +19,7 @@ use keelhaul_protocol::{
 
 use super::{dry_run::dry_run, legs::LegsWanted};
 use crate::{
-    caller::{Caller, Writer},
+    caller::{Caller, WriteAccess},
     memory::{ITEM_BYTES, Reservation},
     service::{Service, stream_id, wrong_reply_kind},
 };
@@ -50,7 +50,7 @@ pub fn id_of(mut id: Option<String>, headers: &HeaderMap) -> Result<Option<Strin
 
 /// Whatever form the transactions came in, they are encoded afresh, so that only canonical bytes reach the log.
 pub fn pack(
-    Writer { broker, key }: Writer,
+    WriteAccess { broker, key }: WriteAccess,
     (id, stream, first): (Option<String>, Option<String>, Option<u64>),
     transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
 ) -> Result<CheckedRequest, Failure> {
@@ -96,17 +96,17 @@ pub fn pack(
     Ok(CheckedRequest(Submission { broker, key, reference, transactions, wants_legs: false }, level))
 }
 
-fn pack_message(writer: Writer, request: SubmitRequest) -> Result<CheckedRequest, Failure> {
+fn pack_message(access: WriteAccess, request: SubmitRequest) -> Result<CheckedRequest, Failure> {
     let place = (request.id, request.stream, request.first);
     match (request.txs.is_empty(), request.packed.is_empty()) {
-        (true, _) => pack(writer, place, unpack(&request.packed)),
+        (true, _) => pack(access, place, unpack(&request.packed)),
         // Typed transactions go by way of their JSON, so that there is one definition of "malformed".
         (false, true) => {
             let read = |typed| {
                 let text = serde_json::to_vec(typed).expect("encoding into memory cannot fail");
-                serde_json::from_slice::<Draft>(&text).map_err(unreadable)?.unchecked(Some(writer.broker))
+                serde_json::from_slice::<Draft>(&text).map_err(unreadable)?.unchecked(Some(access.broker))
             };
-            pack(writer, place, request.txs.iter().map(read))
+            pack(access, place, request.txs.iter().map(read))
         }
         (false, false) => Err(Code::Malformed.because("give `txs` or `packed`, not both")),
     }
@@ -193,14 +193,14 @@ pub async fn check(
 /// Checks a request that came by gRPC.
 pub async fn check_message(
     service: &Service,
-    writer: Writer,
+    access: WriteAccess,
     request: SubmitRequest,
 ) -> Result<Submission, Failure> {
     let (parts, wants_legs) = (typed_parts(&request), request.legs());
     let checked = if parts <= QUICK_TYPED_PARTS_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX {
-        pack_message(writer, request)
+        pack_message(access, request)
     } else {
-        service.quota(writer.broker).compute(move || pack_message(writer, request)).await
+        service.quota(access.broker).compute(move || pack_message(access, request)).await
     };
     Ok(Submission { wants_legs, ..check(service, checked?).await? })
 }
@@ -256,7 +256,7 @@ pub async fn answer(
 pub async fn submit_message(caller: &Caller, request: SubmitRequest) -> Result<SubmitReply, Failure> {
     let (is_dry_run, packed) = (request.dry_run(), !request.packed.is_empty());
     let decoded = caller.quota.memory.reserve(decoded_bytes(&request))?;
-    let submission = check_message(&caller.service, caller.writer()?, request).await?;
+    let submission = check_message(&caller.service, caller.write_access()?, request).await?;
     drop(decoded);
     Ok(answer(&caller.service, &caller.memory, submission, is_dry_run, packed).await?.0)
 }

@@ -70,7 +70,7 @@ async fn submit(mut request: Request) -> Result<impl IntoResponse, ErrorResponse
     drop(request);
     let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
     let mut submission =
-        submit::check(&caller.service, submit::pack(caller.writer()?, place, transactions)?).await?;
+        submit::check(&caller.service, submit::pack(caller.write_access()?, place, transactions)?).await?;
     submission.wants_legs = body.legs == Some(true);
     let (reply, timing) =
         submit::answer(&caller.service, &caller.memory, submission, body.dry_run == Some(true), false)

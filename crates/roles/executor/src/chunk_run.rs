@@ -22,10 +22,10 @@ const PASSES_MAX: u8 = 4;
 /// A source is given a few round trips. Then the resolver, which holds everything, is asked as well.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(12);
 /// By now the resolver has had the work done elsewhere.
-const JOB_TIMEOUT: Duration = Duration::from_secs(5);
+const RUN_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// What all of an executor's jobs share.
-pub(crate) struct JobContext {
+/// What all of an executor's chunk runs share.
+pub(crate) struct RunContext {
     pub runner: Runner,
     pub access_patterns: AccessPatterns,
     pub next_fetch: u64,
@@ -43,7 +43,7 @@ pub(crate) struct Counts {
     pub missed: u64,
 }
 
-pub(crate) struct Job {
+pub(crate) struct ChunkRun {
     pub header: ChunkHeader,
     /// The resolvers that get the traces.
     pub audience: Vec<NodeId>,
@@ -65,21 +65,21 @@ pub(crate) struct Job {
     repeated: u32,
 }
 
-impl Job {
+impl ChunkRun {
     pub fn start(
         chunk: Chunk,
         audience: Vec<NodeId>,
         held: &VersionedShard,
-        context: &mut JobContext,
+        context: &mut RunContext,
         io: &mut dyn Io,
     ) -> Self {
-        let mut job = Self {
+        let mut run = Self {
             header: chunk.header,
             audience,
             predictions: chunk.predictions.iter().collect(),
             // The resolver holds every shard, so it can stand in for them all.
             sources: if chunk.sources.is_empty() { vec![chunk.header.resolver] } else { chunk.sources },
-            expires: io.now() + JOB_TIMEOUT,
+            expires: io.now() + RUN_TIMEOUT,
             todo: Vec::new(),
             again: chunk.transactions.iter().collect(),
             passes: 0,
@@ -91,20 +91,20 @@ impl Job {
             busy: Duration::ZERO,
             repeated: 0,
         };
-        for movement in job.again.iter().flat_map(|(_, transaction)| transaction.movements()) {
+        for movement in run.again.iter().flat_map(|(_, transaction)| transaction.movements()) {
             let rule = held.catalog().asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
-            context.access_patterns.predict(rule, movement, |key| _ = job.wanted.insert(key));
+            context.access_patterns.predict(rule, movement, |key| _ = run.wanted.insert(key));
         }
-        for &(_, key, cell) in &job.predictions {
-            job.wanted.remove(&key);
-            job.known.insert(key, cell);
+        for &(_, key, cell) in &run.predictions {
+            run.wanted.remove(&key);
+            run.known.insert(key, cell);
         }
-        job.begin_pass(held, context, io);
-        job
+        run.begin_pass(held, context, io);
+        run
     }
 
     /// Reads the wanted keys: at once from this executor's own shard, and in one message from each other.
-    fn begin_pass(&mut self, held: &VersionedShard, context: &mut JobContext, io: &mut dyn Io) {
+    fn begin_pass(&mut self, held: &VersionedShard, context: &mut RunContext, io: &mut dyn Io) {
         self.passes += 1;
         self.todo.extend(self.again.drain(..).rev());
         self.known.rewind();
@@ -138,7 +138,7 @@ impl Job {
         }
     }
 
-    /// Asks the resolver for what is overdue, and says when the job next needs attention.
+    /// Asks the resolver for what is overdue, and says when the chunk next needs attention.
     pub fn hedge(&mut self, counts: &mut Counts, io: &mut dyn Io) -> Time {
         let now = io.now();
         if !self.is_runnable() && now >= self.hedge_at {
@@ -167,7 +167,7 @@ impl Job {
         &mut self,
         slice: Duration,
         held: &VersionedShard,
-        context: &mut JobContext,
+        context: &mut RunContext,
         io: &mut dyn Io,
     ) -> bool {
         let began = io.now();
@@ -200,7 +200,7 @@ impl Job {
         seq: Seq,
         transaction: Transaction,
         held: &VersionedShard,
-        context: &mut JobContext,
+        context: &mut RunContext,
     ) {
         let movements = transaction.movements();
         if movements.is_empty() && seq <= held.head().seq {
