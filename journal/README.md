@@ -27,7 +27,6 @@ If you read only a few, read these, in this order:
 - [Re-running conflicts: one at a time, or side by side](rerunning-conflicts.md) (partly replaced)
 - [Executing on all of the resolver's cores](parallel-execution.md) (the rival designs)
 - [Overlapping the waves](overlapping-waves.md) (the one in use)
-- [Which resolver works](which-resolver-works.md) (replaced)
 
 **Rules**
 
@@ -146,6 +145,7 @@ If you read only a few, read these, in this order:
 - [Brokers' shares](retired/brokers-shares.md)
 - [Overload by Little's law](retired/overload-by-littles-law.md)
 - [Telling overload from a stall](retired/telling-overload-from-a-stall.md)
+- [Which resolver works](retired/which-resolver-works.md)
 
 ## Reading an entry
 

@@ -72,7 +72,7 @@ Against that fastest machine, the cluster is 42 to 45 times one core. The smalle
 
 ![Wait against rate](plots/latency-against-rate.png)
 
-The plot is one run, with 3 s at each rate. It had four [needless takeovers](which-resolver-works.md#at-a-million-a-second), which we take to be its two peaks.
+The plot is one run, with 3 s at each rate. It had four [needless takeovers](retired/which-resolver-works.md#at-a-million-a-second), which we take to be its two peaks.
 They are common at such rates, so a trial may fail below one that passes, and **a highest rate of `close` is not one to count on**.
 
 | highest rate | | | |
@@ -89,7 +89,7 @@ The limit of both is the resolver's one thread, which was 86 to 99% busy in near
 in three later runs 1,338,870, 1,415,828 and 896,635. The target is 1,163,218. Of the refusals in the first three, 99% came within 24 to 55 ms, and no outcome was unknown.
 
 **It does not collapse, but half of the runs miss.** The bottleneck is the resolver's thread, which is 91 to 99% busy. But one machine had the duty for most of both the best run and the worst,
-so we cannot explain the spread. Each run had two to four takeovers. And in the first second the confirmed had a p99 of 370 to 530 ms in the first three, since shedding starts only when answers are late. We tried [two cures for the takeovers](which-resolver-works.md#at-a-million-a-second), and neither helped here.
+so we cannot explain the spread. Each run had two to four takeovers. And in the first second the confirmed had a p99 of 370 to 530 ms in the first three, since shedding starts only when answers are late. We tried [two cures for the takeovers](retired/which-resolver-works.md#at-a-million-a-second), and neither helped here.
 
 These runs are from before `c3ad3c7`, which holds off one cause for shedding just after a failover. That was compared only on one machine, with 20 executors, offered 1,500,000:
 800,462, 777,274 and 822,542 within 200 ms before it, and 793,607, 813,590 and 789,656 after.

@@ -1,6 +1,6 @@
 # Two active resolvers
 
-**The problem.** In the first version one resolver executed, and a standby applied its blocks and [took over](which-resolver-works.md) on
+**The problem.** In the first version one resolver executed, and a standby applied its blocks and [took over](retired/which-resolver-works.md) on
 suspicion. A takeover threw away the chunks in flight, so it had to be rare, and so it had to be slow. There were five causes of a takeover,
 with a doubling timeout, a rest and an audition to damp them. A resolver that was cut from the sequencers still cost 223 to 328 ms, and from
 700,000 a second the two traded places with no fault at all.

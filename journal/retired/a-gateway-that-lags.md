@@ -12,7 +12,7 @@ But it was a follower, and the gateways' own histograms told another story:
 | transactions that took over 30 ms there | 0.24% | **11.27%** | 0.47% | 0.35% |
 | time that its machine lost to other tenants | 0% | **34%** | 0% | 1% |
 
-It stalled for up to 22 ms at a time. That is far from the 70 ms of silence at which clients left. And gateways [compared](../which-resolver-works.md#the-other-roles) their *quickest* round trip with
+It stalled for up to 22 ms at a time. That is far from the 70 ms of silence at which clients left. And gateways [compared](which-resolver-works.md#the-other-roles) their *quickest* round trip with
 another's slowest, so that hiccups moved nobody, and this was all hiccups. One gateway in four is plenty to set the slowest 1%.
 
 ## The choice

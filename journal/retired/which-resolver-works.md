@@ -1,6 +1,6 @@
 # Which resolver works
 
-*This design, of version 0.1, had one active resolver (on duty) and a standby (the spare). It was replaced by [two active resolvers](two-active-resolvers.md). The check for a slow leader, under [The other roles](#the-other-roles), remains.*
+*This design, of version 0.1, had one active resolver (on duty) and a standby (the spare). It was replaced by [two active resolvers](../two-active-resolvers.md). The check for a slow leader, under [The other roles](#the-other-roles), has given way to [a ranking of the replicas](../../crates/platform/replicated-log/src/ranking.rs).*
 
 Two resolvers reach the same results, so which one is on duty is only a question of time. A takeover throws away the chunks in flight.
 So the spare should take over when it would do better, and at no other time.
@@ -8,13 +8,13 @@ So the spare should take over when it would do better, and at no other time.
 | the one on duty is | when | the rule came from |
 |---|---|---|
 | silent | no beat for 60 ms | the first design |
-| stuck | it has work, and for 120 ms gets none done, or only repeats what the spare has | the first design, and [half an entry](bugs-found.md#in-the-resolvers-duty) |
-| cut off | it hears under half of the executors that the spare hears | it went by those *usable*, until [a lagging archive made them trade places](where-the-time-went.md#6-four-copies-of-every-block) |
+| stuck | it has work, and for 120 ms gets none done, or only repeats what the spare has | the first design, and [half an entry](../bugs-found.md#in-the-resolvers-duty) |
+| cut off | it hears under half of the executors that the spare hears | it went by those *usable*, until [a lagging archive made them trade places](../where-the-time-went.md#6-four-copies-of-every-block) |
 | late | for 400 ms, news of each entry comes from it much later than from the spare | below |
 | short of a core | it is absent for 60% of two windows of 150 ms, and the spare is present twice as much | below |
 
 Patience doubles with each takeover that soon follows another. A resolver does not count the time that it was itself away, and none gives
-way to one that is far behind: both come from [giving way to a laggard](bugs-found.md#in-the-resolvers-duty).
+way to one that is far behind: both come from [giving way to a laggard](../bugs-found.md#in-the-resolvers-duty).
 
 ## Slow, but steady
 
@@ -67,11 +67,11 @@ to four takeovers in 8 s for silence or being stuck. Often a spare that was behi
 
 | role | before | after |
 |---|---|---|
-| the sequencers' leader, delayed | It stayed. 37,876 were refused, and the median wait became 307 ms. | Its followers [time echoes](../crates/platform/replicated-log/src/slow_leader.rs) from it and from each other, and it resigns after 0.6 s. 643 were refused. |
-| a gateway, delayed | Clients stayed, and p99 became 160 ms. | It [compares its round trip to the leader](../crates/roles/gateway/src/sequencers.rs) with the others', and sends clients away. p99 was back at 21 ms within 1.5 s. |
+| the sequencers' leader, delayed | It stayed. 37,876 were refused, and the median wait became 307 ms. | Its followers timed echoes from it and from each other, and it resigned after 0.6 s. 643 were refused. |
+| a gateway, delayed | Clients stayed, and p99 became 160 ms. | It [compares its round trip to the leader](../../crates/roles/gateway/src/sequencers.rs) with the others', and sends clients away. p99 was back at 21 ms within 1.5 s. |
 | an archive, delayed by 300 ms or starved | Results did not wait for it. | No change. |
 
-A leader or a gateway that is stopped for 18 ms in 20 is kept as long as it keeps up. The leader adds 30 ms to the median wait, and the gateway added 50 ms to p99, until [the client learnt to leave it](retired/a-gateway-that-lags.md).
+A leader or a gateway that is stopped for 18 ms in 20 is kept as long as it keeps up. The leader adds 30 ms to the median wait, and the gateway added 50 ms to p99, until [the client learnt to leave it](a-gateway-that-lags.md).
 A core that is merely slower than the spare's, and always there, is not noticed at all.
 
 ## A needless takeover that is left
@@ -84,7 +84,7 @@ No result was wrong, and the patience and the rest both double, so we left it.
 
 On the reference cluster, from about 700,000 a second on, the resolvers trade places in most runs of 4 to 15 s, up to five times, with no fault. It also happened in a few trials of `heavy` that saturated their executors. Typically the spare calls the other *silent*,
 and 0.15 to 0.5 s later is itself relieved as *stuck*. In the trials of `close` and `flat` from 700,000 to 880,000, p99 was 145 to 330 ms with such a swap, or some were refused, and 62 to 87 ms without. On `close` at 80,000 it was not seen.
-We tried two cures, each alternately with the unchanged program. Both are in [experiments/](../experiments/needless-takeovers/README.md).
+We tried two cures, each alternately with the unchanged program. Both are in [experiments/](../../experiments/needless-takeovers/README.md).
 
 **BBR, which was a wrong guess.** The machines use it, and it throttles a link for 200 ms in every 10 s. That fitted so well that we wrote the fix first.
 
