@@ -1,5 +1,7 @@
 # Following the bottleneck, outside the resolver
 
+*The pacing of checkpoints and of history has been [replaced by a low priority](background-work.md).*
+
 **The problem.** On the reference cluster, version 0.2 confirmed less than 0.1 had (1,300,000 a second of `plain` against 1,630,000), and every role spent more
 processor time on a transaction. The small cluster did not carry the close. We suspected the code: decoding twice, allocation, checksums.
 

@@ -60,4 +60,4 @@ It has a second price: a writer that is behind cannot make longer files, so **a 
 | also, a range's legs and index are written at once, and a visit that follows another does not look again | fell behind, at the highest load, and was stopped |
 | also, the writer adds its own run to its catalog instead of listing the manifests | passed in 34 s |
 
-A writer that is behind now waits for 11 requests for each range. We did not let one look at the owner's marks serve for a while, which would have let more writes into the wrong store.
+A writer that was behind then waited for 11 requests for each range. (It now [takes up to 16 ranges at once](background-work.md#history-on-several-cores).) We did not let one look at the owner's marks serve for a while, which would have let more writes into the wrong store.
