@@ -30,7 +30,7 @@ pub trait Node {
     /// It is also called after every burst of messages.
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal>;
 
-    /// Learns that executors were added or removed.
+    /// Learns that nodes were added or removed. Only sequencers, archives and ledgers never are.
     fn reconfigure(&mut self, _topology: &Topology) {}
 
     /// Describes the node for status pages, metrics and health checks.

@@ -385,6 +385,7 @@ impl Node for Archive {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
+        self.block_fetcher = BlockFetcher::new(self.id, topology);
         self.root_collector = RootCollector::new(topology);
     }
 

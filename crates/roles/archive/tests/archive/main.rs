@@ -17,7 +17,7 @@ use keelhaul_archive::Settings;
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard, Transaction, Write};
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
-    Role,
+    Node, Role,
     archive::{Lookup, LookupResult},
     log::LogIndex,
     settlement::SettlementProgress,
@@ -128,6 +128,17 @@ fn an_archive_cut_off_from_resolvers_and_executors_follows_its_peers() {
     }
     rig.play_out();
     rig.examine(0).unwrap();
+}
+
+#[test]
+fn a_resolver_that_is_added_is_asked_for_blocks() {
+    let mut rig = Rig::new(4, 100, Settings::small());
+    let (added, mut topology) = (node(Role::Resolver, 2), rig.topology.clone());
+    topology.nodes.push(added);
+    rig.start(added);
+    rig.world.call(archive(0), |archive: &mut keelhaul_archive::Archive, _| archive.reconfigure(&topology));
+    (0..2).for_each(|index| rig.world.kill(node(Role::Resolver, index)));
+    rig.play_out();
 }
 
 #[test]

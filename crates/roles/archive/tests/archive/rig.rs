@@ -135,7 +135,7 @@ pub struct Rig {
     pub store: MemoryStore,
     /// What the archives that are started from now on take for the store.
     pub destination: Destination,
-    topology: Topology,
+    pub topology: Topology,
     settings: Settings,
 }
 
