@@ -112,11 +112,11 @@ impl Connection {
     pub(crate) fn release(&self, bytes: usize) {
         let before = self.0.held_bytes.fetch_sub(bytes, Relaxed);
         assert!(before >= bytes, "only what was held is released");
-        _ = self
-            .0
-            .table
-            .growth_bytes
-            .fetch_update(Relaxed, Relaxed, |growth| Some(growth.saturating_sub(bytes)));
+        // What a closed connection holds is in no sum any more.
+        if !self.is_evicted() {
+            let shrink = |growth: usize| Some(growth.saturating_sub(bytes));
+            _ = self.0.table.growth_bytes.fetch_update(Relaxed, Relaxed, shrink);
+        }
     }
 
     pub(crate) fn is_evicted(&self) -> bool {

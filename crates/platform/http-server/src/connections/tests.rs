@@ -82,3 +82,15 @@ async fn over_a_budget_of_memory_the_connection_that_holds_the_most_of_it_goes()
     });
     assert_eq!(connections.map(|it| !it.is_evicted()), [true, false, false, true, true, true]);
 }
+
+#[tokio::test]
+async fn what_a_closed_connection_lets_go_of_hides_no_growth_of_the_others() {
+    let port = Port::new();
+    let [closed, growing] = [(); 2].map(|()| port.connect(1, None));
+    closed.hold(5000);
+    for _ in 0..100 {
+        growing.hold(50);
+        closed.release(50);
+    }
+    assert!(closed.is_evicted() && growing.is_evicted());
+}
