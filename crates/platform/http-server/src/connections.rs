@@ -77,8 +77,7 @@ pub(crate) struct Record {
     pub was_used: AtomicBool,
     held_bytes: AtomicUsize,
     pub meter: Meter,
-    is_evicted: AtomicBool,
-    /// Of its task, which looks whether it must close whenever it runs.
+    /// Of its task, for when that must stop.
     pub waker: AtomicWaker,
     table: Arc<Connections>,
 }
@@ -120,7 +119,7 @@ impl Connection {
     }
 
     pub(crate) fn is_evicted(&self) -> bool {
-        self.0.is_evicted.load(Relaxed)
+        self.0.task.is_cancelled()
     }
 
     /// Whether it is to close once it has answered what it has taken.
@@ -180,7 +179,6 @@ impl Connections {
             was_used: AtomicBool::new(true),
             held_bytes: AtomicUsize::new(0),
             meter: Meter::default(),
-            is_evicted: AtomicBool::new(false),
             waker: AtomicWaker::new(),
             table: self.clone(),
         }));
@@ -188,8 +186,9 @@ impl Connections {
         connection
     }
 
-    /// Forgets a connection that has ended.
+    /// Forgets a connection that has ended, and drops its requests.
     pub fn remove(&self, connection: &Connection) {
+        connection.0.task.cancel();
         self.lock().remove(connection.0.number);
     }
 
@@ -280,7 +279,7 @@ impl Open {
 
     fn evict(&mut self, number: u64, cause: &str) {
         let Some(Connection(record)) = self.remove(number) else { return };
-        record.is_evicted.store(true, Relaxed);
+        record.task.cancel();
         record.waker.wake();
         if let Some(suppressed) = self.eviction_log.admit(self.started.elapsed()) {
             let (address, broker) = (record.address, record.owner.get());

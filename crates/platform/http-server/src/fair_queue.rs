@@ -123,6 +123,21 @@ impl<Step> FairQueue<Step> {
         Ok(Turn { step, since, is_shed, claim })
     }
 
+    /// Takes out the waiting steps that are no longer wanted.
+    pub fn extract(&mut self, is_unwanted: impl Fn(&Step) -> bool) -> Vec<(Instant, Step)> {
+        let mut extracted = Vec::new();
+        self.waiting.retain(|(_, share)| {
+            let account = self.accounts.get_mut(share).expect("a share with a step has an account");
+            for steps in [&mut account.under_way, &mut account.new] {
+                let (unwanted, wanted) = steps.drain(..).partition(|(_, step)| is_unwanted(step));
+                *steps = wanted;
+                extracted.extend(unwanted);
+            }
+            !account.is_empty()
+        });
+        extracted
+    }
+
     /// Charges a step the time that it took.
     pub fn finish(&mut self, Claim { share, is_limited }: Claim, time: Duration) {
         let account = self.accounts.get_mut(&share).expect("a share with a step has an account");

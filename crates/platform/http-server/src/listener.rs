@@ -1,6 +1,7 @@
 //! The HTTP listener: HTTP/1.1 and HTTP/2 on one port, with or without TLS.
 
 use std::{
+    convert::Infallible,
     future::poll_fn,
     io,
     pin::pin,
@@ -17,6 +18,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
+    task::yield_now,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -26,7 +28,7 @@ use crate::{
     Share, Stopping,
     connections::{Budgets, Connection, Connections, IDLE_PERIOD},
     metered::{MeteredSocket, OpenRequest},
-    scheduler::{Scheduler, spawn_child},
+    scheduler::{Scheduler, waiting_since},
 };
 
 /// A client queues its calls beyond these where no gateway can see their age. So this is what a broker with half the peak
@@ -108,12 +110,10 @@ pub async fn serve(
         let connection = connections.admit(address, task.clone());
         let (connections, tls, routes) = (connections.clone(), tls(), routes.clone());
         task.start(Instant::now(), async move {
-            let mut serving = pin!(serve_socket(socket, tls, routes, &connection));
-            let ending = poll_fn(|context| {
-                connection.0.waker.register(context.waker());
-                if connection.is_evicted() { Poll::Ready(Ok(())) } else { serving.as_mut().poll(context) }
-            });
-            if let Err(error) = ending.await {
+            connection.0.waker.register(&poll_fn(|context| Poll::Ready(context.waker().clone())).await);
+            // It may have been closed since this step began, when nobody could wake it.
+            yield_now().await;
+            if let Err(error) = serve_socket(socket, tls, routes, &connection).await {
                 tracing::debug!(%address, %error, "an HTTP connection failed");
             }
             connections.remove(&connection);
@@ -163,17 +163,12 @@ async fn serve_requests(
         let (open_request, routes) =
             (OpenRequest::new(connection.clone(), request.version() == Version::HTTP_2), routes.clone());
         async move {
-            let connection = &open_request.connection;
-            // Each stream of HTTP/2 has a task of its own, and thousands may be queued when the connection is closed.
-            if connection.is_evicted() {
-                return Err(io::Error::from(io::ErrorKind::ConnectionAborted));
-            }
             open_request.begin();
-            let (response, unsent) = routes.answer(request, connection).await;
-            Ok(response.map(|body| open_request.answer(body, unsent)))
+            let (response, unsent) = routes.answer(request, &open_request.connection).await;
+            Ok::<_, Infallible>(response.map(|body| open_request.answer(body, unsent)))
         }
     });
-    let mut server = Builder::new(StreamTasks);
+    let mut server = Builder::new(StreamTasks(connection.clone()));
     server.http1().max_buf_size(HTTP1_BUFFER_BYTES);
     server
         .http2()
@@ -194,10 +189,11 @@ async fn serve_requests(
 
 /// Gives the streams of HTTP/2 to the scheduler.
 #[derive(Clone)]
-struct StreamTasks;
+struct StreamTasks(Connection);
 
 impl<Stream: Future<Output = ()> + Send + 'static> Executor<Stream> for StreamTasks {
     fn execute(&self, stream: Stream) {
-        spawn_child(true, stream);
+        // It has waited since the socket that brought it was ready.
+        self.0.0.task.child().start(waiting_since(), stream);
     }
 }

@@ -56,11 +56,11 @@ impl Connection {
     }
 
     fn count_bytes(&self, bytes: usize) {
-        scheduler::count_bytes(bytes);
         if bytes >= BULK_BYTES && self.owner().is_none() {
             // A broker's first request may be a large one.
             self.move_share(Share::Strangers, Share::BulkStrangers);
         }
+        scheduler::count_bytes(bytes);
     }
 
     /// Moves its own task and the running one to another share, if they are in the first.

@@ -12,7 +12,10 @@ use std::{
     cell::RefCell,
     future::poll_fn,
     io,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Poll, Waker},
     thread::{self, Thread},
     time::{Duration, Instant},
@@ -28,6 +31,8 @@ use crate::fair_queue::{FairQueue, Share, Turn};
 const PERIOD: Duration = Duration::from_micros(500);
 /// A thread whose turn has lasted this long gets help.
 const BEHIND: Duration = Duration::from_millis(2);
+/// How often cancelled tasks are taken out of the queue. In a share that is held back they would stay, with their memory.
+const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 /// A byte in either direction takes this much from its share's bucket, which so refills at 64 MB a second.
 /// That is twice what a broker needs for half the peak in JSON, with each transaction in a request of its own.
 const BYTE_TIME: Duration = Duration::from_nanos(16);
@@ -54,12 +59,7 @@ fn with_current<T>(read: impl FnOnce(&mut Step) -> T) -> Option<T> {
 
 /// Spawns a task in the share of the one that is running.
 pub fn spawn(future: impl Future<Output = ()> + Send + 'static) {
-    spawn_child(false, future);
-}
-
-/// As [`spawn`]. A new request has waited since the socket that brought it was ready.
-pub(crate) fn spawn_child(is_new: bool, future: impl Future<Output = ()> + Send + 'static) {
-    match with_current(|step| (step.task.scheduler.task(step.task.place().share, is_new), step.since)) {
+    match with_current(|step| (step.task.scheduler.task(step.task.place().share, false), step.since)) {
         Some((task, since)) => task.start(since, future),
         None => drop(tokio::spawn(future)),
     }
@@ -89,6 +89,8 @@ pub(crate) fn move_current(change: impl FnOnce(&mut Place)) {
 pub(crate) struct Task {
     scheduler: Arc<Scheduler>,
     place: Mutex<Place>,
+    /// A connection shares this with its streams.
+    is_cancelled: Arc<AtomicBool>,
 }
 
 /// Where a task queues when it is next woken.
@@ -102,6 +104,21 @@ pub(crate) struct Place {
 impl Task {
     pub fn place(&self) -> MutexGuard<'_, Place> {
         lock(&self.place)
+    }
+
+    /// A task for a new request, which begins in this one's share, and is cancelled with it.
+    pub fn child(&self) -> Arc<Self> {
+        let (scheduler, place) = (self.scheduler.clone(), Place { is_new: true, ..*self.place() });
+        Arc::new(Self { scheduler, place: place.into(), is_cancelled: self.is_cancelled.clone() })
+    }
+
+    /// Has it dropped, in place of its next step.
+    pub fn cancel(&self) {
+        self.is_cancelled.store(true, Relaxed);
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.is_cancelled.load(Relaxed)
     }
 
     pub fn start(self: Arc<Self>, since: Instant, future: impl Future<Output = ()> + Send + 'static) {
@@ -132,6 +149,7 @@ struct State {
     has_news: bool,
     /// The first thread, while it waits for that.
     sleeper: Option<Waker>,
+    swept_at: Instant,
 }
 
 impl State {
@@ -144,7 +162,12 @@ impl State {
 impl Scheduler {
     /// Starts threads that last as long as the process.
     pub fn start(threads: usize) -> io::Result<Arc<Self>> {
-        let state = State { queue: FairQueue::new(threads), has_news: false, sleeper: None };
+        let state = State {
+            queue: FairQueue::new(threads),
+            has_news: false,
+            sleeper: None,
+            swept_at: Instant::now(),
+        };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let scheduler = Arc::new(Self { state: Mutex::new(state), runtime });
         Worker::start(&scheduler, threads - 1, Worker::lead)?;
@@ -152,7 +175,8 @@ impl Scheduler {
     }
 
     pub fn task(self: &Arc<Self>, share: Share, is_new: bool) -> Arc<Task> {
-        Arc::new(Task { scheduler: self.clone(), place: Mutex::new(Place { share, is_new }) })
+        let place = Place { share, is_new }.into();
+        Arc::new(Task { scheduler: self.clone(), place, is_cancelled: Arc::default() })
     }
 
     /// Queues the tasks whose sockets or timers are ready, unless another thread is doing so. It does not wait.
@@ -174,14 +198,22 @@ impl Scheduler {
     fn run_steps(&self) -> Result<(), Option<Instant>> {
         let (mut now, processor_time_before) = (Instant::now(), processor_time());
         let (end, mut state) = (now + PERIOD, lock(&self.state));
+        if now > state.swept_at + SWEEP_PERIOD {
+            state.swept_at = now;
+            let cancelled = state.queue.extract(|(_, task)| task.is_cancelled());
+            // Dropping them wakes others, which takes the lock.
+            drop((state, cancelled));
+            (state, now) = (lock(&self.state), Instant::now());
+        }
         while now < end {
             let Turn { step: (runnable, task), since, is_shed, claim } =
                 state.queue.next(now).inspect_err(|_| state.has_news = false)?;
             drop(state);
 
+            let runnable = Some(runnable).filter(|_| !task.is_cancelled());
             CURRENT.set(Some(Step { task, since, is_shed, bytes: 0, payer: claim.share }));
             // This gives the step tokio's budget, so that it ends even if its socket is always ready.
-            self.runtime.handle().block_on(async { runnable.run() });
+            self.runtime.handle().block_on(async { runnable.map(Runnable::run) });
             let Step { bytes, payer, .. } = CURRENT.take().expect("steps do not nest");
             let began = std::mem::replace(&mut now, Instant::now());
             let (mut time, mut spent) = (now - began, BYTE_TIME * bytes as u32);

@@ -94,3 +94,26 @@ async fn what_a_closed_connection_lets_go_of_hides_no_growth_of_the_others() {
     }
     assert!(closed.is_evicted() && growing.is_evicted());
 }
+
+#[tokio::test]
+async fn a_closed_connections_requests_are_dropped_although_their_share_stays_held_back() {
+    let port = Port::new();
+    let (connection, (held, dropped)) = (port.connect(1, Some(1)), tokio::sync::oneshot::channel::<()>());
+    // Newcomers are never held back, and what they fetch once they are known is charged to their share.
+    port.1.task(Share::Newcomers, true).start(Instant::now(), async move {
+        let mut request = Some(held);
+        loop {
+            connection.identify(1, Share::Calls);
+            crate::scheduler::count_bytes(100 << 20);
+            move_current(|place| place.share = Share::Newcomers);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            if let Some(held) = request.take() {
+                connection.0.task.child().start(Instant::now(), async move { _ = held.send(()) });
+                connection.close("the test says so");
+            }
+        }
+    });
+    assert!(
+        tokio::time::timeout(Duration::from_secs(60), dropped).await.expect("it is still queued").is_err()
+    );
+}

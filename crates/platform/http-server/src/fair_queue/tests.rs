@@ -139,3 +139,15 @@ fn an_overload_is_shed_at_the_deadline_and_even_a_hopeless_one_leaves_much_serve
     assert!(percent >= 75 && slowest_refusal < Duration::from_millis(200), "{percent} {slowest_refusal:?}");
     assert!(overload(10).0 >= 40, "{:?}", overload(10));
 }
+
+#[test]
+fn steps_can_be_taken_out_of_a_share_that_is_held_back() {
+    let mut port = Port::new(1);
+    port.ask(Share::Strangers, 4);
+    port.queue.push(Share::Calls(1), false, port.now, 3);
+    port.queue.spend(Share::Strangers, 2 * BURST, port.now);
+    assert_eq!(port.queue.extract(|&step| step > 0).len(), 4);
+    port.now = port.queue.next(port.now).err().flatten().expect("the strangers are held back");
+    assert_eq!(port.run(STEP).step, 0);
+    assert_eq!(port.queue.next(port.now).err(), Some(None));
+}
