@@ -32,6 +32,7 @@ use keelhaul_protocol::{
     results::RequestUsage,
     timing::{FAILOVER_MAX, Periodic, QUEUE_DEADLINE},
 };
+use tracing::warn;
 
 use self::{
     brake::Brake,
@@ -298,8 +299,14 @@ impl<Ticket> Admission<Ticket> {
         let backlogs: Vec<_> = unrestrained.map(|broker| broker.backlog(&self.call_times)).collect();
         let capacity = |extra| self.window.capacity_in(self.window.span() + self.window.stall(now) + extra);
         let tolerance = if now < self.overloaded_until { self.tolerance / 2 } else { self.tolerance };
-        let is_overloaded = backlogs.iter().sum::<Duration>() > capacity(tolerance);
-        max_min_share(backlogs, capacity(self.tolerance / 2)).filter(|_| is_overloaded)
+        let (offered, limit) = (backlogs.iter().sum::<Duration>(), capacity(tolerance));
+        if offered <= limit {
+            return None;
+        }
+        if now >= self.overloaded_until {
+            warn!(?offered, ?limit, span = ?self.window.span(), stall = ?self.window.stall(now), "overloaded");
+        }
+        max_min_share(backlogs, capacity(self.tolerance / 2))
     }
 
     /// Decides about the requests that have passed their deadline: they are refused, or else they are overdue.
