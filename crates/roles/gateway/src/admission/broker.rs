@@ -69,7 +69,8 @@ pub(super) enum Class {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Turn {
     pub class: Class,
-    in_flight: Duration,
+    /// The price of what it has in flight, and of its next request.
+    work: Duration,
     pub since: Time,
     pub broker: BrokerId,
 }
@@ -153,14 +154,15 @@ impl<Ticket> Broker<Ticket> {
 
     /// The entry that it should have in the fair queue.
     pub fn next_turn(&self, overdue_before: Time, now: Time) -> Option<Turn> {
-        let &(_, Reservation { broker, since, is_urgent, .. }) = self.queue.front()?;
-        let (class, in_flight) = match () {
-            _ if is_urgent => (Class::Urgent, self.in_flight),
-            _ if self.is_restrained(now) => (Class::Restrained, self.in_flight),
-            _ if since < overdue_before && !self.is_setting_up() => (Class::Overdue, Duration::ZERO),
-            _ => (Class::Ordinary, self.in_flight),
+        let &(_, Reservation { broker, size, since, is_urgent, .. }) = self.queue.front()?;
+        let class = match () {
+            _ if is_urgent => Class::Urgent,
+            _ if self.is_restrained(now) => Class::Restrained,
+            _ if since < overdue_before && !self.is_setting_up() => Class::Overdue,
+            _ => Class::Ordinary,
         };
-        Some(Turn { class, in_flight, since, broker })
+        let work = self.in_flight + self.call_times.price(size);
+        Some(Turn { class, work: if class == Class::Overdue { Duration::ZERO } else { work }, since, broker })
     }
 
     /// Notes that a request is refused, so that the next in its stream would be out of order.

@@ -2,7 +2,7 @@
 //!
 //! What is in the log can be neither reordered nor dropped, so the `window` keeps that queue short. It is measured in
 //! the `price` of requests, which follows what they really take. Whatever finds the window full waits here, and the
-//! `broker` that has least in flight goes next.
+//! `broker` that would then have least in flight goes next.
 //!
 //! A full window alone refuses nobody, since noise fills it too. A request that passes the deadline is *overdue*, and
 //! goes past the window, unless far more has been offered than the cluster can do soon. That is *overload*. The brokers
