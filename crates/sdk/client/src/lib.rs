@@ -56,7 +56,7 @@ pub fn new_id() -> RequestId {
 /// What to do when the cluster refuses for a reason that will pass, such as overload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OnRefusal {
-    /// Fail that request. Later ones on its stream go ahead without it.
+    /// Fail that request. Later ones on its stream go ahead without it, but an overload fails those that wait too.
     Report,
     /// Try again until the timeout. On a stream no request overtakes another: if one fails, so do all after it.
     Retry,

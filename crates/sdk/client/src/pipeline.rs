@@ -6,7 +6,8 @@
 //! all before it, and is sent again until its results come.
 //!
 //! Sending everything again after each refusal would multiply an overload, until the gateways did nothing but refuse.
-//! So after a refusal for overload, only a *window* of requests is sent again, which grows as TCP's does.
+//! So after a refusal for overload, only a *window* of requests is sent again, which grows as TCP's does. And if refusals
+//! are reported, the requests behind it are refused with it. No answer costs more time for a long queue than a short one.
 //!
 //! A request that is too costly to be taken whole is split, and its pieces take its place and its numbers.
 
@@ -59,8 +60,14 @@ pub struct Pipeline {
     numbered: VecDeque<Numbered>,
     waiting: VecDeque<Request>,
     next: u64,
-    /// While some request stands rejected: when it may be sent again.
+    /// How many requests await the answer to an attempt.
+    in_flight: usize,
+    /// Some request was in doubt whose numbers begin here, so those before it cannot give theirs back.
+    doubt_at: u64,
+    /// After a rejection nothing is sent until every attempt is answered, and not before this.
     retry_at: Option<Instant>,
+    /// The rejected requests are then sent again in order, and the next has no lower number than this.
+    resend_from: u64,
     /// Only the first so many numbered requests may be sent again. A refusal for overload shrinks it, and each result
     /// adds one.
     window: usize,
@@ -86,7 +93,10 @@ impl Pipeline {
             numbered,
             waiting,
             next,
+            in_flight: 0,
+            doubt_at: 0,
             retry_at: None,
+            resend_from: 0,
             window: usize::MAX,
             refusal: None,
             broken: None,
@@ -129,20 +139,30 @@ impl Pipeline {
     /// Hands `send` all that should go out now, with its first number. `send` names the attempt.
     pub fn poll(&mut self, now: Instant, mut send: impl FnMut(u64, &Packed<Transaction>) -> u64) {
         if let Some(retry_at) = self.retry_at {
-            if !self.release_numbers() || now < retry_at {
+            if self.in_flight > 0 {
                 return;
             }
-            for (place, entry) in self.numbered.iter_mut().enumerate() {
-                if matches!(entry.state, State::Rejected(_)) {
-                    if place >= self.window {
-                        return;
-                    }
-                    let attempt = send(entry.first, &entry.request.transactions);
-                    entry.state = State::Sent { attempt, leads: place == 0 };
-                }
+            self.release_numbers();
+            if now < retry_at {
+                return;
             }
-            self.retry_at = None;
+            (self.retry_at, self.resend_from) = (None, 0);
         }
+        for place in
+            self.numbered.partition_point(|entry| entry.first < self.resend_from)..self.numbered.len()
+        {
+            let entry = &mut self.numbered[place];
+            if place >= self.window {
+                return;
+            }
+            if matches!(entry.state, State::Rejected(_)) {
+                let attempt = send(entry.first, &entry.request.transactions);
+                entry.state = State::Sent { attempt, leads: place == 0 };
+                self.in_flight += 1;
+            }
+            self.resend_from = entry.first.saturating_add(1);
+        }
+        self.resend_from = u64::MAX;
         // Where refusals are reported, a waiting request goes only once, and adds no more than the caller offers.
         while (self.on_refusal == OnRefusal::Report || self.numbered.len() < self.window)
             && let Some(request) = self.waiting.pop_front()
@@ -151,17 +171,14 @@ impl Pipeline {
             self.next = first.saturating_add(request.transactions.len() as u64);
             let state = State::Sent { attempt: send(first, &request.transactions), leads: self.is_drained() };
             self.numbered.push_back(Numbered { request, first, state, in_doubt: false });
+            self.in_flight += 1;
         }
     }
 
-    /// Takes back the numbers of the last requests, as far as they are certainly unused. False if that
-    /// cannot be told yet, because a request behind a rejected one is still in flight.
-    fn release_numbers(&mut self) -> bool {
-        let mut behind = self.numbered.iter().skip_while(|entry| !matches!(entry.state, State::Rejected(_)));
-        if behind.any(|entry| matches!(entry.state, State::Sent { .. })) {
-            return false;
-        }
+    /// Takes back the numbers of the last requests, as far as they are certainly unused.
+    fn release_numbers(&mut self) {
         let is_unused = |entry: &mut Numbered| matches!(entry.state, State::Rejected(_)) && !entry.in_doubt;
+        let mut overload = None;
         while let Some(Numbered { mut request, first, state, .. }) = self.numbered.pop_back_if(is_unused) {
             self.next = first;
             match state {
@@ -170,23 +187,16 @@ impl Pipeline {
                         && !request.is_piece
                         && failure.code != Code::OutOfOrder =>
                 {
+                    if failure.code == Code::Overloaded && failure.share.is_none() {
+                        overload = Some(failure.clone());
+                    }
                     request.finish(Err(failure));
                 }
                 _ if request.done.is_some() => self.waiting.push_front(request),
                 _ => {}
             }
         }
-        // What is left must be applied before the stream can go on.
-        let is_hopeless =
-            |failure: &Failure| !failure.code.is_retryable() && failure.code != Code::OutOfOrder;
-        let hopeless = self.numbered.iter().find_map(|entry| match &entry.state {
-            State::Rejected(failure) if is_hopeless(failure) => Some(failure.clone()),
-            _ => None,
-        });
-        if let Some(failure) = hopeless {
-            self.fail_all(&failure);
-        }
-        true
+        overload.inspect(|failure| self.refuse_waiting(failure));
     }
 
     /// Takes in the answer to an attempt at the request numbered from `first`.
@@ -210,6 +220,7 @@ impl Pipeline {
                     maybe_replayed: it.replayed && own_doing,
                     ..it
                 }));
+                self.in_flight -= usize::from(matches!(entry.state, State::Sent { .. }));
                 entry.state = State::Applied;
                 self.window = self.window.saturating_add(1);
                 while self.numbered.pop_front_if(|entry| matches!(entry.state, State::Applied)).is_some() {}
@@ -219,15 +230,22 @@ impl Pipeline {
 
     /// Takes in a failure of the latest attempt at a request, and decides when the request may go again, if ever.
     fn reject(&mut self, place: usize, leads: bool, failure: Failure, now: Instant) {
+        self.in_flight -= 1;
         let entry = &mut self.numbered[place];
         if let Some(fits) =
             failure.fits.filter(|&fits| (1..entry.request.transactions.len()).contains(&(fits as usize)))
         {
             return self.split(place, fits as usize, now);
         }
-        entry.in_doubt |= failure.code == Code::OutcomeUnknown;
+        if failure.code == Code::OutcomeUnknown {
+            entry.in_doubt = true;
+            self.doubt_at = self.doubt_at.max(entry.first);
+        }
         entry.state = State::Rejected(failure.clone());
-        let retries = entry.in_doubt || entry.request.is_piece || self.on_refusal == OnRefusal::Retry;
+        let retries = entry.in_doubt
+            || entry.first < self.doubt_at
+            || entry.request.is_piece
+            || self.on_refusal == OnRefusal::Retry;
         if retries && matches!(failure.code, Code::Overloaded | Code::Unavailable) {
             self.back_off(place, &failure);
         }
@@ -237,7 +255,6 @@ impl Pipeline {
             Code::OutOfOrder => Duration::ZERO,
             code if retries && !code.is_retryable() => return self.fail_all(&failure),
             _ if retries => retry_pause(&failure),
-            _ if self.numbered.iter().any(|entry| entry.in_doubt) => RETRY_PAUSE,
             _ => Duration::ZERO,
         };
         self.retry_at = self.retry_at.max(Some(now + pause));
@@ -267,7 +284,7 @@ impl Pipeline {
 
     /// Whether a result may have made room for a request that is held back.
     pub fn is_holding_back(&self) -> bool {
-        self.retry_at.is_some() || !self.waiting.is_empty()
+        self.retry_at.is_some() || self.resend_from < u64::MAX || !self.waiting.is_empty()
     }
 
     /// Replaces a request by pieces of `size` transactions, which are all due to be sent.
@@ -300,7 +317,8 @@ impl Pipeline {
             if matches!(entry.state, State::Sent { .. }) {
                 entry.in_doubt = true;
                 entry.state = State::Rejected(Code::OutcomeUnknown.because("the gateway did not answer"));
-                self.retry_at = Some(now);
+                (self.retry_at, self.in_flight) = (Some(now), 0);
+                self.doubt_at = self.doubt_at.max(entry.first);
             }
         }
     }
@@ -331,7 +349,7 @@ impl Pipeline {
             entry.request.finish(Err(if is_certain { failure.clone() } else { unknown(failure) }));
         }
         self.waiting.drain(..).for_each(|mut request| request.finish(Err(failure.clone())));
-        self.broken = Some(failure.clone());
+        (self.broken, self.in_flight) = (Some(failure.clone()), 0);
     }
 }
 

@@ -171,3 +171,32 @@ fn what_an_overloaded_gateway_refuses_is_not_all_sent_again_at_every_retry() {
         assert_eq!(log.len(), if on_refusal == OnRefusal::Retry { 201 } else { 200 });
     }
 }
+
+/// A gateway refuses the first of each round for overload, so the log finds all the others out of order.
+#[test]
+fn what_is_behind_a_reported_overload_is_not_sent_round_and_round() {
+    let (mut pipeline, now) = (Pipeline::new(1, OnRefusal::Report), Instant::now());
+    let told = Arc::new(Mutex::new(Told::new()));
+    let mut attempts = 0;
+    for round in 0..100 {
+        for request in round * 50..(round + 1) * 50 {
+            let told = told.clone();
+            let done = Box::new(move |result| told.lock().unwrap().push((request, result)));
+            pipeline.push([marked(request)].iter().collect(), done, now + Duration::from_secs(10));
+        }
+        let mut sent = Vec::new();
+        pipeline.poll(now, |first, _| {
+            attempts += 1;
+            sent.push((first, attempts));
+            attempts
+        });
+        for (first, attempt) in sent {
+            let code = if first == 1 { Code::Overloaded } else { Code::OutOfOrder };
+            pipeline.answer(first, attempt, Err(code.because("")), now);
+        }
+        pipeline.poll(now, |_, _| panic!("nothing is left to send"));
+    }
+    let told = told.lock().unwrap();
+    assert_eq!((attempts, told.len()), (5_000, 5_000));
+    assert!(told.iter().all(|(_, result)| result.as_ref().unwrap_err().code == Code::Overloaded));
+}
