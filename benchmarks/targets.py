@@ -16,6 +16,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import shlex
 import signal
 import subprocess
@@ -75,6 +76,9 @@ def from_idle(bench, program, load):
     rate = int(0.8 * bench.capacity(load))
     with bench.venue(program, load) as venue:
         report = venue.bench("--rate", rate, "--seconds", bench.seconds)
+        if missed(report):
+            logs = "".join(path.read_text() for path in venue.dir.glob("logs/gateway*"))
+            print(f"{'':8}missed {report['misses']}", *re.findall("overloaded (offered=.*)", logs)[:1], flush=True)
     first, worst = report["series"][0]["p99_ms"], report["worst_second_p99_ms"]
     figures = {"missed": missed(report), "p99_ms": report["p99_ms"], "first_second_ms": first, "worst_second_ms": worst}
     return figures, not missed(report) and max(report["p99_ms"], first) <= 200

@@ -260,7 +260,7 @@ impl<Ticket> Admission<Ticket> {
             // A slow rule may be the cause of a stall, and must not be given more calls.
             let may_pass = || {
                 (size.calls == 0 || !self.window.is_stalled(now))
-                    && outside + price <= self.window.capacity_in(self.tolerance)
+                    && outside + price <= self.window.work_in(self.tolerance)
             };
             let place = match turn.class {
                 Class::Urgent => return Some((turn.broker, Place::Anywhere)),

@@ -15,11 +15,13 @@ const SHORT_MEMORY: Duration = Duration::from_millis(200);
 const LONG_MEMORY: Duration = Duration::from_secs(2);
 /// A longer wait is never taken to be usual.
 const USUAL_WAIT_MAX: Duration = Duration::from_millis(100);
-/// The rate that is taken on trust halves in this time while results are late, and doubles while the venue is calm.
+/// Trust halves in this time while results are late, and doubles while the venue is calm. At its least it is *spent*.
 const TRUST_HALF_LIFE: Duration = Duration::from_millis(40);
-const TRUST_MIN: f64 = 0.001;
-/// The window opens to this part of that rate, since what it lets in cannot be taken back.
-const TRUST_IN_WINDOW: f64 = 0.25;
+const TRUST_MIN: f64 = 1.0 / 32.0;
+/// With full trust the window is open to this part of the nominal rate, since what it lets in cannot be taken back.
+const NOMINAL_IN_WINDOW: f64 = 0.25;
+/// Until trust is spent the cluster may yet do this multiple of it, as a cold start or a slow moment says little.
+const NOMINAL_IN_CAPACITY: f64 = 2.0;
 /// A silence as long as this, while results are awaited, is a stall.
 pub(super) const STALL_MIN: Duration = Duration::from_millis(100);
 /// A cluster that is nine tenths full needs this many times as long as a stall to work off what came meanwhile.
@@ -114,13 +116,19 @@ impl Window {
 
     /// The most of this gateway's work that the cluster may be able to do in this time.
     pub fn capacity_in(&self, time: Duration) -> Duration {
-        time.mul_f64(self.rate.get().max(self.usual_rate.get()).max(self.trust * self.nominal_rate))
+        let hoped = if self.trust > TRUST_MIN { NOMINAL_IN_CAPACITY * self.nominal_rate } else { 0.0 };
+        time.mul_f64(self.rate.get().max(self.usual_rate.get()).max(hoped))
+    }
+
+    /// How much of it the cluster can be counted on to do in this time.
+    pub fn work_in(&self, time: Duration) -> Duration {
+        time.mul_f64(self.rate.get().max(NOMINAL_IN_WINDOW * self.trust * self.nominal_rate))
     }
 
     /// How much more may go in a place inside the window, unless that is overfull.
     pub fn room(&self, place: Place) -> Option<Duration> {
         let [anywhere, half, _] = self.in_flight;
-        let size = self.span().mul_f64(self.rate.get().max(TRUST_IN_WINDOW * self.trust * self.nominal_rate));
+        let size = self.work_in(self.span());
         if place == Place::Half {
             return Some((size * 4 / 5).checked_sub(anywhere + half)?.min((size / 2).checked_sub(half)?));
         }

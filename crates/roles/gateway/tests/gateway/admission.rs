@@ -77,6 +77,19 @@ fn a_step_to_four_fifths_of_the_capacity_is_served_on_noisy_machines() {
     }
 }
 
+/// For its first 150 ms the cluster runs at a tenth of its speed, as one does whose caches are cold.
+#[test]
+fn a_cold_start_at_half_of_the_capacity_is_served() {
+    let warm_up = |scene: &mut Scene, now_ms| {
+        if (1_000..1_150).contains(&now_ms) && now_ms % 20 == 10 {
+            scene.model.borrow_mut().pause(ms(18));
+        }
+    };
+    let load = Load { during_ms: 1_000..2_000, ..market(1_500_000) };
+    let [summary] = offer(&mut far_scene(3_000_000, 10), [load], warm_up);
+    assert_eq!((summary.refused, summary.unknown), (0, 0), "{summary:?}");
+}
+
 #[test]
 fn catching_up_after_a_failover_refuses_nothing_even_of_the_largest_broker() {
     for (capacity, stall_ms) in

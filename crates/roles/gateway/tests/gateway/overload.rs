@@ -187,7 +187,7 @@ fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
     let mut scene = Scene::new(1, 40_000, Settings::default());
     [4_990, 8_000].into_iter().for_each(|count| scene.call(0, 0, submission(1, None, 0..count)));
     // The time for which they waited in their socket counts, so they are refused as soon as they are found to be too many.
-    let too_many = (0..30).map(|_| (0, submission(2, None, 0..8_000)));
+    let too_many = (0..60).map(|_| (0, submission(2, None, 0..8_000)));
     for (ticket, late) in too_many.chain([(1, submission(2, Some(1), 0..10))]) {
         scene
             .world
