@@ -15,15 +15,18 @@ import (
 	"time"
 
 	"github.com/segmentio/encoding/json"
+
+	"keelhaul/independent-check/model"
 )
 
 const pageSize, pagesReadAgain = 5000, 300
 
 type entry struct {
 	result
-	Tx   json.RawMessage
-	ID   string
-	Legs []struct {
+	Tx          json.RawMessage
+	ID          string
+	fingerprint uint64
+	Legs        []struct {
 		From, To *uint64
 		Asset    uint64
 		Amount   uint64 `json:"amount,string"`
@@ -37,6 +40,7 @@ type status struct {
 	Batch    struct {
 		Last uint64 `json:"last,string"`
 	}
+	isOver bool // Whether it was asked for after the load's end.
 }
 
 type follower struct {
@@ -53,20 +57,28 @@ func follow() {
 	f := &follower{Kept: Kept{Changes: map[uint64][]Balances{}}, venue: newCaller(cluster.Keys[0])}
 	f.replay.begin()
 	stopAudit := audit()
-	for turn, ending, last := 0, false, uint64(0); ; turn++ {
-		ending = len(over) > 0
-		now := insist[status](f.venue, cluster.Gateways, turn, "/v1/status", nil)
-		f.readThrough(now.Batch.Last)
+	statuses := make(chan status, 1<<16)
+	go func() {
+		for turn := 0; ; turn++ {
+			isOver := len(over) > 0
+			now := insist[status](f.venue, cluster.Gateways, turn, "/v1/status", nil)
+			now.isOver = isOver
+			statuses <- now
+			time.Sleep(500 * time.Millisecond)
+		}
+	}()
+	for last := uint64(0); ; {
 		// A segment ends with a batch, so that the base ledger has a root to compare with.
-		done := ending && f.Last >= now.Executed
+		now := <-statuses
+		f.readThrough(now.Batch.Last)
+		done := now.isOver && f.Last >= now.Executed
 		if f.Last >= last+*segmentSize || done && f.Last > last {
 			f.Segments, last = append(f.Segments, f.replay.cut(f.Last, f.books)), f.Last
-			fmt.Println(time.Now().Format(time.TimeOnly), "read through", f.Last, "of", now.Executed)
+			fmt.Println(time.Now().Format(time.TimeOnly), "read through", f.Last, "with", len(statuses), "statuses waiting")
 		}
 		if done {
 			break
 		}
-		time.Sleep(200 * time.Millisecond)
 	}
 	f.readAgain()
 	f.Headers = finalHeaders(f.Last)
@@ -81,6 +93,9 @@ func (f *follower) fetch(from, count uint64) (entries []entry) {
 	for got := uint64(0); got < count; got = uint64(len(entries)) {
 		path := fmt.Sprintf("/v1/log?from=%d&limit=%d", from+got, count-got)
 		entries = append(entries, insist[struct{ Entries []entry }](f.venue, cluster.Gateways, rand.IntN(60), path, nil).Entries...)
+	}
+	for i := range entries {
+		entries[i].fingerprint = model.Fingerprint(entries[i].Tx)
 	}
 	return entries
 }
@@ -107,7 +122,7 @@ func (f *follower) readThrough(last uint64) {
 
 func digestPage(entries []entry) (page Outcome) {
 	for _, e := range entries {
-		page.addTx(e.Tx)
+		page.addTx(e.fingerprint)
 		page.addResult(e.result)
 	}
 	return page
@@ -121,7 +136,7 @@ func (f *follower) take(e *entry) {
 			f.Applied = append(f.Applied, Applied{ID: id})
 		}
 		applied := &f.Applied[len(f.Applied)-1]
-		applied.addTx(e.Tx)
+		applied.addTx(e.fingerprint)
 		applied.addResult(e.result)
 	}
 	for _, leg := range e.Legs {

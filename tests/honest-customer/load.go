@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"keelhaul/independent-check/model"
 )
 
 const hedgeAfter = 250 * time.Millisecond
@@ -88,7 +90,7 @@ func (b *brokers) submit(broker int, txs [][]byte) {
 	r.ID, r.Floor = ID{uint64(time.Now().UnixMilli())<<16 | 0x7000 | rand.Uint64N(0x1000), 1<<63 | rand.Uint64N(1<<62)}, b.highest.Load()
 	r.body = fmt.Appendf(nil, `{"id":"%s","txs":[%s]}`, r.ID, bytes.Join(txs, []byte(",")))
 	for _, tx := range txs {
-		r.addTx(tx)
+		r.addTx(model.Fingerprint(tx))
 	}
 	last, fits := b.deliver(r)
 	if last.Code == tooLarge && fits > 0 {

@@ -7,8 +7,6 @@ import (
 	"encoding/hex"
 	"strings"
 	"time"
-
-	"keelhaul/independent-check/model"
 )
 
 // ID is a request's UUID.
@@ -131,7 +129,7 @@ type result struct {
 	Status string `json:"status"`
 }
 
-func (o *Outcome) addTx(tx []byte) { o.Count, o.Txs = o.Count+1, mix(o.Txs, model.Fingerprint(tx)) }
+func (o *Outcome) addTx(fingerprint uint64) { o.Count, o.Txs = o.Count+1, mix(o.Txs, fingerprint) }
 
 func (o *Outcome) addResult(r result) {
 	if o.First == 0 {
