@@ -9,11 +9,12 @@ use keelhaul_rule_engine::Runner;
 use keelhaul_state::State;
 
 use crate::{
+    forecast::FORECAST_COST,
     journal::{Executed, Journal, Packers, Packing},
     lookahead::{self, Call, Walk},
     serial_pass::serial_pass,
     traces::Traces,
-    verdicts::{BUDGET, LatestCosts, RuleCall, Source, Verdicts},
+    verdicts::{BUDGET, RuleCall, Source, Verdicts},
     workers::{Job, Workers},
 };
 
@@ -70,7 +71,8 @@ pub struct Engine {
     /// Those that the workers are packing, while the serial pass adds to the other.
     closed_journal: Journal,
     calls: Vec<RuleCall>,
-    costs: LatestCosts,
+    /// What the rules that ran on this node have lately cost, beyond what looking ahead for them would have.
+    excess: u64,
     /// How many calls the last round of looking ahead ran to their end.
     last_round_runs: usize,
     /// The balances that most calls of that round read.
@@ -88,7 +90,7 @@ impl Engine {
             journal: Journal::default(),
             closed_journal: Journal::default(),
             calls: Vec::new(),
-            costs: LatestCosts::default(),
+            excess: 0,
             last_round_runs: 0,
             contended: Vec::new(),
             totals: Totals::default(),
@@ -128,11 +130,11 @@ impl Engine {
         let tasks = decoding
             .chain(jobs)
             .chain(packing.tasks().map(|task| -> Task { Box::new(|it| task(&mut it.packers)) }));
-        // With no other core to run a costly rule on, there is no point in deferring it.
-        let runs_through = if self.workers.count() == 1 { Seq(u64::MAX) } else { Seq(0) };
+        // While few rules run here, finding the next ones would take longer than running each in its turn.
+        let looks_ahead = self.excess > BUDGET / 2 && self.workers.count() > 1;
+        let runs_through = if looks_ahead { Seq(0) } else { Seq(u64::MAX) };
         let pass = |worker: &mut WorkerState| {
-            let verdicts =
-                Verdicts::new(&self.traces, &self.costs, &mut worker.runner, &mut self.calls, runs_through);
+            let verdicts = Verdicts::new(&self.traces, &mut worker.runner, &mut self.calls, runs_through);
             serial_pass(state, &mut self.journal, verdicts, first, transactions)
         };
         let passed =
@@ -144,15 +146,14 @@ impl Engine {
             self.look_ahead(state, next, &rest[..rest.len().min(LOOKAHEAD_MAX)]);
             // The members of a group may depend on each other's charges, so the first may still have rules to run.
             let runner = &mut self.worker_states[0].runner;
-            let verdicts = Verdicts::new(&self.traces, &self.costs, runner, &mut self.calls, next);
+            let verdicts = Verdicts::new(&self.traces, runner, &mut self.calls, next);
             executed += serial_pass(state, &mut self.journal, verdicts, next, rest).transactions;
         }
         assert!(executed > 0 || transactions.is_empty(), "the engine always makes progress");
         self.traces.release(Seq(first.0 + executed as u64 - 1));
-        self.calls
-            .iter()
-            .filter(|call| call.source != Source::Validated)
-            .for_each(|it| self.costs.observe(it));
+        let run_here: u64 =
+            self.calls.iter().filter(|it| it.source != Source::Validated).map(|it| it.cost).sum();
+        self.excess = (self.excess + run_here).saturating_sub(executed as u64 * FORECAST_COST).min(BUDGET);
         Step { executed, packed, calls: &self.calls }
     }
 

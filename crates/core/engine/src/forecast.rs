@@ -14,6 +14,8 @@ use keelhaul_protocol::speculation::Key;
 use keelhaul_rules::{Arguments, Verdict};
 use keelhaul_state::State;
 
+/// What it costs to take one transaction into a forecast and to use that, in a rule's instructions.
+pub const FORECAST_COST: u64 = 4_000;
 /// The guess at a verdict. A charge is tiny beside a trade, so leaving it out seldom changes who can pay.
 pub(crate) const GUESS: Verdict = Verdict::Charge(0);
 

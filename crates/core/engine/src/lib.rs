@@ -8,9 +8,9 @@
 //! other cores, the `workers`, take all other work off it. They pack the `journal` of the step before into blocks, and
 //! do the caller's jobs, such as decoding the transactions that come next.
 //!
-//! If the pass comes to a costly rule that has no valid trace, `lookahead` runs that and the next ones side by side,
-//! on a `forecast` of the balances.
-//! That only makes more traces, so [`execute`](keelhaul_clearing::execute) alone says what a transaction does.
+//! The pass runs any rule that has no valid trace. While that is most of its work, `lookahead` runs them side by side
+//! instead, on a `forecast` of the balances. That only makes more traces, so
+//! [`execute`](keelhaul_clearing::execute) alone says what a transaction does.
 
 mod conflict;
 mod engine;
@@ -24,7 +24,7 @@ mod workers;
 
 pub use conflict::{Conflict, find_conflict};
 pub use engine::{Engine, STEP_MAX, Step, Totals};
-pub use forecast::{Expected, Forecast, Moment};
+pub use forecast::{Expected, FORECAST_COST, Forecast, Moment};
 pub use journal::Executed;
 pub use traces::Traces;
 pub use verdicts::{RuleCall, Source};

@@ -12,7 +12,7 @@ use crate::{
 pub(crate) struct PassResult {
     /// The transactions that now have their outcomes.
     pub transactions: usize,
-    /// Whether it stopped because the next one needs a costly rule to be run.
+    /// Whether it stopped because the next one needs a rule to be run.
     pub needs_rule: bool,
 }
 

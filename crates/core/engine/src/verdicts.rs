@@ -3,15 +3,12 @@
 use keelhaul_clearing::{AssetId, RuleId, Rules, Seq, View, answer};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, HostCall, Run, Verdict};
-use rustc_hash::FxHashMap;
 
 use crate::{
     conflict::Conflict,
     traces::{Cursor, Traces},
 };
 
-/// A call that costs this much, some 25 µs, takes long enough to be worth waking another core for.
-const COSTLY: u64 = 100_000;
 /// What one thread may spend on rules and other slow work in one step, in a rule's instructions: about a
 /// millisecond. The transaction that passes it is finished first.
 pub(crate) const BUDGET: u64 = 4_000_000;
@@ -48,30 +45,14 @@ pub enum Source {
     Rerun(Conflict),
 }
 
-/// What the latest call to each rule cost, for each kind of operation. Only the venue installs rules, so an
-/// unkeyed hash cannot be flooded.
-#[derive(Default)]
-pub(crate) struct LatestCosts(FxHashMap<(RuleId, u8), u64>);
-
-impl LatestCosts {
-    pub fn observe(&mut self, call: &RuleCall) {
-        self.0.insert((call.rule, call.op), call.cost);
-    }
-
-    fn is_costly(&self, rule: RuleId, arguments: &Arguments) -> bool {
-        self.0.get(&(rule, arguments.op as u8)).is_none_or(|&cost| cost >= COSTLY)
-    }
-}
-
 /// Gives verdicts to one transaction after another.
 pub(crate) struct Verdicts<'a> {
     cursor: Cursor<'a>,
-    costs: &'a LatestCosts,
     runner: &'a mut Runner,
     calls: &'a mut Vec<RuleCall>,
     /// The present transaction.
     pub seq: Seq,
-    /// The last transaction whose costly rules may be run. A later one that needs any is *deferred* to the next pass.
+    /// The last transaction whose rules may be run. A later one that needs any is *deferred* to the next pass.
     runs_through: Seq,
     /// Whether this transaction was denied only because its rule may not run now. Like any denied transaction it
     /// has changed nothing, and its outcome must be thrown away.
@@ -83,13 +64,12 @@ pub(crate) struct Verdicts<'a> {
 impl<'a> Verdicts<'a> {
     pub fn new(
         traces: &'a Traces,
-        costs: &'a LatestCosts,
         runner: &'a mut Runner,
         calls: &'a mut Vec<RuleCall>,
         runs_through: Seq,
     ) -> Self {
         let cursor = traces.cursor();
-        Self { cursor, costs, runner, calls, seq: Seq(0), runs_through, is_deferred: false, spent: 0 }
+        Self { cursor, runner, calls, seq: Seq(0), runs_through, is_deferred: false, spent: 0 }
     }
 }
 
@@ -98,7 +78,7 @@ impl<V: View> Rules<V> for Verdicts<'_> {
         let (traced, source) = self.cursor.find_valid(self.seq, rule, arguments, view, &mut self.spent);
         let (verdict, cost) = match traced {
             Some(trace) => (trace.verdict, trace.cost),
-            None if self.seq <= self.runs_through || !self.costs.is_costly(rule, arguments) => {
+            None if self.seq <= self.runs_through => {
                 let module = view.rule(rule).expect("an asset's rule is installed");
                 let run = self.runner.run(rule.0, module, arguments, &mut |asked| Some(answer(view, asked)));
                 self.spent += run.cost;

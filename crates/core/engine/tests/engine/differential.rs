@@ -178,3 +178,11 @@ fn another_nodes_block_finishes_an_entry_that_is_any_part_of_the_way_executed() 
         assert!(state.writes().eq(whole.state.writes()), "after {done} transactions");
     }
 }
+
+#[test]
+fn costly_rules_that_seldom_lack_a_trace_are_run_in_their_turn() {
+    let log = workload_log(Params::named("close", 2000, 8), 10_000);
+    let run = check(&log, &traces(&log, 0.005, 8), 8);
+    let untraced = run.sources.iter().filter(|&&source| source != Source::Validated).count();
+    assert!(untraced > 10 && run.totals.lookahead_rounds == 0, "{untraced}, {:?}", run.totals);
+}

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 
 use keelhaul_clearing::{Packed, Packer, RuleId, Seq, Transaction, View};
-use keelhaul_engine::{Forecast, Moment};
+use keelhaul_engine::{FORECAST_COST, Forecast, Moment};
 use keelhaul_protocol::speculation::{Cell, Key};
 use keelhaul_speculation::{AccessPatterns, read_cell};
 
-use super::{speculation_policy::PREDICTION_COST, upcoming::Upcoming};
+use super::upcoming::Upcoming;
 use crate::{read_cells, validator::Validator};
 
 /// Changes to the catalog that are remembered for executors that have not seen them.
@@ -92,7 +92,7 @@ impl ReadPredictor {
         // A wrong guess at one verdict spoils every later version of its balances. So the forecast starts again from
         // the exact state once re-runs have cost as much as that will, or when half of it is past.
         let ahead = (self.after.0 + self.turns.len() as u64).saturating_sub(executed.0);
-        if validator.costs.stale - self.stale_cost > ahead * PREDICTION_COST
+        if validator.costs.stale - self.stale_cost > ahead * FORECAST_COST
             || executed.0 - self.after.0 >= ahead
         {
             *self = Self { after: executed, stale_cost: validator.costs.stale, ..Self::default() };

@@ -6,13 +6,12 @@
 //! a sample goes out, to tell when that changes.
 
 use keelhaul_clearing::Seq;
+use keelhaul_engine::FORECAST_COST;
 
 use crate::validator::Costs;
 
-/// What predicting one transaction costs, in a rule's instructions.
-pub(super) const PREDICTION_COST: u64 = 2_000;
 /// Predicting outlasts the last sign that it is needed by this much, which is about a second of the close.
-const NEED_MAX: u64 = 100_000 * PREDICTION_COST;
+const NEED_MAX: u64 = 100_000 * FORECAST_COST;
 /// Speculation is futile when stale traces outweigh those that held by this much.
 const FUTILE_RATIO: u64 = 8;
 /// The sample is one run of so many transactions in every so many.
@@ -36,9 +35,8 @@ impl SpeculationPolicy {
     pub fn should_predict(&mut self, costs: Costs, tolerance: u64, executed: Seq, cursor: Seq) -> bool {
         let new = costs.since(std::mem::replace(&mut self.seen, costs));
         let averted = self.predicts_after.map_or(0, |_| new.exact);
-        self.need = (self.need + new.stale + averted)
-            .saturating_sub(new.transactions * PREDICTION_COST)
-            .min(NEED_MAX);
+        self.need =
+            (self.need + new.stale + averted).saturating_sub(new.transactions * FORECAST_COST).min(NEED_MAX);
         if self.need == 0 {
             self.predicts_after = None;
         } else if self.predicts_after.is_none() && self.need > tolerance.min(NEED_MAX / 2) {
