@@ -3,7 +3,7 @@
 *This run has been overtaken by [the last](last-reference-run.md). [Performance](../docs/performance.md) has the figures that hold now.*
 
 Until this run, each change had been measured on one machine, or on a few. On all 85 the median wait had fallen by over a third, but a leader's loss cost up to 370 ms, and the highest rates
-were *lower* than those of version 0.1. That sent us back to [failover](faster-failover.md#tracing-a-failover), [the engine](overlapping-waves.md) and [the shares](retired/brokers-shares.md).
+were *lower* than those of version 0.1. That sent us back to [failover](faster-failover.md#tracing-a-failover), [the engine](retired/overlapping-waves.md) and [the shares](retired/brokers-shares.md).
 
 ## How it was measured
 
@@ -61,7 +61,7 @@ Each rate was offered for 3 s, from one machine. The table has the transactions 
 | `close`, 500,000; 1,000,000 | all; 714,907 | all; 973,142 |
 | `plain`, 1,000,000; 2,000,000 | all; 1,303,437 | all; 1,630,759 |
 
-On one machine, [executing on all of the resolver's cores](parallel-execution.md) raised `plain` from 1,500,000 to about 3,000,000 a second, and nearly doubled `close` and `storm`.
+On one machine, [executing on all of the resolver's cores](retired/parallel-execution.md) raised `plain` from 1,500,000 to about 3,000,000 a second, and nearly doubled `close` and `storm`.
 That gain does not show here, and we did not trace why. Version 0.2 spends more processor time on each transaction in every role, and each doubling of the rate came at once,
 while brokers' windows open gradually.
 

@@ -52,5 +52,5 @@ or in 30 minutes on the small cluster. The one during the attacks and those amon
 ## Wrong guesses
 
 - **That eight machines predict 85.** They were too gloomy about failover and most attacks, and too hopeful about floods and about `plain`, which reached 3,000,000 a second there.
-- **That the engine's gain on `close` would show on one machine.** With one resolver it [had reached 2,300,000 a second](overlapping-waves.md#against-the-resolvers-cores), in time or not. With both resolvers, six executors and the disk on one machine it confirmed 1,300,000 to 1,400,000 in time,
+- **That the engine's gain on `close` would show on one machine.** With one resolver it [had reached 2,300,000 a second](retired/overlapping-waves.md#against-the-resolvers-cores), in time or not. With both resolvers, six executors and the disk on one machine it confirmed 1,300,000 to 1,400,000 in time,
   and version 0.1 made 1,100,000 to 1,400,000. On separate machines the gain is real: 1,400,000 against 983,000 at the same offered rate.

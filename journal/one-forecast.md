@@ -10,7 +10,7 @@ Neither can simply go. Lookahead alone would hold `storm-groups` to one machine'
 
 ## The choice
 
-Both now use one [forecast](../crates/core/engine/src/forecast.rs), and repairs are gone. They date from version 0.1, when a wrong prediction meant a re-run on the resolver's one thread. Now that is done side by side.
+Both now use one [forecast](../crates/core/engine/src/forecast.rs), and repairs are gone. They date from version 0.1, when a wrong prediction meant a re-run on the resolver's one thread. Now many re-runs are done side by side.
 
 - A forecast is made only when a chunk is sent, so the resolver that does not lead makes none.
 - A prediction that fails costs nothing more, so there is no backoff.

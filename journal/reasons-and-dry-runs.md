@@ -20,7 +20,7 @@ A test moves `cost_max` across such traps one unit at a time, and the differenti
 
 ## Where a dry run runs
 
-Only a resolver has the exact state. An executor's is a little old and spread over shards, so the answer would not be that of any one moment. So a dry run is a read, on the overlay that the read predictor uses.
+Only a resolver has the exact state. An executor's is a little old and spread over shards, so the answer would not be that of any one moment. So a dry run is a read, on an overlay of the exact state.
 
 Execution stands still meanwhile. A dry run is therefore cut off once it has taken both 20 ms and twice the highest `cost_max`. A failed call counts as all of `cost_max`, so at first two early traps used up a dry run. It now counts by its time. Its measured time counts against its broker's sixteenth of the resolver. A large basket with costly rules cannot be tried whole.
 A rule that is as slow as its cost allows can still hold a resolver for some hundreds of milliseconds in this way, a sixteenth of the time. That figure is reckoned, not measured.

@@ -1,6 +1,6 @@
 # Re-running conflicts: one at a time, or side by side
 
-*This entry describes version 0.1. Prediction remains, [without repairs or a backoff](one-forecast.md), and rules that must run on the resolver now [run on several cores](overlapping-waves.md#storms).*
+*This entry describes version 0.1. Prediction remains, [without repairs or a backoff](one-forecast.md), and rules that must run on the resolver now [run on several cores](retired/overlapping-waves.md#storms).*
 
 ## The problem
 

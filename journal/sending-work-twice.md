@@ -17,6 +17,7 @@ We ran [64 stand-in executors](../experiments/stand-in-executors/README.md) on 1
 | the first 2 s of a load, when it changed 26 times | 922 | 192 | 12.1% | 52.8 |
 
 (The second row's resolver already left hedges to the leader, which changed nothing else.) So most of the waste was not hedges. It came with changes of the lead, which version 0.1 did not have.
+We did not run version 0.1 with stand-ins, so this accounts for a loss of that size without proving that it is the whole of it.
 
 A log of every chunk and claim showed why. A resolver took the lead when it had heard no claim for 6 or 9 ms. With the executors saturated, that is an ordinary pause. The new leader
 then filled every executor that seemed to have room, with chunks of up to 20 ms, within a round trip. The old one did the same, and neither had heard of the other yet.
@@ -42,7 +43,10 @@ The other two did not raise the rate beyond the noise. Small chunks waste less w
 With an idle executor and a silent leader nothing is put off, so a failure at the close costs what it did. With every executor busy, one costs up to 30 ms more.
 
 With no resolver stopped, `heavy` kept 60.4 of the 64 cores useful in the best run and 56.3 in the worst, after its first 2 s. The stand-ins' own stalls take 1.3. A market of compiled rules, whose calls differ
-several hundredfold in cost, went from 54.3 to 57.8 and 59.4. With admission on, 270,000 a second of `heavy`, which is 57 cores, was carried with a p99 of 136 ms.
+widely in cost, went from 54.3 to 57.8 and 59.4. With admission on, 270,000 a second of `heavy`, which is 57 cores, was carried with a p99 of 136 ms.
+
+On the reference cluster, in one run of 4 s, 305,000 a second of `heavy` were confirmed of 340,000 offered. The executors used 57 cores, other tenants took 3, and there were 12 hedges.
+Version 0.1 has not been measured beside it, nor one core on that day's machines. `market-heavy` kept only 48 cores busy, with 15,000 in flight.
 
 ## Fewer claims
 
@@ -53,5 +57,5 @@ The waits could not be told apart on that busy machine.
 ## Wrong guesses
 
 - **That the second resolver's hedges were the trouble.** Leaving hedges to the leader, and nothing else, left the waste at 3.5% and 8.9%.
-- **That decoding every transaction twice made the resolvers costly at the close.** It is now done once, but it was about 0.3 µs of 17. Nearly half of their time at that rate is the kernel's, mostly for
+- **That decoding every transaction twice made the resolvers costly at the close.** It is now done once, but all decoding was about 0.4 µs of 17. Nearly half of their time at that rate is the kernel's, mostly for
   waking the socket thread and the role's own for each message.

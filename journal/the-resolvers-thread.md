@@ -1,6 +1,6 @@
 # Making room on the resolver's thread
 
-*This entry describes version 0.1. In version 0.2 [both resolvers are active](two-active-resolvers.md), so no reads come from a standby, and each [executes on several cores](overlapping-waves.md).*
+*This entry describes version 0.1. In version 0.2 [both resolvers are active](two-active-resolvers.md), so no reads come from a standby, and each [executes on several cores](retired/overlapping-waves.md).*
 
 ## The problem
 
@@ -80,4 +80,4 @@ At 1,000,000 a second of `plain` the thread is now 39 to 72% busy, and nothing i
 ## Not tried then
 
 Running independent rules of `storm` on the resolver's other cores. Only a third of them lie on the chain through the market maker's cash, so on paper
-that could double its rate. And a hashed spill, which would make a search one miss, but takes more memory and loses the order that the state root needs. Version 0.2 [has both](overlapping-waves.md).
+that could double its rate. And a hashed spill, which would make a search one miss, but takes more memory and loses the order that the state root needs. Version 0.2 [has both](retired/overlapping-waves.md).

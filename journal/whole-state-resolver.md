@@ -1,6 +1,6 @@
 # The resolver holds the whole state, and executors return traces
 
-*This decision stands. But the entry describes version 0.1, with one active resolver of one thread, and a standby. In version 0.2 [both resolvers are active](two-active-resolvers.md), and each [executes on several cores](overlapping-waves.md).*
+*This decision stands. But the entry describes version 0.1, with one active resolver of one thread, and a standby. In version 0.2 [both resolvers are active](two-active-resolvers.md), and each [executes on several cores](retired/overlapping-waves.md).*
 
 ## The problem
 

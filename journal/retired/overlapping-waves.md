@@ -1,5 +1,7 @@
 # Overlapping the waves
 
+*The planner was deleted in version 0.3, and [one core executes](../one-core-executes.md). Intake and packing still overlap execution, and storms are run as described here.*
+
 ## The problem
 
 [The first waves](parallel-execution.md) doubled `plain` on one machine. But on the reference cluster they were slower than version 0.1, which executes on one thread:
@@ -29,7 +31,7 @@ Only the last was built. The figures of the others are estimates from that profi
 
 ## The choice
 
-The [engine](../crates/core/engine/src/lib.rs) is now a pipeline with one fork a step. The resolver's thread runs the serial pass of one wave, directly on the state. Meanwhile the workers
+The [engine](../../crates/core/engine/src/lib.rs) is now a pipeline with one fork a step. The resolver's thread runs the serial pass of one wave, directly on the state. Meanwhile the workers
 pack the wave before, plan the wave after, and decode, admit and examine the entries behind that. Then they sleep. The overlay, the stripes and all spinning are gone.
 
 - **Planners read a copy of the records,** which is 4 bytes an account, and never a balance. A rule's trace says what it was told of each balance, so the plan takes that as its guard.
@@ -55,7 +57,7 @@ The other resolver's machine took 254 to 352 ns in the same minute, against 366 
 
 ## Storms
 
-In `storm` every rule reads the market maker's cash, and one in three changes it by its charge. A round of [looking ahead](../crates/core/engine/src/lookahead.rs) ended at the first such charge,
+In `storm` every rule reads the market maker's cash, and one in three changes it by its charge. A round of [looking ahead](../../crates/core/engine/src/lookahead.rs) ended at the first such charge,
 so it ran three calls, and took as long as the slowest. But only that one call in three has to wait for the one before. The engine now notes which balance most calls read, and
 treats the calls that change it as a chain.
 
@@ -70,11 +72,11 @@ The bound is 3.
 ## Against the resolver's cores
 
 This is the one section that is not from the eight machines. One quiet machine of 32 AMD EPYC cores ran a whole cluster with one resolver, as [the rivals](parallel-execution.md#measured) were measured: seed 71, default settings,
-more offered than it could take for 4 s, and the figure is what was confirmed, in time or not. `close` has its rule at `param` 1. [The raw results](../benchmarks/results/parallel-execution/overlapping.jsonl) are kept.
+more offered than it could take for 4 s, and the figure is what was confirmed, in time or not. `close` has its rule at `param` 1. [The raw results](../../benchmarks/results/parallel-execution/overlapping.jsonl) are kept.
 
     experiments/rival-engines/measure PROGRAM overlapping 8 plain chain close storm
 
-![Rate against the resolver's cores](plots/rate-against-resolver-cores.png)
+![Rate against the resolver's cores](../plots/rate-against-resolver-cores.png)
 
 | thousands a second, two runs | one core | 2 | 4 | 8 | the first waves, on 8 |
 |---|---|---|---|---|---|
@@ -88,7 +90,7 @@ Four cores treble `plain` for no more processor time than one spends. Eight add 
 In a third run on 8 cores, `close` made 2,282,000 and `flat` 2,127,000, so a hot account still costs nothing. `scarce` made 4,162,000, and `close` at 80,000 a second waited 5.1 ms at the median and 10.8 at p99,
 against 5.2 and 11.3 before. `one-core` ran 5,707 of `storm` there, so the cluster is 2.4 times that.
 
-The other workloads were run later, six times each at `0275839`. The table has [the least and the most](../benchmarks/results/parallel-execution/other-workloads.txt).
+The other workloads were run later, six times each at `0275839`. The table has [the least and the most](../../benchmarks/results/parallel-execution/other-workloads.txt).
 
 | thousands a second | one core | 2 | 4 | 8 |
 |---|---|---|---|---|

@@ -1,5 +1,7 @@
 # Executing on all of the resolver's cores
 
+*None of these designs is in use. Since version 0.3 [one core executes](../one-core-executes.md).*
+
 *The waves that won here were slower than version 0.1 on separate machines, and have been [replaced by overlapping ones](overlapping-waves.md). They stay runnable with the other rivals.*
 
 ## The problem
@@ -10,14 +12,14 @@ other's charges and so ran on it one at a time. A profile gave 54% of its time o
 
 ## The options
 
-All four were built into the real resolver, with rules, and [stay runnable](../experiments/rival-engines/README.md).
+All four were built into the real resolver, with rules, and [stay runnable](../../experiments/rival-engines/README.md).
 
 - **A pipeline.** One thread still executes. Others decode the next entries, pack the last ones and build chunks.
 - **Waves.** Up to 8,192 transactions are executed at once on a snapshot, assuming that every leg is paid. The balances that they name are partitioned by account, and
   each partition's core loads its own into a dense array. One serial pass then takes every transaction's legs in order, in that array, and executes again any
   transaction that read something which has changed.
 - **Bounds.** Waves, but each partition first runs a lower and an upper bound along its balances. A leg that can be paid at the lower bound needs no serial pass.
-  On `plain` that leaves 12% of the transactions. This is the design of [the prototype](../experiments/prototypes/README.md), except that it does not also decide sure failures.
+  On `plain` that leaves 12% of the transactions. This is the design of [the prototype](../../experiments/prototypes/README.md), except that it does not also decide sure failures.
 - **Block-STM's scheduler,** for costly rules that have no valid trace, with legs as deltas. Its rival is *lookahead*: one thread walks ahead through the legs alone,
   marks the balances that unknown charges will change, and the cores run every rule that reads none of those.
 
@@ -29,7 +31,7 @@ so take differences of less than that as none. `close` has its rule at `param` 1
 
     experiments/rival-engines/measure PROGRAM waves 8 plain scarce chain close storm wait
 
-![The rivals' rates against the resolver's cores](plots/rivals-against-resolver-cores.png)
+![The rivals' rates against the resolver's cores](../plots/rivals-against-resolver-cores.png)
 
 | thousands a second on 2; 4; 8 cores | one core | pipeline | bounds | **waves** |
 |---|---|---|---|---|
@@ -45,7 +47,7 @@ so take differences of less than that as none. `close` has its rule at `param` 1
 | Block-STM | 6,021 | 6,334 | 5,919 | 6,024 |
 | **lookahead** | 6,021 | 7,322 | 8,938 | **10,482** |
 
-`heavy` was not run, as its limit is the executors, and neither was `flat`. The raw results are [rivals.jsonl](../benchmarks/results/parallel-execution/rivals.jsonl).
+`heavy` was not run, as its limit is the executors, and neither was `flat`. The raw results are [rivals.jsonl](../../benchmarks/results/parallel-execution/rivals.jsonl).
 
 ## The choice
 
@@ -137,5 +139,5 @@ Every figure above this section is from before them. They were not run on separa
 ## How it is checked
 
 The parallel work is fork-join, and no result depends on which worker takes a task. So the simulation runs the tasks on its one thread, in an order drawn from the seed, with waves from two transactions up.
-Real threads have [a differential test](../crates/core/engine/tests/engine/differential.rs): on hostile traffic, with stale traces and with none, 1, 2 and 8 threads must give the results and the state of
-one-at-a-time execution, and the same bytes in every block. Five [planted bugs](../docs/testing.md#planted-bugs) skip one kind of validation each, and it catches all five.
+Real threads have [a differential test](../../crates/core/engine/tests/engine/differential.rs): on hostile traffic, with stale traces and with none, 1, 2 and 8 threads must give the results and the state of
+one-at-a-time execution, and the same bytes in every block. Five [planted bugs](../../docs/testing.md#planted-bugs) skip one kind of validation each, and it catches all five.
