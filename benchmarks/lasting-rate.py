@@ -3,7 +3,7 @@
 
     benchmarks/lasting-rate.py PROGRAM --up='--executors 16' --workload market --rate 600000 --seconds 300
 
-Other flags go to `keelhaul bench`. With `--pause-executors` no state root is made during the load, which shows the brake.
+Other flags go to `keelhaul bench`. With `--pause-executors` the load gets no state root, which shows the brake.
 The cluster runs on this machine, in a temporary folder that needs about 250 bytes for each transaction.
 """
 

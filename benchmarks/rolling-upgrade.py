@@ -80,7 +80,7 @@ def check_that_the_old_program_stops(venue):
 
 def upgrade(venue):
     bench = venue.start_bench("--rate", args.rate, "--seconds", args.seconds)
-    wait_until(lambda: int(venue.status()["executed"]) > 3 * args.rate)
+    wait_until(lambda: int(venue.status()["executed"]) > 3 * args.rate, venue.seconds_max)
 
     before = {node["version"] for node in venue.status()["nodes"]}
     # Gateways come first in the file. Going last, they are old for longest while hearing from every new node.
@@ -113,5 +113,6 @@ parser.add_argument("--activate", type=int, metavar="LEVEL", help="a feature lev
 parser.add_argument("--rate", type=int, default=20_000)
 parser.add_argument("--seconds", type=int, default=40)
 args = parser.parse_args()
-with Venue(args.old, args.old, ["--slot-ms", 1200], ["--workload", "close", "--accounts", 100_000]) as venue:
+workload = ["--workload", "close", "--accounts", 100_000]
+with Venue(args.old, args.old, ["--slot-ms", 1200], workload, seconds_max=60) as venue:
     sys.exit(bool(upgrade(venue)))

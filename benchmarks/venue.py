@@ -10,6 +10,7 @@ import signal
 import subprocess
 import tarfile
 import tempfile
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -39,15 +40,17 @@ def build(version):
 class Venue:
     """A cluster of `program`, in a temporary folder unless `kept` names one. Its nodes are as in `cluster.json`.
 
-    The load always comes from `driver`, so that it is the same for every version.
+    The load always comes from `driver`, so that it is the same for every version. The cluster may take
+    `seconds_max` to start, and so may a node to stop or to become healthy.
     """
 
-    def __init__(self, program, driver, up_flags, bench_flags, kept=None):
+    def __init__(self, program, driver, up_flags, bench_flags, kept=None, seconds_max=600):
         self.program, self.driver, self.up_flags, self.bench_flags = program, driver, up_flags, bench_flags
         self.folder = tempfile.TemporaryDirectory()
         self.dir = Path(kept or self.folder.name).resolve()
         self.manifest = str(self.dir / "cluster.json")
         self.processes = []
+        self.seconds_max = seconds_max
 
     def __enter__(self):
         self.start()
@@ -61,8 +64,12 @@ class Venue:
         """Starts or resumes the cluster, and returns once it takes transactions."""
         command = [self.program, "up", "--dir", self.dir, *self.up_flags, *flags]
         up, said = self.spawn(*command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT), ""
+        too_late = threading.Timer(self.seconds_max, up.terminate)
+        too_late.daemon = True
+        too_late.start()
         for line in up.stdout:
             if "Keelhaul is up" in line:
+                too_late.cancel()
                 self.cluster = json.loads(Path(self.manifest).read_text())
                 self.nodes = self.cluster["nodes"]
                 return
@@ -83,13 +90,14 @@ class Venue:
     def stop_node(self, node, how=signal.SIGKILL):
         os.kill(node["pid"], how)
         # A process of our own lingers until its end is noticed.
-        wait_until(lambda: [process.poll() for process in self.processes] and not Path(f"/proc/{node['pid']}").exists())
+        entry = Path(f"/proc/{node['pid']}")
+        wait_until(lambda: [process.poll() for process in self.processes] and not entry.exists(), self.seconds_max)
 
     def start_node(self, node, program=None):
         """Starts a node that was stopped, and returns the seconds until it was healthy."""
         began = time.monotonic()
         node["pid"] = self.spawn(program or self.program, *node["command"][1:], stderr=subprocess.DEVNULL).pid
-        wait_until(lambda: is_healthy(node))
+        wait_until(lambda: is_healthy(node), self.seconds_max)
         return time.monotonic() - began
 
     def set_faults(self, node, table=""):
