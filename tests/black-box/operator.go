@@ -159,8 +159,21 @@ func (n *node) metric(name string) (value uint64) {
 func (o *operator) expectService(claim, during string) {
 	target, limit := o.acknowledged.Load()+uint64(*rate), o.settlingLimit()
 	served := eventually(serviceLimit, func() bool { return o.acknowledged.Load() >= target })
-	settled := served && eventually(limit, func() bool { return o.readStatus().Final >= target })
+	settled := served && o.becomesFinal(target, limit)
 	o.observe(claim, settled, "%s: served is %t, but %d is not final", during, served, target)
+}
+
+// becomesFinal also believes the statuses that other readers get meanwhile, since its own calls may all hang on a paused gateway.
+func (o *operator) becomesFinal(target uint64, limit time.Duration) bool {
+	o.lock.Lock()
+	earlier := len(o.record.Statuses)
+	o.lock.Unlock()
+	return eventually(limit, func() bool {
+		o.readStatus()
+		o.lock.Lock()
+		defer o.lock.Unlock()
+		return slices.ContainsFunc(o.record.Statuses[earlier:], func(s Status) bool { return s.Final >= target })
+	})
 }
 
 // settlingLimit is longer only while every poster is still encoding again what was published before it restarted (docs/settlement.md).
