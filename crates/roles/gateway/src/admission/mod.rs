@@ -225,7 +225,7 @@ impl<Ticket> Admission<Ticket> {
     /// A job whose wait is over, if there is any. One that is not refused has a reservation for [`Self::finish`].
     pub fn next(&mut self, now: Time) -> Option<Decision<Ticket>> {
         if self.window.total().is_zero() {
-            self.window.on_progress(now);
+            self.window.on_idle(now);
         }
         if let Some((id, place)) = self.next_in_turn(now) {
             return Some(Ok(self.send(id, place, now)));

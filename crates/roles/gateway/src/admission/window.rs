@@ -46,10 +46,15 @@ struct Rate {
 }
 
 impl Rate {
-    fn add(&mut self, work: Duration, time: Duration, memory: Duration) {
+    fn fade(&mut self, time: Duration, memory: Duration) {
         let kept = (-time.div_duration_f64(memory)).exp();
-        self.work = self.work * kept + work.as_secs_f64();
-        self.time = self.time * kept + time.as_secs_f64();
+        (self.work, self.time) = (self.work * kept, self.time * kept);
+    }
+
+    fn add(&mut self, work: Duration, time: Duration, memory: Duration) {
+        self.fade(time, memory);
+        self.work += work.as_secs_f64();
+        self.time += time.as_secs_f64();
     }
 
     fn get(&self) -> f64 {
@@ -149,9 +154,16 @@ impl Window {
         }
     }
 
-    /// Notes that a result has come, or that none is awaited. As an idle gateway does so all the time, a pause of the
-    /// gateway itself counts as a stall too.
-    pub fn on_progress(&mut self, now: Time) {
+    /// Notes that no result is awaited. What was seen before a quiet spell, such as a slow set-up, is soon forgotten.
+    pub fn on_idle(&mut self, now: Time) {
+        let elapsed = now - self.progress_at;
+        self.on_progress(now);
+        self.rate.fade(elapsed, SHORT_MEMORY);
+        self.trust = (self.trust * elapsed.div_duration_f64(TRUST_HALF_LIFE).exp2()).min(1.0);
+    }
+
+    /// An idle gateway makes progress all the time, so a pause of the gateway itself counts as a stall too.
+    fn on_progress(&mut self, now: Time) {
         self.stall = self.stall(now);
         self.progress_at = now;
     }

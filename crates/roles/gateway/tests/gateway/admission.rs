@@ -90,6 +90,18 @@ fn a_cold_start_at_half_of_the_capacity_is_served() {
     assert_eq!((summary.refused, summary.unknown), (0, 0), "{summary:?}");
 }
 
+/// The venue's set-up takes far longer than its price, and the market opens a second later.
+#[test]
+fn a_slow_set_up_does_not_hold_back_the_opening() {
+    let set_up = |scene: &mut Scene, now_ms| {
+        scene.model.borrow_mut().rate = if (100..1_500).contains(&now_ms) { 1_000 } else { 2_000_000 };
+    };
+    let slow = Load { brokers: 0..1, size: 80, during_ms: 0..1_000, gateway: Some(0), ..market(960) };
+    let opening = Load { during_ms: 2_000..3_000, ..market(200_000) };
+    let [_, summary] = offer(&mut far_scene(2_000_000, 10), [slow, opening], set_up);
+    assert!(summary.refused == 0 && summary.wait_max_ms <= 20, "{summary:?}");
+}
+
 #[test]
 fn catching_up_after_a_failover_refuses_nothing_even_of_the_largest_broker() {
     for (capacity, stall_ms) in
