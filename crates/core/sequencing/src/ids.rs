@@ -18,9 +18,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::paged_map::PagedMap;
 
-/// The room for all brokers' ids, which is about 250 MB. A broker may hold only as many as there is room left for. So
-/// one alone can use half of it, which is 100,000 requests a second, and whoever holds the most is refused first.
-pub const IDS_MAX: usize = 14 << 20;
+/// The room that all brokers' ids share, which is about 250 MB. A broker may hold only as many as there is room left
+/// for. So one alone can use half of it, which is 100,000 requests a second, and whoever holds the most is refused first.
+const IDS_SHARED: usize = 14 << 20;
+/// But it may always hold this many, which is over a quarter of the close, whatever five others have taken.
+const IDS_ASSURED: usize = 3 << 19;
+/// The most ids that are ever kept.
+pub const IDS_MAX: usize = 21 << 20;
 /// How much of the ids' own time one bucket covers.
 const PERIOD_MS: u64 = 4_096;
 const AGE_MAX_MS: u64 = RequestId::AGE_MAX.as_millis() as u64;
@@ -88,7 +92,7 @@ impl Ids {
             return Err(Disposition::IdAhead);
         }
         let held = self.held.entry(broker).or_default();
-        if *held >= IDS_MAX - self.total {
+        if *held >= IDS_SHARED.saturating_sub(self.total).max(IDS_ASSURED) || self.total == IDS_MAX {
             return Err(Disposition::TooManyIds);
         }
         let (key, suffix) = locate(broker, id);
@@ -135,6 +139,13 @@ mod tests {
         while take(ids, 0) {}
         assert!(ids.len() > 5_500_000, "one broker alone can send the close");
         assert!(takes_the_close(ids));
+    }
+
+    #[test]
+    fn five_that_fill_the_room_before_the_close_leave_room_for_it() {
+        let ids = &mut Ids::default();
+        (0..5).for_each(|broker| while take(ids, broker) {});
+        assert!(takes_the_close(ids) && ids.len() <= IDS_MAX);
     }
 
     #[test]
