@@ -113,8 +113,7 @@ impl Driver {
                 self.tick(now);
             }
             if is_tick || (flush_at <= now && !self.ready.is_empty()) {
-                self.flush(now);
-                flush_at = now + self.shared.options.linger;
+                flush_at = now + self.flush(now).max(self.shared.options.linger);
             }
         }
     }
@@ -216,10 +215,13 @@ impl Driver {
         });
     }
 
-    fn flush(&mut self, now: Instant) {
+    /// Sends what is ready, and says how long the next submissions should linger.
+    fn flush(&mut self, now: Instant) -> Duration {
+        let mut linger = None;
         let usable = link::usable(&self.links, now);
         for queue in self.ready.drain() {
             let Some(routed) = self.queues.get_mut(&queue) else { continue };
+            linger = Some(routed.hedging.linger().min(linger.unwrap_or(Duration::MAX)));
             routed.choose_link(&usable, &mut self.links, now);
             let Some(link) = &mut self.links[routed.link] else { continue };
             routed.requests.poll(now, |key, request| {
@@ -235,6 +237,7 @@ impl Driver {
             }
         }
         self.links.iter_mut().flatten().for_each(|link| link.flush(now));
+        linger.unwrap_or_default()
     }
 }
 

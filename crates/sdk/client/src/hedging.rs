@@ -16,6 +16,9 @@ const MEDIAN_SAMPLES: u32 = 32;
 const MEDIAN_MIN: Duration = Duration::from_millis(4);
 /// The estimate before any result.
 const MEDIAN_FIRST: Duration = Duration::from_millis(10);
+/// Requests linger for one part in so many of what the median is beyond this, and for at most as long.
+const LINGER_FROM: Duration = Duration::from_millis(12);
+const LINGER_DIVISOR: u32 = 3;
 
 /// What one queue of requests has seen of its waits.
 pub struct Hedging {
@@ -31,6 +34,12 @@ impl Hedging {
     /// How long a request may wait for its answer before it is late.
     pub fn patience(&self) -> Duration {
         self.median * LATE_FACTOR
+    }
+
+    /// How long requests may be gathered, so that they share a packet. A venue that is short of processor time spends much
+    /// of it on packets, and is slow. So the slower it is, the fewer it is sent.
+    pub fn linger(&self) -> Duration {
+        (self.median.saturating_sub(LINGER_FROM) / LINGER_DIVISOR).min(LINGER_FROM)
     }
 
     /// Takes in how long the copy took that brought a request's results.
