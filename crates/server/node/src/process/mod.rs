@@ -143,7 +143,8 @@ fn listen(address: impl Into<SocketAddr>) -> anyhow::Result<TcpListener> {
 /// Every transaction's writes pass through one resolver's thread and every archive's, so those get help.
 fn sockets(role: Role) -> Sockets {
     let is_busy = matches!(role, Role::Resolver | Role::Archive);
-    if is_busy && cores() > 1 { Sockets::IoThread } else { Sockets::Inline }
+    // A second thread raises the highest rate, but on a few shared cores each hand-over waits for one.
+    if is_busy && cores() > 4 { Sockets::IoThread } else { Sockets::Inline }
 }
 
 fn cores() -> usize {
