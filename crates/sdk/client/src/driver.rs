@@ -271,16 +271,23 @@ impl RoutedQueue {
         self.send_again(now);
     }
 
-    /// A gateway that has outrun the oldest request. While there is none, the others are asked in turn.
+    /// A gateway that has outrun the oldest request, or that answers while this queue's own is silent. Until there is
+    /// one, the others are asked in turn.
     fn quicker_link(&mut self, links: &mut [Option<Link>], now: Instant) -> Option<usize> {
         let (sent_at, late_at) = (self.sent.front()?.1, self.late_at()?);
-        let others: Vec<_> = (0..links.len()).filter(|&it| it != self.link && links[it].is_some()).collect();
-        let has_outrun =
-            |&it: &usize| links[it].as_ref().is_some_and(|link| link.has_outrun(sent_at, late_at));
-        let quicker = others.iter().copied().find(has_outrun);
+        let is_silent =
+            |place: usize| links[place].as_ref().is_none_or(|it| it.is_silent(late_at - sent_at, now));
+        let others: Vec<_> = (0..links.len()).filter(|&it| it != self.link && !is_silent(it)).collect();
+        let is_quicker = |link: &Link| {
+            link.has_outrun(sent_at, late_at) || (is_silent(self.link) && link.has_answered(late_at))
+        };
+        let quicker = others.iter().copied().find(|&it| links[it].as_ref().is_some_and(is_quicker));
         if quicker.is_none() && now >= self.asked.1 {
             let next = first_from(self.asked.0 + 1, &others);
             self.asked = (next.unwrap_or_default(), now + (now - sent_at) / ASK_GROWTH);
+            // When a site is lost every gateway is slow for a while, and only silence shows which are gone.
+            let own = links[self.link].as_mut()?;
+            own.is_asked |= !own.has_answered(late_at);
             links[next?].as_mut()?.is_asked = true;
         }
         quicker

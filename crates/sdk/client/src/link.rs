@@ -166,7 +166,7 @@ pub struct Link {
 /// The gateways that answer, are in touch with the cluster and are near it. If there is none, any that is open will do.
 pub fn usable(links: &[Option<Link>], now: Instant) -> Vec<usize> {
     let open = || links.iter().enumerate().filter_map(|(place, link)| Some((place, link.as_ref()?)));
-    let sound = || open().filter(|(_, link)| link.is_connected && !link.is_silent(now));
+    let sound = || open().filter(|(_, link)| link.is_connected && !link.is_silent(PING_TIMEOUT, now));
     let distance_max =
         sound().filter_map(|(_, link)| link.distance).min().map(|nearest| 2 * nearest + DISTANCE_MARGIN);
     let near: Vec<_> =
@@ -195,14 +195,20 @@ impl Link {
         self.distance = (sorted.len() > 1).then(|| sorted[(sorted.len() - 1) / 2]);
     }
 
-    fn is_silent(&self, now: Instant) -> bool {
-        self.answer.is_none() && self.pinged_at.is_some_and(|pinged_at| now >= pinged_at + PING_TIMEOUT)
+    /// Whether it has let a ping wait this long.
+    pub fn is_silent(&self, timeout: Duration, now: Instant) -> bool {
+        self.answer.is_none() && self.pinged_at.is_some_and(|pinged_at| now >= pinged_at + timeout)
+    }
+
+    /// Whether it has answered a ping that was sent since this moment.
+    pub fn has_answered(&self, since: Instant) -> bool {
+        self.answer.is_some() && self.pinged_at >= Some(since)
     }
 
     /// Whether it has shown, since `late_at`, that it is far quicker than a request which was sent at `sent_at`.
     pub fn has_outrun(&self, sent_at: Instant, late_at: Instant) -> bool {
         self.cut_off_since.is_none()
-            && self.pinged_at >= Some(late_at)
+            && self.has_answered(late_at)
             && self.answer.is_some_and(|(heard_at, wait)| hedging::is_worth_a_copy(heard_at - sent_at, wait))
     }
 
