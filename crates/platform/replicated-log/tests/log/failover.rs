@@ -97,19 +97,21 @@ fn a_leader_that_is_slow_but_steady_is_replaced() {
 /// No stall is as long as a timeout, so nobody ever finds the leader silent.
 #[test]
 fn the_lead_leaves_a_machine_that_often_stalls_and_passes_over_another() {
-    let mut cluster = Cluster::with_settings(5, 0, Settings::default());
-    let noisy: [usize; 2] = cluster.ranks();
-    for round in 0..200 {
-        // The follower begins, so that its stalls are known by the time that the leader's are.
-        let stalled = node(noisy[if round < 60 { 1 } else { round % 2 }]);
-        cluster.world.set_paused(stalled, true);
-        cluster.world.run_for(Duration::from_millis(19));
-        cluster.world.set_paused(stalled, false);
-        cluster.world.run_for(Duration::from_millis(11));
+    // The follower's stalls begin together with the leader's, or some time before.
+    for lead_in in [0, 60] {
+        let mut cluster = Cluster::with_settings(5, 0, Settings::default());
+        let noisy: [usize; 2] = cluster.ranks();
+        for round in 0..200 {
+            let stalled = node(noisy[if round < lead_in { 1 } else { round % 2 }]);
+            cluster.world.set_paused(stalled, true);
+            cluster.world.run_for(Duration::from_millis(19));
+            cluster.world.set_paused(stalled, false);
+            cluster.world.run_for(Duration::from_millis(11));
+        }
+        let [leader] = cluster.ranks();
+        assert!(!noisy.contains(&leader));
+        assert_eq!(cluster.elections(), 2, "after {lead_in} rounds of the follower alone");
     }
-    let [leader] = cluster.ranks();
-    assert!(!noisy.contains(&leader));
-    assert_eq!(cluster.elections(), 2);
 }
 
 #[test]
