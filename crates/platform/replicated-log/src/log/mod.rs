@@ -74,7 +74,10 @@ impl Log {
     pub fn open(disk: Box<dyn Disk>, settings: &Settings) -> io::Result<Self> {
         let mut log = Self::list(disk, settings)?;
         let end = log.replace_lost_segments()?;
-        log.metadata.is_whole &= end.is_none();
+        // Once the files after a loss are gone, nothing else would show it.
+        if end.is_some() && std::mem::take(&mut log.metadata.is_whole) {
+            log.metadata.save(&mut log.disk)?;
+        }
         log.cut(end.unwrap_or(u64::MAX)).map(|()| log)
     }
 
