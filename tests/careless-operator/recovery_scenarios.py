@@ -251,6 +251,7 @@ def stall_until_recovered(venue, brokers, stage, folders=()):
     begin(venue, brokers, PRUNING, 15000)
     venue.wait_settled()
     venue.stop()
+    before = len(brokers.reads)
     venue.empty(*venue.named("archive"))
     for piece in venue.objects("backup/0/pieces")[1:3]:
         piece.unlink()
@@ -266,7 +267,7 @@ def stall_until_recovered(venue, brokers, stage, folders=()):
     venue.stop()
     if folders:
         # Until the recovery, that is the documented answer about history which the store has lost.
-        brokers.reads = [read for read in brokers.reads if code_of(read[2].body) != "pruned"]
+        brokers.reads[before:] = [read for read in brokers.reads[before:] if code_of(read[2].body) != "pruned"]
     anonymous = recover(venue, brokers, brokers.highest(), "--take-over")
     brokers.requests = [request for request in brokers.requests if "id" in request.reference or not anonymous]
     judge(venue, brokers, anonymous)
