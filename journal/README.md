@@ -27,8 +27,6 @@ If you read only a few, read these, in this order:
 - [Re-running conflicts: one at a time, or side by side](rerunning-conflicts.md) (partly replaced)
 - [One core executes](one-core-executes.md)
 - [Which resolver works](retired/which-resolver-works.md)
-- [Executing on all of the resolver's cores](retired/parallel-execution.md)
-- [Overlapping the waves](retired/overlapping-waves.md)
 
 ## Reading an entry
 

@@ -31,14 +31,17 @@ Each resolver was stopped for 2 to 40 ms about every 0.4 s, to provoke the fault
 |---|---|---|
 | as it was | 11.1% | 54.3 |
 | **Work that may be running already is put off, by up to 30 ms, while no executor is idle or the other resolver's claims keep coming** | 3.4% | 57.2 |
-| that, and a new leader sends only small chunks for 6 ms | 1.3% | 56.7 |
+| **that, and a new leader sends only small chunks for 6 ms** | 1.3% | 56.7 |
 | that, and after a stall a resolver reads for 2 ms before it sends | 3.2% | 58.4 |
 | all three | 0.8% | 56.6 |
 
 ## The choice
 
-Only the first is built in, as [`put_off`](../crates/roles/resolver/src/dispatch/mod.rs). It covers hedges, the gaps between the other resolver's chunks, and taking the lead.
-The other two did not raise the rate beyond the noise. Small chunks waste less work, but leave executors idle instead.
+The first is built in, as [`put_off`](../crates/roles/resolver/src/dispatch/mod.rs). It covers hedges, the gaps between the other resolver's chunks, and taking the lead.
+
+We left the small chunks out at first, since they did not raise the rate there. But with `market-heavy` and only 15,000 in flight the executors are often idle, so nothing is put off. On a very busy machine the lead then changed
+over ten times a second. In three alternating pairs of runs the waste was 24 to 34% without small chunks, and 4 to 7% with them. The useful cores rose from between 33 and 38 to between 37 and 44, though one pair went the other way.
+So they are built in too. That came after the other figures below. Reading before sending showed no clear gain, and is left out.
 
 With an idle executor and a silent leader nothing is put off, so a failure at the close costs what it did. With every executor busy, one costs up to 30 ms more.
 

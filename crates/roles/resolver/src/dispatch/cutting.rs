@@ -33,7 +33,7 @@ impl Dispatcher {
         let (executed, mut wake) = (pipeline.executed(), Time::MAX);
         let mut budget = CUT_SLICE;
         loop {
-            let is_full = self.cut(pipeline, validator, &mut budget);
+            let is_full = self.cut(self.chunk_cost(now), pipeline, validator, &mut budget);
             if budget == 0 && !is_full {
                 return now;
             }
@@ -63,16 +63,22 @@ impl Dispatcher {
     }
 
     /// Small chunks are done soonest, and large ones cost the fewest messages, so they grow once no executor is idle.
-    fn chunk_cost(&self) -> u64 {
+    /// But they stay small while the other resolver may be sending the same ones.
+    fn chunk_cost(&self, now: Time) -> u64 {
         let (least, most) = (self.settings.chunk_cost_min, self.settings.chunk_cost_max);
         let usable = self.sender.pool.usable().max(1) as u64;
         let queued = u64::from(self.sender.pool.booked()).saturating_sub(usable / 2).min(usable);
-        least + most.saturating_sub(least) * queued / usable
+        if self.lead.is_settled(now) { least + most.saturating_sub(least) * queued / usable } else { least }
     }
 
     /// Adds to the open chunk, and says whether it can take no more.
-    fn cut(&mut self, pipeline: &Pipeline, validator: &mut Validator, budget: &mut usize) -> bool {
-        let full_cost = self.chunk_cost();
+    fn cut(
+        &mut self,
+        full_cost: u64,
+        pipeline: &Pipeline,
+        validator: &mut Validator,
+        budget: &mut usize,
+    ) -> bool {
         let reach = if self.sender.read_predictor.is_some() { PREDICTED_MAX } else { LOOKAHEAD_MAX };
         let end = self.sender.uncommitted.last().min(Seq(pipeline.executed().0 + reach));
         let mut covered =

@@ -21,7 +21,8 @@ const CLAIM_TIMEOUT_STEP: Duration = Duration::from_millis(3);
 
 pub(super) struct Lead {
     id: NodeId,
-    is_held: bool,
+    /// Since when it leads, if it does.
+    held_since: Option<Time>,
     /// The resolver that goes on when two lead side by side.
     preferred: NodeId,
     /// The last transaction of the furthest chunk, whoever sent it.
@@ -35,7 +36,7 @@ impl Lead {
     pub fn new(id: NodeId) -> Self {
         Self {
             id,
-            is_held: false,
+            held_since: None,
             preferred: NodeId { index: 0, ..id },
             frontier: Seq(0),
             claimed_at: Time::ZERO,
@@ -49,7 +50,12 @@ impl Lead {
     }
 
     pub fn is_held(&self) -> bool {
-        self.is_held
+        self.held_since.is_some()
+    }
+
+    /// Whether it has led for so long that it would have heard if the other were leading too.
+    pub fn is_settled(&self, now: Time) -> bool {
+        self.held_since.is_some_and(|since| now >= since + CLAIM_TIMEOUT)
     }
 
     pub fn forget_after(&mut self, seq: Seq) {
@@ -58,22 +64,26 @@ impl Lead {
 
     /// How long this resolver leaves a piece of work to the one that leads.
     pub fn deferral(&self) -> Duration {
-        if self.is_held { Duration::ZERO } else { CLAIM_TIMEOUT + CLAIM_TIMEOUT_STEP * self.id.index.into() }
+        if self.is_held() {
+            Duration::ZERO
+        } else {
+            CLAIM_TIMEOUT + CLAIM_TIMEOUT_STEP * self.id.index.into()
+        }
     }
 
     /// Until when another resolver is known to be leading.
     pub fn is_left_until(&self) -> Time {
-        if self.is_held { Time::ZERO } else { self.claimed_at + self.deferral() }
+        if self.is_held() { Time::ZERO } else { self.claimed_at + self.deferral() }
     }
 
     /// Notes that this resolver sends a chunk that ends at `last`. True if it takes the lead by that.
     pub fn on_send(&mut self, last: Seq, now: Time) -> bool {
         // A chunk that only fills a gap between the other's is no reason to take the rest from it.
-        let is_taken = !self.is_held && last > self.frontier;
+        let is_taken = !self.is_held() && last > self.frontier;
         if is_taken && let Some(suppressed) = self.log.admit(now) {
             tracing::info!(seq = last.0, suppressed, "sending chunks, as no other resolver has claimed them");
         }
-        self.is_held |= is_taken;
+        self.held_since = if is_taken { Some(now) } else { self.held_since };
         self.frontier = self.frontier.max(last);
         is_taken
     }
@@ -83,8 +93,8 @@ impl Lead {
         let is_ahead = header.first > self.frontier;
         // Two that lead side by side each see the other's claims late, so neither would ever seem to be ahead.
         let wins_tie = header.is_leading && header.resolver == self.preferred;
-        if self.is_held && (is_ahead || wins_tie) {
-            self.is_held = false;
+        if self.is_held() && (is_ahead || wins_tie) {
+            self.held_since = None;
             if let Some(suppressed) = self.log.admit(now) {
                 tracing::info!(to = %header.resolver, suppressed, "leaving the chunks to a resolver that is level or ahead");
             }
