@@ -26,6 +26,126 @@ If you read only a few, read these, in this order:
 - [One forecast for rules that conflict](one-forecast.md)
 - [Re-running conflicts: one at a time, or side by side](rerunning-conflicts.md) (partly replaced)
 - [One core executes](one-core-executes.md)
+
+**Rules**
+
+- [Running rules: a metered copy in native code, with an interpreter behind it](running-rules.md)
+- [The slowest rule for its cost, and a watchdog over native code](slowest-rule.md)
+- [Why a rule said no, and trying a transaction](reasons-and-dry-runs.md)
+- [Running each rule twice](running-rules-twice.md)
+- [Misleading the executors](misleading-the-executors.md)
+
+**The state**
+
+- [One cache line an account](state-layout.md)
+- [A quad tree of accounts that keeps no leaves](state-commitment.md)
+
+**The log**
+
+- [Which Raft library, and how it is driven](raft-library.md)
+- [The log's files, and what a bad checksum means](log-files.md)
+- [Restarting without trusting the disk](restarting-without-trusting-the-disk.md)
+- [One history, known by its hash](one-history.md)
+- [Checking the log by a model](checking-the-log-by-model.md)
+- [Routing round a broken link](routing-round-a-broken-link.md)
+- [An heir to the leader](an-heir-to-the-leader.md)
+- [Faster failover](faster-failover.md) (partly replaced)
+- [Clocks that jump](clocks-that-jump.md)
+- [Full disks](full-disks.md)
+- [The registry is a fold over the log](the-registry.md)
+- [Thirteen million streams](thirteen-million-streams.md)
+
+**Gateways and clients**
+
+- [One port for HTTP and gRPC](one-port.md)
+- [Resending safely](resending-safely.md)
+- [Five million ids](five-million-ids.md)
+- [A late request goes twice](a-late-request-goes-twice.md)
+- [Admission by measurement](admission-by-measurement.md)
+
+**Security**
+
+- [One budget for what a broker makes a gateway hold](counting-answers.md)
+- [An outsider's attacks](an-outsiders-attacks.md)
+- [Strangers: a budget for each kind of caller, enforced by closing connections](strangers.md)
+- [One queue at the front](one-queue-at-the-front.md)
+- [What a stolen certificate is worth](stolen-certificates.md)
+- [One broker against the rest](one-broker-against-the-rest.md) (partly replaced)
+
+**Archives and recovery**
+
+- [Archives hold the same bytes](archive-files.md)
+- [Checkpoints without the state](archive-checkpoints.md)
+- [Two workers for the archive](archive-workers.md)
+- [The store is the backup](the-store-is-the-backup.md)
+- [Recovering into a new backup](recovering-into-a-new-backup.md)
+- [One way to mend an archive, and a backup that is checked](one-way-to-mend.md)
+- [A day's backlog](a-days-backlog.md)
+- [Background work yields, and a brake bounds it](background-work.md)
+
+**History**
+
+- [History in the store](history-in-the-store.md)
+- [Files that prove their names, and ranges that the log ends](tables-that-prove-themselves.md)
+- [Legs without storing them](legs-without-storing-them.md)
+- [The feed](the-feed.md)
+- [A description of the API that is true](a-true-description.md)
+- [Four clients that behave alike](four-clients.md)
+
+**Settlement**
+
+- [A codec that learns the traffic](codec.md)
+- [Posting without memory](posting.md)
+- [How the base ledger keeps time](base-ledger.md)
+- [Reads and restarts of the base ledger](ledger-reads-and-restarts.md)
+- [What the audit executes, and when the referee does](audit-and-referee.md)
+- [Auditing from snapshots](auditing-from-snapshots.md)
+- [One form for a snapshot, and a referee that never stops](a-referee-that-never-stops.md)
+- [Noticing that the venue was restored from an earlier copy](noticing-a-restored-copy.md)
+
+**Running a cluster**
+
+- [One thread for a role and all its links](the-runtime.md)
+- [What health means](what-health-means.md)
+- [Pinning the formats](pinning-formats.md)
+- [One way to do each thing](one-way-to-do-each-thing.md)
+- [Leaving no process behind](leaving-no-process-behind.md)
+- [Killing nodes from the console](killing-nodes-from-the-console.md)
+
+**Speed**
+
+- [Measuring waits so that they cannot flatter](measuring-waits.md)
+- [An honest yardstick](an-honest-yardstick.md)
+- [The everyday wait](the-everyday-wait.md)
+- [Following the bottleneck, outside the resolver](cheaper-transactions.md)
+
+**Testing**
+
+- [Simulating the whole cluster](simulating-the-cluster.md)
+- [Faults on real processes](faults-on-real-processes.md)
+- [The independent check of version 0.2](independent-check.md)
+- [Bugs that the tests found](bugs-found.md)
+- [Tests that fail rarely](tests-that-fail-rarely.md)
+
+**The records of version 0.1**
+
+- [The baseline](baseline.md)
+- [Where the time went](where-the-time-went.md)
+- [Making room on the resolver's thread](the-resolvers-thread.md)
+- [The first version's measurements](first-measurements.md)
+- [The first run of version 0.2 on the reference cluster](first-reference-run.md) (overtaken)
+- [The last run of version 0.2 on the reference cluster](last-reference-run.md)
+- [The first version's independent check](first-independent-check.md)
+
+**Designs that are gone**
+
+- [A gateway that lags](retired/a-gateway-that-lags.md)
+- [An archive falls back when nobody can mend it](retired/falling-back.md)
+- [Brokers' shares](retired/brokers-shares.md)
+- [Executing on all of the resolver's cores](retired/parallel-execution.md)
+- [Overlapping the waves](retired/overlapping-waves.md)
+- [Overload by Little's law](retired/overload-by-littles-law.md)
+- [Telling overload from a stall](retired/telling-overload-from-a-stall.md)
 - [Which resolver works](retired/which-resolver-works.md)
 
 ## Reading an entry
