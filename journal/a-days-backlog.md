@@ -45,7 +45,7 @@ With such short slots a poster cannot fill the ledger, even [with a second threa
 Three things fell short:
 
 - **A restart is quick only if the executors have kept up.** A checkpoint needs its batch's root. We built the backlog at up to 900,000 a second with two executors that each hashed all accounts,
-  and they fell 150,000,000 transactions behind. A start of everything then served after 109 s, and was healthy after 393 s. Nothing slows the venue down when roots lag, short of the backlog's budget. ([A brake now does](background-work.md#the-brake).)
+  and they fell 150,000,000 transactions behind. A start of everything then served after 109 s, and was healthy after 393 s. Nothing slows the venue down when roots lag, short of the backlog's budget. ([A brake now does](background-work.md#the-brake), and [this run was repeated](background-work.md#at-full-size).)
 - **Memory passed 1 GiB.** The workload keeps giving accounts new assets, so a checkpoint grew from 146 MB to 413 MB. The resolver that caught up through those 150,000,000 peaked at 1,066 MiB, and the archive
   that folded them at 1,244 MiB. A resolver that started from the fresh checkpoint took 797 MiB, and an executor with all accounts 874 MiB.
 - **The close on top of the backlog** had too few cores in this run, and a seventh of it was refused. So the only figure for that is the first run's, which lasted 20 s.

@@ -28,7 +28,7 @@ So the unit now comes with [a slice](../deploy/system-keelhaul.slice) that makes
 
 The priority has two prices. Nothing paces a checkpoint's writes to the disk any more, though it still syncs each MiB. And on full cores a shard's second root is more often over 2 s late, so that the first is believed alone.
 
-A job is an `async` block whose pauses end its steps, so the simulation can still stop a node between any two. That replaced five state machines, which is most of the 1,500 lines that the archive and the history lost.
+A job is an `async` block whose pauses end its steps, so the simulation can still stop a node between any two. That replaced the state machines of checkpoints, snapshots, merges and the check of the backup. With other duplicates removed, the archive and the history went from 10,827 lines to about 9,320.
 
 ## Where the archives' time goes
 
@@ -43,15 +43,15 @@ In µs for each transaction of `market` at 80,000 a second, with each broker's o
 | the store's I/O, the backup and its checks | 1.4 | 0.8 | A folder is read directly, and not through two more threads. |
 | **all** | **16.7** | **11.7** | |
 
-That is still more than version 0.1's 8, which stored no history. Without history's 3.7 it is the same. On the reference cluster, one run gave 26 µs where it had been 38.
-With 64 executors, five sequencers and TLS, this machine gave 15, and most of the increase was the waking of threads for the executors' 2,000 requests a second.
+That is still more than version 0.1's 8, which stored no history. Without history's 3.7 it is about the same. On the reference cluster, one run gave 26 µs where it had been 38.
+With 64 executors, five sequencers and TLS, this machine gave 15, and most of the increase was in the threads that work the sockets and answer the executors.
 
 **What is still done more than once,** and why we left it:
 
 - *Each archive makes its own checkpoint.* To copy a peer's would save at most 0.7 µs, and would be a second way to get one, of the kind that [we removed](one-way-to-mend.md).
 - *Each archive checks the store,* for 0.5 µs in all. It compares the store with its own files, which no other can do for it.
 - *Both posters compress,* for 1.6 µs in all once a backlog has formed. One that stood by would need [up to 25 s](a-days-backlog.md) to take over, and the ledger's slots limit the whole venue.
-- *Each archive folds the ids into a registry,* which is a fifth of its own thread's time. [Five million ids](five-million-ids.md) has the alternative.
+- *Each archive folds the ids into a registry,* which is a seventh to a fifth of its own thread's time. [Five million ids](five-million-ids.md) has the alternative.
 
 ## History on several cores
 
@@ -93,3 +93,30 @@ A checkpoint's limit holds only while one is being made, since a venue that had 
 
 With both executors paused and 600,000 a second offered for 60 s, the venue confirmed 15,996,245 and refused the rest. A restart of everything then served after 15 s, and was healthy after 19 s.
 The price is that a venue with no executor at all now stops, after 200 s of the close, where its resolvers used to go on alone.
+
+## At full size
+
+These are [one run each](../benchmarks/results/background/quiet-machine.txt), on a machine of 32 cores that ran nothing else, with the files in memory.
+
+**Restarts (T9) hold.** A backlog of 400,730,687 was built in 351 s, with one sequencer, archive and ledger. Of 1,500,000 a second that were offered, a fifth were refused; we did not count how many by the brake.
+Under it the slowest role to return was a resolver, in 22 s, and a start of everything was healthy after 16 s. With every disk lost, `recover` took 180 s, where version 0.2 took 45. We did not trace that.
+
+**The lasting rate (T4a) is not shown for `market`.** Offered 600,000 a second for 160 s, the whole cluster on this one machine confirmed 512,000 a second and refused the rest, while it used about 25 of the cores.
+The background work kept up with that: no transaction waited over 30 s for `anchored` or `stored`. On 16 busy cores, `plain` at 600,000 a second was stored as it came in three runs of 70 to 90 s,
+of which one refused nothing and the others up to 0.2%. The target needs separate machines.
+
+**Memory (T10) holds at the close, and not at the top rates.** These are the peaks, in MiB:
+
+| | gateway | sequencer | resolver | executor | archive | poster | ledger | referee |
+|---|---|---|---|---|---|---|---|---|
+| `market`, 80,000 a second for 150 s, in sessions with ids (the busy machine) | 59 | 139 | 481 | 157 | 609 | 116 | 55 | 373 |
+| `close`, 80,000 a second for 125 s, a gRPC call and an id for each; 2.3% were refused | 88 | 146 | 537 | 145 | 590 | 118 | 47 | 668 |
+| `market`, 512,000 a second | 126 | 181 | 839 | 149 | **1,114** | 115 | 49 | 636 |
+| `plain`, 1,140,000 a second up to 400,000,000 | 81 | 196 | **1,108** | 311 | **1,284** | 130 | 51 | 714 |
+
+The archive that writes history takes about 400 MiB more than the others at such rates, for the files that it encodes side by side. That is the price of the rate. With the allocator returning memory after 1 s, and not 30,
+it peaked at 879 MiB against 1,017, for 7% more processor time, in one pair of runs. We left that, as we could not measure what it costs at the highest rate.
+After 400,000,000 transactions the accounts hold far more balances, and a resolver that restarted there peaked at 1,665 MiB. On 16 busy cores, which could not carry the gRPC load, a gateway reached 816 and 1,181 MiB.
+
+**Ids add nothing to the ledger's entries,** which hold no references. The same 2,000,000 transactions of `close` took 5.46 bytes each in sessions with ids, 5.51 in streams, and 5.56 with a gRPC call and an id for each.
+The three ways put them in the log in slightly different orders. These are from the busy machine, with slots of 600 ms, and count the set-up's bytes, as [`settlement.py`](../benchmarks/settlement.py) does.

@@ -66,3 +66,5 @@ These are single runs of `plain` with 3,000,000 accounts, on one machine with a 
 
 Some requests held several transactions, so there were fewer ids than the 5.5 million of the experiment. A full table would add about 150 MiB to each, which at the second rate would take one archive past 1 GiB.
 Ids are not in a batch, so the ledger's bytes are what they were.
+
+[Each role's memory with an id for every transaction, and the ledger's bytes](background-work.md#at-full-size), were measured later.
