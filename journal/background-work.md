@@ -28,7 +28,7 @@ So the unit now comes with [a slice](../deploy/system-keelhaul.slice) that makes
 
 The priority has two prices. Nothing paces a checkpoint's writes to the disk any more, though it still syncs each MiB. And on full cores a shard's second root is more often over 2 s late, so that the first is believed alone.
 
-A job is an `async` block whose pauses end its steps, so the simulation can still stop a node between any two. That replaced the state machines of checkpoints, snapshots, merges and the check of the backup. With other duplicates removed, the archive and the history went from 10,827 lines to about 9,320.
+A job is an `async` block whose pauses end its steps, so the simulation can still stop a node between any two. That replaced the state machines of checkpoints, snapshots, merges and the check of the backup. With other duplicates removed, the archive and the history went from 10,389 lines of source to 9,321.
 
 ## Where the archives' time goes
 
