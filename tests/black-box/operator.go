@@ -166,13 +166,13 @@ func (o *operator) expectService(claim, during string) {
 // becomesFinal also believes the statuses that other readers get meanwhile, since its own calls may all hang on a paused gateway.
 func (o *operator) becomesFinal(target uint64, limit time.Duration) bool {
 	o.lock.Lock()
-	earlier := len(o.record.Statuses)
+	earlier, deadline := len(o.record.Statuses), o.now()+limit
 	o.lock.Unlock()
 	return eventually(limit, func() bool {
 		o.readStatus()
 		o.lock.Lock()
 		defer o.lock.Unlock()
-		return slices.ContainsFunc(o.record.Statuses[earlier:], func(s Status) bool { return s.Final >= target })
+		return slices.ContainsFunc(o.record.Statuses[earlier:], func(s Status) bool { return s.Start <= deadline && s.Final >= target })
 	})
 }
 
