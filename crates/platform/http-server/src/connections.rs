@@ -54,7 +54,8 @@ impl Default for Budgets {
     fn default() -> Self {
         Self {
             threads: 1,
-            stranger_connections: 2048,
+            // As many as the owners have, since a growing pool's new connections show no key until they are first used.
+            stranger_connections: 4096,
             // Twenty for each of 200 brokers.
             owned_connections: 4096,
             stranger_bytes: 64 << 20,

@@ -148,13 +148,16 @@ async fn serve_socket(
     #[cfg(target_os = "linux")]
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_IN_KERNEL_BYTES_MAX);
     match tls {
-        Some(tls) => serve_requests(TlsAcceptor::from(tls).accept(socket).await?, routes, connection).await,
-        None => serve_requests(socket, routes, connection).await,
+        Some(tls) => {
+            serve_requests(TlsAcceptor::from(tls).accept(socket).await?, true, routes, connection).await
+        }
+        None => serve_requests(socket, false, routes, connection).await,
     }
 }
 
 async fn serve_requests(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    is_encrypted: bool,
     routes: Arc<impl Routes>,
     connection: &Connection,
 ) -> Result<(), BoxError> {
@@ -163,7 +166,7 @@ async fn serve_requests(
         let (open_request, routes) =
             (OpenRequest::new(connection.clone(), request.version() == Version::HTTP_2), routes.clone());
         async move {
-            open_request.begin();
+            open_request.begin(is_encrypted);
             let (response, unsent) = routes.answer(request, &open_request.connection).await;
             Ok::<_, Infallible>(response.map(|body| open_request.answer(body, unsent)))
         }

@@ -87,8 +87,13 @@ impl OpenRequest {
     }
 
     /// Called in the request's first step. From here on a newcomer is a stranger, unless it shows a key.
-    pub fn begin(&self) {
-        move_current(|place| place.is_new = false);
+    pub fn begin(&self, is_encrypted: bool) {
+        let mut is_newcomer = false;
+        move_current(|place| (is_newcomer, place.is_new) = (place.share == Share::Newcomers, false));
+        // What it has waited behind are handshakes, and refusing it would shorten none of them.
+        if is_newcomer && is_encrypted {
+            scheduler::spare_current();
+        }
         self.connection.move_share(Share::Newcomers, Share::Strangers);
     }
 

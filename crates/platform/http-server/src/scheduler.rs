@@ -75,6 +75,11 @@ pub fn is_shed() -> bool {
     with_current(|step| step.is_shed).unwrap_or(false)
 }
 
+/// Has the running step's request served, however long it has waited.
+pub(crate) fn spare_current() {
+    with_current(|step| step.is_shed = false);
+}
+
 /// Counts bytes that the running step receives or sends.
 pub(crate) fn count_bytes(bytes: usize) {
     with_current(|step| (step.bytes, step.payer) = (step.bytes + bytes, step.task.place().share));

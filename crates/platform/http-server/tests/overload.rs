@@ -11,11 +11,13 @@ use std::{
 
 use axum::{Extension, Router, http::StatusCode, routing::get};
 use keelhaul_http_server::{Budgets, Connection, Share, is_shed, serve};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     sync::Barrier,
 };
+use tokio_rustls::TlsConnector;
 
 fn start(routes: Router, budgets: Budgets) -> SocketAddr {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -81,4 +83,47 @@ async fn a_step_that_keeps_its_thread_does_not_keep_another_owner_waiting() {
     let address = start(Router::new().route("/", get(meet)), Budgets { threads: 2, ..Budgets::default() });
     let statuses = tokio::time::timeout(Duration::from_secs(60), ask_at_once(address, 2)).await;
     assert_eq!(statuses.unwrap(), ["200"; 2]);
+}
+
+#[tokio::test]
+async fn first_requests_that_wait_among_handshakes_are_not_shed() {
+    let made = rcgen::generate_simple_self_signed(["a".to_owned()]).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(made.cert.der().clone()).unwrap();
+    let client = TlsConnector::from(Arc::new(
+        ClientConfig::builder().with_root_certificates(roots).with_no_client_auth(),
+    ));
+    let server = ServerConfig::builder().with_no_client_auth();
+    let server = Arc::new(server.with_single_cert(vec![made.cert.into()], made.signing_key.into()).unwrap());
+    let slow = async || {
+        std::thread::sleep(Duration::from_millis(5));
+        if is_shed() { StatusCode::TOO_MANY_REQUESTS } else { StatusCode::OK }
+    };
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, routes) = (listener.local_addr().unwrap(), Router::new().route("/", get(slow)));
+    tokio::spawn(serve(
+        listener,
+        move || Some(server.clone()),
+        routes,
+        Budgets::default(),
+        Default::default(),
+    ));
+    let mut pool = Vec::new();
+    for _ in 0..200 {
+        pool.push(
+            client
+                .connect("a".try_into().unwrap(), TcpStream::connect(address).await.unwrap())
+                .await
+                .unwrap(),
+        );
+    }
+    for socket in &mut pool {
+        socket.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
+        socket.flush().await.unwrap();
+    }
+    for socket in &mut pool {
+        let mut start = [0; "HTTP/1.1 200".len()];
+        socket.read_exact(&mut start).await.unwrap();
+        assert_eq!(&start, b"HTTP/1.1 200");
+    }
 }

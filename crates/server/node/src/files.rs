@@ -64,7 +64,7 @@ pub fn retry_until_released<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> 
 /// Lets this process have as many connections as the system allows. It should be called before any thread is started.
 pub fn allow_many_open_files() -> std::io::Result<()> {
     /// A gateway's budgets allow nearly this many.
-    const EXPECTED_FILES: u64 = 19_000;
+    const EXPECTED_FILES: u64 = 25_000;
 
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
