@@ -84,6 +84,7 @@ async fn pages_of_the_log_that_are_never_read_stay_within_the_budget() {
         _ = timeout(Duration::from_millis(100), join_all(&mut calls)).await;
         open.extend(calls);
     }
+    assert!(open.len() < 600, "unread answers never used up the broker's budget");
     assert_bounded_and_freed_by_revocation(&venue, &key_id).await;
 }
 

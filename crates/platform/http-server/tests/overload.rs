@@ -86,6 +86,7 @@ async fn a_step_that_keeps_its_thread_does_not_keep_another_owner_waiting() {
 }
 
 #[tokio::test]
+#[expect(deprecated, reason = "the nodes use ring too")]
 async fn first_requests_that_wait_among_handshakes_are_not_shed() {
     let made = rcgen::generate_simple_self_signed(["a".to_owned()]).unwrap();
     let mut roots = RootCertStore::empty();

@@ -1,4 +1,5 @@
-//! Reading a request's body, which counts against its broker's memory as it arrives, whatever length was stated.
+//! Reading a request's body, which counts against its broker's memory: its stated length at once, and
+//! anything beyond that as it arrives.
 
 use std::time::Duration;
 
@@ -27,13 +28,15 @@ pub async fn read(
     bytes_max: usize,
     memory: &Reservation,
 ) -> Result<Bytes, Failure> {
-    let mut bytes = Vec::new();
+    let (mut bytes, stated_bytes) = (Vec::new(), body.size_hint().lower() as usize);
+    check_size(stated_bytes, bytes_max)?;
+    memory.add(stated_bytes)?;
     while !body.is_end_stream()
         && let Some(piece) = next_piece(body).await?
     {
-        let stated_bytes = (bytes.len() + piece.len()).saturating_add(body.size_hint().lower() as usize);
-        check_size(stated_bytes, bytes_max)?;
-        memory.add(piece.len())?;
+        let arrived_bytes = bytes.len() + piece.len();
+        check_size(arrived_bytes, bytes_max)?;
+        memory.add(arrived_bytes.saturating_sub(bytes.len().max(stated_bytes)))?;
         bytes.extend_from_slice(&piece);
     }
     Ok(bytes.into())

@@ -16,3 +16,12 @@ async fn a_request_of_unstated_length_is_cut_when_the_budget_is_spent() {
     assert_eq!(read(&mut Body::from("{}"), 2, &call).await.unwrap(), "{}");
     assert_eq!(read(&mut flood, 2 << 20, &call).await.unwrap_err().code, Code::TooLarge);
 }
+
+#[tokio::test]
+async fn a_stated_length_counts_once_and_before_any_of_it_is_read() {
+    let (memory, mut body) = (Memory::default(), Body::from(vec![0; 2 << 20]));
+    let call = memory.reserve(255 << 20).unwrap();
+    assert_eq!(read(&mut body, 32 << 20, &call).await.unwrap_err().code, Code::Overloaded);
+    assert!(!body.is_end_stream());
+    assert!(read(&mut Body::from(vec![0; 1 << 20]), 32 << 20, &call).await.is_ok());
+}
