@@ -44,7 +44,7 @@ func (r *run) crowd(claim string, count int, key string) int {
 	r.expect(claim, "ok", r.ask(1, 1, "/v1/transactions", []byte(`{"txs":[`+payment+`]}`), nil))
 	for _, connection := range connections {
 		readers.Go(func() {
-			connection.SetDeadline(time.Now().Add(time.Second))
+			connection.SetDeadline(time.Now().Add(10*time.Second + 200*time.Millisecond)) // idle means five to ten seconds
 			if _, err := io.Copy(io.Discard, connection); !os.IsTimeout(err) {
 				closed.Add(1)
 			}
@@ -55,8 +55,8 @@ func (r *run) crowd(claim string, count int, key string) int {
 }
 
 func (r *run) connectionCount() {
-	const claim, extra = "a gateway keeps 2,048 connections of strangers and 4,096 of brokers, and closes idle ones beyond that", 200
-	for key, kept := range map[string]int{"": 2048, r.Keys[80]: 4096} {
+	const claim, extra = "a gateway keeps 4,096 connections of strangers and 4,096 of brokers, and closes idle ones beyond that", 200
+	for key, kept := range map[string]int{"": 4096, r.Keys[80]: 4096} {
 		r.client.CloseIdleConnections()
 		closed := r.crowd(claim, kept+extra, key)
 		r.observe(claim, extra <= closed && closed < 2*extra, "%d were closed, where %d are kept", closed, kept)

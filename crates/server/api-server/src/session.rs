@@ -76,7 +76,7 @@ pub fn open(
     caller: &Arc<Caller>,
     messages: Messages,
 ) -> Result<impl Stream<Item = Result<Answers, Failure>> + use<>, Failure> {
-    caller.memory.grow_to(SESSION_BYTES)?;
+    caller.memory.add(SESSION_BYTES)?;
     let ((outbox, mut finished), (ended, end)) = (mpsc::unbounded_channel(), oneshot::channel());
     let session = Session { caller: caller.clone(), outbox };
     spawn(async move {
