@@ -84,7 +84,16 @@ async fn pages_of_the_log_that_are_never_read_stay_within_the_budget() {
         _ = timeout(Duration::from_millis(100), join_all(&mut calls)).await;
         open.extend(calls);
     }
-    assert!(open.len() < 600, "unread answers never used up the broker's budget");
+    // It is the answers that fill the budget, which then has no room for another page.
+    let is_full = async || {
+        let mut client = client.clone();
+        let request = flooder.grpc(LogRequest { limit: Some(8_000), ..Default::default() });
+        tokio::spawn(async move { client.get_log(request).await });
+        let answer = flooder.call_once(Method::GET, "/v1/log?limit=1", String::new()).await;
+        matches!(answer, Err(Refused(429, _, error)) if error.to_string().contains("answers unread"))
+            .then_some(())
+    };
+    until(is_full).await;
     assert_bounded_and_freed_by_revocation(&venue, &key_id).await;
 }
 
