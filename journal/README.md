@@ -69,6 +69,7 @@ If you read only a few, read these, in this order:
 - [An outsider's attacks](an-outsiders-attacks.md)
 - [Strangers: a budget for each kind of caller, enforced by closing connections](strangers.md)
 - [One queue at the front](one-queue-at-the-front.md)
+- [Turns at the front](turns-at-the-front.md)
 - [What a stolen certificate is worth](stolen-certificates.md)
 - [One broker against the rest](one-broker-against-the-rest.md) (partly replaced)
 
