@@ -60,6 +60,11 @@ Running each in its turn gave 469,000, in one run each. Stand-ins sleep where a 
 
 What is left is about 0.8 µs a transaction for executing and dispatching, and 0.4 µs for those re-runs. The target of 1,200,000 a second allows 0.83 in all, so we expect it to be missed.
 
+## At the close
+
+At 80,000 a second of `market`, on the busy machine, the two resolvers took 9.4 and 11.5 µs a transaction in two runs, against 11.1 and 14.4 before. The executors took 22.9 and 23.5, against 20.8 and 24.8.
+Other roles changed between those builds too. The rules are about 70% of the executors' time, and hashing is the largest part of the rest.
+
 ## What failed
 
 - **Prefetching four batches deep,** as the planner did. Without plans the list of balances must first be read out of the transactions, and the thread spent as long in all.

@@ -40,7 +40,7 @@ impl SpeculationPolicy {
         if self.need == 0 {
             self.predicts_after = None;
         } else if self.predicts_after.is_none() && self.need > tolerance.min(NEED_MAX / 2) {
-            tracing::info!("stale reads cost more than predicting them would: predicting reads");
+            tracing::debug!("stale reads cost more than predicting them would: predicting reads");
             self.predicts_after = Some(cursor);
         }
         let sample = costs.since(self.sampled);

@@ -41,22 +41,30 @@ fn conflicts_in_separate_groups_leave_the_resolver() {
     });
     // The 800 transactions that are out when the first conflict is seen have no predictions.
     assert!(serial[0] > 50 && parallel[0] <= 40, "at first {}% and {}% ran in place", serial[0], parallel[0]);
+    assert!(
+        2 * parallel[0] + 8 * parallel[1] <= 80,
+        "over 8% of the first 10,000 ran in place: {parallel:?}"
+    );
     assert!(serial[1] > 50 && parallel[1] < 2, "{}% and {}% ran in place", serial[1], parallel[1]);
 }
 
 #[test]
 fn predictions_that_are_wrong_lost_late_or_repeated_change_no_result() {
-    // In groups a prediction is wrong now and then, and in one chain it nearly always is.
-    for (name, seeds) in [("storm-groups", 32), ("storm", 4)] {
-        for seed in 0..seeds {
-            let (mut rig, workload) = venue(name, Reruns::Parallel, seed);
-            rig.world.set_network_conditions(NetworkConditions::LOSSY);
-            rig.send(workload.traffic().take(4000), 50);
-            rig.wait_for("predicting", is_predicting);
-            rig.check();
-            assert!(rig.total("reruns_balance_total") > 0);
-        }
-    }
+    // How many reads went stale after predicting began.
+    let stale = |name, seed| {
+        let (mut rig, workload) = venue(name, Reruns::Parallel, seed);
+        rig.world.set_network_conditions(NetworkConditions::LOSSY);
+        rig.send(workload.traffic().take(4000), 50);
+        rig.wait_for("predicting", is_predicting);
+        let counts = |rig: &Rig| ["dispatched_total", "reruns_balance_total"].map(|name| rig.total(name));
+        let before = counts(&rig);
+        rig.check();
+        assert!(counts(&rig)[0] > before[0], "{name} {seed}: no chunk went out with predictions");
+        counts(&rig)[1] - before[1]
+    };
+    // In groups those are mostly of the chunks that were out already. In one chain nearly every prediction is wrong.
+    assert!((0..32).filter(|&seed| stale("storm-groups", seed) > 0).count() >= 4);
+    assert!((0..4).all(|seed| stale("storm", seed) > 0));
 }
 
 #[test]
