@@ -4,7 +4,7 @@
 So its trials, its pace and its windows each refused honest brokers on an idle cluster. Our benchmark could not show it, having equal brokers and one rule of pure arithmetic. With uneven brokers and
 compiled rules, a third of 80,000 transactions a second was refused.
 
-**The design** is in [Brokers' shares](../docs/shares.md). A request is priced at what its broker's calls have really taken. The window is the measured rate times 100 ms, by Little's law,
+**The design** below was the first. [Its window and its deadline were then replaced](refusing-on-evidence.md), and the measurements here are from before that. A request is priced at what its broker's calls have really taken. The window is the measured rate times 100 ms, by Little's law,
 so prices need only be right relative to each other. Before it stands one fair queue with one deadline. A broker that is refused is restrained for half a second, and that is the only penalty.
 
 ## What we tried on the way
@@ -39,7 +39,7 @@ Version 0.2 confirmed 0.34 and 0.57 of it.
 
 `market-heavy` has a capacity of about 150,000 a second there, which swings by a quarter from one second to the next. With admission off, 130,000 had a p99 of 196 ms. With it on, 5.5% were refused, and 17% on other machines.
 **So there admission still refuses some of what the cluster can carry.** Results take about 65 ms at that load, which leaves the window little to spare. We tried 50 ms more window while no deadline has been missed.
-In the model that got honest brokers refused when a flood began, and our run of it on the cluster failed, so it is not in the product. It is the first thing to try again.
+In the model that got honest brokers refused when a flood began, and our run of it on the cluster failed, so it is not in the product. [The next entry](refusing-on-evidence.md) has what worked.
 
 Overload misses its target there. At twice the capacity, about 0.8 of the capacity was in time, and the slowest refusals took 1.7 s. At about three times, with retries, under a fifth was in time, and service had not recovered
 after three seconds. A gateway's queue holds nothing for that long, so we suspect the connections or the machines that made the load, but have not shown it.
@@ -49,7 +49,7 @@ after three seconds. A gateway's queue holds nothing for that long, so we suspec
 On one machine, five flooders left the others a p99 of 86 ms. Five who sent groups of costly calls left them 279 ms, which misses the target of 100. Nobody else was refused, where version 0.2 lost about half of the honest transactions.
 
 A patient attacker does worse. It earns a low price, and then fills its room with calls that are far slower. Five who made an ordinary rule's calls depend on each other (`chain`) got a third of the honest transactions refused
-on the reference cluster, in an early version of this design. No door can tell such a request from an honest basket. The gateway's tests keep this and three smaller misses, as ignored tests.
+on the reference cluster, in an early version of this design. No door can tell such a request from an honest basket. The gateway's tests keep one such miss, as an ignored test.
 
 ## A hostile rule
 

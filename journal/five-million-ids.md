@@ -36,7 +36,8 @@ and a recovery would need the same. We kept the rule that a checkpoint holds all
 
 ## Sharing the room
 
-There is room for 14 million ids. A broker may hold only as many as there is room left for, which is the *dynamic threshold* of switches' buffers. We first allowed four times as many, in 12 million.
+There is room for 14 million ids. A broker may hold only as many as there is room left for, which is the *dynamic threshold* of switches' buffers. Five brokers who took all they could before the close left too little for a large honest one,
+so each is also assured of 1.5 million, up to 22 million in all. That costs up to 130 MB more under such an attack, by calculation. We first allowed four times as many as there was room left for, in 12 million.
 A test showed that five greedy brokers who filled the room together with the honest ones had the largest honest one refused. With the present figures one greedy broker never does that, nor do five that begin during the close.
 
 Five that fill the room *before* an idle venue's close begins leave it about 2.4 million ids, so its largest brokers are refused until the others' ids are forgotten, a minute later at most. Curing that would take more memory than a node has.

@@ -112,32 +112,41 @@ fn a_stall_sheds_nothing_from_a_short_backlog() {
     );
 }
 
-/// Offers requests for two seconds, so many times as fast as they can be served, when refusing one takes a fifth as long
-/// as serving it. Returns the percentage of the capacity that was served in time, and the longest wait for a refusal.
-fn overload(factor: u32) -> (u32, Duration) {
+/// Offers requests for two seconds, so many times as fast as they can be served, when refusing one takes `refusal_time`.
+/// Returns the percentage of the capacity that was served in time in the worse second, and the longest wait for a refusal.
+fn overload(factor: u32, refusal_time: Duration) -> (u32, Duration) {
     let mut port = Port::new(1);
-    let (start, mut arrival, mut in_time, mut slowest) = (port.now, port.now, 0, Duration::ZERO);
-    while port.now < start + Duration::from_secs(2) {
+    let (start, mut arrival, mut in_time, mut slowest) = (port.now, port.now, [0; 2], Duration::ZERO);
+    while let Some(in_time) = in_time.get_mut((port.now - start).as_secs() as usize) {
         while arrival <= port.now {
             port.queue.push(Share::Calls(1), true, arrival, 0);
             arrival += STEP / factor;
         }
         let turn = port.queue.next(port.now).unwrap();
-        let (waited, time) = (port.now - turn.since, if turn.is_shed { STEP / 5 } else { STEP });
-        in_time += u32::from(!turn.is_shed && waited <= QUEUE_DEADLINE);
+        let (waited, time) = (port.now - turn.since, if turn.is_shed { refusal_time } else { STEP });
+        *in_time += u32::from(!turn.is_shed && waited <= QUEUE_DEADLINE);
         slowest = slowest.max(if turn.is_shed { waited } else { Duration::ZERO });
         port.now += time;
         port.queue.finish(turn.claim, time);
     }
-    (in_time / 400, slowest)
+    (in_time[0].min(in_time[1]) / 200, slowest)
 }
 
+/// Every request is served or refused, so the time that the refusals take is all that may be lost.
 #[test]
-fn an_overload_is_shed_at_the_deadline_and_even_a_hopeless_one_leaves_much_served_in_time() {
-    assert_eq!(overload(1), (100, Duration::ZERO));
-    let (percent, slowest_refusal) = overload(2);
-    assert!(percent >= 75 && slowest_refusal < Duration::from_millis(200), "{percent} {slowest_refusal:?}");
-    assert!(overload(10).0 >= 40, "{:?}", overload(10));
+fn an_overload_is_shed_at_the_deadline_and_costs_only_the_time_of_its_refusals() {
+    assert_eq!(overload(1, STEP / 5), (100, Duration::ZERO));
+    for (factor, cheapness) in [(2, 5), (2, 20), (3, 20)] {
+        let (percent, slowest_refusal) = overload(factor, STEP / cheapness);
+        let best = 100 * (cheapness - factor) / (cheapness - 1);
+        assert!(percent >= best && slowest_refusal <= QUEUE_DEADLINE + STEP, "{percent} {slowest_refusal:?}");
+    }
+}
+
+/// Its refusals are late, as only four are made in a row.
+#[test]
+fn an_overload_that_cannot_even_be_refused_leaves_much_served_in_time() {
+    assert!(overload(10, STEP / 5).0 >= 55, "{:?}", overload(10, STEP / 5));
 }
 
 #[test]
