@@ -314,20 +314,12 @@ impl<Ticket> Admission<Ticket> {
         self.overdue_before = now.saturating_sub(QUEUE_DEADLINE);
         let is_late = |turn: &Turn| turn.class != Class::Restrained && turn.since < self.overdue_before;
         let share = if self.turns.iter().any(is_late) { self.overload_share(now) } else { None };
-        // A broker that sends no more than it has been served did not begin the overload, so it is spared at first.
-        let usual_time =
-            if now < self.overloaded_until { Duration::ZERO } else { self.window.span() + self.tolerance };
         for Turn { class, since, broker: id, .. } in Vec::from_iter(self.turns.iter().copied()) {
             let broker = &self.brokers[&id];
             let patience = match class {
                 _ if broker.is_setting_up() => QUEUE_TIMEOUT,
                 Class::Restrained => QUEUE_DEADLINE / RESTRAINED_DEADLINE_DIVISOR,
-                _ if share.is_some_and(|share| {
-                    broker.backlog(&self.call_times) > share.max(usual_time.mul_f64(broker.execution))
-                }) =>
-                {
-                    Duration::ZERO
-                }
+                _ if share.is_some_and(|share| broker.backlog(&self.call_times) > share) => Duration::ZERO,
                 _ => QUEUE_TIMEOUT,
             };
             if now >= since + patience {

@@ -77,11 +77,11 @@ fn a_step_to_four_fifths_of_the_capacity_is_served_on_noisy_machines() {
     }
 }
 
-/// For its first 150 ms the cluster runs at a tenth of its speed, as one does whose caches are cold.
+/// For its first 220 ms the cluster runs at a tenth of its speed, as one does whose caches are cold.
 #[test]
 fn a_cold_start_at_half_of_the_capacity_is_served() {
     let warm_up = |scene: &mut Scene, now_ms| {
-        if (1_000..1_150).contains(&now_ms) && now_ms % 20 == 10 {
+        if (1_000..1_220).contains(&now_ms) && now_ms % 20 == 10 {
             scene.model.borrow_mut().pause(ms(18));
         }
     };

@@ -86,6 +86,17 @@ fn a_broker_whose_calls_turn_slow_stalls_the_others_once_and_briefly() {
     later.assert_unharmed();
 }
 
+/// It has earned a low price, and each of its requests then stalls the log for 300 ms.
+#[test]
+fn a_broker_that_has_stalled_the_log_gets_no_more_calls_in_while_the_stall_lasts() {
+    let polite =
+        Load { asset: BOND, rate: 4_000, size: 20, gateway: Some(0), during_ms: 0..1_000, ..attackers(1) };
+    let abuse =
+        Load { rule_us: 150, size: 2_000, rate: 40_000_000, during_ms: 2_000..2_001, ..polite.clone() };
+    let [_, abuse] = offer(&mut scene(), [polite, abuse], |_, _| {});
+    assert!(abuse.confirmed() + abuse.unknown <= 4 * 2_000, "{abuse:?}");
+}
+
 /// Five brokers behave for two seconds, and then each of their calls takes as long as any can.
 #[test]
 fn a_hostile_rule_stalls_the_others_for_under_a_second_unless_it_passes_for_vetted() {
