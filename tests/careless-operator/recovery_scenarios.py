@@ -247,7 +247,7 @@ def submit_again_after_a_gap(venue, brokers, chance):
 
 
 def stall_until_recovered(venue, brokers, stage, folders=()):
-    """Old history is gone from the archives and the backup. That must not pass for health, and a recovery must end it."""
+    """Old history is gone from the archives and the backup. That must show, and a recovery must end it."""
     begin(venue, brokers, PRUNING, 15000)
     venue.wait_settled()
     venue.stop()

@@ -164,6 +164,9 @@ fn a_venue_whose_disks_are_older_than_its_store_serves_nothing_and_appends_nothi
 fn old_sequencers_wait_until_their_true_disks_are_back() {
     let (dir, mut cluster, mut broker) = venue_with_a_copy();
     let (manifest, sequencers) = (cluster.manifest(), SEQUENCERS.map(node));
+    // With one down, every commit needs the first, so its disk holds the whole log.
+    cluster.kill(sequencers[2]).unwrap();
+    broker.trade_during(|_| {});
     sequencers.iter().for_each(|&id| cluster.kill(id).unwrap());
     let true_disk = dir.path().join("true");
     copy(&cluster.data_dir(sequencers[0]), &true_disk);
