@@ -48,7 +48,8 @@ If you read only a few, read these, in this order:
 - [One history, known by its hash](one-history.md)
 - [Checking the log by a model](checking-the-log-by-model.md)
 - [Routing round a broken link](routing-round-a-broken-link.md)
-- [An heir to the leader](an-heir-to-the-leader.md)
+- [An heir to the leader](an-heir-to-the-leader.md) (partly replaced)
+- [The leader's packets, and who should lead](the-leaders-packets.md)
 - [Faster failover](faster-failover.md) (partly replaced)
 - [Clocks that jump](clocks-that-jump.md)
 - [Full disks](full-disks.md)
@@ -144,6 +145,7 @@ If you read only a few, read these, in this order:
 - [An archive falls back when nobody can mend it](retired/falling-back.md)
 - [Brokers' shares](retired/brokers-shares.md)
 - [Executing on all of the resolver's cores](retired/parallel-execution.md)
+- [The performance of version 0.2](retired/performance-of-0.2.md)
 - [Overlapping the waves](retired/overlapping-waves.md)
 - [Overload by Little's law](retired/overload-by-littles-law.md)
 - [Telling overload from a stall](retired/telling-overload-from-a-stall.md)
@@ -152,7 +154,7 @@ If you read only a few, read these, in this order:
 ## Reading an entry
 
 - A figure such as "80,000 a second" counts transactions. `close`, `heavy`, `plain`, `flat`, `chain` and `storm` are [the workloads](../docs/workloads.md).
-- *The reference cluster*, and the targets T1 to T13, are described in [Performance](../docs/performance.md).
+- *The reference cluster*, and the targets T1 to T13, are described in [version 0.2's figures](retired/performance-of-0.2.md).
 - *The first version* is 0.1, commit `84378d3`. *The contract* is [the specification of transactions](../docs/transactions.md).
 - "A load of 50", said of a machine, is its load average. Many runs shared a machine with other work, and say so.
 - [The architecture's terms](../docs/architecture.md#terms) apply, but older entries use some older words:
@@ -170,7 +172,7 @@ A broker submits transfers and trades, and gets each one's durable result.
 
 **The target.** At the market close, 80,000 transactions a second over 3,000,000 accounts, the slowest 1% wait at most
 25 ms (it was 50 for version 0.1), and nobody waits over 200 ms, also while a machine fails. After that comes the highest rate at which the wait
-stays within 200 ms. [docs/performance.md](../docs/performance.md) lists every target with what was measured.
+stays within 200 ms. [Performance](../docs/performance.md) gives the targets with what was measured.
 
 ## What we took from Block-STM
 

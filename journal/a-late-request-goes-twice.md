@@ -1,5 +1,7 @@
 # A late request goes twice
 
+*The first sections describe a design that copied at once, on a budget. [The client now asks first](#asking-first).*
+
 **The problem.** One gateway that stalls now and then sets the wait of the slowest 1%. Version 0.2's client [judged the gateways by their pings](retired/a-gateway-that-lags.md), a hundred a second to each.
 It had rules for silence, for a witness of that silence, for probation, for lag and for a swamped gateway, with fifteen constants. With a connection for each of 200 brokers the pings were a load of their own,
 and stalls of a few tens of milliseconds were too short for any of the rules.
@@ -48,3 +50,21 @@ We could not tell whether its copies or the crowded machine caused those. It has
 | both resolvers stall for 0.5 s | nothing refused, and normal in the next second | once nothing refused, and normal after 2 s; once 20% refused, and not normal by the end |
 
 So many busy streams still recover badly from a stall at times. The old client did too, in two runs of three, and we have not found the cause.
+
+## Asking first
+
+On a quiet machine that design was worse than 0.2's: a paused gateway cost 71 to 92 ms, and a stalling one raised the p99 by half. Reading the code gave three reasons.
+
+- Most late requests wait for the whole venue. Their copies used up the budget, so a queue was in debt when its gateway really stalled.
+- Those needless moves also put queues on the stalling gateway, for 5 s each.
+- A repeat gets no sequence numbers, so it made the resolvers' guesses for uncommitted entries wrong. They then stopped sending chunks early for half a second, which with 200 brokers was nearly always. They now allow for repeats.
+
+A late queue now pings another gateway, which says how long its own oldest request has waited. The queue moves only if that is far less, or if its own gateway is silent. A stall of the venue thus costs pings and no copies,
+and streams need no rule of their own. The budget and the doubling are gone, and idle pings fell from five a second to one.
+We also thought of copying only the oldest request, as a probe. That takes a whole wait to give its verdict where a ping takes a round trip, so we did not build it.
+
+On the reference cluster, in [one run each](../benchmarks/results/real-machines/7-reference.txt), a paused gateway cost 44 ms and a killed one 52, where 0.2's pause cost 89. A stalling one left the p99 at 28 ms.
+The rule on silence came after a lost site had cost 532 ms with sites 20 ms apart, when every gateway was slow at once. That case has not been run again.
+
+**Lingering.** Three machines of four cores spent 1.6 cores in the gateways and as many in the network's tunnel, mostly on packets. So a client whose median wait is over 12 ms now gathers its requests for a third of the excess.
+In [one pair of runs](../benchmarks/results/real-machines/6-small-cluster.txt) the median fell from 72 to 47 ms, though the p99 rose from 184 to 260 in the run that had four elections. Without the I/O threads they were 34 and 120.

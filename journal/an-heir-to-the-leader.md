@@ -1,5 +1,7 @@
 # An heir to the leader
 
+*Real machines later changed three things here: gateways send only word of a late bundle, the sequencers do rank themselves, and the patience is four round trips. [The leader's packets](the-leaders-packets.md) has why.*
+
 ## The problem
 
 Version 0.2 gave a leader up after 60 ms of silence. Shared machines stall for 2 to 40 ms at a time, so every such stall of the leader was waited out by all that was in flight, and a leader's death cost over 80 ms.

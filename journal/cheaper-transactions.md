@@ -62,4 +62,4 @@ With two executors on each machine, the p99 was 22, 32, 32, 38, 45, 70, 86 and 9
 Where there is little, the slow transactions spend 8 to 12 ms with the executors, whose rules take 1.7 of the twelve cores and which share those with everything else.
 
 A machine was lost four times, twice cut off and twice by its power. The longest wait just then was 197 and about 90 ms for the leader's machine, and 155 and about 90 for a resolver's. But two machines have too little to spare:
-they used 3 to 4.2 cores each, and with 2 to 3 cores of steal, later seconds had waits of 250 to 340 ms, and once 9,254 refusals. **So [the target](../docs/performance.md#the-targets) is missed twice:** the p99 is over 30 ms, and the loss of a machine can cost over 200.
+they used 3 to 4.2 cores each, and with 2 to 3 cores of steal, later seconds had waits of 250 to 340 ms, and once 9,254 refusals. **So [the target](retired/performance-of-0.2.md#the-targets) is missed twice:** the p99 is over 30 ms, and the loss of a machine can cost over 200.

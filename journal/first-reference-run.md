@@ -1,6 +1,6 @@
 # The first run of version 0.2 on the reference cluster
 
-*This run has been overtaken by [the last](last-reference-run.md). [Performance](../docs/performance.md) has the figures that hold now.*
+*This run has been overtaken by [the last](last-reference-run.md). [Performance](retired/performance-of-0.2.md) has the figures that hold now.*
 
 Until this run, each change had been measured on one machine, or on a few. On all 85 the median wait had fallen by over a third, but a leader's loss cost up to 370 ms, and the highest rates
 were *lower* than those of version 0.1. That sent us back to [failover](faster-failover.md#tracing-a-failover), [the engine](retired/overlapping-waves.md) and [the shares](retired/brokers-shares.md).

@@ -1,6 +1,6 @@
 # The last run of version 0.2 on the reference cluster
 
-[Performance](../docs/performance.md) has the figures. This entry says how far they can be trusted, what we know of each miss, and what we would try next.
+[Performance](retired/performance-of-0.2.md) has the figures. This entry says how far they can be trusted, what we know of each miss, and what we would try next.
 
 ## The slowest 1% wait for the leader's machine
 

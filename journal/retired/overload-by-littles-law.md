@@ -104,7 +104,7 @@ with 1% of the packets lost. The test of the 30 ms shows it too, if its slow mom
 | 8,000,000 | 2,252,000 | 1,844, 2,397, 2,517 | 545 ms | 189 ms |
 | `close`, 900,000, where about 500,000 fit | 478,000 | 325, 529, 580 | 285 ms | 26 ms |
 
-The runs followed each other on one cluster, with no election. So `plain` keeps nine tenths in every second, but **refusals take longer than the 50 ms of [the target](../../docs/performance.md#the-targets),** a few percent are confirmed late, and the first second of `close` falls short.
+The runs followed each other on one cluster, with no election. So `plain` keeps nine tenths in every second, but **refusals take longer than the 50 ms of [the target](performance-of-0.2.md#the-targets),** a few percent are confirmed late, and the first second of `close` falls short.
 A refusal's time includes the load's tick of 16 ms and its own delay in sending, which reached 44 ms with 15 threads on its one machine of 8 cores. At 3,000,000 and 4,000,000 offered, refusals took 25 to 35 ms in most seconds of the quieter runs.
 
 **On one quiet machine** of 32 cores, with two gateways and its files in memory, the highest rate is also about 3,000,000. These are three runs of each commit in turn, of
