@@ -13,6 +13,31 @@ Up to eight threads passed each request around, and each call woke the gateway's
 - **A call passes one function, and no layers.** [gRPC's framing](../crates/server/api-server/src/grpc.rs) is ours, so that a body is read, counted and encoded in one way for both transports.
   [One table](../crates/server/api-server/src/http/table.rs) makes the HTTP routes and their description.
 
+## Half the cost, and a longer median
+
+Commit aef3ee4 is before, and 2a42308 after, with helpers that look every 2 ms. The other roles changed in between too. These are the ranges of three alternating runs of 5 s on a quiet virtual machine of 32 cores,
+with two gateways, each broker's own connections and no TLS. Nothing was refused or unknown.
+
+| a second | the gateways' cores, before | after | median in ms, before | after | p99, before | after |
+|---|---|---|---|---|---|---|
+| `close`, 80,000 on sessions | 5.4-5.9 | 2.7 | 6.1-6.7 | 10.6-11.1 | 23-40 | 22-26 |
+| `market`, 80,000 on sessions | 3.1-3.4 | 1.7-1.8 | 5.2-5.8 | 9.1-11.2 | 20-28 | 21-30 |
+| `close`, 40,000 over HTTP | 5.2-5.7 | 3.3-3.6 | 4.9-5.3 | 8.3-8.6 | 44-148 | 49-62 |
+| `close`, 40,000 over gRPC | 6.9-7.5 | 3.5-4.4 | 6.2-11.2 | 9.9-12.5 | 36-44 | 33-43 |
+
+**The median is 3 to 5 ms longer.** The likely cause is that each gateway there needed about a whole thread or more, and a request can then wait 2 to 4 ms for help on its way in, and again on its way out.
+On a busy machine, helpers that look every 0.5 ms cost a sixth more than those, and a quarter less than the old front. On sessions their p99 was the lowest of the three in each of three rounds: 18, 35 and 54 ms,
+against 34, 66 and 78, and the old front's 26, 43 and 110. The medians were too noisy to tell apart.
+
+All nodes together took 7.9 to 9.2 cores on sessions, so T11a's 5 is missed. `benchmarks/targets.py --quick` gave these, in one run each.
+
+| trial | result |
+|---|---|
+| T1b, on two gateways | missed: nothing refused, but a p99 of 56 ms over HTTP and 60 over gRPC |
+| a gateway's pause of 300 ms, over HTTP | no request refused or lost |
+| T8 at twice the capacity | 0.899 of it in time over HTTP, and 0.95 over gRPC; refusals in 133 ms; none unknown |
+| T8 at ten times | missed: nothing in time in the worst second, and 499,635 unknown over HTTP |
+
 ## What we tried besides
 
 These are single runs of `close` on 16 cores of a busy machine, where two runs of one build differ by a fifth. The figures are µs of the gateways for a transaction on sessions at 80,000 a second, and for a plain HTTP call at 40,000.
