@@ -145,10 +145,10 @@ If you read only a few, read these, in this order:
 - [An archive falls back when nobody can mend it](retired/falling-back.md)
 - [Brokers' shares](retired/brokers-shares.md)
 - [Executing on all of the resolver's cores](retired/parallel-execution.md)
-- [The performance of version 0.2](retired/performance-of-0.2.md)
 - [Overlapping the waves](retired/overlapping-waves.md)
 - [Overload by Little's law](retired/overload-by-littles-law.md)
 - [Telling overload from a stall](retired/telling-overload-from-a-stall.md)
+- [The performance of version 0.2](retired/performance-of-0.2.md)
 - [Which resolver works](retired/which-resolver-works.md)
 
 ## Reading an entry
