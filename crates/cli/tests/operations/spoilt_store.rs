@@ -76,7 +76,15 @@ fn statement(cluster: &LocalCluster) -> Option<String> {
 
 #[test]
 fn pieces_that_are_deleted_flipped_or_copied_over_are_mended_and_then_refill_every_archive() {
-    let (dir, mut cluster, mut broker) = stored_venue();
+    let dir = TempDir::new().unwrap();
+    let mut cluster = start(&dir, Options { counts: [(Role::Executor, 1)].into(), ..Options::default() });
+    // Pieces from several archives can overlap, and to lose one that is not needed is no damage.
+    let others = [node("archive-1"), node("archive-2")];
+    others.iter().for_each(|&id| cluster.kill(id).unwrap());
+    let mut broker = Broker::new(&cluster.manifest());
+    trade_and_store(&cluster, &mut broker);
+    others.iter().for_each(|&id| cluster.restart(id).unwrap());
+    cluster.wait_until_ready(&others).unwrap();
     let (pieces, intact) = (files(&dir, "backup/0/pieces"), statement(&cluster).unwrap());
     fs::remove_file(&pieces[2]).unwrap();
     let mut flipped = fs::read(&pieces[5]).unwrap();
