@@ -76,3 +76,8 @@ With one executor and a rule that makes the capacity 2,400 a second, 18,000 a se
 In the first second it was 0.88 of it over HTTP, and 0.5 over gRPC.
 
 Each broker's 256 MiB are its own, so five attackers took a gateway to 1.4 or 1.5 GiB with `empty-parts` and `empty-submissions`.
+
+## Help that comes sooner
+
+We took the longer median for the helpers' 2 ms, and tried 0.5 ms. On [a quiet machine](../benchmarks/results/front/against-0.2.txt) that took 0.4 to 0.9 ms off the median of `close` and nothing off `market`'s, for about 0.2 cores more.
+Version 0.2 was still 3 ms quicker on `close`. So that guess explains little, and the constant stays.
