@@ -125,6 +125,7 @@ If you read only a few, read these, in this order:
 
 - [Simulating the whole cluster](simulating-the-cluster.md)
 - [Faults on real processes](faults-on-real-processes.md)
+- [The independent check of version 0.3](an-honest-customer.md)
 - [The independent check of version 0.2](independent-check.md)
 - [Bugs that the tests found](bugs-found.md)
 - [Tests that fail rarely](tests-that-fail-rarely.md)

@@ -1,0 +1,62 @@
+# The independent check of version 0.3
+
+This is the record of every run, the failed ones too. [The promises](../docs/promises.md) says what holds now.
+
+## The problem
+
+[The last check](independent-check.md) played an attacker, and so never noticed that honest brokers were refused. Somebody who had written neither the product nor that check
+therefore wrote [an honest customer](../tests/honest-customer/README.md), from the documents alone. One `keelhaul replay` manages about half of the venue's rate, so the customer replays the log in segments, side by side, while the load runs.
+
+## On separate machines
+
+[The run](../benchmarks/results/independent-check/150f8d0-customer-machines.txt) was of `150f8d0`, built without link-time optimization. The venue had 21 virtual machines with 58 cores: 3 gateways, 5 sequencers, 2 resolvers, 8 executors, and 3 for the archives, ledgers, posters and referee.
+Three more ran the load, the follower and an S3 server, versitygw. TLS was on, and every setting was at its default. The load was 80,000 a second of `market` and 4,000 of the customer's own, over 3,000,000 accounts.
+
+| part | losses of power | partitions | pauses | kills | emptied disks | lossy links, slow disk |
+|---|---|---|---|---|---|---|
+| until 610 s, one machine at a time | 11 | 12 | 10 | 6 | 4 | |
+| from then on, overlapping, and on whole roles | 14 | 9 | 5 | 13 | 7 | 2 |
+
+Three further faults were aimed at the sequencers' leader, found none at that instant, and are not counted.
+
+**No answer was wrong.** All 7,397,276 acknowledgements and 1,634,802 reads matched a log of 78,424,923 transactions, and none of 796,174 refused or expired requests was in it. All 31 segments replayed to the ledger's roots.
+The audit covered the 5,211,602 transactions that had been published.
+
+**With one fault at a time, all 4,513,699 requests were acknowledged,** and no copy was refused as overloaded.
+
+**The run failed all the same, and was cut short.** It was meant to reach 100,000,000 transactions and 100 faults.
+
+1. At 891 s all three archives lost their disks. The brake refused everything for about 15 s, while they refilled from the store.
+2. The newest snapshot was 12,000,000 transactions old, where [about 5,000,000](../docs/settlement.md#starting-from-a-snapshot) are usual. Both resolvers, 14 s apart, went back to it in order to make the archives' blocks again.
+   So every request was `unavailable` from 927 s on. The next fault took the power from every node at 987 s, and the resolvers had caught up at 1,030 s.
+3. After that restart both posters said for 31 s that the base ledger holds transactions which the venue lacks, and advised `keelhaul recover`. That was untrue, and they went on by themselves.
+4. The customer sends a request in doubt again every second or two. Those piled up until the load's machine was saturated, and their ids grew older than 65 s. The venue settles such ids
+   slowly: about 4,000 transactions' worth a second, once the load's machine had cores to spare again. It refused the other copies as `overloaded`. From 1,030 s on, only about 4,000,000 transactions were added.
+5. We raised the load's limit on memory at 1,189 s, which did not help, and stopped new arrivals at 1,250 s so that the record could be judged. The last loss of power came after the load had ended.
+
+**45,964 requests were still in doubt after five minutes,** when the customer gives up. That breaks one of its claims, and nothing has been mended. The customer's own retries and saturation are part of the cause, and the run cannot say how large a part.
+
+[An earlier try](../benchmarks/results/independent-check/e945017-customer-machines.txt) at `e945017` had 7,680,069 transactions and 5 faults, and only four executors. It also failed: when the machine with two of them lost power, 133 requests were refused within 6 s.
+The wait for executors grew steadily meanwhile, so we take that for a true overload. All else was kept.
+
+## On one machine
+
+The machine was shared, and mostly had two or three times as much work as cores. [The last runs](../benchmarks/results/independent-check/150f8d0.txt) and [the earlier ones](../benchmarks/results/independent-check/before-150f8d0.txt) are kept.
+
+| check | program | outcome |
+|---|---|---|
+| black box, 20 scenarios | `150f8d0` | All was kept, in 28,077,660 transactions and 622 faults. The two long scenarios and the upgrade were not run. |
+| careless operator, 52 scenarios | `150f8d0`, `1e704a7` | All was kept, both times. |
+| customer, 15 faults, on 16 reserved cores | `150f8d0` | All was kept, and all 22 lies were found. |
+| simulation, 12,000 new seeds | `150f8d0` | **One failed.** |
+| simulation, 4,000 new seeds | `6d42649` | All passed. |
+| black box, 11 scenarios | `1e704a7` | **Three failed.** |
+| black box, the other 9 | `e945017` | All was kept. |
+| customer at 10,500 a second | `1e704a7` | **168 requests were refused** before any fault, while every stage was short of cores. On 16 reserved cores the same run kept all. |
+| customer at 84,000 a second, sharing 16 cores with the venue | `1e704a7` | **36 copies were refused** as overloaded, with no fault. Another gateway took each. |
+
+- **Seed 6001656** calls fresh ids `expired`, and still does. Full disks make two of three sequencers restart while all clocks are a month ahead, so the log's time moves by a month. That is [a documented limit](clocks-that-jump.md#what-is-left), which the simulation
+  means to avoid, but it overlooks a node that stops and starts within one step. The limit is harsh: afterwards no request with an id is taken until that time has come.
+- **`limits`** found that a call's stated length no longer counted against its broker's memory, which is mended. It also still expected the old limits on idle connections.
+- **`sites`** was wrong itself. Its poll for finality waited on a paused gateway, while its own record showed finality after 6 s. It now believes any status that was asked for within the same limit.
+- **`clients`** lost a ledger while that was paused, with no message. A paused process cannot end itself, but we did not find out what killed it.
