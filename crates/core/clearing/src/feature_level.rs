@@ -3,12 +3,13 @@
 //! The level is part of the state, and only `set_feature_level` raises it. So every node and every auditor changes
 //! its behaviour at the same transaction, and a program that does not know the new level can stop just there.
 
-use std::{fmt, io};
+use std::io;
 
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 /// Which behaviour is in force. docs/formats.md says what each level brings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display)]
 pub struct FeatureLevel(pub u16);
 
 impl FeatureLevel {
@@ -27,12 +28,6 @@ impl FeatureLevel {
 impl Default for FeatureLevel {
     fn default() -> Self {
         Self::FIRST
-    }
-}
-
-impl fmt::Display for FeatureLevel {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
     }
 }
 

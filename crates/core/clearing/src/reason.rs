@@ -1,18 +1,17 @@
 //! Why a rule did not let a movement through. It is shown to brokers, but is no part of a result on the base ledger.
 
-use std::fmt;
-
 use keelhaul_rules::{Failure, Trap};
 use serde::{Deserialize, Serialize};
 
 use crate::Status;
 
 /// What lies behind `rule_denied` or `rule_failed`. It is shown as the rule's number, or else in words.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
 pub enum Reason {
     /// The rule returned this negative number.
     Returned(i64),
     /// It asked for too high a charge.
+    #[display("it charged more than its `charge_max`")]
     OverChargeMax,
     /// It trapped, or passed a limit.
     Failed(Failure),
@@ -32,16 +31,6 @@ impl Reason {
         let worded = limits.into_iter().chain(traps.map(Failure::Trap)).map(Self::Failed);
         let number = text.parse().ok().map(Self::Returned);
         number.or_else(|| worded.chain([Self::OverChargeMax]).find(|reason| reason.to_string() == text))
-    }
-}
-
-impl fmt::Display for Reason {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Returned(number) => number.fmt(formatter),
-            Self::OverChargeMax => formatter.write_str("it charged more than its `charge_max`"),
-            Self::Failed(failure) => failure.fmt(formatter),
-        }
     }
 }
 

@@ -26,6 +26,13 @@ pub struct Listing {
     pub security: Option<Security>,
 }
 
+impl Listing {
+    /// Its `kind` in JSON.
+    pub fn kind(&self) -> &'static str {
+        self.security.map_or("cash", |security| if security.coupon.is_some() { "bond" } else { "fund" })
+    }
+}
+
 /// The terms of a fund or a bond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Security {

@@ -90,17 +90,12 @@ fn movement(movement: Movement) -> Moving {
     }
 }
 
-fn list_asset(asset: AssetId, Listing { symbol, security }: &Listing) -> rpc::ListAsset {
+fn list_asset(asset: AssetId, listing @ Listing { symbol, security }: &Listing) -> rpc::ListAsset {
     let coupon = security.and_then(|security| security.coupon);
-    let kind = match (security, coupon) {
-        (None, _) => "cash",
-        (Some(_), None) => "fund",
-        (Some(_), Some(_)) => "bond",
-    };
     rpc::ListAsset {
         asset: asset.0,
         symbol: symbol.0.to_string(),
-        kind: kind.to_owned(),
+        kind: listing.kind().to_owned(),
         cash: security.map(|it| it.cash.0),
         issuer: security.map(|it| it.issuer.0),
         price: security.map(|it| it.price.0),

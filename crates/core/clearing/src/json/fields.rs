@@ -3,121 +3,102 @@
 //! Only broken JSON stops the pass. Any other fault is kept as a value, so that the caller can name the
 //! field, and a request can say which of its transactions was at fault.
 
-use std::{borrow::Cow, fmt, marker::PhantomData};
+use std::{borrow::Cow, fmt};
 
-use serde::de::{
-    self, Deserialize, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor,
+use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use smallvec::SmallVec;
+
+use super::{
+    forms::{Form, digits},
+    operations::read_member,
 };
-use strum::{EnumString, VariantNames};
-
 use crate::{GROUP_MOVEMENTS_MAX, Malformed, Movement};
 
-/// Every field that any operation has.
-#[derive(Clone, Copy, EnumString, VariantNames)]
-#[strum(serialize_all = "snake_case")]
-#[rustfmt::skip]
-pub(super) enum Field {
-    Op, By, From, To, Asset, Amount, Keep, Buyer, Seller, Quantity, Price, Account, CashAmount, Units, Txs,
-    Broker, Allowed, First, Count, Class, Symbol, Kind, Cash, Issuer, BandBps, FeeBps, CouponBps, Frequency,
-    Maturity, Date, Frozen, Rule, Wasm, Param, CostMax, ChargeMax, Limit, Days, EndOfMonth, Dated, DayCount,
-    Level,
-}
-
-const NAMES: &[&str] = Field::VARIANTS;
-
-impl Field {
-    pub fn name(self) -> &'static str {
-        NAMES[self as usize]
-    }
-
-    #[cold]
-    pub fn fault(self, problem: impl fmt::Display) -> Malformed {
-        Malformed::new(self.name(), problem)
-    }
-}
-
+/// Every field that any operation has, by which a misspelt name is told from a misplaced one.
+const NAMES: &str =
+    "op by from to asset amount keep buyer seller quantity price account cash_amount units txs
+    broker allowed first count class symbol kind cash issuer band_bps fee_bps coupon_bps frequency maturity
+    date frozen rule wasm param cost_max charge_max limit days end_of_month dated day_count level";
 /// The most fields that an operation has: those of a bond's `list_asset`.
 const FIELDS_MAX: usize = 16;
 /// An error repeats no more than this of a name that the sender made up.
 const ECHO_CHARACTERS_MAX: usize = 40;
 
 /// A field's value.
-#[derive(Default)]
 pub(super) enum Value<'de> {
     Number(u64),
     Text(Cow<'de, str>),
     Flag(bool),
     Members(Vec<Result<Movement, Malformed>>),
     /// What no field takes: a null, an object, or a number that is not digits only.
-    #[default]
     Other,
 }
 
-/// The value of a string of digits.
-pub(crate) fn digits(text: &str) -> Option<u64> {
-    if text.starts_with('+') { None } else { text.parse().ok() }
-}
-
-/// The fields of one object.
-pub(super) struct Fields<'de> {
-    /// A bit for each field that is present and not yet taken.
-    present: u64,
-    /// Where in `values` each of those is.
-    places: [u8; NAMES.len()],
-    values: [Value<'de>; FIELDS_MAX],
-}
+/// The fields of one object that have not been taken yet. There are so few that a search is quicker than a map.
+pub(super) struct Fields<'de>(SmallVec<[(Cow<'de, str>, Value<'de>); 8]>);
 
 impl<'de> Fields<'de> {
-    fn insert(&mut self, field: Field, value: Value<'de>) -> Result<(), Malformed> {
-        if self.has(field) {
-            return Err(field.fault("is repeated"));
-        }
-        let place = self.present.count_ones() as usize;
-        *self.values.get_mut(place).ok_or_else(|| field.fault("is one more than any operation has"))? = value;
-        self.places[field as usize] = place as u8;
-        self.present |= 1 << field as u8;
-        Ok(())
-    }
-
-    pub fn has(&self, field: Field) -> bool {
-        self.present & (1 << field as u8) != 0
+    pub fn has(&self, name: &str) -> bool {
+        self.0.iter().any(|(known, _)| known == name)
     }
 
     #[inline]
-    pub fn take(&mut self, field: Field) -> Result<&mut Value<'de>, Malformed> {
-        if !self.has(field) {
-            return Err(field.fault("is missing"));
-        }
-        self.present &= !(1 << field as u8);
-        Ok(&mut self.values[usize::from(self.places[field as usize])])
+    pub fn take(&mut self, name: &str) -> Result<Value<'de>, Malformed> {
+        let place = self.0.iter().position(|(known, _)| known == name);
+        Ok(self.0.swap_remove(place.ok_or_else(|| Malformed::new(name, "is missing"))?).1)
     }
 
-    fn ensure_all_taken(&self) -> Result<(), Malformed> {
-        match NAMES.get(self.present.trailing_zeros() as usize) {
-            Some(name) => Err(Malformed::new(name, "does not belong to this operation")),
-            None => Ok(()),
-        }
+    #[inline]
+    pub fn get<T: Form>(&mut self, name: &str) -> Result<T, Malformed> {
+        T::take(name, self)
+    }
+
+    #[inline]
+    pub fn integer(&mut self, name: &str, max: u64) -> Result<u64, Malformed> {
+        let value = match self.take(name)? {
+            Value::Number(number) => Some(number),
+            Value::Text(text) => digits(&text),
+            _ => None,
+        };
+        let fault = || Malformed::new(name, format_args!("must be an integer of digits only, at most {max}"));
+        value.filter(|&value| value <= max).ok_or_else(fault)
+    }
+
+    pub fn text(&mut self, name: &str) -> Result<Cow<'de, str>, Malformed> {
+        let Value::Text(text) = self.take(name)? else {
+            return Err(Malformed::new(name, "must be a string"));
+        };
+        Ok(text)
+    }
+
+    /// The first fault, unless a name is unknown. That is the likelier cause of whatever else is wrong.
+    #[cold]
+    fn explain(&self, fault: Malformed) -> Malformed {
+        let unknown = self.0.iter().find(|(name, _)| NAMES.split_whitespace().all(|known| known != name));
+        unknown.map_or(fault, |(name, _)| Malformed::new(&echo(name), "is unknown"))
     }
 }
 
-/// What can be made of an object's fields.
-pub(super) trait FromFields: Sized {
+fn echo(name: &str) -> String {
+    name.escape_debug().take(ECHO_CHARACTERS_MAX).collect()
+}
+
+/// Reads an object, and gives what `make` makes of all its fields.
+pub(super) struct Object<T> {
     /// Whether a list among them is read as a group's members. Groups do not nest.
-    const HAS_MEMBERS: bool;
-
-    fn from_fields(fields: &mut Fields<'_>) -> Result<Self, Malformed>;
+    pub has_members: bool,
+    pub make: fn(&mut Fields<'_>) -> Result<T, Malformed>,
 }
 
-/// Reads any JSON value, and makes a `T` of it if it can.
-pub(super) fn object<'de, T: FromFields, D: Deserializer<'de>>(
-    json: D,
-) -> Result<Result<T, Malformed>, D::Error> {
-    json.deserialize_any(ObjectVisitor(PhantomData))
+impl<'de, T> DeserializeSeed<'de> for Object<T> {
+    type Value = Result<T, Malformed>;
+
+    fn deserialize<D: Deserializer<'de>>(self, json: D) -> Result<Self::Value, D::Error> {
+        json.deserialize_any(self)
+    }
 }
 
-struct ObjectVisitor<T>(PhantomData<T>);
-
-impl<'de, T: FromFields> Visitor<'de> for ObjectVisitor<T> {
+impl<'de, T> Visitor<'de> for Object<T> {
     type Value = Result<T, Malformed>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -125,57 +106,27 @@ impl<'de, T: FromFields> Visitor<'de> for ObjectVisitor<T> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let mut fields = Fields { present: 0, places: [0; NAMES.len()], values: Default::default() };
-        while let Some(Key(key)) = map.next_key()? {
-            let seed = ValueVisitor { has_members: T::HAS_MEMBERS };
-            let inserted = match key {
-                Ok(field) => {
-                    let name_it =
-                        |error| de::Error::custom(format_args!("in field `{}`: {error}", field.name()));
-                    fields.insert(field, map.next_value_seed(seed).map_err(name_it)?)
-                }
-                Err(name) => map.next_value().map(|IgnoredAny| Err(Malformed::new(&name, "is unknown")))?,
-            };
-            if let Err(fault) = inserted {
-                return IgnoredAny.visit_map(map).map(|_| Err(fault));
+        let (mut fields, seed) = (Fields(SmallVec::new()), ValueVisitor { has_members: self.has_members });
+        while let Some(Value::Text(name)) = map.next_key_seed(seed)? {
+            let name_it = |error| de::Error::custom(format_args!("in field `{}`: {error}", echo(&name)));
+            let (value, is_repeated) = (map.next_value_seed(seed).map_err(name_it)?, fields.has(&name));
+            if is_repeated || fields.0.len() == FIELDS_MAX {
+                let problem = if is_repeated { "is repeated" } else { "is one more than any operation has" };
+                return IgnoredAny
+                    .visit_map(map)
+                    .map(|_| Err(fields.explain(Malformed::new(&echo(&name), problem))));
             }
+            fields.0.push((name, value));
         }
-        Ok(T::from_fields(&mut fields).and_then(|made| fields.ensure_all_taken().map(|()| made)))
+        let made = (self.make)(&mut fields).and_then(|made| match fields.0.first() {
+            Some((name, _)) => Err(Malformed::new(name, "does not belong to this operation")),
+            None => Ok(made),
+        });
+        Ok(made.map_err(|fault| fields.explain(fault)))
     }
 }
 
-/// A known field, or the start of an unknown name.
-struct Key(Result<Field, Box<str>>);
-
-impl<'de> Deserialize<'de> for Key {
-    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
-        json.deserialize_identifier(KeyVisitor)
-    }
-}
-
-struct KeyVisitor;
-
-impl Visitor<'_> for KeyVisitor {
-    type Value = Key;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a field's name")
-    }
-
-    #[inline]
-    fn visit_str<E>(self, name: &str) -> Result<Key, E> {
-        Ok(Key(name.parse().map_err(|_| name.escape_debug().take(ECHO_CHARACTERS_MAX).collect())))
-    }
-}
-
-struct Member(Result<Movement, Malformed>);
-
-impl<'de> Deserialize<'de> for Member {
-    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
-        object(json).map(Self)
-    }
-}
-
+#[derive(Clone, Copy)]
 struct ValueVisitor {
     has_members: bool,
 }
@@ -216,7 +167,8 @@ impl<'de> Visitor<'de> for ValueVisitor {
         // One member too many is enough to refuse the group.
         let mut members = Vec::new();
         while self.has_members && members.len() <= GROUP_MOVEMENTS_MAX {
-            let Some(Member(member)) = list.next_element()? else { return Ok(Value::Members(members)) };
+            let member = list.next_element_seed(Object { has_members: false, make: read_member })?;
+            let Some(member) = member else { return Ok(Value::Members(members)) };
             members.push(member);
         }
         IgnoredAny.visit_seq(list).map(|_| Value::Members(members))

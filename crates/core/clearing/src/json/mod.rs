@@ -1,12 +1,65 @@
 //! Transactions as JSON.
 //!
 //! `op` may come last, so reading has two steps: `fields` collects an object's values without knowing
-//! what they are for, and `read` takes out those that the operation has. Any left over are an error.
+//! what they are for, and `operations` takes out those that the operation has. Any left over are an error.
+//! Writing goes by the same table, and spells out every optional field that has a value.
 
 mod fields;
-mod read;
-mod write;
+mod forms;
+mod operations;
 
-pub(crate) use fields::digits;
-pub use read::{Draft, parse};
-pub use write::{write, write_quoted};
+pub(crate) use forms::digits;
+use serde::{Deserialize, Deserializer};
+
+use self::forms::Writer;
+use crate::{BrokerId, Malformed, Operation, Transaction};
+
+/// The first integer that a reader which takes every number as a double may confuse with another.
+const INEXACT_IN_DOUBLES: u64 = 1 << 53;
+
+/// Appends one JSON object. Amounts and prices are numbers, unless a double could not hold them.
+pub fn write(transaction: &Transaction, out: &mut Vec<u8>) {
+    operations::write(transaction, &mut Writer { out, quoted_from: INEXACT_IN_DOUBLES });
+}
+
+/// As [`write()`], but amounts and prices are always strings, as in the API's answers.
+pub fn write_quoted(transaction: &Transaction, out: &mut Vec<u8>) {
+    operations::write(transaction, &mut Writer { out, quoted_from: 0 });
+}
+
+/// Reads and checks one transaction. It may leave out `by` if there is a default.
+pub fn parse(json: &[u8], default_by: Option<BrokerId>) -> Result<Transaction, Malformed> {
+    let unreadable = |problem| Malformed { field: None, problem };
+    // Checking the whole text once is quicker than checking each string in it.
+    let text = str::from_utf8(json).map_err(|error| unreadable(format!("not UTF-8: {error}")))?;
+    let draft: Draft = serde_json::from_str(text).map_err(|error| {
+        unreadable(format!("not a JSON object: {error}").replace(" at line 1 column ", " at column "))
+    })?;
+    draft.finish(default_by)
+}
+
+/// A transaction inside a larger JSON text, such as a request's `txs`, read in the same pass as the rest.
+#[derive(Debug)]
+pub struct Draft(Result<(Operation, Option<BrokerId>), Malformed>);
+
+impl Draft {
+    /// The checked transaction, or what [`parse`] would have refused it for.
+    pub fn finish(self, default_by: Option<BrokerId>) -> Result<Transaction, Malformed> {
+        let transaction = self.unchecked(default_by)?;
+        transaction.check().map(|()| transaction)
+    }
+
+    /// As [`Self::finish`], but the caller must see to [`Transaction::check`], which a module can make slow.
+    #[inline]
+    pub fn unchecked(self, default_by: Option<BrokerId>) -> Result<Transaction, Malformed> {
+        let (operation, by) = self.0?;
+        let by = by.or(default_by).ok_or_else(|| Malformed::new("by", "is missing"))?;
+        Ok(Transaction { by, operation })
+    }
+}
+
+impl<'de> Deserialize<'de> for Draft {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        json.deserialize_any(fields::Object { has_members: true, make: operations::read }).map(Self)
+    }
+}
