@@ -31,13 +31,7 @@ pub struct ClusterArgs {
 pub struct Freshness {
     /// Accept any state from this transaction on, which needs no majority [default: all that was acknowledged]
     #[arg(long, value_name = "SEQ")]
-    min_seq: Option<u64>,
-}
-
-impl Freshness {
-    pub fn min_seq(&self) -> Option<Seq> {
-        self.min_seq.map(Seq)
-    }
+    pub min_seq: Option<Seq>,
 }
 
 impl ClusterArgs {

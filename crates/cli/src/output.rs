@@ -112,10 +112,3 @@ impl<'a> Output<'a> {
         written.with_context(|| format!("cannot write {}", self.path.display()))
     }
 }
-
-/// Replaces a file with these bytes, all at once or not at all.
-pub fn replace_file(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
-    let mut output = Output::replace(path)?;
-    output.write_all([contents], Write::write_all)?;
-    output.finish()
-}

@@ -9,7 +9,7 @@ use crate::cluster::{ClusterArgs, Freshness};
 pub struct Args {
     /// The accounts
     #[arg(required = true)]
-    accounts: Vec<u32>,
+    accounts: Vec<AccountId>,
     /// Print the answer of `POST /v1/query`
     #[arg(long)]
     json: bool,
@@ -20,9 +20,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let accounts: Vec<_> = args.accounts.into_iter().map(AccountId).collect();
     args.cluster.run(async |client, _| {
-        let reply = client.query_at(&accounts, args.freshness.min_seq()).await?;
+        let reply = client.query_at(&args.accounts, args.freshness.min_seq).await?;
         if args.json {
             say!("{}", serde_json::to_string_pretty(&reply)?);
             return Ok(());

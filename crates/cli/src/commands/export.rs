@@ -44,7 +44,7 @@ enum What {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |client, status| {
         // Not from the status, which is old on the small side of a partition.
-        let mut last = Seq(client.query_at(&[], args.freshness.min_seq()).await?.seq);
+        let mut last = Seq(client.query_at(&[], args.freshness.min_seq).await?.seq);
         let mut output = Output::replace(&args.out)?;
         if args.what == What::Balances {
             let balances;

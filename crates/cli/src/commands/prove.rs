@@ -1,18 +1,19 @@
 //! `keelhaul prove`.
 
 use std::{
+    io::Write,
     path::PathBuf,
     time::{Duration, Instant},
 };
 
 use keelhaul_audit::{Audit, LedgerSource};
 use keelhaul_clearing::{AccountId, AssetId};
-use keelhaul_client::{Client, Options, rpc::ProofReply};
+use keelhaul_client::{Client, Options};
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::settlement::BatchNumber;
 
 use super::verify::Claim;
-use crate::{ledger::LedgerArgs, output::replace_file};
+use crate::{ledger::LedgerArgs, output::Output};
 
 /// Several times the 2 s in which a batch is sealed and gets its state root.
 const ROOT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -25,10 +26,10 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 pub struct Args {
     /// The account
     #[arg(long)]
-    account: u32,
+    account: AccountId,
     /// The asset
     #[arg(long)]
-    asset: u32,
+    asset: AssetId,
     /// Prove the balance after this final batch, by executing the chain up to it; it needs no key and no cluster
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     batch: Option<u64>,
@@ -50,53 +51,36 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut ledger = args.ledger.client()?;
-    let claim = match args.batch {
-        Some(batch) => past_claim(&args, BatchNumber(batch), &mut ledger)?,
-        None => latest_claim(&args)?,
+    let (batch, amount, proof) = match args.batch {
+        Some(batch) => past_proof(&args, BatchNumber(batch), &mut ledger)?,
+        None => tokio::runtime::Runtime::new()?.block_on(latest_proof(&args))?,
     };
+    let claim = Claim { account: args.account, asset: args.asset, amount: amount.to_string(), batch, proof };
     claim.check(&mut ledger, args.until_final)?;
     if let Some(path) = args.out {
-        let text = serde_json::to_string_pretty(&claim)? + "\n";
-        replace_file(&path, text.as_bytes())?;
+        let mut output = Output::replace(&path)?;
+        output.write_all([serde_json::to_string_pretty(&claim)?], |out, text| writeln!(out, "{text}"))?;
+        output.finish()?;
     }
     Ok(())
 }
 
-fn past_claim(args: &Args, batch: BatchNumber, ledger: &mut dyn LedgerSource) -> anyhow::Result<Claim> {
-    let (account, asset) = (AccountId(args.account), AssetId(args.asset));
+/// A batch, the balance after it, and the proof of that in hex.
+type Proven = (BatchNumber, u64, String);
+
+fn past_proof(args: &Args, batch: BatchNumber, ledger: &mut dyn LedgerSource) -> anyhow::Result<Proven> {
     let mut audit = match &args.snapshot {
         Some(url) => Audit::start_near(ledger, &*args.ledger.snapshots(url)?, Some(batch))?,
         None => Audit::start(ledger)?,
     };
-    let (amount, proof) = audit.prove_at(batch, account, asset)?;
-    Ok(Claim {
-        account,
-        asset,
-        amount: amount.to_string(),
-        batch,
-        proof: hex::encode(postcard::to_stdvec(&proof)?),
-    })
-}
-
-fn latest_claim(args: &Args) -> anyhow::Result<Claim> {
-    let (account, asset) = (AccountId(args.account), AssetId(args.asset));
-    let mut options = Options::of(&Manifest::read(&args.ledger.cluster)?);
-    options.key = args.key.clone().unwrap_or(options.key);
-    let fetch = async { latest_proof(&Client::new(options)?, account, asset).await };
-    let reply = tokio::runtime::Runtime::new()?.block_on(fetch)?;
-    remark!("Waiting for batch {} on the base ledger.", reply.batch);
-    // The gateway's header is not used. The root comes from the ledger.
-    Ok(Claim {
-        account,
-        asset,
-        amount: reply.amount.to_string(),
-        batch: BatchNumber(reply.batch),
-        proof: reply.proof,
-    })
+    let (amount, proof) = audit.prove_at(batch, args.account, args.asset)?;
+    Ok((batch, amount.0, hex::encode(postcard::to_stdvec(&proof)?)))
 }
 
 /// A proof is of the newest batch that has a root, and the caller's last transaction may not be in that yet.
-async fn latest_proof(client: &Client, account: AccountId, asset: AssetId) -> anyhow::Result<ProofReply> {
+async fn latest_proof(args: &Args) -> anyhow::Result<Proven> {
+    let options = Options::of(&Manifest::read(&args.ledger.cluster)?);
+    let client = Client::new(Options { key: args.key.clone().unwrap_or(options.key), ..options })?;
     let deadline = Instant::now() + ROOT_TIMEOUT;
     let mut status = client.status().await?;
     let executed = status.executed;
@@ -110,9 +94,11 @@ async fn latest_proof(client: &Client, account: AccountId, asset: AssetId) -> an
     }
     // Another gateway may answer this, from an archive that is a moment behind.
     loop {
-        let reply = client.proof(account, asset).await?;
+        let reply = client.proof(args.account, args.asset).await?;
         if reply.header.as_ref().is_some_and(|batch| batch.last >= executed) || Instant::now() > deadline {
-            return Ok(reply);
+            remark!("Waiting for batch {} on the base ledger.", reply.batch);
+            // The gateway's header is not used. The root comes from the ledger.
+            return Ok((BatchNumber(reply.batch), reply.amount, reply.proof));
         }
         tokio::time::sleep(POLL_PERIOD).await;
     }

@@ -18,15 +18,15 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum What {
     /// A transaction, by its sequence number, with its stage and batch
-    Transaction { seq: u64 },
+    Transaction { seq: Seq },
     /// A transaction, by its number in one of your streams
     Reference { stream: String, number: u64 },
     /// The transactions of one of your requests, by its id
     Request { id: RequestId },
     /// An account, with its authorities and its balances
-    Account { account: u32 },
+    Account { account: AccountId },
     /// An asset's terms, mark, supply and rule
-    Asset { asset: u32 },
+    Asset { asset: AssetId },
     /// Every asset
     Assets,
 }
@@ -34,13 +34,13 @@ enum What {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |client, _| {
         let text = match args.what {
-            What::Transaction { seq } => to_string_pretty(&client.transaction(Seq(seq)).await?),
+            What::Transaction { seq } => to_string_pretty(&client.transaction(seq).await?),
             What::Reference { stream, number } => {
                 to_string_pretty(&client.stream_entry(&stream, number).await?)
             }
             What::Request { id } => to_string_pretty(&client.request_entries(id).await?),
-            What::Account { account } => to_string_pretty(&client.account(AccountId(account)).await?),
-            What::Asset { asset } => to_string_pretty(&client.asset(AssetId(asset)).await?),
+            What::Account { account } => to_string_pretty(&client.account(account).await?),
+            What::Asset { asset } => to_string_pretty(&client.asset(asset).await?),
             What::Assets => to_string_pretty(&client.assets().await?),
         };
         say!("{}", text?);

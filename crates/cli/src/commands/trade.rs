@@ -9,29 +9,23 @@ use crate::cluster::ClusterArgs;
 pub struct Args {
     /// The account that pays cash
     #[arg(long)]
-    buyer: u32,
+    buyer: AccountId,
     /// The account that delivers
     #[arg(long)]
-    seller: u32,
+    seller: AccountId,
     /// The bond or fund
     #[arg(long)]
-    asset: u32,
+    asset: AssetId,
     /// How many units
     #[arg(long)]
-    quantity: u64,
+    quantity: Amount,
     /// Cash units for 1,000,000 units of the asset
     #[arg(long)]
-    price: u64,
+    price: Price,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    args.cluster.submit_one(Movement::Trade {
-        buyer: AccountId(args.buyer),
-        seller: AccountId(args.seller),
-        asset: AssetId(args.asset),
-        quantity: Amount(args.quantity),
-        price: Price(args.price),
-    })
+pub fn run(Args { buyer, seller, asset, quantity, price, cluster }: Args) -> anyhow::Result<()> {
+    cluster.submit_one(Movement::Trade { buyer, seller, asset, quantity, price })
 }

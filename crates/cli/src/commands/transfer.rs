@@ -9,26 +9,20 @@ use crate::cluster::ClusterArgs;
 pub struct Args {
     /// The account that pays
     #[arg(long)]
-    from: u32,
+    from: AccountId,
     /// The account that is paid
     #[arg(long)]
-    to: u32,
+    to: AccountId,
     /// What is moved
     #[arg(long)]
-    asset: u32,
+    asset: AssetId,
     /// How much, in the asset's smallest unit
     #[arg(long)]
-    amount: u64,
+    amount: Amount,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    let (from, to) = (AccountId(args.from), AccountId(args.to));
-    args.cluster.submit_one(Movement::Transfer {
-        from,
-        to,
-        asset: AssetId(args.asset),
-        amount: Amount(args.amount),
-    })
+pub fn run(Args { from, to, asset, amount, cluster }: Args) -> anyhow::Result<()> {
+    cluster.submit_one(Movement::Transfer { from, to, asset, amount })
 }

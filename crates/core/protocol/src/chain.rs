@@ -9,12 +9,16 @@
 
 use std::fmt;
 
+use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
 use crate::{Fatal, Hash, log::LogIndex, text};
 
 /// Names the whole log up to some entry. Before the first entry it is all zeros.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Enough of it is shown to tell two histories apart.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize, derive_more::Debug, Display)]
+#[debug("{self}")]
+#[display("{}", hex::encode(&_0[..8]))]
 #[serde(transparent)]
 pub struct ChainHash(#[serde(with = "text::hash")] pub Hash);
 
@@ -22,19 +26,6 @@ impl ChainHash {
     /// Fails unless another account of the log up to `index` has this hash too.
     pub fn ensure_same(self, other: Self, index: LogIndex) -> Result<(), Fork> {
         if self == other { Ok(()) } else { Err(Fork { index, ours: self, theirs: other }) }
-    }
-}
-
-/// Shows enough of it to tell two histories apart.
-impl fmt::Display for ChainHash {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&hex::encode(&self.0[..8]))
-    }
-}
-
-impl fmt::Debug for ChainHash {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
     }
 }
 

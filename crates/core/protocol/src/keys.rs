@@ -4,13 +4,10 @@
 //! the key, and which goes with each request into the log. The second is its id, and is all that any configuration
 //! holds. So whoever steals a gateway's files can make no proof, and whoever reads a sequencer's log learns no key.
 
-use std::{
-    collections::BTreeMap,
-    fmt,
-    sync::{Arc, Mutex},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use keelhaul_clearing::BrokerId;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{Hash, Timestamp, settlement::BatchNumber};
@@ -18,9 +15,9 @@ use crate::{Hash, Timestamp, settlement::BatchNumber};
 /// Each key in force, by its id.
 pub type Keyring = BTreeMap<Hash, KeyGrant>;
 
-/// Shows that a request came with an API key.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyProof(Hash);
+/// Shows that a request came with an API key. It is a secret, and must not reach a node's log.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, derive_more::Debug)]
+pub struct KeyProof(#[debug(skip)] Hash);
 
 impl KeyProof {
     /// Keys are long and random, so a fast hash is enough.
@@ -31,13 +28,6 @@ impl KeyProof {
     /// The id of its key.
     pub fn key_id(&self) -> Hash {
         blake3::hash(&self.0).into()
-    }
-}
-
-/// It is a secret, and must not reach a node's log.
-impl fmt::Debug for KeyProof {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("KeyProof")
     }
 }
 
@@ -104,21 +94,17 @@ impl From<HaltKey> for HaltKeys {
 impl HaltKeys {
     /// From now on `key` signs, and both are accepted.
     pub fn replace(&self, key: HaltKey, other: Option<HaltKey>) {
-        *self.0.lock().expect("nothing panics while it holds the keys") = (key, other);
+        *self.0.lock() = (key, other);
     }
 
     /// Makes the order to halt because of this batch.
     pub fn sign(&self, batch: BatchNumber) -> HaltOrder {
-        self.get().0.sign(batch)
+        self.0.lock().0.sign(batch)
     }
 
     /// Whether the order was made with either key. The comparison takes constant time.
     pub fn has_signed(&self, order: &HaltOrder) -> bool {
-        let (key, other) = self.get();
+        let (key, other) = *self.0.lock();
         other.into_iter().chain([key]).any(|key| key.signature(order.batch) == order.signature)
-    }
-
-    fn get(&self) -> (HaltKey, Option<HaltKey>) {
-        *self.0.lock().expect("nothing panics while it holds the keys")
     }
 }

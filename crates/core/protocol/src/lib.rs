@@ -38,9 +38,10 @@ pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
 pub type Hash = [u8; 32];
 
 /// Everything that one node can say to another, grouped by conversation.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, derive_more::From)]
 pub enum Message {
     /// Between the replicas of one log. Only the consensus crate looks inside.
+    #[from(skip)]
     Consensus(bytes::Bytes),
     /// To or from a sequencer.
     Log(log::LogMessage),
@@ -61,8 +62,10 @@ pub enum Message {
     /// From a sequencer or an archive to gateways, ten times a second while its disk is nearly full.
     Room(Room),
     /// Between gateways, ten times a second: the number of changes to the keys that the sender knows of.
+    #[from(skip)]
     KeysVersion(u64),
     /// To the sequencers, from a node that has found that a recovery gave the store to this later generation.
+    #[from(skip)]
     Superseded(u32),
 }
 
@@ -76,21 +79,3 @@ pub enum Room {
     /// Less than half of it.
     Spent,
 }
-
-macro_rules! conversations {
-    ($($variant:ident($inner:ty)),*) => {$(
-        impl From<$inner> for Message {
-            fn from(message: $inner) -> Self {
-                Self::$variant(message)
-            }
-        }
-    )*};
-}
-
-conversations!(
-    Log(log::LogMessage),
-    Results(results::ResultMessage),
-    Speculation(speculation::SpeculationMessage),
-    Archive(archive::ArchiveMessage),
-    Ledger(ledger::LedgerMessage)
-);

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use derive_more::Display;
 use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use serde::{Deserialize, Serialize};
 
@@ -198,23 +199,43 @@ pub struct Outage {
     pub waiting_for: Vec<NodeId>,
 }
 
+const RECOVER: &str = "stop the venue, and run `keelhaul recover`";
+
 /// What a replica lacks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display)]
 #[expect(missing_docs, reason = "`theirs` is how far the witness has come, and the rest describes the log")]
 pub enum OutageKind {
     /// It has started, and must learn from a leader, or else from every peer, what it may have forgotten.
+    #[display("has not caught up with its peers since it started")]
     Recovering,
     /// It is in touch with no leader.
+    #[display("is in touch with no leader")]
     NoLeader,
     /// So many disks are empty that the whole ones are no majority.
+    #[display(
+        "finds too many empty disks for a majority: if the venue is new, run `keelhaul bootstrap`; if not, {RECOVER}"
+    )]
     EmptyDisks,
     /// The log is starting cold, and has yet to hear how far the archives and the store have come.
+    #[display("must hear how far the archives and the store have come before the log starts")]
     Unwitnessed,
     /// The log is starting cold, and ends before what was made from it.
+    #[display(
+        "has a log that ends at entry {}, but {witness} holds entry {} and transaction {}: {RECOVER}",
+        last.0, theirs.index.0, theirs.seq
+    )]
     Shorter { witness: Witness, theirs: Position, last: LogIndex },
     /// The log is starting cold, and is not the one that a witness was made from.
+    #[display(
+        "has another history than {witness}, with the hash {ours} and not {} up to entry {}: {RECOVER}",
+        theirs.hash, theirs.index.0
+    )]
     Forked { witness: Witness, theirs: Position, ours: ChainHash },
     /// It has started, and a peer's log is of another history: the two differ at this entry, if not before.
+    #[display(
+        "has another history than {peer}, as entry {} shows: move away the folder of whichever is not the true one",
+        index.0
+    )]
     Estranged { peer: NodeId, index: LogIndex },
 }
 
@@ -232,55 +253,18 @@ impl OutageKind {
 }
 
 /// Something that was made from the log, and so shows what the log must hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
 pub enum Witness {
     /// The object store, as an archive has read it.
+    #[display("the store")]
     Store,
     /// An archive, a resolver or an executor.
     Node(NodeId),
 }
 
-impl fmt::Display for Witness {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Store => formatter.write_str("the store"),
-            Self::Node(id) => id.fmt(formatter),
-        }
-    }
-}
-
 impl fmt::Display for Outage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const RECOVER: &str = "stop the venue, and run `keelhaul recover`";
-        match self.kind {
-            OutageKind::Recovering => write!(formatter, "has not caught up with its peers since it started"),
-            OutageKind::NoLeader => write!(formatter, "is in touch with no leader"),
-            OutageKind::EmptyDisks => write!(
-                formatter,
-                "finds too many empty disks for a majority: if the venue is new, run `keelhaul bootstrap`; if not, {RECOVER}"
-            ),
-            OutageKind::Unwitnessed => {
-                write!(
-                    formatter,
-                    "must hear how far the archives and the store have come before the log starts"
-                )
-            }
-            OutageKind::Shorter { witness, theirs, last } => write!(
-                formatter,
-                "has a log that ends at entry {}, but {witness} holds entry {} and transaction {}: {RECOVER}",
-                last.0, theirs.index.0, theirs.seq
-            ),
-            OutageKind::Forked { witness, theirs, ours } => write!(
-                formatter,
-                "has another history than {witness}, with the hash {ours} and not {} up to entry {}: {RECOVER}",
-                theirs.hash, theirs.index.0
-            ),
-            OutageKind::Estranged { peer, index } => write!(
-                formatter,
-                "has another history than {peer}, as entry {} shows: move away the folder of whichever is not the true one",
-                index.0
-            ),
-        }?;
+        self.kind.fmt(formatter)?;
         if !self.waiting_for.is_empty() {
             let names: Vec<String> = self.waiting_for.iter().map(NodeId::to_string).collect();
             write!(formatter, ", and waits for {}", names.join(", "))?;

@@ -1,6 +1,6 @@
 //! The id that makes a request safe to send again.
 
-use std::{fmt, ops::RangeInclusive, str::FromStr, time::Duration};
+use std::{ops::RangeInclusive, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use uuid::{Builder, Uuid, Variant, fmt::Hyphenated};
@@ -8,7 +8,21 @@ use uuid::{Builder, Uuid, Variant, fmt::Hyphenated};
 use crate::api::{Code, Failure};
 
 /// A broker's name for one request: a UUID of version 7, which begins with the time at which it was made.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    derive_more::Debug,
+    derive_more::Display,
+)]
+#[debug("{self}")]
+#[display("{}", Uuid::from_bytes(*_0).hyphenated())]
 pub struct RequestId(pub [u8; 16]);
 
 impl RequestId {
@@ -43,18 +57,6 @@ impl FromStr for RequestId {
         uuid.filter(|uuid| uuid.get_version_num() == 7 && uuid.get_variant() == Variant::RFC4122)
             .map(|uuid| Self(uuid.into_bytes()))
             .ok_or_else(|| Code::Malformed.because("an `id` must be a UUID of version 7, with its hyphens"))
-    }
-}
-
-impl fmt::Display for RequestId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        Uuid::from_bytes(self.0).hyphenated().fmt(formatter)
-    }
-}
-
-impl fmt::Debug for RequestId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
     }
 }
 

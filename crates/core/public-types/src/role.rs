@@ -6,7 +6,18 @@ use serde::{Deserialize, Serialize};
 
 /// A job that a process does.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, strum::Display,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::VariantArray,
 )]
 #[serde(rename_all = "lowercase")]
 #[strum(serialize_all = "lowercase")]
@@ -31,16 +42,7 @@ pub enum Role {
 
 impl Role {
     /// Every role, in the order that a transaction meets them.
-    pub const ALL: [Self; 8] = [
-        Self::Gateway,
-        Self::Sequencer,
-        Self::Resolver,
-        Self::Executor,
-        Self::Archive,
-        Self::Poster,
-        Self::Ledger,
-        Self::Referee,
-    ];
+    pub const ALL: [Self; 8] = *<Self as strum::VariantArray>::VARIANTS.as_array().unwrap();
 }
 
 impl FromStr for Role {

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Defect, InvalidBatch};
 
 /// All of a reader but its codec. Taken at the start of a segment, it is enough to read on from there.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReaderState {
     /// The last entry taken.
     pub link: EntryRef,
@@ -61,7 +61,7 @@ pub(crate) struct WarmUp {
     pub transactions: u64,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Reader {
     pub state: ReaderState,
     /// The state at the start of the current segment.
@@ -75,18 +75,7 @@ pub(crate) struct Reader {
 
 impl ReaderState {
     pub fn genesis() -> Self {
-        Self {
-            link: EntryRef::default(),
-            bytes: 0,
-            claimed: None,
-            watermarks: Watermarks::default(),
-            root: keelhaul_state::genesis_root(),
-            headers: VecDeque::new(),
-            unread: Bytes::new(),
-            read: Cursor::default(),
-            segment: None,
-            invalid: None,
-        }
+        Self { root: keelhaul_state::genesis_root(), ..Self::default() }
     }
 
     /// Makes this the header that the next one must follow.
@@ -139,14 +128,7 @@ impl ReaderState {
 
 impl Reader {
     pub fn new(state: ReaderState, warm_up: WarmUp) -> Self {
-        Self {
-            segment_start: state.clone(),
-            state,
-            warm_up,
-            decoder: None,
-            decoded: 0,
-            hasher: blake3::Hasher::new(),
-        }
+        Self { segment_start: state.clone(), state, warm_up, ..Self::default() }
     }
 
     pub fn genesis() -> Self {

@@ -6,10 +6,12 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::Arc,
     thread,
     time::Duration,
 };
+
+use parking_lot::Mutex;
 
 use crate::{Disk, Space};
 
@@ -37,10 +39,6 @@ struct Folder {
 }
 
 impl Folder {
-    fn names_changed(&self) -> MutexGuard<'_, bool> {
-        self.names_changed.lock().expect("nothing panics while it holds the folder")
-    }
-
     fn open(&self, name: &str, create: bool) -> io::Result<File> {
         let path = self.path.join(name);
         let open = |create| {
@@ -49,7 +47,7 @@ impl Folder {
         match open(false) {
             Err(error) if create && error.kind() == io::ErrorKind::NotFound => {
                 // The lock is held until the name exists, so that no sync comes between the two.
-                let mut names_changed = self.names_changed();
+                let mut names_changed = self.names_changed.lock();
                 *names_changed = true;
                 open(true)
             }
@@ -58,7 +56,7 @@ impl Folder {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        let mut names_changed = self.names_changed();
+        let mut names_changed = self.names_changed.lock();
         if *names_changed {
             self.file.sync_all()?;
             *names_changed = false;
@@ -179,7 +177,7 @@ impl Disk for FileDisk {
         };
         let file = self.open.remove(name);
         fs::remove_file(self.folder.path.join(name))?;
-        *self.folder.names_changed() = true;
+        *self.folder.names_changed.lock() = true;
         // The kernel frees a file's blocks at its last close, which for a large file is slow.
         thread::Builder::new().spawn(move || drop(file)).map(drop)
     }

@@ -3,11 +3,9 @@
 //! Opening a log tidies it. Through an overlay, the log of a stopped node can be read by the code that wrote it,
 //! while its folder stays exactly as it was.
 
-use std::{
-    collections::BTreeSet,
-    io,
-    sync::{Arc, Mutex, MutexGuard},
-};
+use std::{collections::BTreeSet, io, sync::Arc};
+
+use parking_lot::Mutex;
 
 use crate::{Disk, SimulatedDisk};
 
@@ -44,15 +42,11 @@ impl OverlayDisk {
     pub fn new(lower: Box<dyn Disk>) -> Self {
         Self(Arc::new(Mutex::new(Layers { lower, upper: SimulatedDisk::new(), changed: BTreeSet::new() })))
     }
-
-    fn layers(&self) -> MutexGuard<'_, Layers> {
-        self.0.lock().expect("nothing panics while it holds the layers")
-    }
 }
 
 impl Disk for OverlayDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        let layers = self.layers();
+        let layers = self.0.lock();
         let mut names = layers.lower.list()?;
         names.retain(|name| !layers.changed.contains(name));
         names.extend(layers.upper.list()?);
@@ -61,19 +55,19 @@ impl Disk for OverlayDisk {
     }
 
     fn length(&mut self, name: &str) -> io::Result<u64> {
-        self.layers().for_reading(name).length(name)
+        self.0.lock().for_reading(name).length(name)
     }
 
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        self.layers().for_reading(name).read(name, offset, length)
+        self.0.lock().for_reading(name).read(name, offset, length)
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.layers().for_changing(name)?.write(name, offset, bytes)
+        self.0.lock().for_changing(name)?.write(name, offset, bytes)
     }
 
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
-        self.layers().for_changing(name)?.truncate(name, length)
+        self.0.lock().for_changing(name)?.truncate(name, length)
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
@@ -81,14 +75,14 @@ impl Disk for OverlayDisk {
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
-        let mut layers = self.layers();
+        let mut layers = self.0.lock();
         layers.for_changing(from)?.rename(from, to)?;
         layers.changed.insert(to.to_owned());
         Ok(())
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
-        let mut layers = self.layers();
+        let mut layers = self.0.lock();
         layers.changed.insert(name.to_owned());
         layers.upper.remove(name)
     }

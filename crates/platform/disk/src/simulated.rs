@@ -1,11 +1,8 @@
 //! A [`Disk`] in memory that fails in the ways real ones do.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    sync::{Arc, Mutex, MutexGuard},
-};
+use std::{collections::BTreeMap, io, sync::Arc};
 
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -114,7 +111,7 @@ impl SimulatedDisk {
     /// Drops, tears or keeps each unsynced write, as the seed decides.
     pub fn lose_power(&self, seed: u64) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let files = &mut self.device().files;
+        let files = &mut self.0.lock().files;
         *files = std::mem::take(files)
             .into_iter()
             .filter_map(|(name, file)| Some((name, file.after_power_loss(&mut rng)?)))
@@ -123,17 +120,17 @@ impl SimulatedDisk {
 
     /// Deletes everything.
     pub fn wipe(&self) {
-        self.device().files.clear();
+        self.0.lock().files.clear();
     }
 
     /// Copies the disk as it is now.
     pub fn snapshot(&self) -> DiskImage {
-        DiskImage(self.device().files.clone())
+        DiskImage(self.0.lock().files.clone())
     }
 
     /// Goes back to a copy.
     pub fn restore(&self, image: &DiskImage) {
-        self.device().files = image.0.clone();
+        self.0.lock().files = image.0.clone();
     }
 
     /// Flips one bit, drawn evenly from all files' [filled bytes](Self::filled_bytes), and names its file.
@@ -154,7 +151,7 @@ impl SimulatedDisk {
 
     /// Flips the given bit of a file, if it has one.
     pub fn flip_bit_in(&self, name: &str, bit: u64) {
-        let mut device = self.device();
+        let mut device = self.0.lock();
         let Ok(file) = device.file(name) else { return };
         for copy in [Some(&mut file.contents), file.durable.as_mut()].into_iter().flatten() {
             if let Some(byte) = copy.get_mut((bit / 8) as usize) {
@@ -165,58 +162,54 @@ impl SimulatedDisk {
 
     /// Makes every sync fail, or work again.
     pub fn fail_syncs(&self, failing: bool) {
-        self.device().failing_syncs = failing;
+        self.0.lock().failing_syncs = failing;
     }
 
     /// Gives it a size, or with `None` room without end.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
-        self.device().capacity_bytes = capacity_bytes;
+        self.0.lock().capacity_bytes = capacity_bytes;
     }
 
     /// Makes every write that needs more room fail with no warning, or work again.
     pub fn set_full(&self, full: bool) {
-        self.device().full = full;
+        self.0.lock().full = full;
     }
 
     /// A file's length without the zeros at its end. Those may be room that was made ahead of need, and
     /// damage there would test nothing.
     pub fn filled_bytes(&self, name: &str) -> u64 {
-        let device = self.device();
+        let device = self.0.lock();
         let last = device.files.get(name).and_then(|file| file.contents.iter().rposition(|&byte| byte != 0));
         last.map_or(0, |last| last as u64 + 1)
     }
 
     /// The length of all files together.
     pub fn used_bytes(&self) -> u64 {
-        self.device().used_bytes()
+        self.0.lock().used_bytes()
     }
 
     /// How many syncs there have been, so that a simulation can charge time for them.
     pub fn syncs(&self) -> u64 {
-        self.device().syncs
+        self.0.lock().syncs
     }
 
     /// How much has been read.
     pub fn bytes_read(&self) -> u64 {
-        self.device().bytes_read
-    }
-
-    fn device(&self) -> MutexGuard<'_, Device> {
-        self.0.lock().expect("nothing panics while it holds the disk")
+        self.0.lock().bytes_read
     }
 }
 
 impl Disk for SimulatedDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.device().files.keys().cloned().collect())
+        Ok(self.0.lock().files.keys().cloned().collect())
     }
 
     fn length(&mut self, name: &str) -> io::Result<u64> {
-        Ok(self.device().file(name)?.contents.len() as u64)
+        Ok(self.0.lock().file(name)?.contents.len() as u64)
     }
 
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let mut device = self.device();
+        let mut device = self.0.lock();
         let rest = device.file(name)?.contents.get(offset as usize..).unwrap_or_default();
         let bytes = rest[..length.min(rest.len())].to_vec();
         device.bytes_read += bytes.len() as u64;
@@ -224,7 +217,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let mut device = self.device();
+        let mut device = self.0.lock();
         let free_bytes = if device.full { 0 } else { device.free_bytes() };
         let file = device.files.entry(name.to_owned()).or_default();
         if (offset + bytes.len() as u64).saturating_sub(file.contents.len() as u64) > free_bytes {
@@ -235,12 +228,12 @@ impl Disk for SimulatedDisk {
     }
 
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
-        self.device().file(name)?.change(Change::Truncate(length as usize));
+        self.0.lock().file(name)?.change(Change::Truncate(length as usize));
         Ok(())
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
-        let mut device = self.device();
+        let mut device = self.0.lock();
         if device.failing_syncs {
             return Err(io::Error::other("simulated failure of fsync"));
         }
@@ -252,7 +245,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
-        let mut device = self.device();
+        let mut device = self.0.lock();
         let mut file = std::mem::take(device.file(from)?);
         file.durable.get_or_insert_default();
         device.files.remove(from);
@@ -261,12 +254,12 @@ impl Disk for SimulatedDisk {
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
-        self.device().files.remove(name);
+        self.0.lock().files.remove(name);
         Ok(())
     }
 
     fn space(&self) -> io::Result<Space> {
-        let device = self.device();
+        let device = self.0.lock();
         Ok(Space { total_bytes: device.capacity_bytes.unwrap_or(u64::MAX), free_bytes: device.free_bytes() })
     }
 

@@ -14,10 +14,10 @@ use keelhaul_protocol::{
 use crate::{
     config::{ClusterView, Identity},
     faults::FaultInjector,
-    handle::{self, Handle, Task, TaskQueue},
+    handle::{self, Handle, Task},
     links::{Links, connection::Inbox, handshake::Membership},
     poller::Poller,
-    transport::{Transport, direct::DirectTransport, io_thread::IoThread},
+    transport::{Command, DirectTransport, Transport, io_thread::IoThread},
     usage,
 };
 
@@ -37,9 +37,9 @@ pub enum Sockets {
 /// The sockets and the clock for one node of type `N`.
 pub struct Runtime<N> {
     poller: Poller,
-    tasks: TaskQueue<N>,
+    tasks: tokio::sync::mpsc::Receiver<Task<N>>,
     topology: Topology,
-    io: NodeIo,
+    pub(crate) io: NodeIo,
     next_advance: Time,
     next_report: Time,
     idle: Duration,
@@ -51,7 +51,7 @@ pub struct Runtime<N> {
 }
 
 /// What the node sees as its [`Io`].
-struct NodeIo {
+pub(crate) struct NodeIo {
     id: NodeId,
     started: Instant,
     transport: Box<dyn Transport>,
@@ -72,7 +72,7 @@ impl Io for NodeIo {
             // A message to itself needs no socket, and meets no injected fault.
             self.arrivals.push_back((to, message));
         } else {
-            self.transport.send(to, message, self.now());
+            self.transport.execute(Command::Send(to, message), self.now());
         }
     }
 
@@ -129,7 +129,7 @@ impl<N: Node> Runtime<N> {
 
     /// Runs the node on this thread, until it fails or the last [`Handle`] is dropped.
     pub fn run(mut self, mut node: N) -> Result<(), Fatal> {
-        while !self.tasks.is_abandoned() {
+        while !(self.tasks.is_closed() && self.tasks.is_empty()) {
             let woken = self.wait()?;
             self.turn(&mut node, woken)?;
             self.longest_turn = self.longest_turn.max(self.io.now() - woken);
@@ -195,31 +195,32 @@ impl<N: Node> Runtime<N> {
     fn run_tasks(&mut self, node: &mut N) -> usize {
         let mut count = 0;
         while count < TASKS_PER_TURN_MAX
-            && let Some(task) = self.tasks.next()
+            && let Ok(task) = self.tasks.try_recv()
         {
-            match task {
-                Task::Call(call) => call(node, &mut self.io),
-                Task::Report(sender) => drop(sender.send(self.report(node))),
-                Task::SetIdentity(identity) => {
-                    self.certificate_expires = identity.tls.as_ref().map(|tls| tls.expires);
-                    self.io.transport.set_identity(*identity);
-                }
-                Task::Reconfigure(cluster_view) => self.reconfigure(node, *cluster_view),
-            }
+            task(node, self);
             count += 1;
         }
         count
     }
 
-    fn reconfigure(&mut self, node: &mut N, ClusterView { topology, addresses, faults }: ClusterView) {
-        self.io.transport.reconfigure(addresses, faults);
+    pub(crate) fn set_identity(&mut self, identity: Identity) {
+        self.certificate_expires = identity.tls.as_ref().map(|tls| tls.expires);
+        self.io.transport.execute(Command::SetIdentity(Box::new(identity)), self.io.now());
+    }
+
+    pub(crate) fn reconfigure(
+        &mut self,
+        node: &mut N,
+        ClusterView { topology, addresses, faults }: ClusterView,
+    ) {
+        self.io.transport.execute(Command::Reconfigure(addresses, faults), self.io.now());
         if topology != self.topology {
             node.reconfigure(&topology);
             self.topology = topology;
         }
     }
 
-    fn report(&self, node: &N) -> Report {
+    pub(crate) fn report(&self, node: &N) -> Report {
         let (traffic, uptime) = (self.io.transport.traffic(), self.io.now());
         let time_left = |expires: SystemTime| expires.duration_since(SystemTime::now()).unwrap_or_default();
         node.report()

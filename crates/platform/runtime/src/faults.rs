@@ -42,6 +42,10 @@ impl Faults {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
+
+    fn rng(&self, NodeId { role, index }: NodeId) -> SmallRng {
+        SmallRng::seed_from_u64(u64::from(self.seed) << 32 | (role as u64) << 16 | u64::from(index))
+    }
 }
 
 /// Applies one node's [`Faults`].
@@ -56,22 +60,11 @@ pub struct FaultInjector {
 
 impl FaultInjector {
     pub fn new(id: NodeId, faults: Faults) -> Self {
-        let mut fault_injector = Self {
-            id,
-            faults: Faults::default(),
-            rng: SmallRng::seed_from_u64(0),
-            held: BTreeMap::new(),
-            held_count: 0,
-        };
-        fault_injector.set(faults);
-        fault_injector
+        Self { id, rng: faults.rng(id), faults, held: BTreeMap::new(), held_count: 0 }
     }
 
     pub fn set(&mut self, faults: Faults) {
-        let NodeId { role, index } = self.id;
-        self.rng =
-            SmallRng::seed_from_u64(u64::from(faults.seed) << 32 | (role as u64) << 16 | u64::from(index));
-        self.faults = faults;
+        (self.rng, self.faults) = (faults.rng(self.id), faults);
     }
 
     pub fn is_active(&self) -> bool {

@@ -42,8 +42,7 @@ impl Frames {
     pub fn push(&mut self, value: &impl Serialize) -> Option<usize> {
         let start = self.bytes.len();
         self.bytes.put_bytes(0, HEADER_BYTES);
-        postcard::serialize_with_flavor(value, Append(&mut self.bytes))
-            .expect("encoding into memory cannot fail");
+        postcard::to_io(value, (&mut self.bytes).writer()).expect("encoding into memory cannot fail");
         let (mut header, payload) = self.bytes[start..].split_at_mut(HEADER_BYTES);
         if payload.len() > PAYLOAD_BYTES_MAX {
             tracing::error!(bytes = payload.len(), "dropped a message that is too large to send");
@@ -111,27 +110,6 @@ impl<'a> Flavor<'a> for Metered<'a> {
     #[inline]
     fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
         self.0.try_take_n(count)
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
-}
-
-struct Append<'a>(&'a mut BytesMut);
-
-impl postcard::ser_flavors::Flavor for Append<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.try_extend(&[byte])
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
-        Ok(())
     }
 
     fn finalize(self) -> postcard::Result<()> {

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use keelhaul_protocol::{Io, Report};
+use keelhaul_protocol::{Io, Node, Report};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
+    Runtime,
     config::{ClusterView, Identity},
     poller::Waker,
 };
@@ -13,15 +14,8 @@ use crate::{
 /// About a second of a busy gateway's requests. Beyond it, callers are told at once.
 const QUEUED_TASKS_MAX: usize = 65_536;
 
-type Call<N> = Box<dyn FnOnce(&mut N, &mut dyn Io) + Send>;
-
 /// Something for the node's thread to do.
-pub enum Task<N> {
-    Call(Call<N>),
-    Report(oneshot::Sender<Report>),
-    Reconfigure(Box<ClusterView>),
-    SetIdentity(Box<Identity>),
-}
+pub type Task<N> = Box<dyn FnOnce(&mut N, &mut Runtime<N>) + Send>;
 
 /// The node has stopped or is too far behind. The call did not run, and never will.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,29 +28,10 @@ pub struct Handle<N> {
     waker: Arc<Waker>,
 }
 
-/// The node's end of its handles.
-pub struct TaskQueue<N> {
-    queue: mpsc::Receiver<Task<N>>,
-}
-
-pub fn pair<N>(waker: Arc<Waker>) -> (Handle<N>, TaskQueue<N>) {
-    let (sender, receiver) = mpsc::channel(QUEUED_TASKS_MAX);
-    (Handle { queue: sender, waker }, TaskQueue { queue: receiver })
-}
-
-impl<N> TaskQueue<N> {
-    pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
-    }
-
-    pub fn next(&mut self) -> Option<Task<N>> {
-        self.queue.try_recv().ok()
-    }
-
-    /// Whether every handle has been dropped.
-    pub fn is_abandoned(&self) -> bool {
-        self.queue.is_closed() && self.queue.is_empty()
-    }
+/// A handle, and the node's end of it.
+pub fn pair<N>(waker: Arc<Waker>) -> (Handle<N>, mpsc::Receiver<Task<N>>) {
+    let (queue, tasks) = mpsc::channel(QUEUED_TASKS_MAX);
+    (Handle { queue, waker }, tasks)
 }
 
 impl<N> Clone for Handle<N> {
@@ -65,10 +40,10 @@ impl<N> Clone for Handle<N> {
     }
 }
 
-impl<N> Handle<N> {
+impl<N: Node + 'static> Handle<N> {
     /// Queues a closure without waiting. For an answer that comes later, give the node a channel's sender.
     pub fn cast(&self, call: impl FnOnce(&mut N, &mut dyn Io) + Send + 'static) -> Result<(), Busy> {
-        self.enqueue(Task::Call(Box::new(call)))
+        self.enqueue(|node, runtime| call(node, &mut runtime.io))
     }
 
     /// Runs a closure and returns its result.
@@ -84,22 +59,22 @@ impl<N> Handle<N> {
     /// The node's report, with the process's own metrics added.
     pub async fn report(&self) -> Result<Report, Busy> {
         let (sender, report) = oneshot::channel();
-        self.enqueue(Task::Report(sender))?;
+        self.enqueue(|node, runtime| drop(sender.send(runtime.report(node))))?;
         report.await.map_err(|_| Busy)
     }
 
     /// Tells the node that the cluster has changed.
     pub fn reconfigure(&self, cluster_view: ClusterView) -> Result<(), Busy> {
-        self.enqueue(Task::Reconfigure(Box::new(cluster_view)))
+        self.enqueue(|node, runtime| runtime.reconfigure(node, cluster_view))
     }
 
     /// Gives the node new credentials. Within a few seconds it has no connection left that was made with the old.
     pub fn set_identity(&self, identity: Identity) -> Result<(), Busy> {
-        self.enqueue(Task::SetIdentity(Box::new(identity)))
+        self.enqueue(|_, runtime| runtime.set_identity(identity))
     }
 
-    fn enqueue(&self, task: Task<N>) -> Result<(), Busy> {
-        self.queue.try_send(task).map_err(|_| Busy)?;
+    fn enqueue(&self, task: impl FnOnce(&mut N, &mut Runtime<N>) + Send + 'static) -> Result<(), Busy> {
+        self.queue.try_send(Box::new(task)).map_err(|_| Busy)?;
         self.waker.wake();
         Ok(())
     }

@@ -48,7 +48,12 @@ pub trait Store: Send + Sync {
     /// Reads a whole object.
     fn get(&self, key: &str) -> io::Result<Bytes>;
     /// Reads a range that is not empty and lies within the object.
-    fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes>;
+    fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let bytes = self.get(key)?;
+        Ok(bytes.slice_ref(
+            bytes.get(range.start as usize..range.end as usize).ok_or(io::ErrorKind::UnexpectedEof)?,
+        ))
+    }
     /// An object's size in bytes.
     fn size(&self, key: &str) -> io::Result<u64>;
     /// Every object at any depth under a folder, such as `snapshots`, in order of key.

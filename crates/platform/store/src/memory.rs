@@ -1,13 +1,9 @@
 //! A store in memory, for simulations and tests.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    ops::Range,
-    sync::{Arc, Mutex, MutexGuard},
-};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Object, Store};
 
@@ -45,20 +41,16 @@ fn failure(kind: io::ErrorKind) -> io::Error {
 impl MemoryStore {
     /// Changes how it behaves from now on.
     pub fn set_condition(&self, condition: Condition) {
-        self.contents().condition = condition;
+        self.contents.lock().condition = condition;
     }
 
     /// Adds an empty object, whatever the condition.
     pub(crate) fn plant(&self, key: String) {
-        self.contents().objects.insert(key, Bytes::new());
-    }
-
-    fn contents(&self) -> MutexGuard<'_, Contents> {
-        self.contents.lock().expect("nothing panics while it holds the store")
+        self.contents.lock().objects.insert(key, Bytes::new());
     }
 
     fn reach(&self) -> io::Result<MutexGuard<'_, Contents>> {
-        let contents = self.contents();
+        let contents = self.contents.lock();
         if contents.condition == Condition::Away {
             return Err(failure(io::ErrorKind::ConnectionRefused));
         }
@@ -97,14 +89,6 @@ impl Store for MemoryStore {
     fn get(&self, key: &str) -> io::Result<Bytes> {
         let missing = || io::Error::new(io::ErrorKind::NotFound, format!("the store has no {key}"));
         self.reach()?.objects.get(key).cloned().ok_or_else(missing)
-    }
-
-    fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let bytes = self.get(key)?;
-        if range.end > bytes.len() as u64 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        Ok(bytes.slice(range.start as usize..range.end as usize))
     }
 
     fn size(&self, key: &str) -> io::Result<u64> {

@@ -8,7 +8,7 @@
 //! - Each generation has a folder of its own for its backup, which the late writes of an older one cannot reach.
 
 use std::{
-    fmt, io,
+    io,
     ops::Range,
     sync::{Arc, OnceLock},
 };
@@ -36,36 +36,23 @@ pub struct Owner {
 }
 
 /// Whose a store is, to one that would use it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
 pub enum Standing {
     /// It is this generation's.
+    #[display("the store is this venue's")]
     Ours,
     /// No venue has marked it, as when a folder is not mounted yet.
+    #[display("the store is empty; mount it, or put it back")]
     Empty,
     /// It is the store of the venue with this name.
+    #[display("the store belongs to another venue, {_0}")]
     Foreign(String),
     /// It is this venue's, but from before a recovery: it ends with this generation.
+    #[display("the store is a copy from before a recovery, of generation {_0}; put the current one back")]
     Outdated(u32),
     /// A recovery has given it to this later generation.
+    #[display("the venue was recovered, and the store has gone to its generation {_0}")]
     Superseded(u32),
-}
-
-impl fmt::Display for Standing {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Ours => write!(formatter, "the store is this venue's"),
-            Self::Empty => write!(formatter, "the store is empty; mount it, or put it back"),
-            Self::Foreign(venue) => write!(formatter, "the store belongs to another venue, {venue}"),
-            Self::Outdated(generation) => write!(
-                formatter,
-                "the store is a copy from before a recovery, of generation {generation}; put the current one back"
-            ),
-            Self::Superseded(generation) => write!(
-                formatter,
-                "the venue was recovered, and the store has gone to its generation {generation}"
-            ),
-        }
-    }
 }
 
 /// The store, held to its owner. As a [`Store`] it keeps objects as they are given, for others to read.
@@ -329,12 +316,6 @@ impl Store for Private {
         // Another venue's object is not damage to be mended, but a sign of the wrong store.
         self.store.verify(&name, &bytes, &proof).or_else(|damage| self.store.check().and(Err(damage)))?;
         Ok(bytes)
-    }
-
-    fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let bytes = self.get(key)?;
-        let part = bytes.get(range.start as usize..range.end as usize).ok_or(io::ErrorKind::UnexpectedEof)?;
-        Ok(bytes.slice_ref(part))
     }
 
     fn size(&self, key: &str) -> io::Result<u64> {

@@ -1,62 +1,40 @@
-//! Asking a node something over HTTP, with no more than a socket, so that it works on any thread.
+//! Asking a node something over HTTP.
 
-use std::{
-    io::{Read, Write},
-    net::{TcpStream, ToSocketAddrs},
-    time::Duration,
-};
+use std::{net::ToSocketAddrs, thread, time::Duration};
 
-use anyhow::{Context, bail};
 use keelhaul_runtime::Tls;
-use rustls::{ClientConnection, StreamOwned};
+use reqwest::blocking::{Client, RequestBuilder};
+use rustls::ClientConfig;
 
 use crate::Config;
 
 /// A paused node takes the connection and then says nothing.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
 
-pub fn is_ready(config: &Config) -> bool {
-    get(config, "/health").is_ok_and(|answer| answer.starts_with("HTTP/1.1 200"))
-}
-
-/// A node's whole answer, headers and all.
+/// The body of a successful answer to a `GET`.
 pub fn get(config: &Config, path: &str) -> anyhow::Result<String> {
-    request(config, &format!("GET {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n"))
+    ask(config, |client, url| client.get(url + path))
 }
 
-/// Posts JSON with a bearer token, and gives the body of an answer that is a success.
-pub fn post(config: &Config, path: &str, token: &str, json: &str) -> anyhow::Result<String> {
-    let head = format!(
-        "POST {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\nauthorization: Bearer {token}\r\n\
-         content-type: application/json\r\ncontent-length: {}",
-        json.len()
-    );
-    let answer = request(config, &format!("{head}\r\n\r\n{json}"))?;
-    match answer.split_once("\r\n\r\n") {
-        Some((head, body)) if head.starts_with("HTTP/1.1 200") => Ok(body.to_owned()),
-        _ => bail!("it answered `{}`", answer.lines().next().unwrap_or_default()),
-    }
-}
-
-fn request(config: &Config, request: &str) -> anyhow::Result<String> {
-    let mut addresses = config.http_address().to_socket_addrs()?;
-    let socket = addresses.find_map(|address| TcpStream::connect_timeout(&address, ANSWER_TIME_MAX).ok());
-    let socket = socket.context("it takes no connection")?;
-    socket.set_read_timeout(Some(ANSWER_TIME_MAX))?;
-    socket.set_nodelay(true)?;
-    match config.identity()?.tls {
-        Some(tls) => exchange(
-            StreamOwned::new(ClientConnection::new(tls.dialing, Tls::subject(config.name))?, socket),
-            request,
-        ),
-        None => exchange(socket, request),
-    }
-}
-
-fn exchange(mut stream: impl Read + Write, request: &str) -> anyhow::Result<String> {
-    stream.write_all(request.as_bytes())?;
-    let mut answer = Vec::new();
-    // What has come counts even if the connection then ends abruptly.
-    _ = stream.read_to_end(&mut answer);
-    Ok(String::from_utf8_lossy(&answer).into_owned())
+/// The same for the request that `make` makes of a client and the node's URL. With TLS, only that very node can answer.
+pub fn ask(
+    config: &Config,
+    make: impl FnOnce(&Client, String) -> RequestBuilder + Send,
+) -> anyhow::Result<String> {
+    let ask = || {
+        let (name, addresses) =
+            (Tls::subject(config.name), Vec::from_iter(config.http_address().to_socket_addrs()?));
+        let client = Client::builder()
+            .no_proxy()
+            .timeout(ANSWER_TIME_MAX)
+            .resolve_to_addrs(&name.to_str(), &addresses);
+        let (scheme, client) = match config.identity()?.tls {
+            Some(tls) => ("https", client.use_preconfigured_tls(ClientConfig::clone(&tls.dialing))),
+            None => ("http", client),
+        };
+        let url = format!("{scheme}://{}:{}", name.to_str(), config.http_port);
+        Ok(make(&client.build()?, url).send()?.error_for_status()?.text()?)
+    };
+    // The caller may be async, and a blocking client must not run on its thread.
+    thread::scope(|scope| scope.spawn(ask).join().expect("asking does not panic"))
 }

@@ -132,8 +132,11 @@ fn survey(plan: &Plan, role: Role) -> Surveys {
 }
 
 fn ask(plan: &Plan, id: NodeId, order: Option<&Order>) -> anyhow::Result<Survey> {
-    let (token, order) = (plan.operator_token(id), serde_json::to_string(&order)?);
-    Ok(serde_json::from_str(&probe::post(&plan.config(id), OPERATOR_PATH, &token, &order)?)?)
+    let token = plan.operator_token(id);
+    let answer = probe::ask(&plan.config(id), |client, url| {
+        client.post(url + OPERATOR_PATH).bearer_auth(token).json(&order)
+    });
+    Ok(serde_json::from_str(&answer?)?)
 }
 
 fn describe(surveys: &Surveys, report: &mut String) -> std::fmt::Result {

@@ -8,6 +8,7 @@ use std::{
 
 use keelhaul_protocol::{Message, Time, timing::Backoff};
 use mio::Token;
+use smart_default::SmartDefault;
 
 use crate::frame::Frames;
 
@@ -20,6 +21,7 @@ const WAITING_TIME_MAX: Duration = Duration::from_secs(1);
 /// A name that leads to nobody is looked up again this often.
 const LOOKUP_PERIOD: Duration = Duration::from_secs(2);
 
+#[derive(SmartDefault)]
 pub struct Peer {
     /// The open connection that we send on.
     pub current: Option<Token>,
@@ -27,6 +29,7 @@ pub struct Peer {
     pub previous: Option<Token>,
     pub waiting: Waiting,
     next_dial: Time,
+    #[default(Backoff::new(REDIAL_MIN, REDIAL_MAX))]
     backoff: Backoff,
     found: Vec<SocketAddr>,
     lookup: Option<JoinHandle<Vec<SocketAddr>>>,
@@ -52,21 +55,6 @@ impl Waiting {
     /// Drops them all once the first is stale, and returns how many that was.
     pub fn expire(&mut self, now: Time) -> u64 {
         if now < self.expiry { 0 } else { std::mem::take(self).count }
-    }
-}
-
-impl Default for Peer {
-    fn default() -> Self {
-        Self {
-            current: None,
-            previous: None,
-            waiting: Waiting::default(),
-            next_dial: Time::ZERO,
-            backoff: Backoff::new(REDIAL_MIN, REDIAL_MAX),
-            found: Vec::new(),
-            lookup: None,
-            next_lookup: Time::ZERO,
-        }
     }
 }
 

@@ -7,18 +7,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io, mem,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::Arc,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
-use keelhaul_protocol::{Message, NodeId, Time};
+use keelhaul_protocol::{NodeId, Time};
 use mio::Events;
+use parking_lot::Mutex;
 
-use super::{Transport, direct::DirectTransport};
+use super::{Command, DirectTransport, Transport};
 use crate::{
-    config::Identity,
-    faults::Faults,
     links::{TrafficCounters, connection::Inbox},
     poller::{Poller, Waker},
 };
@@ -29,13 +28,6 @@ const ARRIVED_BYTES_MAX: u64 = 8 << 20;
 const BACKPRESSURE_POLL_PERIOD: Duration = Duration::from_millis(1);
 /// The I/O thread never waits for a socket, so only one that gets no processor could have more to send.
 const COMMANDS_MAX: usize = 65_536;
-
-/// What the role asks of the I/O thread. The order counts, as a message meets the faults of its own time.
-enum Command {
-    Send(NodeId, Message),
-    Reconfigure(BTreeMap<NodeId, String>, Faults),
-    SetIdentity(Box<Identity>),
-}
 
 #[derive(Default)]
 struct Queues {
@@ -50,14 +42,7 @@ struct Queues {
     is_stopped: bool,
 }
 
-#[derive(Clone, Default)]
-struct SharedQueues(Arc<Mutex<Queues>>);
-
-impl SharedQueues {
-    fn lock(&self) -> MutexGuard<'_, Queues> {
-        self.0.lock().expect("neither thread panics while it holds the queues")
-    }
-}
+type SharedQueues = Arc<Mutex<Queues>>;
 
 /// The role's handle on its I/O thread.
 pub struct IoThread {
@@ -118,8 +103,13 @@ impl Transport for IoThread {
         queues.failure.take().map_or(Ok(()), Err)
     }
 
-    fn send(&mut self, to: NodeId, message: Message, _: Time) {
-        self.unflushed.push(Command::Send(to, message));
+    fn execute(&mut self, command: Command, _: Time) {
+        if let Command::Reconfigure(addresses, _) = &command {
+            let before = mem::replace(&mut self.addresses, addresses.clone());
+            self.departed.extend(before.keys().filter(|id| before.get(id) != addresses.get(id)));
+            self.reconfigure_count += 1;
+        }
+        self.unflushed.push(command);
     }
 
     fn flush(&mut self, _: Time) {
@@ -136,17 +126,6 @@ impl Transport for IoThread {
         queues.commands.append(&mut self.unflushed);
         drop(queues);
         self.waker.wake();
-    }
-
-    fn reconfigure(&mut self, addresses: BTreeMap<NodeId, String>, faults: Faults) {
-        let before = mem::replace(&mut self.addresses, addresses.clone());
-        self.departed.extend(before.keys().filter(|id| before.get(id) != addresses.get(id)));
-        self.reconfigure_count += 1;
-        self.unflushed.push(Command::Reconfigure(addresses, faults));
-    }
-
-    fn set_identity(&mut self, identity: Identity) {
-        self.unflushed.push(Command::SetIdentity(Box::new(identity)));
     }
 
     fn traffic(&self) -> TrafficCounters {
@@ -202,16 +181,9 @@ impl IoLoop {
     fn send_queued(&mut self) {
         let commands = mem::take(&mut self.queues.lock().commands);
         let now = self.started.elapsed();
-        for command in commands {
-            match command {
-                Command::Send(to, message) => self.direct.send(to, message, now),
-                Command::SetIdentity(identity) => self.direct.set_identity(*identity),
-                Command::Reconfigure(addresses, faults) => {
-                    self.direct.reconfigure(addresses, faults);
-                    self.queues.lock().reconfigured_count += 1;
-                }
-            }
-        }
+        let reconfigured_count = commands.iter().filter(|it| matches!(it, Command::Reconfigure(..))).count();
+        commands.into_iter().for_each(|command| self.direct.execute(command, now));
+        self.queues.lock().reconfigured_count += reconfigured_count as u64;
         self.direct.flush(now);
     }
 

@@ -1,7 +1,6 @@
-//! How a node's messages reach the sockets: `direct`ly from the node's own thread, or through an `io_thread`.
+//! How a node's messages reach the sockets: directly from the node's own thread, or through an `io_thread`.
 //! Either way, an outgoing message first meets any faults that a test has configured.
 
-pub mod direct;
 pub mod io_thread;
 
 use std::{collections::BTreeMap, io};
@@ -11,9 +10,19 @@ use mio::Events;
 
 use crate::{
     config::Identity,
-    faults::Faults,
-    links::{TrafficCounters, connection::Inbox},
+    faults::{FaultInjector, Faults},
+    links::{Links, TrafficCounters, connection::Inbox},
 };
+
+/// What a node asks of its transport. The order counts, as a message meets the faults of its own time.
+pub enum Command {
+    /// Queues a message for the next flush.
+    Send(NodeId, Message),
+    /// Takes over new addresses and faults, and disconnects the nodes that have moved or left.
+    Reconfigure(BTreeMap<NodeId, String>, Faults),
+    /// Takes over new credentials.
+    SetIdentity(Box<Identity>),
+}
 
 /// Sends and receives one node's messages. No method ever blocks.
 pub trait Transport: Send {
@@ -21,13 +30,52 @@ pub trait Transport: Send {
     fn due(&self) -> Time;
     /// Appends the messages that have arrived.
     fn collect(&mut self, events: &Events, arrivals: &mut Inbox, now: Time) -> io::Result<()>;
-    /// Queues a message for the next [`flush`](Self::flush).
-    fn send(&mut self, to: NodeId, message: Message, now: Time);
+    fn execute(&mut self, command: Command, now: Time);
     /// Starts all queued messages on their way.
     fn flush(&mut self, now: Time);
-    /// Takes over new addresses and faults, and disconnects the nodes that have moved or left.
-    fn reconfigure(&mut self, addresses: BTreeMap<NodeId, String>, faults: Faults);
-    /// Takes over new credentials.
-    fn set_identity(&mut self, identity: Identity);
     fn traffic(&self) -> TrafficCounters;
+}
+
+/// The transport that works the sockets on the thread that calls it.
+pub struct DirectTransport {
+    pub links: Links,
+    pub fault_injector: FaultInjector,
+}
+
+impl Transport for DirectTransport {
+    fn due(&self) -> Time {
+        self.links.due().min(self.fault_injector.due())
+    }
+
+    fn collect(&mut self, events: &Events, arrivals: &mut Inbox, now: Time) -> io::Result<()> {
+        self.links.handle_events(events);
+        self.links.receive(arrivals, now);
+        Ok(())
+    }
+
+    fn execute(&mut self, command: Command, now: Time) {
+        match command {
+            Command::Send(to, message) if self.fault_injector.is_active() => {
+                self.fault_injector.take(to, message, now)
+            }
+            Command::Send(to, message) => self.links.send(to, &message, now),
+            Command::SetIdentity(identity) => self.links.set_identity(*identity),
+            Command::Reconfigure(addresses, faults) => {
+                self.links.set_addresses(addresses);
+                self.fault_injector.set(faults);
+            }
+        }
+    }
+
+    fn flush(&mut self, now: Time) {
+        while let Some((to, message)) = self.fault_injector.release(now) {
+            self.links.send(to, &message, now);
+        }
+        self.links.flush();
+        self.links.run_timers(now);
+    }
+
+    fn traffic(&self) -> TrafficCounters {
+        self.links.traffic
+    }
 }

@@ -136,7 +136,7 @@ impl LocalCluster {
 
     /// Whether a node has caught up and does its job.
     pub fn is_ready(&self, id: NodeId) -> bool {
-        probe::is_ready(&self.plan.config(id))
+        probe::get(&self.plan.config(id), "/health").is_ok()
     }
 
     /// One of a node's metrics, without the `keelhaul_` that begins its name.

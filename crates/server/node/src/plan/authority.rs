@@ -21,7 +21,7 @@ const AUTHORITY_DAYS: u32 = 3_653;
 pub const RENEWAL_PERIOD: Duration = DAY.saturating_mul(30);
 
 /// A certificate and its private key, in PEM.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Credential {
     pub certificate: String,
     pub key: String,

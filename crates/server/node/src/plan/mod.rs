@@ -72,7 +72,7 @@ struct Member {
 }
 
 /// A whole cluster's configuration.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Plan {
     #[serde(skip)]
     pub(crate) dir: PathBuf,
@@ -134,24 +134,12 @@ impl Plan {
     fn blank() -> anyhow::Result<Self> {
         let key = |broker| (broker, format!("kh_{}", hex::encode(rand::random::<[u8; 20]>())));
         Ok(Self {
-            dir: PathBuf::new(),
-            faults: Faults::default(),
             format: FORMAT,
-            tls: false,
-            shards: None,
-            slot_ms: None,
             venue: hex::encode(rand::random::<[u8; 8]>()),
-            generation: 0,
-            store: None,
             store_key: hex::encode(rand::random::<[u8; 32]>()),
-            is_local: false,
-            settings: BTreeMap::new(),
             secrets: Secrets::generate()?,
-            rotation: None,
-            public_certificate: None,
-            members: BTreeMap::new(),
-            sites: Vec::new(),
             keys: (0..=BROKERS_WITH_KEYS).map(key).collect(),
+            ..Self::default()
         })
     }
 

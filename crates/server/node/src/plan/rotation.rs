@@ -16,7 +16,7 @@ use super::{
 };
 
 /// What shows that a node, or the venue at the base ledger, belongs to the cluster.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Secrets {
     pub secret: String,
     pub authority: Credential,

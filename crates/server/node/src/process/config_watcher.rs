@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::ensure;
 use keelhaul_protocol::{
-    Hash, Role,
+    Hash, Node, Role,
     keys::{HaltKey, HaltKeys},
     timing::Periodic,
 };
@@ -74,7 +74,7 @@ impl ConfigWatcher {
     }
 
     /// Runs for ever.
-    pub async fn follow<N>(&self, handle: &Handle<N>) {
+    pub async fn follow<N: Node + 'static>(&self, handle: &Handle<N>) {
         let config = self.initial.clone();
         let mut applied = Applied { public_certificate: public_certificate_versions(&config), config };
         let (started, mut warnings, mut seen) = (Instant::now(), Periodic::new(EXPIRY_WARNING_PERIOD), None);
@@ -106,7 +106,7 @@ impl ConfigWatcher {
         Some(self.identity().tls?.expires.duration_since(SystemTime::now()).unwrap_or_default())
     }
 
-    fn reread<N>(&self, applied: &mut Applied, handle: &Handle<N>) -> anyhow::Result<()> {
+    fn reread<N: Node + 'static>(&self, applied: &mut Applied, handle: &Handle<N>) -> anyhow::Result<()> {
         let old = &applied.config;
         let new = merge(old, Config::read(&self.path)?)?;
         let public_certificate = public_certificate_versions(&new);

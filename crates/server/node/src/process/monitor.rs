@@ -31,11 +31,11 @@ pub fn routes<N: Node + 'static>(id: NodeId, handle: Handle<N>) -> Router {
     }))
 }
 
-async fn report<N>(handle: Handle<N>) -> Report {
+async fn report<N: Node + 'static>(handle: Handle<N>) -> Report {
     tokio::time::timeout(ANSWER_TIME_MAX, handle.report()).await.ok().and_then(Result::ok).unwrap_or_default()
 }
 
-async fn health<N: 'static>(State(monitor): State<Arc<Monitor<N>>>) -> impl IntoResponse {
+async fn health<N: Node + 'static>(State(monitor): State<Arc<Monitor<N>>>) -> impl IntoResponse {
     let handle = monitor.handle.clone();
     let report = monitor.report.get(async { Arc::new(report(handle).await) }).await;
     let (name, ready, leader, reason) = (monitor.id, report.is_ready(), report.leader, &report.not_ready);
@@ -43,7 +43,7 @@ async fn health<N: 'static>(State(monitor): State<Arc<Monitor<N>>>) -> impl Into
     (status, Json(serde_json::json!({ "name": name, "ready": ready, "leader": leader, "reason": reason })))
 }
 
-async fn metrics<N: 'static>(State(monitor): State<Arc<Monitor<N>>>) -> PrometheusPage {
+async fn metrics<N: Node + 'static>(State(monitor): State<Arc<Monitor<N>>>) -> PrometheusPage {
     let (id, handle) = (monitor.id, monitor.handle.clone());
     monitor.metrics_page.get(async move { prometheus_page([(id, report(handle).await)]) }).await
 }

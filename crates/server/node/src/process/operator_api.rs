@@ -9,14 +9,14 @@ use axum::{
     routing::post,
 };
 use keelhaul_base_ledger::http::shows_token;
-use keelhaul_protocol::{Fatal, Hash, Io};
+use keelhaul_protocol::{Fatal, Hash, Io, Node};
 use keelhaul_replicated_log::operator::{Order, Survey};
 use keelhaul_runtime::Handle;
 use tokio::sync::watch;
 
 pub const PATH: &str = "/replica";
 
-pub fn routes<N: 'static>(
+pub fn routes<N: Node + 'static>(
     handle: Handle<N>,
     token_hashes: watch::Receiver<Vec<Hash>>,
     answer: fn(&mut N, Option<Order>, &mut dyn Io) -> Result<Survey, Fatal>,
