@@ -4,6 +4,7 @@ use std::marker::PhantomData;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use smart_default::SmartDefault;
 
 use crate::Write;
 
@@ -12,18 +13,12 @@ const VARINT_BYTES_MAX: usize = 10;
 const KEPT_BYTES_MAX: usize = 1 << 20;
 
 /// Items in postcard, back to back.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, SmartDefault)]
 #[serde(bound = "")]
 pub struct Packed<T> {
     count: u32,
     bytes: Bytes,
     item: PhantomData<fn() -> T>,
-}
-
-impl<T> Default for Packed<T> {
-    fn default() -> Self {
-        Self::from_parts(0, Bytes::new())
-    }
 }
 
 impl<T> Packed<T> {
@@ -95,17 +90,11 @@ impl<T: DeserializeOwned> Packed<T> {
 }
 
 /// Builds a [`Packed`] list.
-#[derive(Debug)]
+#[derive(Debug, SmartDefault)]
 pub struct Packer<T> {
     count: u32,
     bytes: Vec<u8>,
     item: PhantomData<fn(T)>,
-}
-
-impl<T> Default for Packer<T> {
-    fn default() -> Self {
-        Self { count: 0, bytes: Vec::new(), item: PhantomData }
-    }
 }
 
 impl<T: Serialize> Packer<T> {

@@ -132,7 +132,7 @@ pub enum Lookup {
 }
 
 /// The answer to the [`Lookup`] of the same name.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, derive_more::Unwrap)]
 #[expect(missing_docs, reason = "they mirror `Lookup`")]
 pub enum LookupResult {
     Headers(Vec<Header>),

@@ -12,7 +12,7 @@ const POLLS_PER_SLOT: u32 = 12;
 const POLL_PERIOD_MIN: Duration = Duration::from_millis(10);
 
 /// Stays with a node while it answers, and turns to the next when it does not.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ReplicaClient {
     nodes: Vec<NodeId>,
     current: usize,
@@ -32,8 +32,7 @@ impl ReplicaClient {
             current: caller.index.into(),
             timeout: RESPONSE_TIMEOUT,
             poll_period: (topology.slot / POLLS_PER_SLOT).clamp(POLL_PERIOD_MIN, RESPONSE_TIMEOUT),
-            in_flight: None,
-            next_poll: Time::ZERO,
+            ..Self::default()
         }
     }
 

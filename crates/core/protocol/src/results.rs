@@ -215,7 +215,7 @@ pub struct Rehearsed {
 }
 
 /// The answer to the [`Read`] of the same name.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, derive_more::Unwrap)]
 pub enum ReadResult {
     /// In the order asked; `None` where there is no such account.
     Accounts(Vec<Option<Holdings>>),

@@ -248,22 +248,20 @@ impl Machine<'_> {
 }
 
 impl Compute for (&mut Machine<'_>, &mut Space<'_, u8>) {
-    type Output = Result<(), Failure>;
-
     #[inline(always)]
-    fn unary(self, compute: impl FnOnce(u64) -> u64) -> Self::Output {
+    fn unary(self, compute: impl FnOnce(u64) -> u64) -> Result<(), Failure> {
         let (machine, _) = self;
         *machine.top() = compute(*machine.top());
         Ok(())
     }
 
     #[inline(always)]
-    fn binary(self, compute: impl FnOnce(u64, u64) -> u64) -> Self::Output {
+    fn binary(self, compute: impl FnOnce(u64, u64) -> u64) -> Result<(), Failure> {
         self.division(|first, second| Some(compute(first, second)))
     }
 
     #[inline(always)]
-    fn division(self, divide: impl FnOnce(u64, u64) -> Option<u64>) -> Self::Output {
+    fn division(self, divide: impl FnOnce(u64, u64) -> Option<u64>) -> Result<(), Failure> {
         let (machine, _) = self;
         let second = machine.pop();
         let result = divide(*machine.top(), second);
@@ -272,7 +270,7 @@ impl Compute for (&mut Machine<'_>, &mut Space<'_, u8>) {
     }
 
     #[inline(always)]
-    fn load<const BYTES: usize>(self, offset: u32, extend: impl FnOnce(u64) -> u64) -> Self::Output {
+    fn load<const BYTES: usize>(self, offset: u32, extend: impl FnOnce(u64) -> u64) -> Result<(), Failure> {
         let (machine, memory) = self;
         let mut value = [0; 8];
         value[..BYTES].copy_from_slice(memory.at(*machine.top() + u64::from(offset), BYTES as u64)?);
@@ -281,7 +279,7 @@ impl Compute for (&mut Machine<'_>, &mut Space<'_, u8>) {
     }
 
     #[inline(always)]
-    fn store<const BYTES: usize>(self, offset: u32) -> Self::Output {
+    fn store<const BYTES: usize>(self, offset: u32) -> Result<(), Failure> {
         let (machine, memory) = self;
         let (value, address) = (machine.pop().to_le_bytes(), machine.pop() + u64::from(offset));
         memory.at(address, BYTES as u64)?.copy_from_slice(&value[..BYTES]);

@@ -19,7 +19,10 @@ use crate::{
 /// # Panics
 /// If it has not passed validation.
 pub(crate) fn module(wasm: &[u8]) -> Program {
-    let mut lowering = Lowering { program: Program::new(wasm.len()), ..Lowering::default() };
+    let mut lowering = Lowering {
+        program: Program { module_bytes: wasm.len(), ..Program::default() },
+        ..Lowering::default()
+    };
     let lowered = Parser::new(0).parse_all(wasm).try_for_each(|payload| match payload? {
         Payload::CodeSectionEntry(code) => lowering.function(&code),
         section => lowering.program.add_section(section),

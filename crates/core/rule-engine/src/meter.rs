@@ -154,6 +154,7 @@ fn entry(program: &Program) -> Function {
 }
 
 /// Rewrites one function.
+#[derive(Default)]
 struct Meter {
     imports: u32,
     spent_global: u32,
@@ -185,12 +186,10 @@ impl Meter {
             fuel_local: locals + 1,
             frames_local: locals + 2,
             length_local: locals + 3,
-            depth: 0,
-            done: Vec::new(),
-            block: Vec::new(),
+
             // Entering a function costs 1 for each local, which its first basic block pays.
             block_cost: locals.into(),
-            is_loop_header: false,
+            ..Self::default()
         }
     }
 

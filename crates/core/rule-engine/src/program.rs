@@ -100,10 +100,6 @@ pub(crate) struct Program {
 }
 
 impl Program {
-    pub fn new(module_bytes: usize) -> Self {
-        Self { module_bytes, ..Self::default() }
-    }
-
     pub fn signature(&self, function: u32) -> Signature {
         self.types[self.function_types[function as usize] as usize]
     }

@@ -4,6 +4,7 @@
 //! makes the processor mispredict each such jump, and that is most of what the slowest rules take.
 //! An i32 is kept in a `u64`, with its upper half 0.
 
+use keelhaul_rules::Failure;
 use wasmparser::Operator;
 
 /// A jump that keeps the top `carried` operands, and leaves `height` values of its frame beneath them.
@@ -26,21 +27,19 @@ pub(crate) enum Bulk {
 
 /// What a step that only computes does to the operands or the memory.
 pub(crate) trait Compute {
-    type Output;
-
-    fn unary(self, compute: impl FnOnce(u64) -> u64) -> Self::Output;
-    fn binary(self, compute: impl FnOnce(u64, u64) -> u64) -> Self::Output;
+    fn unary(self, compute: impl FnOnce(u64) -> u64) -> Result<(), Failure>;
+    fn binary(self, compute: impl FnOnce(u64, u64) -> u64) -> Result<(), Failure>;
     /// `divide` gives `None` if the division traps.
-    fn division(self, divide: impl FnOnce(u64, u64) -> Option<u64>) -> Self::Output;
-    fn load<const BYTES: usize>(self, offset: u32, extend: impl FnOnce(u64) -> u64) -> Self::Output;
-    fn store<const BYTES: usize>(self, offset: u32) -> Self::Output;
+    fn division(self, divide: impl FnOnce(u64, u64) -> Option<u64>) -> Result<(), Failure>;
+    fn load<const BYTES: usize>(self, offset: u32, extend: impl FnOnce(u64) -> u64) -> Result<(), Failure>;
+    fn store<const BYTES: usize>(self, offset: u32) -> Result<(), Failure>;
 }
 
 /// Defines [`Step`], with a variant for each row of the tables, and the methods that go by those rows.
 macro_rules! steps {
     (
         { $($variants:tt)* }
-        $($kind:ident { $($name:ident $(| $alias:ident)* => $compute:expr,)* })*
+        $($kind:ident $method:ident { $($name:ident $(| $alias:ident)* => $compute:expr,)* })*
         ; loads { $($load:ident $(| $load_alias:ident)*, $load_bytes:literal => $extend:expr,)* }
         stores { $($store:ident $(| $store_alias:ident)*, $store_bytes:literal,)* }
     ) => {
@@ -68,11 +67,21 @@ macro_rules! steps {
                 })
             }
 
+            /// Which table it is from, if any.
+            pub fn kind(self) -> Option<Kind> {
+                Some(match self {
+                    $($(Self::$name)|* => Kind::$kind,)*
+                    $(Self::$load(_))|* => Kind::Load,
+                    $(Self::$store(_))|* => Kind::Store,
+                    _ => return None,
+                })
+            }
+
             /// Does a step of the tables, or gives `None` for any other.
             #[inline(always)]
-            pub fn compute<C: Compute>(&self, on: C) -> Option<C::Output> {
+            pub fn compute(&self, on: impl Compute) -> Option<Result<(), Failure>> {
                 Some(match *self {
-                    $($(Self::$name => on.$kind($compute),)*)*
+                    $($(Self::$name => on.$method($compute),)*)*
                     $(Self::$load(offset) => on.load::<$load_bytes>(offset, $extend),)*
                     $(Self::$store(offset) => on.store::<$store_bytes>(offset),)*
                     _ => return None,
@@ -110,7 +119,7 @@ steps! {
         DataDrop(u32),
         ElemDrop(u32),
     }
-    unary {
+    Unary unary {
         I32Eqz | I64Eqz => |a| (a == 0).into(),
         I32Popcnt | I64Popcnt => |a| a.count_ones().into(),
         I32Clz => |a| (a as u32).leading_zeros().into(),
@@ -124,7 +133,7 @@ steps! {
         I64Extend16S => |a| a as i16 as u64,
         I64Extend32S | I64ExtendI32S => |a| a as i32 as u64,
     }
-    binary {
+    Binary binary {
         I32Eq | I64Eq => |a, b| (a == b).into(),
         I32Ne | I64Ne => |a, b| (a != b).into(),
         I32LtU | I64LtU => |a, b| (a < b).into(),
@@ -159,7 +168,7 @@ steps! {
         I64Rotl => |a, b| a.rotate_left(b as u32),
         I64Rotr => |a, b| a.rotate_right(b as u32),
     }
-    division {
+    Division division {
         I32DivU | I64DivU => u64::checked_div,
         I32RemU | I64RemU => u64::checked_rem,
         I32DivS => |a, b| (a as i32).checked_div(b as i32).map(from_i32),
@@ -195,39 +204,6 @@ pub(crate) enum Kind {
     Division,
     Load,
     Store,
-}
-
-impl Step {
-    /// Which table it is from, if any.
-    pub fn kind(self) -> Option<Kind> {
-        self.compute(Classify)
-    }
-}
-
-struct Classify;
-
-impl Compute for Classify {
-    type Output = Kind;
-
-    fn unary(self, _: impl FnOnce(u64) -> u64) -> Kind {
-        Kind::Unary
-    }
-
-    fn binary(self, _: impl FnOnce(u64, u64) -> u64) -> Kind {
-        Kind::Binary
-    }
-
-    fn division(self, _: impl FnOnce(u64, u64) -> Option<u64>) -> Kind {
-        Kind::Division
-    }
-
-    fn load<const BYTES: usize>(self, _: u32, _: impl FnOnce(u64) -> u64) -> Kind {
-        Kind::Load
-    }
-
-    fn store<const BYTES: usize>(self, _: u32) -> Kind {
-        Kind::Store
-    }
 }
 
 pub(crate) fn from_i32(value: i32) -> u64 {

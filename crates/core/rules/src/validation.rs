@@ -158,17 +158,17 @@ impl Outline {
             }
             Payload::TableSection(tables) if tables.count() > 1 => return Err(InvalidRule::Tables),
             Payload::TableSection(tables) => {
-                if let Some(table) =
-                    tables.clone().into_iter().flatten().find(|it| it.ty.initial > TABLE_ELEMENTS_MAX)
-                {
-                    return Err(InvalidRule::Table(table.ty.initial));
+                match tables.clone().into_iter().flatten().next().map(|it| it.ty.initial) {
+                    Some(elements) if elements > TABLE_ELEMENTS_MAX => {
+                        return Err(InvalidRule::Table(elements));
+                    }
+                    _ => {}
                 }
             }
             Payload::MemorySection(memories) => {
-                if let Some(memory) =
-                    memories.clone().into_iter().flatten().find(|it| it.initial > MEMORY_PAGES_MAX)
-                {
-                    return Err(InvalidRule::Memory(memory.initial));
+                match memories.clone().into_iter().flatten().map(|it| it.initial).max() {
+                    Some(pages) if pages > MEMORY_PAGES_MAX => return Err(InvalidRule::Memory(pages)),
+                    _ => {}
                 }
             }
             Payload::GlobalSection(globals) => {

@@ -19,19 +19,13 @@ use crate::{HEALTHY_LAG_MAX, Time};
 /// catch_up.review(now + HEALTHY_LAG_MAX, |_| true);
 /// assert!(!catch_up.is_current());
 /// ```
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, smart_default::SmartDefault)]
 pub struct CatchUp<Head> {
     /// The head that the node is making for, and when it was heard of.
     goal: Option<(Head, Time)>,
     /// When the last goal that it reached was heard of.
     current_as_of: Option<Time>,
     is_current: bool,
-}
-
-impl<Head> Default for CatchUp<Head> {
-    fn default() -> Self {
-        Self { goal: None, current_as_of: None, is_current: false }
-    }
 }
 
 impl<Head> CatchUp<Head> {

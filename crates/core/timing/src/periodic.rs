@@ -41,16 +41,11 @@ impl Periodic {
 /// assert_eq!(bad_keys.admit(Duration::from_millis(1)), None);
 /// assert_eq!(bad_keys.admit(Duration::from_secs(1)), Some(1));
 /// ```
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, smart_default::SmartDefault)]
 pub struct LogLimiter {
+    #[default(Periodic::new(Duration::from_secs(1)))]
     timer: Periodic,
     suppressed: u64,
-}
-
-impl Default for LogLimiter {
-    fn default() -> Self {
-        Self { timer: Periodic::new(Duration::from_secs(1)), suppressed: 0 }
-    }
 }
 
 impl LogLimiter {

@@ -15,8 +15,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use keelhaul_protocol::ledger::{
-    Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerEntry, Note, PAGE_ENTRIES_MAX, Rejection,
-    Reply, Request, Response, Rewrite,
+    Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerEntry, PAGE_ENTRIES_MAX, Rejection, Reply,
+    Request, Response, Rewrite,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ pub struct Chain {
     rewrites: u64,
     /// It only grows, so a replica stores it note by note.
     #[serde(skip)]
-    board: NoticeBoard,
+    pub(crate) board: NoticeBoard,
 }
 
 impl Chain {
@@ -133,16 +133,6 @@ impl Chain {
             Request::Rewrite(rewrite) => check_depth(*rewrite).is_ok() && !self.head().recent.is_empty(),
             Request::Post { body, stamp } => self.board.check(self.slot, author, body, *stamp) == Ok(None),
         }
-    }
-
-    /// The notes that follow the first `count`, up to a page of them.
-    pub(crate) fn notes_after(&self, count: u64) -> Vec<Note> {
-        self.board.page(count + 1, u32::MAX)
-    }
-
-    /// Puts back the next note of a chain that was read from a checkpoint.
-    pub(crate) fn restore_note(&mut self, note: Note) {
-        self.board.push(note);
     }
 
     /// Hands over the oldest final entry, which the chain then no longer serves.

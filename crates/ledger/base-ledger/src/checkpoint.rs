@@ -65,7 +65,7 @@ impl CheckpointFiles {
             let Some((note, size)) = self.read(NOTES, offset)? else {
                 return self.discard("a note is damaged");
             };
-            checkpoint.chain.restore_note(note);
+            checkpoint.chain.board.push(note);
             offset += size;
         }
         Ok(checkpoint)

@@ -44,20 +44,16 @@ const FORWARDED_MAX: usize = 4096;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The ledger's part of the configuration file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, smart_default::SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// One slot in this many ends with a rewrite, if there is anything to rewrite. 0 means none does.
+    /// A rewrite wastes three or four slots, so the default costs about 3% of them.
+    #[default = 120]
     pub rewrite_one_in: u32,
     /// Decides which slots those are, and what each rewrite does.
+    #[default = 1]
     pub rewrite_seed: u64,
-}
-
-impl Default for Settings {
-    /// A rewrite wastes three or four slots, so this costs about 3% of them.
-    fn default() -> Self {
-        Self { rewrite_one_in: 120, rewrite_seed: 1 }
-    }
 }
 
 /// Slots are long, so the ledger can afford a calmer log than the sequencers', and a smaller cache.

@@ -94,7 +94,7 @@ impl StateMachine {
                 if let Reply::Accepted(link) = response.reply {
                     state.appends.insert(link.height, state.applied);
                 }
-                for note in state.chain.notes_after(notes_before) {
+                for note in state.chain.board.page(notes_before + 1, u32::MAX) {
                     state.notes_bytes = self.files.write_note(state.notes_bytes, &note)?;
                 }
                 Ok(Some(response))

@@ -86,7 +86,7 @@ pub enum Call {
 }
 
 /// What came of a [`Call`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, derive_more::Unwrap)]
 pub enum Reply {
     /// The acknowledgement.
     Results(Results, Provenance),
@@ -103,6 +103,7 @@ pub enum Reply {
     /// What the gateway has heard of the cluster.
     Overview(Box<Overview>),
     /// The answer to a ping.
+    #[unwrap(ignore)]
     Pong {
         /// Whether a submission would go out now.
         is_connected: bool,

@@ -26,6 +26,7 @@ use crate::{
 /// start and stop all the time.
 const RELEASE_PERCENT: u64 = 90;
 
+#[derive(Default)]
 pub(crate) struct ClusterView {
     pub topology: Topology,
     pub sequencers: Sequencers,
@@ -51,20 +52,9 @@ impl ClusterView {
         Self {
             topology: topology.clone(),
             sequencers: Sequencers::new(gateway, topology),
-            progress: Progress::default(),
-            resolver_heard_at: None,
-            catch_up_to: None,
-            connected_at: Time::ZERO,
-            logged_outage: None,
-            settled: SettlementProgress::default(),
             fork_guard: ForkGuard::new(topology),
-            disk_brake: DiskBrake::default(),
-            archives: BTreeMap::new(),
-            reports: BTreeMap::new(),
-            keys_versions: BTreeMap::new(),
-            backlog_bytes: 0,
             backlog_budget_bytes,
-            is_backlog_full: false,
+            ..Self::default()
         }
     }
 
@@ -195,12 +185,8 @@ impl ClusterView {
         } else if self.sequencers.reachable_leader(now, FAILOVER_MAX / 2).is_none() {
             Some(self.sequencers.explain_outage(now))
         } else {
-            Some(
-                self.fork_guard
-                    .objection()
-                    .unwrap_or("this gateway reaches no resolver that has caught up")
-                    .into(),
-            )
+            let objection = self.fork_guard.objection();
+            Some(objection.unwrap_or("this gateway reaches no resolver that has caught up").into())
         }
     }
 

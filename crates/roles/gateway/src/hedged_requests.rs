@@ -92,18 +92,14 @@ struct Pending<Continuation> {
     lacking: BTreeSet<NodeId>,
 }
 
+#[derive(smart_default::SmartDefault)]
 pub(crate) struct HedgedRequests<Continuation> {
     open: BTreeMap<u64, Pending<Continuation>>,
     /// Random at first, so that an answer to an earlier life of this gateway matches nothing.
     last_id: Option<u64>,
     answered_last: BTreeMap<Role, u16>,
+    #[default(Time::MAX)]
     due: Time,
-}
-
-impl<Continuation> Default for HedgedRequests<Continuation> {
-    fn default() -> Self {
-        Self { open: BTreeMap::new(), last_id: None, answered_last: BTreeMap::new(), due: Time::MAX }
-    }
 }
 
 impl<Continuation> Pending<Continuation> {

@@ -44,9 +44,11 @@ impl Link {
     }
 }
 
+#[derive(smart_default::SmartDefault)]
 pub(crate) struct Sequencers {
     /// Those in this gateway's site first.
     links: Vec<Link>,
+    #[default(Periodic::new(SEQUENCER_STATUS_PERIOD))]
     ping_timer: Periodic,
     pub leader: Option<Leader>,
 }
@@ -55,11 +57,8 @@ impl Sequencers {
     pub fn new(gateway: NodeId, topology: &Topology) -> Self {
         let round_trips = [Duration::MAX; ROUND_TRIP_SAMPLES];
         let link = |sequencer| Link { sequencer, status: None, unanswered_since: None, round_trips };
-        Self {
-            links: topology.nearest_first(Role::Sequencer, gateway).into_iter().map(link).collect(),
-            ping_timer: Periodic::new(SEQUENCER_STATUS_PERIOD),
-            leader: None,
-        }
+        let links = topology.nearest_first(Role::Sequencer, gateway).into_iter().map(link).collect();
+        Self { links, ..Self::default() }
     }
 
     /// Pings every sequencer if it is time, and says when it next will be.
@@ -147,12 +146,8 @@ impl Sequencers {
     pub fn are_contradicted(&self, now: Time) -> bool {
         let mut outages =
             self.links.iter().filter_map(|link| link.status(now, FAILOVER_MAX)?.outage.as_ref());
-        outages.any(|outage| {
-            matches!(
-                outage.kind,
-                OutageKind::Shorter { .. } | OutageKind::Forked { .. } | OutageKind::Estranged { .. }
-            )
-        }) && self.reachable_leader(now, FAILOVER_MAX).is_none()
+        outages.any(|outage| outage.kind.is_lasting() && outage.kind != OutageKind::EmptyDisks)
+            && self.reachable_leader(now, FAILOVER_MAX).is_none()
     }
 
     /// Why there is no way to a leader, in words for a broker or an operator.

@@ -3,7 +3,7 @@
 //! Each acknowledgement carries its own [`Timing`]. For the operator there is a histogram of each stage, the sums
 //! over the slow requests alone, and a line in the log for the slowest request of each second.
 
-use std::{collections::VecDeque, fmt, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
@@ -14,7 +14,8 @@ use keelhaul_protocol::{
 const COMMITS_KEPT: usize = 8192;
 
 /// Names a request that reached the log, as in `gateway-2/88123/4`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
+#[display("{gateway}/{}/{place}", entry.0)]
 pub struct RequestName {
     /// The gateway that took it.
     pub gateway: NodeId,
@@ -22,12 +23,6 @@ pub struct RequestName {
     pub entry: LogIndex,
     /// Its place in that entry, from 0.
     pub place: u32,
-}
-
-impl fmt::Display for RequestName {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}/{}/{}", self.gateway, self.entry.0, self.place)
-    }
 }
 
 /// The stages of one request, which add up to its wait from arrival at the gateway to its result there.
@@ -67,6 +62,7 @@ struct Slowest {
     first: Seq,
 }
 
+#[derive(smart_default::SmartDefault)]
 pub(crate) struct StageTimer {
     slow_wait: Duration,
     /// When the gateway heard that its bundles through each number were committed.
@@ -75,20 +71,13 @@ pub(crate) struct StageTimer {
     slow_transactions: u64,
     slow_sums: [Duration; Timing::STAGES.len()],
     slowest: Option<Slowest>,
+    #[default(Periodic::new(Duration::from_secs(1)))]
     log: Periodic,
 }
 
 impl StageTimer {
     pub fn new(slow_wait: Duration) -> Self {
-        Self {
-            slow_wait,
-            commits: VecDeque::new(),
-            histograms: Default::default(),
-            slow_transactions: 0,
-            slow_sums: Default::default(),
-            slowest: None,
-            log: Periodic::new(Duration::from_secs(1)),
-        }
+        Self { slow_wait, ..Self::default() }
     }
 
     /// Notes that the bundles through `number` have just become known to be committed.

@@ -58,7 +58,7 @@ impl HeaderQueue {
 }
 
 /// The headers that are finished and not yet on the ledger.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct HeaderFeed {
     archives: ReplicaClient,
     queue: HeaderQueue,
@@ -92,9 +92,10 @@ impl HeaderFeed {
 }
 
 /// The body stream, and what is on its way into it.
-#[derive(Debug)]
+#[derive(Debug, smart_default::SmartDefault)]
 pub(crate) struct BodyFeed {
     archives: ReplicaClient,
+    #[default(BodyEncoder::new(CodecSegment::default()))]
     pub encoder: BodyEncoder,
     queue: HeaderQueue,
     transactions: VecDeque<Transaction>,
@@ -107,11 +108,8 @@ impl BodyFeed {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
         Self {
             archives: ReplicaClient::new(id, Role::Archive, topology),
-            encoder: BodyEncoder::new(CodecSegment::default()),
-            queue: HeaderQueue::default(),
-            transactions: VecDeque::new(),
             unfetched: Seq(1),
-            mismatches: 0,
+            ..Self::default()
         }
     }
 

@@ -21,7 +21,7 @@ const RECHECK_PERIOD: Duration = Duration::from_secs(1);
 const MATCH_LIFETIME: Duration = RECHECK_PERIOD.saturating_mul(3);
 
 /// Compares the ledger's newest header with the archives'.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct ForkChecker {
     archives: ReplicaClient,
     /// Where the ledger's newest header ends, and its hash.
@@ -36,13 +36,7 @@ pub(crate) struct ForkChecker {
 
 impl ForkChecker {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
-        Self {
-            archives: ReplicaClient::new(id, Role::Archive, topology),
-            target: Default::default(),
-            lookup_id: None,
-            finding: None,
-            last_result: None,
-        }
+        Self { archives: ReplicaClient::new(id, Role::Archive, topology), ..Self::default() }
     }
 
     /// Follows the ledger's tip, asks about it if need be, and says when to be called again.

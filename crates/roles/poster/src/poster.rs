@@ -14,8 +14,7 @@ use keelhaul_protocol::{
     log::LogMessage,
     results::ResultMessage,
     settlement::SettlementProgress,
-    timing::CatchUp,
-    timing::Periodic,
+    timing::{CatchUp, Periodic},
 };
 
 use crate::{
@@ -31,7 +30,7 @@ const DIVERGED: &str =
     "the base ledger holds other compressed bytes than this poster makes, so it posts headers only";
 
 /// Posts headers and bodies, reports how far they have come, and halts the venue on an upheld challenge.
-#[derive(Debug)]
+#[derive(Debug, smart_default::SmartDefault)]
 pub struct Poster {
     topology: Topology,
     ledger: ReplicaClient,
@@ -40,6 +39,7 @@ pub struct Poster {
     headers: HeaderFeed,
     bodies: BodyFeed,
     progress: Option<SettlementProgress>,
+    #[default(Periodic::new(ANNOUNCE_PERIOD))]
     announce_timer: Periodic,
     /// A resolver has seen the halt in the log.
     is_halt_in_log: bool,
@@ -57,18 +57,10 @@ impl Poster {
         Self {
             topology: topology.clone(),
             ledger: ReplicaClient::new(id, Role::Ledger, topology),
-            watcher: LedgerWatcher::default(),
             fork_checker: ForkChecker::new(id, topology),
             headers: HeaderFeed::new(id, topology),
             bodies: BodyFeed::new(id, topology),
-            progress: None,
-            announce_timer: Periodic::new(ANNOUNCE_PERIOD),
-            is_halt_in_log: false,
-            has_diverged: false,
-            catch_up: CatchUp::default(),
-            archive_contact: CatchUp::default(),
-            appends: 0,
-            appends_rejected: 0,
+            ..Self::default()
         }
     }
 

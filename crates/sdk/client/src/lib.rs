@@ -54,9 +54,10 @@ pub fn new_id() -> RequestId {
 }
 
 /// What to do when the cluster refuses for a reason that will pass, such as overload.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum OnRefusal {
     /// Fail that request. Later ones on its stream go ahead without it, but an overload fails those that wait too.
+    #[default]
     Report,
     /// Try again until the timeout. On a stream no request overtakes another: if one fails, so do all after it.
     Retry,

@@ -55,6 +55,7 @@ enum State {
     Applied,
 }
 
+#[derive(Default)]
 pub struct Pipeline {
     on_refusal: OnRefusal,
     numbered: VecDeque<Numbered>,
@@ -87,20 +88,7 @@ impl Request {
 
 impl Pipeline {
     pub fn new(next: u64, on_refusal: OnRefusal) -> Self {
-        let (numbered, waiting) = Default::default();
-        Self {
-            on_refusal,
-            numbered,
-            waiting,
-            next,
-            in_flight: 0,
-            doubt_at: 0,
-            retry_at: None,
-            resend_from: 0,
-            window: usize::MAX,
-            refusal: None,
-            broken: None,
-        }
+        Self { on_refusal, next, window: usize::MAX, ..Self::default() }
     }
 
     pub fn push(&mut self, transactions: Packed<Transaction>, done: Done, deadline: Instant) {

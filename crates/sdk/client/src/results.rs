@@ -1,13 +1,13 @@
 //! The acknowledgement of a request.
 
-use std::ops::Deref;
-
 use keelhaul_clearing::{Outcome, Seq};
 
 /// Each transaction's sequence number and result. It can be used as that list.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, derive_more::Deref, derive_more::IntoIterator)]
 pub struct Results {
     /// The list.
+    #[deref(forward)]
+    #[into_iterator]
     pub outcomes: Vec<(Seq, Outcome)>,
     /// For each that a rule stopped: the number that it returned, or in words the limit or the trap.
     pub reasons: std::collections::BTreeMap<Seq, String>,
@@ -29,22 +29,5 @@ impl Results {
         } else {
             self.outcomes.extend(piece.outcomes)
         }
-    }
-}
-
-impl Deref for Results {
-    type Target = [(Seq, Outcome)];
-
-    fn deref(&self) -> &Self::Target {
-        &self.outcomes
-    }
-}
-
-impl IntoIterator for Results {
-    type Item = (Seq, Outcome);
-    type IntoIter = std::vec::IntoIter<Self::Item>;
-
-    fn into_iter(self) -> Self::IntoIter {
-        self.outcomes.into_iter()
     }
 }

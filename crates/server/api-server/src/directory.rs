@@ -2,10 +2,9 @@
 //!
 //! Neither ever changes once it is set. So whatever a resolver has said is kept, and is true of every entry.
 
-use std::sync::{RwLock, RwLockReadGuard};
-
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, Status, Terms};
 use keelhaul_protocol::history::{Audience, Entry};
+use parking_lot::{RwLock, RwLockReadGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Accounts are opened in ranges, so their neighbours are asked for along with them.
@@ -36,21 +35,19 @@ impl Known {
 #[derive(Default)]
 pub struct Directory(RwLock<Known>);
 
-const UNPOISONED: &str = "nothing panics while it changes the directory";
-
 impl Directory {
     pub fn known(&self) -> RwLockReadGuard<'_, Known> {
-        self.0.read().expect(UNPOISONED)
+        self.0.read()
     }
 
     /// Keeps the terms of these assets.
     pub fn add_terms(&self, terms: impl Iterator<Item = (AssetId, Option<Terms>)>) {
-        self.0.write().expect(UNPOISONED).terms.extend(terms);
+        self.0.write().terms.extend(terms);
     }
 
     /// Keeps the brokers of the page of accounts that begins with `first`.
     pub fn add_page(&self, first: AccountId, brokers: &[Option<BrokerId>]) {
-        let mut known = self.0.write().expect(UNPOISONED);
+        let mut known = self.0.write();
         let page = known.pages.entry(first.0 / PAGE_ACCOUNTS).or_insert_with(|| Box::new([None; _]));
         // Another caller may have been told of a later state meanwhile, in which more accounts are open.
         page.iter_mut().zip(brokers).for_each(|(known, &found)| *known = known.or(found));

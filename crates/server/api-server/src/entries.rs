@@ -20,6 +20,7 @@ use crate::{
 pub const STRETCH_ENTRIES_MAX: u64 = 8_192;
 
 /// Consecutive entries, sorted out by who may see them.
+#[derive(Default)]
 pub struct Stretch {
     first: Seq,
     /// Each without its reference, which is beside it.
@@ -38,12 +39,7 @@ pub fn entries_from(bundles: &[ExecutedBundle], from: Seq) -> impl Iterator<Item
 impl Stretch {
     /// Sorts out the entries from `first` on. All that they need must be `known`.
     pub fn new(entries: Vec<Entry<'_>>, first: Seq, known: &Known) -> Self {
-        let mut stretch = Self {
-            first,
-            entries: Vec::with_capacity(entries.len()),
-            visible: FxHashMap::default(),
-            public: Vec::new(),
-        };
+        let mut stretch = Self { first, entries: Vec::with_capacity(entries.len()), ..Self::default() };
         for (place, entry) in (0..).zip(entries) {
             assert_eq!(entry.seq, stretch.end(), "an archive gives consecutive entries");
             let mut admit = |broker| {

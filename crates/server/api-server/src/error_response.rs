@@ -11,17 +11,12 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 /// A failure on its way out.
+#[derive(derive_more::From)]
 pub struct ErrorResponse(pub Failure);
 
 #[derive(Serialize, ToSchema)]
 pub struct ErrorBody {
     error: rpc::Error,
-}
-
-impl From<Failure> for ErrorResponse {
-    fn from(failure: Failure) -> Self {
-        Self(failure)
-    }
 }
 
 impl IntoResponse for ErrorResponse {

@@ -4,16 +4,16 @@ use futures_util::future::try_join_all;
 use keelhaul_clearing::{AccountId, BrokerId, Seq};
 use keelhaul_protocol::{
     api::Failure,
-    archive::{Lookup, LookupResult},
+    archive::Lookup,
     history::{Entry, ExecutedBundle},
-    results::{READ_RECORDS_MAX, Read, ReadResult},
+    results::{READ_RECORDS_MAX, Read},
 };
 use rustc_hash::FxHashSet;
 
 use crate::{
     directory::PAGE_ACCOUNTS,
     entries::{STRETCH_ENTRIES_MAX, Stretch, entries_from},
-    service::{Service, wrong_reply_kind},
+    service::Service,
 };
 
 /// A read of either size keeps a resolver busy for well under a millisecond.
@@ -29,8 +29,7 @@ pub async fn bundles(
     min_seq: Seq,
 ) -> Result<Vec<ExecutedBundle>, Failure> {
     let lookup = Lookup::Entries { from, limit: count.min(STRETCH_ENTRIES_MAX) as u32, min_seq };
-    let LookupResult::Entries(bundles) = service.look_up(lookup).await? else { wrong_reply_kind() };
-    Ok(bundles)
+    Ok(service.look_up(lookup).await?.unwrap_entries())
 }
 
 /// Up to `count` entries from one that is executed, and at least that one.
@@ -51,10 +50,7 @@ async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<(), 
     let Some(last) = entries.last().map(|entry| entry.seq) else { return Ok(()) };
     let directory = service.directory();
     for assets in directory.unknown_assets(entries).chunks(READ_ASSETS_MAX) {
-        let (_, ReadResult::Assets(found)) = service.read(Read::Assets(assets.to_vec()), Some(last)).await?
-        else {
-            wrong_reply_kind()
-        };
+        let found = service.read(Read::Assets(assets.to_vec()), Some(last)).await?.1.unwrap_assets();
         assert_eq!(found.len(), assets.len(), "an asset that has moved is listed");
         let terms =
             found.into_iter().map(|(asset, record)| (asset, record.listing.security.map(|it| it.terms())));
@@ -87,8 +83,7 @@ async fn brokers(
     let mut brokers = Vec::new();
     for firsts in firsts.chunks(READS_AT_ONCE * READ_ACCOUNTS_MAX / count as usize) {
         for (_, found) in try_join_all(firsts.chunks(READ_ACCOUNTS_MAX / count as usize).map(read)).await? {
-            let ReadResult::Brokers(found) = found else { wrong_reply_kind() };
-            brokers.extend(found);
+            brokers.extend(found.unwrap_brokers());
         }
     }
     Ok(brokers)

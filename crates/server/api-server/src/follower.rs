@@ -141,7 +141,7 @@ impl Follower {
         let executed = Seq(log.shared().next.0 - 1);
         let from = self.skipper.skip(&service, from, executed).await;
         let behind = log.shared().next.0 - from.0;
-        let _turn = log.turns[usize::from(behind > NEAR_ENTRIES)].acquire().await;
+        let _turn = log.turns[usize::from(behind > NEAR_ENTRIES)].lock().await;
         // Those ahead in the queue have often just fetched it.
         if let Some(stretch) = log.find(from) {
             return Ok(stretch);

@@ -8,7 +8,7 @@ use std::{
 use keelhaul_clearing::Seq;
 use keelhaul_http_server::lock;
 use keelhaul_protocol::api::Failure;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 
 use crate::entries::Stretch;
 
@@ -42,25 +42,16 @@ pub struct Shared {
     pub next: Seq,
 }
 
+#[derive(smart_default::SmartDefault)]
 pub struct LiveLog {
     shared: Mutex<Shared>,
     /// Changes whenever the task has moved on, or failed to. Each follower has a receiver.
+    #[default(watch::Sender::new(Ok(())))]
     pub news: watch::Sender<Result<(), Failure>>,
     /// Wakes the task when somebody begins to follow.
     pub has_followers: Notify,
     /// One fetch at a time for those that are near the end, and one for those that are far from it.
-    pub turns: [Semaphore; 2],
-}
-
-impl Default for LiveLog {
-    fn default() -> Self {
-        Self {
-            shared: Mutex::default(),
-            news: watch::Sender::new(Ok(())),
-            has_followers: Notify::new(),
-            turns: [Semaphore::new(1), Semaphore::new(1)],
-        }
-    }
+    pub turns: [tokio::sync::Mutex<()>; 2],
 }
 
 impl LiveLog {

@@ -135,33 +135,22 @@ impl Service {
     }
 
     pub async fn read(&self, read: Read, min_seq: Option<Seq>) -> Result<(Seq, ReadResult), Failure> {
-        let Reply::Found(seq, found) = self.call(Call::Read { reader: self.reader, read, min_seq }).await?
-        else {
-            wrong_reply_kind()
-        };
-        Ok((seq, found))
+        Ok(self.call(Call::Read { reader: self.reader, read, min_seq }).await?.unwrap_found())
     }
 
     pub async fn look_up(&self, lookup: Lookup) -> Result<LookupResult, Failure> {
-        match self.call(Call::Lookup(lookup)).await? {
-            Reply::Lookup(LookupResult::Pruned(kept)) => {
+        match self.call(Call::Lookup(lookup)).await?.unwrap_lookup() {
+            LookupResult::Pruned(kept) => {
                 let message = format!("the store has lost the history before {kept}; the base ledger has it");
                 Err(Code::Pruned.because(message).with_next(kept.0))
             }
-            Reply::Lookup(result) => Ok(result),
-            _ => wrong_reply_kind(),
+            result => Ok(result),
         }
     }
 
     pub async fn overview(&self) -> Result<Overview, Failure> {
-        let Reply::Overview(overview) = self.call(Call::Overview).await? else { wrong_reply_kind() };
-        Ok(*overview)
+        Ok(*self.call(Call::Overview).await?.unwrap_overview())
     }
-}
-
-#[track_caller]
-pub fn wrong_reply_kind() -> ! {
-    panic!("a call was answered with another's kind of reply")
 }
 
 /// A stream's name means nothing outside its broker, so nobody can name another's.

@@ -23,7 +23,6 @@ use crate::{
     grpc::Messages,
     handlers::submit,
     memory::Reservation,
-    service::wrong_reply_kind,
 };
 
 /// A session counts as at least this much, which its client may send before any of it is read.
@@ -178,7 +177,7 @@ fn gather(first: Finished, rest: &mut mpsc::UnboundedReceiver<Finished>) -> Answ
                 message.ping_id = id;
                 continue;
             }
-            Ok(Outcome::Reply(..)) => wrong_reply_kind(),
+            Ok(Outcome::Reply(..)) => unreachable!("a session only submits and pings"),
             Ok(Outcome::Made(reply)) => answer::Result::Reply(*reply),
             Err(failure) => answer::Result::Error(failure.into()),
         };

@@ -16,18 +16,14 @@ const APPEND_PATH: &str = "/v1/append";
 const REWRITE_PATH: &str = "/v1/rewrite";
 
 /// The query that picks a page of entries or notes.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, smart_default::SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 struct Page {
+    #[default = 1]
     from: u64,
+    #[default(PAGE_NOTES_MAX)]
     limit: u32,
     pending: bool,
-}
-
-impl Default for Page {
-    fn default() -> Self {
-        Self { from: 1, limit: PAGE_NOTES_MAX, pending: false }
-    }
 }
 
 /// The body that posts a note.

@@ -6,13 +6,13 @@ use keelhaul_api_types::{self as rpc, typed};
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
-    archive::{Lookup, LookupResult},
+    archive::Lookup,
     history::{Line, STATEMENT_LINES_MAX, StatementQuery},
-    results::{AccountDetails, READ_RECORDS_MAX, Read, ReadResult},
+    results::{AccountDetails, READ_RECORDS_MAX, Read},
 };
 
 use super::{reads::not_carried, status::executed};
-use crate::{broker_quota::Work, caller::Caller, service::wrong_reply_kind};
+use crate::{broker_quota::Work, caller::Caller, service::Service};
 
 const LINES_DEFAULT: u64 = 10_000;
 /// Listing the assets keeps a resolver as long as the largest query of an ordinary broker's does.
@@ -24,10 +24,17 @@ fn by_asset(balances: &[(AssetId, Amount)]) -> BTreeMap<u32, u64> {
     balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect()
 }
 
+/// Fails unless the caller may read an account, and gives the transaction after which that was found.
 /// Only the venue is told that an account does not exist.
-fn check_carrier(caller: &Caller, account: u32, carrier: Option<BrokerId>) -> Result<(), Failure> {
-    match carrier {
-        Some(carrier) if [BrokerId::VENUE, carrier].contains(&caller.broker) => Ok(()),
+async fn check_carrier(
+    service: &Service,
+    caller: &Caller,
+    account: u32,
+    min_seq: Option<Seq>,
+) -> Result<Seq, Failure> {
+    let (seq, carriers) = service.read(Read::Brokers(vec![(AccountId(account), 1)]), min_seq).await?;
+    match carriers.unwrap_brokers()[0] {
+        Some(carrier) if [BrokerId::VENUE, carrier].contains(&caller.broker) => Ok(seq),
         None if caller.broker == BrokerId::VENUE => {
             Err(Code::NotFound.because(format_args!("there is no account {account}")))
         }
@@ -45,18 +52,11 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
     // The past can be stated without a majority, but "everything acknowledged" cannot.
     let end = executed(&caller.service, wanted).await?;
     let service = &caller.with_permit(Work::Lookup).await?;
-    let (_, ReadResult::Brokers(carriers)) =
-        service.read(Read::Brokers(vec![(account, 1)]), Some(end)).await?
-    else {
-        wrong_reply_kind()
-    };
-    check_carrier(caller, request.account, carriers[0])?;
+    check_carrier(service, caller, request.account, Some(end)).await?;
 
     caller.expect_items(limit as usize)?;
     let query = StatementQuery { account, from, to: wanted.min(end), date, limit };
-    let LookupResult::Statement(page) = service.look_up(Lookup::Statement(query)).await? else {
-        wrong_reply_kind()
-    };
+    let page = service.look_up(Lookup::Statement(query)).await?.unwrap_statement();
     // An archive whose storing lags far behind may cover less than it was asked for.
     let stops_early = page.has_more || (date.is_none() && page.to < query.to);
     let line = |line: &Line| rpc::StatementLine {
@@ -83,18 +83,10 @@ pub async fn account(
 ) -> Result<rpc::AccountRecord, Failure> {
     let service = &caller.with_permit(ACCOUNT_WORK).await?;
     // Whose it is comes first, so that nobody can make a resolver copy out another's account.
-    let (seq, ReadResult::Brokers(carriers)) =
-        service.read(Read::Brokers(vec![(AccountId(account), 1)]), None).await?
-    else {
-        wrong_reply_kind()
-    };
-    check_carrier(caller, account, carriers[0])?;
-    let (seq, ReadResult::Account(found)) =
-        service.read(Read::Account(AccountId(account)), Some(seq)).await?
-    else {
-        wrong_reply_kind()
-    };
-    let AccountDetails { holdings, authorities, date } = *found.expect("an account is never closed");
+    let seq = check_carrier(service, caller, account, None).await?;
+    let (seq, found) = service.read(Read::Account(AccountId(account)), Some(seq)).await?;
+    let AccountDetails { holdings, authorities, date } =
+        *found.unwrap_account().expect("an account is never closed");
     let authorities = authorities.into_iter().map(|(broker, authority)| rpc::AuthorityRecord {
         broker: broker.0.into(),
         band_bps: authority.band_bps.into(),
@@ -117,9 +109,7 @@ pub async fn asset(
     rpc::AssetRequest { asset }: rpc::AssetRequest,
 ) -> Result<rpc::AssetRecord, Failure> {
     let service = &caller.with_permit(Work::ReadingLatest(1)).await?;
-    let (_, ReadResult::Assets(found)) = service.read(Read::Assets(vec![AssetId(asset)]), None).await? else {
-        wrong_reply_kind()
-    };
+    let found = service.read(Read::Assets(vec![AssetId(asset)]), None).await?.1.unwrap_assets();
     let record = found.first().map(|(asset, record)| typed::asset_record(*asset, record));
     record.ok_or_else(|| Code::NotFound.because(format_args!("there is no asset {asset}")))
 }
@@ -129,8 +119,9 @@ pub async fn assets(caller: &Caller, request: rpc::AssetsRequest) -> Result<rpc:
     let service = &caller.with_permit(ASSETS_WORK).await?;
     caller.expect_items(PAGE_ASSETS as usize)?;
     let read = Read::AssetsFrom { first: AssetId(request.from), limit: PAGE_ASSETS + 1 };
-    let (seq, ReadResult::Assets(found)) = service.read(read, None).await? else { wrong_reply_kind() };
-    let mut assets = found.iter().map(|(asset, record)| typed::asset_record(*asset, record));
+    let (seq, found) = service.read(read, None).await?;
+    let mut assets =
+        found.unwrap_assets().into_iter().map(|(asset, record)| typed::asset_record(asset, &record));
     Ok(rpc::AssetsReply {
         seq: seq.0,
         assets: assets.by_ref().take(PAGE_ASSETS as usize).collect(),

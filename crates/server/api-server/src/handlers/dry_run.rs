@@ -4,14 +4,14 @@ use keelhaul_api_types as rpc;
 use keelhaul_gateway::Submission;
 use keelhaul_protocol::{
     api::{Code, Failure},
-    results::{Read, ReadResult, Rehearsed},
+    results::{Read, Rehearsed},
 };
 
 use crate::{
     broker_quota::Work,
     entries::shown_leg,
     memory::{ITEM_BYTES, Reservation},
-    service::{Service, wrong_reply_kind},
+    service::Service,
 };
 
 /// A dry run may keep a resolver for long, so a broker has only 16 under way.
@@ -26,10 +26,7 @@ pub async fn dry_run(
         return Err(Code::Malformed.because("field `dry_run` goes with neither an id nor a stream"));
     };
     let (count, service) = (transactions.len(), service.with_permit(broker, WORK).await?);
-    let (_, ReadResult::DryRun(found)) = service.read(Read::DryRun(transactions, wants_legs), None).await?
-    else {
-        wrong_reply_kind()
-    };
+    let found = service.read(Read::DryRun(transactions, wants_legs), None).await?.1.unwrap_dry_run();
     if found.len() < count {
         let message =
             format!("a dry run may take about 20 ms, in which {} of these transactions fit", found.len());

@@ -10,14 +10,11 @@ use keelhaul_protocol::{
     Hash, Role, Timestamp,
     api::{Code, Failure},
     keys::{KeyGrant, KeyProof, Keyring},
-    results::{Read, ReadResult},
+    results::Read,
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{
-    caller::Caller,
-    service::{Service, wrong_reply_kind},
-};
+use crate::{caller::Caller, service::Service};
 
 const KEY_BYTES: usize = 24;
 /// Gateways tell each other ten times a second which changes they know, unless they are cut off.
@@ -71,9 +68,7 @@ async fn keyring(service: &Service) -> Result<Arc<Keyring>, Failure> {
 async fn set_key(caller: &Caller, key: Hash, grant: Option<KeyGrant>) -> Result<(), Failure> {
     caller.service.call(Call::SetKey { key, grant, author: caller.write_access()?.key }).await?;
     let spread = async {
-        let (_, ReadResult::Keys(version, _)) = caller.service.read(Read::Keys, None).await? else {
-            wrong_reply_kind()
-        };
+        let (version, _) = caller.service.read(Read::Keys, None).await?.1.unwrap_keys();
         let lags = |node: &NodeView| {
             node.id.role == Role::Gateway && node.is_up && node.keys_version < Some(version)
         };

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     history::Entry,
     log::Reference,
-    results::{Precedent, Read, ReadResult},
+    results::{Precedent, Read},
 };
 
 use super::status::{executed, stage};
@@ -18,7 +18,7 @@ use crate::{
     caller::{Caller, Form},
     entries::{self, STRETCH_ENTRIES_MAX},
     fetch,
-    service::{Service, stream_id, wrong_reply_kind},
+    service::{Service, stream_id},
     skipper::Skipper,
 };
 
@@ -116,9 +116,7 @@ pub async fn transaction(
     }
     let service = &caller.with_permit(Work::Lookup).await?;
     let entry = entry(service, caller, seq).await?.ok_or_else(not_found)?;
-    let LookupResult::HeaderOf(header) = service.look_up(Lookup::HeaderOf(seq)).await? else {
-        wrong_reply_kind()
-    };
+    let header = service.look_up(Lookup::HeaderOf(seq)).await?.unwrap_header_of();
     Ok(rpc::TransactionReply {
         entry: Some(entry),
         stage: stage(seq, &service.overview().await?.settled).to_owned(),
@@ -131,27 +129,20 @@ async fn find(service: &Service, reference: &Reference, min_seq: Seq) -> Result<
     let unreadable = || Code::Unavailable.because("the history of that time cannot be read");
     let find = async |min_seq| {
         let read = Read::Precedent(reference.clone());
-        let (_, ReadResult::Precedent(precedent, through)) = service.read(read, Some(min_seq)).await? else {
-            wrong_reply_kind()
-        };
+        let (precedent, through) = service.read(read, Some(min_seq)).await?.1.unwrap_precedent();
         let found = match precedent {
             None => None,
             Some(Precedent::Id { first }) => Some(first),
-            Some(_) => match service
-                .look_up(Lookup::Reference { reference: reference.clone(), min_seq: through })
-                .await
-            {
-                Ok(LookupResult::Reference(None))
-                    if precedent == Some(Precedent::OldId { may_be_lost: true }) =>
-                {
-                    return Err(unreadable());
+            Some(precedent) => {
+                let lookup = Lookup::Reference { reference: reference.clone(), min_seq: through };
+                match service.look_up(lookup).await.map(LookupResult::unwrap_reference) {
+                    Ok(None) if precedent == (Precedent::OldId { may_be_lost: true }) => {
+                        return Err(unreadable());
+                    }
+                    Err(failure) if failure.code == Code::Pruned => return Err(unreadable()),
+                    found => found?,
                 }
-                Ok(LookupResult::Reference(found)) => found,
-                Ok(_) => wrong_reply_kind(),
-                Err(failure) => {
-                    return Err(if failure.code == Code::Pruned { unreadable() } else { failure });
-                }
-            },
+            }
         };
         Ok(found.map(|first| (first, through)))
     };

@@ -2,21 +2,17 @@
 
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
-use keelhaul_gateway::{Call, Reply};
+use keelhaul_gateway::Call;
 use keelhaul_protocol::{
     api::{BROKER_QUERY_BALANCES_MAX, Code, Failure, QUERY_BALANCES_MAX},
-    archive::{Lookup, LookupResult},
+    archive::Lookup,
     results::{Read, ReadResult, VENUE_QUERY_ACCOUNTS_MAX},
 };
 use keelhaul_state::BalanceProof;
 use rustc_hash::FxHashMap;
 
 use super::status::header;
-use crate::{
-    broker_quota::Work,
-    caller::Caller,
-    service::{stream_id, wrong_reply_kind},
-};
+use crate::{broker_quota::Work, caller::Caller, service::stream_id};
 
 /// A resolver reads between two transactions, so a query must not keep it long.
 const QUERY_ACCOUNTS_MAX: usize = 10_000;
@@ -45,10 +41,9 @@ pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::Q
     let too_large =
         || Code::TooLarge.because(format_args!("field `accounts` asks for over {balances_max} balances"));
     let (seq, found) = match read.await? {
-        (seq, ReadResult::Accounts(found)) => (seq, found),
         (_, ReadResult::NotCarried(account)) => return Err(not_carried(account.0)),
         (_, ReadResult::TooLarge) => return Err(too_large()),
-        _ => wrong_reply_kind(),
+        (seq, found) => (seq, found.unwrap_accounts()),
     };
     let found: FxHashMap<_, _> = distinct.into_iter().zip(found).collect();
     let mut balances_shown = 0;
@@ -75,8 +70,7 @@ pub async fn stream(caller: &Caller, request: rpc::StreamRequest) -> Result<rpc:
     let broker = caller.broker;
     let read = Read::Stream(stream_id(broker, request.name)?);
     let service = caller.with_permit(Work::ReadingLatest(1)).await?;
-    let (_, ReadResult::Stream(next)) = service.read(read, None).await? else { wrong_reply_kind() };
-    Ok(rpc::StreamReply { next })
+    Ok(rpc::StreamReply { next: service.read(read, None).await?.1.unwrap_stream() })
 }
 
 pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::ProofReply, Failure> {
@@ -84,14 +78,11 @@ pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::P
     let executed = caller.service.overview().await?.progress.executed;
     query(caller, rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0) }).await?;
     let service = &caller.with_permit(PROOF_WORK).await?;
-    let Reply::Path(batch, path) = service.call(Call::Prove(AccountId(account), AssetId(asset))).await?
-    else {
-        wrong_reply_kind()
-    };
+    let (batch, path) = service.call(Call::Prove(AccountId(account), AssetId(asset))).await?.unwrap_path();
     if batch.0 == 0 {
         return Err(Code::Unavailable.because("no batch has been sealed yet"));
     }
-    let LookupResult::Roots(roots) = service.look_up(Lookup::Roots(batch)).await? else { wrong_reply_kind() };
+    let roots = service.look_up(Lookup::Roots(batch)).await?.unwrap_roots();
     let header = header(service, batch).await?;
     let path = postcard::from_bytes(&path).expect("executors encode whole paths");
     let proof = BalanceProof::new(path, &roots.partitions, roots.catalog);
@@ -115,7 +106,7 @@ pub async fn state(caller: &Caller, request: rpc::StateRequest) -> Result<rpc::S
     caller.service.read(Read::Accounts(Vec::new()), Some(Seq(0))).await?;
     let cursor = (!request.cursor.is_empty()).then(|| postcard::from_bytes(&request.cursor)).transpose();
     let cursor = cursor.map_err(|_| Code::Malformed.because("field `cursor` is not from a reply"))?;
-    let Reply::State(page) = caller.service.call(Call::State(cursor)).await? else { wrong_reply_kind() };
+    let page = caller.service.call(Call::State(cursor)).await?.unwrap_state();
     let encode = |next| postcard::to_stdvec(&next).expect("encoding into memory cannot fail").into();
     Ok(rpc::StateReply {
         restart: page.restart,

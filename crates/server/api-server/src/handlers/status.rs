@@ -7,18 +7,14 @@ use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, NodeView, Reply};
 use keelhaul_protocol::{
     api::{Code, Failure},
-    archive::{Lookup, LookupResult},
+    archive::Lookup,
     results::Read,
     settlement::{BatchNumber, Header, SettlementProgress},
     timing::READ_BARRIER_TIMEOUT,
 };
 use tokio::time::timeout;
 
-use crate::{
-    broker_quota::Work,
-    caller::Caller,
-    service::{Service, wrong_reply_kind},
-};
+use crate::{broker_quota::Work, caller::Caller, service::Service};
 
 /// The status is most wanted when nodes are down, so it does not wait long for an archive.
 const HEADER_WAIT_MAX: Duration = Duration::from_millis(300);
@@ -97,10 +93,7 @@ pub async fn header(service: &Service, number: BatchNumber) -> Result<Option<Hea
     if number.0 == 0 {
         return Ok(None);
     }
-    let LookupResult::Headers(headers) = service.look_up(Lookup::Headers { from: number, limit: 1 }).await?
-    else {
-        wrong_reply_kind()
-    };
+    let headers = service.look_up(Lookup::Headers { from: number, limit: 1 }).await?.unwrap_headers();
     Ok(headers.into_iter().find(|header| header.number == number))
 }
 

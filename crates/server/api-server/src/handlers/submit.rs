@@ -9,7 +9,7 @@ use keelhaul_api_types::{
 use keelhaul_clearing::{
     BrokerId, FeatureLevel, Malformed, Operation, Outcome, Packer, Seq, Transaction, json::Draft,
 };
-use keelhaul_gateway::{Call, Provenance, Reply, Results, Submission, Timing};
+use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing};
 use keelhaul_protocol::{
     RequestId,
     api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX},
@@ -21,7 +21,7 @@ use super::{dry_run::dry_run, legs::LegsWanted};
 use crate::{
     caller::{Caller, WriteAccess},
     memory::{ITEM_BYTES, Reservation},
-    service::{Service, stream_id, wrong_reply_kind},
+    service::{Service, stream_id},
 };
 
 /// A gRPC request up to these sizes is checked in about a millisecond, and so on the spot.
@@ -241,9 +241,7 @@ pub async fn answer(
         return Ok((SubmitReply { warning, ..dry_run(service, submission, memory).await? }, None));
     }
     let legs = submission.wants_legs.then(|| LegsWanted::new(service, submission.broker));
-    let Reply::Results(results, provenance) = service.call(Call::Submit(submission)).await? else {
-        wrong_reply_kind()
-    };
+    let (results, provenance) = service.call(Call::Submit(submission)).await?.unwrap_results();
     let reply = SubmitReply { warning, ..acknowledge(&results, &provenance, packed) };
     let reply = match legs {
         Some(legs) => legs.add_to(reply, memory).await?,
