@@ -55,6 +55,8 @@ pub struct Election {
     sites: BTreeMap<Peer, Site>,
     pub ranking: Ranking,
     last_leader: Peer,
+    /// A candidate whose log was shorter than this one, if no leader has been heard since.
+    outdone: Peer,
     /// The last term whose leader resigned. Its appends may still be on their way.
     resigned_term: u64,
     /// When this replica last heard a leader that has not resigned since.
@@ -82,6 +84,7 @@ impl Election {
             sites: topology.of(member.id.role).map(|node| (peer_of(node), topology.site_of(node))).collect(),
             ranking: Ranking::new(member),
             last_leader: raft::INVALID_ID,
+            outdone: raft::INVALID_ID,
             resigned_term: 0,
             leader_heard_at: None,
             awaited_since: None,
@@ -124,6 +127,14 @@ impl Election {
                 }
                 if is_granted {
                     self.campaign_after(member, member.timers.timeout());
+                } else if term == member.raft.term
+                    && member.raft.vote == raft::INVALID_ID
+                    && member.raft.leader_id == raft::INVALID_ID
+                {
+                    // The old leader woke between the two rounds and sent more entries, so this candidate may well lose.
+                    self.outdone = from;
+                    self.await_leader(member);
+                    self.campaign_after(member, Duration::ZERO);
                 }
             }
             MessageType::MsgRequestPreVote if is_granted => self.yield_to(member, from),
@@ -214,7 +225,14 @@ impl Election {
     fn turn(&self, member: &Member, peer: Peer) -> impl Ord + use<> {
         let score = self.ranking.score(member, peer).map(|score| score.as_millis());
         let after_leader = peer.wrapping_sub(self.last_leader + 1);
-        (peer == self.last_leader, score.is_none(), self.sites[&peer], score, after_leader)
+        (
+            peer == self.outdone,
+            peer == self.last_leader,
+            score.is_none(),
+            self.sites[&peer],
+            score,
+            after_leader,
+        )
     }
 
     fn campaign_at(&self, member: &Member) -> Duration {
@@ -242,7 +260,7 @@ impl Election {
         } else if let Some(heard_at) = heard_at {
             self.leader_silences.observe(1, member.now() - heard_at);
         }
-        self.last_leader = leader;
+        (self.last_leader, self.outdone) = (leader, raft::INVALID_ID);
         self.awaited_since = None;
         self.campaign_after(member, member.timers.timeout());
     }
@@ -274,7 +292,7 @@ impl Election {
             // Every follower gets a full timeout in which to answer.
             let fresh = Follower { heard_at: member.now(), steady_since: member.now() };
             self.followers = member.peers.iter().map(|&peer| (peer, fresh)).collect();
-            self.last_leader = member.raft.id;
+            (self.last_leader, self.outdone) = (member.raft.id, raft::INVALID_ID);
             self.ranking.outranked_since = None;
             for (&voter, &(term, last)) in &self.voters {
                 if term == member.raft.term {

@@ -1,12 +1,12 @@
 //! A leader's entries, from their proposal to their commit.
 //!
 //! Proposals enter Raft in batches (group commit). A batch costs every replica an fsync, and the leader two messages
-//! for each follower, whatever its size. So batches keep a least distance, but a lone proposal does not wait.
+//! for each follower, whatever its size. So batches keep a distance, but a lone proposal does not wait. Where commits
+//! are quicker than that distance, as on one machine, it would be most of the wait, and half of it is enough.
 
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use keelhaul_protocol::timing::Periodic;
 use raft::eraftpb::Entry;
 
 use crate::{log::weight, member::Member, settings::Settings};
@@ -16,7 +16,9 @@ use crate::{log::weight, member::Member, settings::Settings};
 pub struct Proposals {
     /// The next batch.
     queued: Vec<Entry>,
-    batch: Periodic,
+    gap: Duration,
+    /// When the last batch went, if one has.
+    sent_at: Option<Duration>,
     /// The index and payload of each proposal that is not known to be committed.
     uncommitted: VecDeque<(u64, Bytes)>,
     uncommitted_bytes: usize,
@@ -27,7 +29,8 @@ impl Proposals {
     pub fn new(settings: &Settings) -> Self {
         Self {
             queued: Vec::new(),
-            batch: Periodic::new(Duration::from_micros(settings.batch_gap_us)),
+            gap: Duration::from_micros(settings.batch_gap_us),
+            sent_at: None,
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             uncommitted_bytes_max: settings.uncommitted_bytes_max,
@@ -35,8 +38,13 @@ impl Proposals {
     }
 
     /// The waking time at which the next batch may go, if one is waiting.
-    pub fn due(&self) -> Duration {
-        if self.queued.is_empty() { Duration::MAX } else { self.batch.next() }
+    pub fn due(&self, member: &Member) -> Duration {
+        let is_committed = member.raft.raft_log.committed == member.raft.raft_log.last_index();
+        match self.sent_at {
+            _ if self.queued.is_empty() => Duration::MAX,
+            Some(sent_at) => sent_at + if is_committed { self.gap / 2 } else { self.gap },
+            None => Duration::ZERO,
+        }
     }
 
     /// Whether this replica leads, and not too much is waiting.
@@ -75,7 +83,8 @@ impl Proposals {
             self.queued.clear();
             self.uncommitted.clear();
             self.uncommitted_bytes = 0;
-        } else if !self.queued.is_empty() && self.batch.due(member.now()) {
+        } else if member.now() >= self.due(member) {
+            self.sent_at = Some(member.now());
             let is_appended = member.raft.append_entry(&mut std::mem::take(&mut self.queued));
             assert!(is_appended, "the library was given no limit of its own");
             let promised = self.uncommitted.back().map(|(index, _)| *index);

@@ -44,8 +44,9 @@ impl Repair {
         let now = member.now();
         if self.scrub.due(now) {
             io.flush();
-            member.log_mut().scrub()?;
+            member.log_mut().start_scrub(member.raft.raft_log.persisted)?;
         }
+        member.log_mut().finish_scrub()?;
         let wanted = most_urgent_hole(member);
         if wanted != self.wanted {
             if let Some(hole) = wanted {

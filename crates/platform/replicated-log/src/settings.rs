@@ -15,7 +15,7 @@ pub struct Settings {
     /// The shorter silence after which it is given up while work waits for it. At least four round trips to a quorum
     /// are always allowed, since a change of leader takes as long.
     pub patience_ms: u64,
-    /// The least time between two batches of entries.
+    /// The time between two batches of entries. Half of it is enough once the first is committed.
     pub batch_gap_us: u64,
     /// The size at which a file of the log is ended. Old entries are read a whole file at a time.
     pub segment_bytes: u64,

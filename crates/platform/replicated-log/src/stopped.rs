@@ -69,7 +69,7 @@ impl StoppedLog {
 
     /// Reads it all, and says what is damaged. `original` is its disk as it was before it was opened.
     pub fn find_damage(&mut self, original: &dyn Disk) -> io::Result<Vec<String>> {
-        (0..self.0.segment_count()).try_for_each(|_| self.0.scrub())?;
+        self.0.scrub()?;
         let holes = self.0.holes().iter().map(|index| format!("entry {index} is damaged"));
         let (mut flaws, last): (Vec<_>, _) = (holes.collect(), self.0.last());
         for name in original.list()? {

@@ -304,6 +304,21 @@ fn a_late_bundle_does_not_unseat_a_leader_that_was_only_idle() {
     assert_eq!(scene.world.report(leader.unwrap()).unwrap().metric("term"), 1);
 }
 
+/// A push for each bundle made the leader's machine stall.
+#[test]
+fn a_subscriber_is_pushed_one_message_for_each_batch() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    scene.subscribe(leader, 0, u64::MAX, true);
+    for number in 0..200 {
+        scene.world.send(GATEWAY, leader, proposal(0, [number]).into());
+        scene.world.run_for(Duration::from_micros(100));
+    }
+    let heard = scene.heard.take();
+    let pushes = heard.iter().filter(|(_, said)| matches!(said, LogMessage::Tentative { .. })).count();
+    assert!((8..=12).contains(&pushes), "{pushes} in 20 ms");
+}
+
 #[test]
 fn a_follower_relays_a_proposal_and_its_acknowledgement() {
     let mut scene = Scene::new();

@@ -18,7 +18,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelhaul_disk::{Disk, OverlayDisk};
+use keelhaul_disk::{Disk, OverlayDisk, Worker};
 use serde::{Deserialize, Serialize};
 
 use self::{metadata::Metadata, tail_cache::TailCache, write_behind::WriteBehind};
@@ -68,6 +68,8 @@ pub struct Log {
     holes: BTreeSet<u64>,
     /// The first index of the file that was scrubbed last.
     scrubbed: u64,
+    /// Names a file unless it is sound.
+    scrubber: Worker<Option<Name>>,
 }
 
 impl Log {
@@ -110,6 +112,7 @@ impl Log {
             loaded: VecDeque::new(),
             holes: BTreeSet::new(),
             scrubbed: 0,
+            scrubber: Worker::new("log-scrubber"),
         })
     }
 
@@ -313,14 +316,39 @@ impl Log {
         name
     }
 
-    /// Checks the next file, and after the last writes the metadata afresh.
-    pub fn scrub(&mut self) -> io::Result<()> {
+    /// Has the next file read on another thread, and after the last writes the metadata afresh. Entries after `durable`
+    /// may not have reached their file yet.
+    pub fn start_scrub(&mut self, durable: u64) -> io::Result<()> {
+        if self.scrubber.is_busy() {
+            return Ok(());
+        }
         let Some((&index, &name)) = self.segments.range(self.scrubbed + 1..).next() else {
             self.scrubbed = 0;
             return self.metadata.save(&mut self.disk);
         };
         self.scrubbed = index;
-        self.inspect(name).map(drop)
+        let end = self.end_of(name).min(durable + 1);
+        self.scrubber.start(&self.disk, move |mut disk| {
+            (!Segment::read(&mut *disk, name).is_ok_and(|segment| segment.is_sound_before(end)))
+                .then_some(name)
+        })
+    }
+
+    /// Looks again at a file in which that thread saw something amiss, since it may only have been changing.
+    pub fn finish_scrub(&mut self) -> io::Result<()> {
+        let suspect = self.scrubber.poll().flatten();
+        let suspect = suspect.filter(|&name| self.segment_of(name.first.index) == Some(name));
+        suspect.map_or(Ok(()), |name| self.inspect(name).map(drop))
+    }
+
+    /// Checks every file at once.
+    pub fn scrub(&mut self) -> io::Result<()> {
+        self.segments.clone().into_values().try_for_each(|name| self.inspect(name).map(drop))
+    }
+
+    /// The index after the last entry that belongs in a file.
+    fn end_of(&self, name: Name) -> u64 {
+        self.segments.range(name.first.index + 1..).next().map_or(self.last_index + 1, |(&next, _)| next)
     }
 
     fn segment_of(&self, index: u64) -> Option<Name> {
@@ -344,8 +372,7 @@ impl Log {
     /// Reads a file, notes its holes, and renews its damaged headers and its zeros.
     fn inspect(&mut self, name: Name) -> io::Result<Segment> {
         let (first, mut segment) = (name.first, Segment::read(&mut self.disk, name)?);
-        let end =
-            self.segments.range(first.index + 1..).next().map_or(self.last_index + 1, |(&next, _)| next);
+        let end = self.end_of(name);
         if segment.end_index() == end {
             segment.clear_tail(&mut self.disk)?;
         }

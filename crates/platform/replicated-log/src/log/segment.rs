@@ -99,6 +99,13 @@ impl Segment {
         self.name.first.index + self.slots.len() as u64
     }
 
+    /// Whether it has every entry before `end`, and nothing needs mending.
+    pub fn is_sound_before(&self, end: u64) -> bool {
+        let is_sound = |slot: &Slot| slot.payload.is_some() && !slot.has_damaged_header;
+        self.stray_bytes == 0
+            && (self.name.first.index..end).all(|index| self.slot(index).is_some_and(is_sound))
+    }
+
     pub fn slot(&self, index: u64) -> Option<&Slot> {
         self.slots.get(index.checked_sub(self.name.first.index)? as usize)
     }

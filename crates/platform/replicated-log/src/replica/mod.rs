@@ -152,7 +152,7 @@ impl Replica {
         if persistence::has_unsynced_entries(&self.member) {
             due = due.min(self.member.now() + SYNC_POLL_PERIOD);
         }
-        Ok(self.member.timers.clock_at(due.min(self.proposals.due())))
+        Ok(self.member.timers.clock_at(due.min(self.proposals.due(&self.member))))
     }
 
     /// Appends an entry, unless this replica does not lead or too much is waiting. The entry is lost if

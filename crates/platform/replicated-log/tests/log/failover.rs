@@ -287,3 +287,23 @@ fn timeouts_grow_until_a_starved_cluster_commits_and_shrink_again_afterwards() {
         cluster.world.report(node(0)).unwrap().fractional_metric("election_timeout_seconds") == usual
     });
 }
+
+/// Some of these stalls end between the pre-vote and the vote. The leader's next entries then outdo the candidate's log.
+#[test]
+fn a_leader_that_wakes_in_the_middle_of_an_election_leaves_no_long_gap() {
+    let gaps = (28..64).map(|quarters| {
+        let mut cluster = Cluster::new(5, 0);
+        cluster.load_for(300);
+        let [leader] = cluster.ranks();
+        cluster.world.set_paused(node(leader), true);
+        cluster.world.run_for(Duration::from_millis(4));
+        for follower in cluster.all().filter(|&index| index != leader) {
+            cluster.world.call(node(follower), |host: &mut Host, io| host.replica.await_leader(io));
+        }
+        cluster.world.run_for(Duration::from_micros(250 * quarters) - Duration::from_millis(4));
+        cluster.world.set_paused(node(leader), false);
+        cluster.load_for(200)
+    });
+    let gaps: Vec<_> = gaps.collect();
+    assert!(gaps.iter().all(|&gap| gap <= 20), "{gaps:?}");
+}

@@ -2,7 +2,10 @@
 
 use std::{
     io,
-    sync::{Arc, RwLock},
+    sync::{
+        Arc, RwLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     thread::{self, ThreadId},
     time::Duration,
 };
@@ -18,6 +21,8 @@ struct StallingDisk {
     /// The disk is stalled while this is locked for writing.
     gate: Arc<RwLock<()>>,
     replica_thread: ThreadId,
+    /// How often each thread has read a file: the replica's own, and any other.
+    reads: Arc<[AtomicU32; 2]>,
 }
 
 impl StallingDisk {
@@ -39,6 +44,7 @@ impl Disk for StallingDisk {
     }
 
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.reads[usize::from(thread::current().id() != self.replica_thread)].fetch_add(1, Relaxed);
         self.disk.read(name, offset, length)
     }
 
@@ -79,7 +85,10 @@ fn a_leader_whose_disk_stalls_goes_on_committing_but_never_counts_its_own_copy()
     let gate = Arc::new(RwLock::new(()));
     let disk = cluster.disks[leader].clone();
     let replica_thread = thread::current().id();
-    cluster.start_through(leader, Box::new(StallingDisk { disk, gate: gate.clone(), replica_thread }));
+    cluster.start_through(
+        leader,
+        Box::new(StallingDisk { disk, gate: gate.clone(), replica_thread, reads: Arc::default() }),
+    );
     cluster.settle();
     cluster.world.set_paused(node(old), true);
     cluster.until("the next in turn leads", |cluster| {
@@ -104,4 +113,26 @@ fn a_leader_whose_disk_stalls_goes_on_committing_but_never_counts_its_own_copy()
     drop(stall);
     cluster.world.heal();
     cluster.settle();
+}
+
+/// On shared machines, reading one file took long enough for the followers to replace their leader.
+#[test]
+fn the_search_for_damage_does_not_read_on_the_replicas_thread() {
+    let mut cluster = Cluster::new(3, 0);
+    let [_, follower] = cluster.ranks();
+    let (disk, reads) = (cluster.disks[follower].clone(), Arc::<[AtomicU32; 2]>::default());
+    let handle = StallingDisk {
+        disk,
+        gate: Arc::default(),
+        replica_thread: thread::current().id(),
+        reads: reads.clone(),
+    };
+    cluster.start_through(follower, Box::new(handle));
+    cluster.settle();
+    let [own, other] = &*reads;
+    let before = own.load(Relaxed);
+    while other.load(Relaxed) < 5 {
+        cluster.world.run_for(Duration::from_millis(50));
+        assert_eq!(own.load(Relaxed), before);
+    }
 }
