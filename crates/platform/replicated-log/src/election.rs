@@ -134,7 +134,7 @@ impl Election {
                     // The old leader woke between the two rounds and sent more entries, so this candidate may well lose.
                     self.outdone = from;
                     self.await_leader(member);
-                    self.campaign_after(member, Duration::ZERO);
+                    self.campaign_after(member, member.timers.patience() / 2);
                 }
             }
             MessageType::MsgRequestPreVote if is_granted => self.yield_to(member, from),
@@ -244,7 +244,7 @@ impl Election {
             self.awaited_since.map_or(Duration::ZERO, |awaited_since| awaited_since + wait_max / 2);
         // This is enough for the one before to have asked for pre-votes.
         let stagger = (member.timers.timeout() / 7).min(wait_max / 2);
-        earliest.max(since + wait.min(wait_max)) + stagger * earlier as u32
+        earliest.clamp(since + wait.min(wait_max), since + wait) + stagger * earlier as u32
     }
 
     /// It is a shorter time than the timeout, as replicas do not hear their last from a leader at the same moment.

@@ -307,3 +307,22 @@ fn a_leader_that_wakes_in_the_middle_of_an_election_leaves_no_long_gap() {
     let gaps: Vec<_> = gaps.collect();
     assert!(gaps.iter().all(|&gap| gap <= 20), "{gaps:?}");
 }
+
+/// Between distant sites the patience is as long as the timeout. Each word that work waits used to begin half of it anew.
+#[test]
+fn word_that_work_waits_never_puts_an_election_off() {
+    let [unprompted, prompted] = [false, true].map(|is_prompted| {
+        let mut cluster = Cluster::new(5, 0);
+        let far = NetworkConditions { delay: Duration::from_millis(10), ..NetworkConditions::RELIABLE };
+        cluster.world.set_network_conditions(far);
+        cluster.load_for(10_000);
+        let [leader] = cluster.ranks();
+        cluster.world.kill(node(leader));
+        cluster.load_for(64);
+        for follower in cluster.all().filter(|_| is_prompted) {
+            cluster.world.call(node(follower), |host: &mut Host, io| host.replica.await_leader(io));
+        }
+        cluster.load_for(300)
+    });
+    assert!(prompted <= unprompted, "{prompted} ms against {unprompted}");
+}
