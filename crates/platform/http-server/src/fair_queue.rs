@@ -23,6 +23,11 @@ use crate::Owner;
 const BURST: Duration = Duration::from_millis(100);
 /// No share is held back for longer than this at once, so that its calls can still be answered in time.
 const HOLD_MAX: Duration = Duration::from_secs(1);
+/// A share keeps its place for this long while it has work under way. So an answer is written as soon as it is made,
+/// and not after all the others have been made too.
+const QUANTUM: Duration = Duration::from_micros(100);
+/// Each step moves the mean time of a step by one part in so many.
+const STEP_TIME_SAMPLES: u32 = 64;
 /// A shorter backlog is old only because the process was stalled, and is served about as soon as it could be refused.
 const SHED_BACKLOG_MIN: usize = 64;
 /// However many requests are late, a share gets to serve one step after shedding this many.
@@ -65,6 +70,8 @@ struct Account<Step> {
     new: VecDeque<(Instant, Step)>,
     /// The time that it has had, on the queue's virtual clock.
     served: Duration,
+    /// What it has had besides, within its quantum.
+    uncharged: Duration,
     /// When its bucket will be full again.
     paid_up_at: Instant,
     running: usize,
@@ -77,6 +84,7 @@ pub(crate) struct FairQueue<Step> {
     waiting: BTreeSet<(Duration, Share)>,
     /// A share that was idle goes on from here, and so saves nothing up.
     virtual_clock: Duration,
+    mean_step_time: Duration,
     threads: usize,
     /// Half of the threads are kept for shares that are not heavy, and run on less than a quarter. This is what is free
     /// of the other half.
@@ -85,8 +93,15 @@ pub(crate) struct FairQueue<Step> {
 
 impl<Step> FairQueue<Step> {
     pub fn new(threads: usize) -> Self {
-        let (accounts, waiting, virtual_clock) = Default::default();
-        Self { accounts, waiting, virtual_clock, threads, limited_threads: threads.div_ceil(2) }
+        let (accounts, waiting, virtual_clock, mean_step_time) = Default::default();
+        Self {
+            accounts,
+            waiting,
+            virtual_clock,
+            mean_step_time,
+            threads,
+            limited_threads: threads.div_ceil(2),
+        }
     }
 
     pub fn push(&mut self, share: Share, is_new: bool, since: Instant, step: Step) {
@@ -123,6 +138,13 @@ impl<Step> FairQueue<Step> {
         Ok(Turn { step, since, is_shed, claim })
     }
 
+    /// How long one thread would take for the steps that wait and are not held back.
+    pub fn backlog(&self, now: Instant) -> Duration {
+        let accounts = self.waiting.iter().map(|(_, share)| &self.accounts[share]);
+        let steps = accounts.filter(|it| it.debt(now) <= BURST).map(|it| it.under_way.len() + it.new.len());
+        self.mean_step_time * steps.sum::<usize>() as u32
+    }
+
     /// Takes out the waiting steps that are no longer wanted.
     pub fn extract(&mut self, is_unwanted: impl Fn(&Step) -> bool) -> Vec<(Instant, Step)> {
         let mut extracted = Vec::new();
@@ -141,15 +163,20 @@ impl<Step> FairQueue<Step> {
     /// Charges a step the time that it took.
     pub fn finish(&mut self, Claim { share, is_limited }: Claim, time: Duration) {
         let account = self.accounts.get_mut(&share).expect("a share with a step has an account");
-        let served = account.served.max(self.virtual_clock) + time;
+        self.mean_step_time = (self.mean_step_time * (STEP_TIME_SAMPLES - 1) + time) / STEP_TIME_SAMPLES;
+        self.limited_threads += usize::from(is_limited);
+        account.running -= 1;
+        account.uncharged += time;
+        if account.uncharged < QUANTUM && !account.under_way.is_empty() {
+            return;
+        }
+        let served = account.served.max(self.virtual_clock) + std::mem::take(&mut account.uncharged);
         if self.waiting.remove(&(account.served, share)) {
             self.waiting.insert((served, share));
         } else if self.waiting.is_empty() {
             self.virtual_clock = served;
         }
         account.served = served;
-        account.running -= 1;
-        self.limited_threads += usize::from(is_limited);
     }
 
     /// Takes from a share's bucket. The shares that are held back divide one bucket's refill among them.
@@ -168,8 +195,8 @@ impl<Step> FairQueue<Step> {
 
 impl<Step> Account<Step> {
     fn new(now: Instant) -> Self {
-        let (under_way, new, served) = Default::default();
-        Self { under_way, new, served, paid_up_at: now, running: 0, shed_in_a_row: 0 }
+        let (under_way, new, served, uncharged) = Default::default();
+        Self { under_way, new, served, uncharged, paid_up_at: now, running: 0, shed_in_a_row: 0 }
     }
 
     fn is_empty(&self) -> bool {

@@ -61,7 +61,7 @@ pub trait Routes: Send + Sync + 'static {
         connection: &Connection,
     ) -> impl Future<Output = (Response, Unsent)> + Send;
 
-    /// A task that is in nobody's share. It runs only when the port looks at its sockets, as at the end of each turn, so
+    /// A task that is in nobody's share. It runs only when the port looks at its sockets, as after each turn, so
     /// it finds together all that the turn has left for it. It must be quick.
     fn between_turns(&self) -> impl Future<Output = ()> + Send {
         async {}

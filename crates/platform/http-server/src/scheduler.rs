@@ -4,14 +4,16 @@
 //! everybody, nobody could say how long a request had waited, and most of a call's cost would go into waking threads and
 //! moving memory between cores. Here tokio only watches the sockets and the timers, and has no thread of its own.
 //!
-//! The first thread works in *turns*: it looks at the sockets, runs every step that waits, and sleeps out the
-//! [`PERIOD`]. Nothing can wake it meanwhile, so however many requests come, they cost one wake-up together. Each
-//! further thread is the *helper* of the one before, and joins in only while that one is [`BEHIND`].
+//! The first thread works in *turns*: it looks at the sockets, and runs the steps that wait. It sleeps only when there
+//! are none, so the busier it is, the more each turn takes in, and a quiet port adds no wait. Each further thread is the
+//! *helper* of the one before, which calls it when more waits than a turn can do.
 
 use std::{
     cell::RefCell,
     future::poll_fn,
     io,
+    mem::replace,
+    ops::Range,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -27,10 +29,10 @@ use tokio::{runtime::Runtime, task::yield_now, time::timeout_at};
 
 use crate::fair_queue::{FairQueue, Share, Turn};
 
-/// Turns begin at least this far apart, and a long one looks at the sockets this often.
-const PERIOD: Duration = Duration::from_micros(500);
-/// A thread whose turn has lasted this long gets help.
-const BEHIND: Duration = Duration::from_millis(2);
+/// A turn ends after this long, even if steps still wait.
+const TURN: Duration = Duration::from_micros(500);
+/// A helper also joins in if one step has kept the thread before it for this long.
+const STUCK: Duration = Duration::from_millis(4);
 /// How often cancelled tasks are taken out of the queue. In a share that is held back they would stay, with their memory.
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 /// A byte in either direction takes this much from its share's bucket, which so refills at 64 MB a second.
@@ -150,7 +152,7 @@ pub(crate) struct Scheduler {
 
 struct State {
     queue: FairQueue<(Runnable, Arc<Task>)>,
-    /// Whether a step has been queued since a thread last found none.
+    /// Whether a step has been queued since a thread last found none that may run.
     has_news: bool,
     /// The first thread, while it waits for that.
     sleeper: Option<Waker>,
@@ -175,7 +177,7 @@ impl Scheduler {
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let scheduler = Arc::new(Self { state: Mutex::new(state), runtime });
-        Worker::start(&scheduler, threads - 1, Worker::lead)?;
+        Worker::start(&scheduler, 0..threads, Worker::lead)?;
         Ok(scheduler)
     }
 
@@ -184,25 +186,21 @@ impl Scheduler {
         Arc::new(Task { scheduler: self.clone(), place, is_cancelled: Arc::default() })
     }
 
-    /// Queues the tasks whose sockets or timers are ready, unless another thread is doing so. It does not wait.
-    fn look_at_sockets(&self) {
-        self.runtime.block_on(yield_now());
-    }
-
+    /// Looks at the sockets and timers, and goes on doing so until a step waits.
     async fn news(&self) {
         yield_now().await;
         let has_news = poll_fn(|context| {
             let mut state = lock(&self.state);
-            state.sleeper = (!std::mem::take(&mut state.has_news)).then(|| context.waker().clone());
-            if state.sleeper.is_none() { Poll::Ready(()) } else { Poll::Pending }
+            state.sleeper = (!state.has_news).then(|| context.waker().clone());
+            if state.has_news { Poll::Ready(()) } else { Poll::Pending }
         });
         has_news.await
     }
 
-    /// Runs steps for a [`PERIOD`]. If none is left before that, the error says when one that is held back may run.
+    /// Runs steps for a [`TURN`]. If none is left before that, the error says when one that is held back may run.
     fn run_steps(&self) -> Result<(), Option<Instant>> {
         let (mut now, processor_time_before) = (Instant::now(), processor_time());
-        let (end, mut state) = (now + PERIOD, lock(&self.state));
+        let (end, mut state) = (now + TURN, lock(&self.state));
         if now > state.swept_at + SWEEP_PERIOD {
             state.swept_at = now;
             let cancelled = state.queue.extract(|(_, task)| task.is_cancelled());
@@ -220,7 +218,7 @@ impl Scheduler {
             // This gives the step tokio's budget, so that it ends even if its socket is always ready.
             self.runtime.handle().block_on(async { runnable.map(Runnable::run) });
             let Step { bytes, payer, .. } = CURRENT.take().expect("steps do not nest");
-            let began = std::mem::replace(&mut now, Instant::now());
+            let began = replace(&mut now, Instant::now());
             let (mut time, mut spent) = (now - began, BYTE_TIME * bytes as u32);
             if time > LONG_STEP {
                 // A step is not to blame for a time in which the process did not run.
@@ -239,68 +237,93 @@ impl Scheduler {
 /// One of the port's threads.
 struct Worker {
     scheduler: Arc<Scheduler>,
-    /// When its turn began, if it is in one.
-    busy_since: Arc<Mutex<Option<Instant>>>,
+    /// How many threads come before it.
+    rank: u32,
+    activity: Arc<Mutex<Activity>>,
     helper: Option<Thread>,
 }
 
+/// What a thread's helper knows of it.
+#[derive(Clone, Copy)]
+enum Activity {
+    Behind,
+    WorkingSince(Instant),
+    IdleSince(Instant),
+}
+
+impl Activity {
+    fn needs_help(self) -> bool {
+        matches!(self, Self::Behind) || matches!(self, Self::WorkingSince(time) if time.elapsed() >= STUCK)
+    }
+
+    /// Whether the helper has stopped watching it, and must be woken for its next turn.
+    fn is_dormant(self) -> bool {
+        matches!(self, Self::IdleSince(time) if time.elapsed() >= STUCK)
+    }
+}
+
 impl Worker {
-    /// Starts a thread that does `work`, and a chain of so many helpers.
+    /// Starts a thread that does `work`, and the chain of its helpers.
     fn start(
         scheduler: &Arc<Scheduler>,
-        helpers: usize,
+        ranks: Range<usize>,
         work: impl FnOnce(Self) + Send + 'static,
     ) -> io::Result<Thread> {
-        let busy_since = Arc::<Mutex<_>>::default();
-        let watched = busy_since.clone();
+        let activity = Arc::new(Mutex::new(Activity::IdleSince(Instant::now())));
+        let (watched, rest) = (activity.clone(), ranks.start + 1..ranks.end);
         let help: Box<dyn FnOnce(Self) + Send> = Box::new(move |helper| helper.help(&watched));
-        let helper = helpers.checked_sub(1).map(|rest| Self::start(scheduler, rest, help)).transpose()?;
-        let worker = Self { scheduler: scheduler.clone(), busy_since, helper };
+        let helper = (!rest.is_empty()).then(|| Self::start(scheduler, rest, help)).transpose()?;
+        let worker = Self { scheduler: scheduler.clone(), rank: ranks.start as u32, activity, helper };
         Ok(thread::Builder::new().name("port".into()).spawn(move || work(worker))?.thread().clone())
     }
 
     fn lead(self) {
-        let mut released_at = None::<Instant>;
         loop {
+            let released_at = self.take_turn().err().flatten();
             self.scheduler.runtime.block_on(async {
                 match released_at {
                     Some(time) => drop(timeout_at(time.into(), self.scheduler.news()).await),
                     None => self.scheduler.news().await,
                 }
             });
-            let began = Instant::now();
-            released_at = self.take_turn();
-            thread::sleep(PERIOD.saturating_sub(began.elapsed()));
         }
     }
 
-    fn help(self, watched: &Mutex<Option<Instant>>) {
+    fn help(self, watched: &Mutex<Activity>) {
         loop {
-            if lock(watched).is_none() {
-                thread::park();
+            if lock(watched).needs_help() {
+                self.work_off_backlog();
             }
-            thread::sleep(BEHIND);
-            if lock(watched).is_some_and(|since| since.elapsed() >= BEHIND) {
-                self.scheduler.look_at_sockets();
+            if lock(watched).is_dormant() { thread::park() } else { thread::park_timeout(STUCK) }
+        }
+    }
+
+    fn work_off_backlog(&self) {
+        // If another thread is at the sockets, this leaves them to it.
+        let look_at_sockets = || self.scheduler.runtime.block_on(yield_now());
+        look_at_sockets();
+        loop {
+            let outcome = self.take_turn();
+            look_at_sockets();
+            match outcome {
+                Ok(()) => {}
                 // Only the first thread waits for shares that are held back.
-                self.take_turn().inspect(|_| lock(&self.scheduler.state).announce());
+                Err(Some(_)) => return lock(&self.scheduler.state).announce(),
+                Err(None) => return,
             }
         }
     }
 
-    /// Runs steps until none is left. Returns when one that is held back may run.
-    fn take_turn(&self) -> Option<Instant> {
-        *lock(&self.busy_since) = Some(Instant::now());
-        self.helper.iter().for_each(Thread::unpark);
-        loop {
-            let outcome = self.scheduler.run_steps();
-            // What the steps have left for tokio's own tasks goes on now, and not after the sleep.
-            self.scheduler.look_at_sockets();
-            if let Err(released_at) = outcome {
-                *lock(&self.busy_since) = None;
-                return released_at;
-            }
+    fn take_turn(&self) -> Result<(), Option<Instant>> {
+        let now = Instant::now();
+        let is_behind = lock(&self.scheduler.state).queue.backlog(now) > TURN * (self.rank + 1);
+        let activity = if is_behind { Activity::Behind } else { Activity::WorkingSince(now) };
+        if replace(&mut *lock(&self.activity), activity).is_dormant() || is_behind {
+            self.helper.iter().for_each(Thread::unpark);
         }
+        let outcome = self.scheduler.run_steps();
+        *lock(&self.activity) = Activity::IdleSince(Instant::now());
+        outcome
     }
 }
 

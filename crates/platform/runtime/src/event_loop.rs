@@ -1,8 +1,11 @@
 //! The event loop that a node's thread runs. One pass through it is a *turn*.
 
 use std::{
+    future::poll_fn,
     io,
     net::TcpListener,
+    pin::pin,
+    task::{Context, Poll},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -10,6 +13,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     timing::{LogLimiter, REPORT_PERIOD},
 };
+use tokio::{task::yield_now, time::sleep};
 
 use crate::{
     config::{ClusterView, Identity},
@@ -130,27 +134,51 @@ impl<N: Node> Runtime<N> {
     /// Runs the node on this thread, until it fails or the last [`Handle`] is dropped.
     pub fn run(mut self, mut node: N) -> Result<(), Fatal> {
         while !(self.tasks.is_closed() && self.tasks.is_empty()) {
-            let woken = self.wait()?;
-            self.turn(&mut node, woken)?;
-            self.longest_turn = self.longest_turn.max(self.io.now() - woken);
+            let before = self.io.now();
+            self.poller.prepare_to_sleep();
+            self.poller.sleep(self.due().saturating_sub(before))?;
+            self.turn(&mut node, before)?;
         }
         Ok(())
     }
 
-    /// Sleeps until there is something to do, and returns the time then.
-    fn wait(&mut self) -> io::Result<Time> {
-        let before = self.io.now();
-        self.poller.sleep(|| {
-            let is_idle = self.io.arrivals.is_empty() && self.tasks.is_empty();
-            let due = self.next_advance.min(self.next_report).min(self.io.transport.due());
-            if is_idle { due.saturating_sub(before) } else { Duration::ZERO }
-        })?;
-        let after = self.io.now();
-        self.idle += after - before;
-        Ok(after)
+    /// Runs the node as a task of tokio, until it fails. It also advances whenever `poll_input` is ready.
+    pub async fn run_as_task(
+        mut self,
+        mut node: N,
+        poll_input: impl Fn(&mut N, &mut Context<'_>) -> Poll<()>,
+    ) -> Result<(), Fatal> {
+        let (sockets, mut alarm) = (self.poller.descriptor()?, pin!(sleep(Duration::ZERO)));
+        loop {
+            let before = self.io.now();
+            self.poller.prepare_to_sleep();
+            alarm.as_mut().reset((self.io.started + self.due()).into());
+            tokio::select! {
+                biased;
+                () = poll_fn(|context| poll_input(&mut node, context)) => self.next_advance = Time::ZERO,
+                () = async {}, if self.due() <= before => {}
+                ready = sockets.readable() => ready?.clear_ready(),
+                () = &mut alarm => {}
+            }
+            self.poller.sleep(Duration::ZERO)?;
+            self.turn(&mut node, before)?;
+            yield_now().await;
+        }
     }
 
-    fn turn(&mut self, node: &mut N, now: Time) -> Result<(), Fatal> {
+    /// When there is next something to do, unless a socket is ready before.
+    fn due(&self) -> Time {
+        let is_idle = self.io.arrivals.is_empty() && self.tasks.is_empty();
+        if is_idle {
+            self.next_advance.min(self.next_report).min(self.io.transport.due())
+        } else {
+            Time::ZERO
+        }
+    }
+
+    fn turn(&mut self, node: &mut N, idle_since: Time) -> Result<(), Fatal> {
+        let now = self.io.now();
+        self.idle += now - idle_since;
         self.io.transport.collect(self.poller.events(), &mut self.io.arrivals, now)?;
         let inputs = self.deliver(node)? + self.run_tasks(node);
         if inputs > 0 || now >= self.next_advance {
@@ -165,6 +193,7 @@ impl<N: Node> Runtime<N> {
             self.longest_turn = Duration::ZERO;
         }
         self.io.flush();
+        self.longest_turn = self.longest_turn.max(self.io.now() - now);
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use crate::{
     poller::Waker,
 };
 
-/// About a second of a busy gateway's requests. Beyond it, callers are told at once.
+/// Beyond these, callers are told at once.
 const QUEUED_TASKS_MAX: usize = 65_536;
 
 /// Something for the node's thread to do.

@@ -10,6 +10,7 @@ use std::{
 };
 
 use mio::{Events, Poll, Registry, Token};
+use tokio::io::{Interest, unix::AsyncFd};
 
 /// The token of the waker that other threads use.
 pub const WAKER: Token = Token(0);
@@ -51,11 +52,23 @@ impl Poller {
         self.poll.registry().try_clone()
     }
 
-    /// Sleeps no longer than `timeout` says, which must look at all that the waker may be used for.
-    pub fn sleep(&mut self, timeout: impl FnOnce() -> Duration) -> io::Result<()> {
-        // Both sides swap, so either `timeout` sees what was left for it, or the waking thread sees the flag.
+    /// For a task of tokio, which cannot sleep here: this is readable when a sleep would end.
+    #[expect(unsafe_code, reason = "tokio cannot know that the descriptor stays open")]
+    pub fn descriptor(&self) -> io::Result<AsyncFd<Registry>> {
+        let registry = self.registry()?;
+        // SAFETY: a registry owns its descriptor, and never changes it.
+        Ok(unsafe { AsyncFd::register_with_interest(registry, Interest::READABLE) }?)
+    }
+
+    /// Call it before looking whether there is anything to do. Both sides swap, so either that look sees what was left,
+    /// or the waking thread sees the flag.
+    pub fn prepare_to_sleep(&self) {
         self.waker.is_asleep.swap(true, Ordering::AcqRel);
-        let polled = self.poll.poll(&mut self.events, Some(timeout()));
+    }
+
+    /// [`Self::prepare_to_sleep`] must come before `timeout` is worked out.
+    pub fn sleep(&mut self, timeout: Duration) -> io::Result<()> {
+        let polled = self.poll.poll(&mut self.events, Some(timeout));
         self.waker.is_asleep.swap(false, Ordering::AcqRel);
         polled.or_else(|error| if error.kind() == ErrorKind::Interrupted { Ok(()) } else { Err(error) })
     }

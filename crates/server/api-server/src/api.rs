@@ -12,24 +12,31 @@ use axum::{
 use futures_util::{FutureExt, future::BoxFuture};
 use hyper::body::Incoming;
 use keelhaul_api_types::status_of;
+use keelhaul_gateway::Gateway;
 use keelhaul_http_server::{Connection, Owner, Routes, Share, Stopping, Unsent, is_shed, lock};
 use keelhaul_protocol::{
+    Fatal,
     api::{Code, Failure},
     keys::KeyProof,
     timing::API_RESPONSE_TIMEOUT,
 };
-use keelhaul_runtime::Handle;
+use keelhaul_runtime::Runtime;
 use keelhaul_store::SharedStore;
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
 use tower_service::Service as _;
 
 use crate::{
-    GatewayNode, GatewayOutput,
+    GatewayNode,
     body::discard,
     caller::{Caller, Form},
     console,
     error_response::ErrorResponse,
-    follower, gateway_node, grpc, grpc_health, http,
+    follower,
+    gateway_node::Ticket,
+    grpc, grpc_health, http,
     service::Service,
 };
 
@@ -41,7 +48,7 @@ pub struct Api {
     service: Service,
     /// All but the calls of gRPC that need a key.
     router: Router,
-    exchange: Mutex<Option<BoxFuture<'static, ()>>>,
+    gateway: Mutex<Option<BoxFuture<'static, ()>>>,
 }
 
 /// Which of its broker's shares a call takes.
@@ -56,14 +63,17 @@ fn share_of(path: &str) -> fn(Owner) -> Share {
 
 impl Api {
     /// It serves `more_routes` too, which need no key. The caller's runtime gets the work that all brokers share.
+    /// The gateway runs once this is served, and `stopped` is told if it fails.
     pub fn new(
-        gateway: Handle<GatewayNode>,
-        GatewayOutput { keys, replies }: GatewayOutput,
+        gateway: Gateway<Ticket>,
+        runtime: Runtime<GatewayNode>,
+        stopped: oneshot::Sender<Result<(), Fatal>>,
         store: SharedStore,
         stopping: Stopping,
         more_routes: Router,
     ) -> Self {
         let (calls, queue) = mpsc::unbounded_channel();
+        let (node, keys) = GatewayNode::new(gateway, queue);
         let service = Service::new(calls, keys, stopping);
         tokio::spawn(follower::run(service.clone()));
         let router = http::routes(service.clone())
@@ -72,8 +82,8 @@ impl Api {
             .merge(grpc_health::routes(service.clone()))
             .merge(console::routes())
             .merge(more_routes);
-        let exchange = gateway_node::exchange(gateway, queue, replies).boxed();
-        Self { service, router: router.with_state(()), exchange: Some(exchange).into() }
+        let gateway = node.run(runtime).map(|ending| drop(stopped.send(ending))).boxed();
+        Self { service, router: router.with_state(()), gateway: Some(gateway).into() }
     }
 
     async fn identify(
@@ -144,7 +154,7 @@ impl Routes for Api {
     }
 
     fn between_turns(&self) -> impl Future<Output = ()> + Send {
-        lock(&self.exchange).take().expect("it is served only once")
+        lock(&self.gateway).take().expect("it is served only once")
     }
 }
 

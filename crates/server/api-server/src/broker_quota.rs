@@ -27,7 +27,7 @@ const ACCOUNTS_MAX: u32 = 1_024;
 const LOOKUPS_MAX: u32 = 2;
 /// Every feed is sent its own copy of the broker's entries.
 const FEEDS_MAX: u32 = 16;
-/// Calls from one broker's sessions that may be waiting for the gateway's own thread: a few milliseconds' work.
+/// Calls from one broker's sessions that may be waiting for the gateway to take them in: a few milliseconds' work.
 const QUEUED_CALLS_MAX: u32 = 2_048;
 const VENUE_FACTOR: u32 = 8;
 /// Leaves most of the promised 5 s for the work itself.
@@ -104,7 +104,7 @@ impl BrokerQuota {
         Ok(Arc::new(permit))
     }
 
-    /// Waits for a place in the queue of the gateway's own thread.
+    /// Waits for a place in the gateway's queue.
     pub async fn place_in_queue(&self) -> OwnedSemaphorePermit {
         self.queued_calls.clone().acquire_owned().await.expect("it is never closed")
     }

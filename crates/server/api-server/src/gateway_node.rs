@@ -1,30 +1,24 @@
-//! The gateway on its own thread, and the way there and back.
+//! The gateway, which runs between the turns of its port.
 //!
-//! Waking a thread costs more than a whole request does. So the calls of one turn of the port cross together, and so
-//! do the replies of one turn of the gateway.
+//! Waking a thread costs more than a whole request does, so the gateway has none of its own. It takes together all the
+//! calls that a turn has made, and its replies become steps of the next.
 
-use std::{sync::Arc, time::Instant};
+use std::{sync::Arc, task::Context, time::Instant};
 
 use keelhaul_gateway::{Call, Gateway, Reply};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Time, Topology, api::Failure, keys::Keyring,
 };
-use keelhaul_runtime::Handle;
-use tokio::sync::{
-    OwnedSemaphorePermit,
-    mpsc::{self, UnboundedReceiver, UnboundedSender},
-    oneshot, watch,
-};
+use keelhaul_runtime::Runtime;
+use tokio::sync::{OwnedSemaphorePermit, mpsc::UnboundedReceiver, oneshot, watch};
 
 use crate::{broker_quota::Permit, session::SessionTicket};
 
-/// The most calls that cross at once, so that the gateway's turn stays short.
-const CROSSING_CALLS_MAX: usize = 2_048;
+/// The most calls that are taken at once, so that the gateway's turn stays short.
+const CALLS_PER_TURN_MAX: usize = 2_048;
 
 /// The keys in force, for other threads. There are none until the gateway has learnt of revocations.
 pub type KeyWatch = watch::Receiver<Option<Arc<Keyring>>>;
-
-type Replies = Vec<(Ticket, Result<Reply, Failure>)>;
 
 /// Where a reply goes.
 pub enum Ticket {
@@ -47,57 +41,21 @@ pub struct QueuedCall {
 pub struct GatewayNode {
     gateway: Gateway<Ticket>,
     keys: watch::Sender<Option<Arc<Keyring>>>,
-    replies: UnboundedSender<Replies>,
-}
-
-/// What comes from a [`GatewayNode`].
-pub struct GatewayOutput {
-    pub(crate) keys: KeyWatch,
-    pub(crate) replies: UnboundedReceiver<Replies>,
+    queue: UnboundedReceiver<QueuedCall>,
+    calls: Vec<QueuedCall>,
 }
 
 impl GatewayNode {
-    /// Wraps a gateway. The [`Api`](crate::Api) needs its output.
-    pub fn new(gateway: Gateway<Ticket>) -> (Self, GatewayOutput) {
-        let ((keys, key_watch), (replies, receiver)) = (watch::channel(None), mpsc::unbounded_channel());
-        (Self { gateway, keys, replies }, GatewayOutput { keys: key_watch, replies: receiver })
+    pub(crate) fn new(gateway: Gateway<Ticket>, queue: UnboundedReceiver<QueuedCall>) -> (Self, KeyWatch) {
+        let (keys, key_watch) = watch::channel(None);
+        (Self { gateway, keys, queue, calls: Vec::new() }, key_watch)
     }
-}
 
-/// Carries calls to the gateway, and hands out its replies, until it stops.
-pub async fn exchange(
-    gateway: Handle<GatewayNode>,
-    mut queue: UnboundedReceiver<QueuedCall>,
-    mut replies: UnboundedReceiver<Replies>,
-) {
-    let there = async {
-        loop {
-            let mut calls = Vec::with_capacity(queue.len().min(CROSSING_CALLS_MAX));
-            queue.recv_many(&mut calls, CROSSING_CALLS_MAX).await;
-            let places: Vec<_> = calls.iter_mut().filter_map(|call| call.place.take()).collect();
-            let taken_in = gateway.call(move |node, io| {
-                let now = Instant::now();
-                for QueuedCall { ticket, call, since, .. } in calls {
-                    node.gateway.call_late(ticket, call, now - since, io);
-                }
-            });
-            _ = taken_in.await;
-            drop(places);
-        }
-    };
-    let back = async {
-        while let Some(replies) = replies.recv().await {
-            for (ticket, reply) in replies {
-                match ticket {
-                    Ticket::Call(sender, _permit) => drop(sender.send(reply)),
-                    Ticket::Session(ticket) => ticket.answer(reply),
-                }
-            }
-        }
-    };
-    tokio::select! {
-        () = there => {}
-        () = back => {}
+    pub(crate) async fn run(self, runtime: Runtime<Self>) -> Result<(), Fatal> {
+        let poll_calls = |node: &mut Self, context: &mut Context<'_>| {
+            node.queue.poll_recv_many(context, &mut node.calls, CALLS_PER_TURN_MAX).map(drop)
+        };
+        runtime.run_as_task(self, poll_calls).await
     }
 }
 
@@ -107,14 +65,20 @@ impl Node for GatewayNode {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let now = Instant::now();
+        for QueuedCall { ticket, call, since, place: _held } in self.calls.drain(..) {
+            self.gateway.call_late(ticket, call, now - since, io);
+        }
         let due = self.gateway.advance(io)?;
         let keyring = self.gateway.keyring();
         if self.keys.borrow().as_ref().map(Arc::as_ptr) != keyring.map(Arc::as_ptr) {
             self.keys.send_replace(keyring.cloned());
         }
-        let replies = self.gateway.take_replies();
-        if !replies.is_empty() {
-            _ = self.replies.send(replies);
+        for (ticket, reply) in self.gateway.take_replies() {
+            match ticket {
+                Ticket::Call(sender, _permit) => drop(sender.send(reply)),
+                Ticket::Session(ticket) => ticket.answer(reply),
+            }
         }
         Ok(due)
     }

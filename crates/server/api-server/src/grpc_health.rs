@@ -12,7 +12,7 @@ const CHECK_PERIOD: Duration = Duration::from_millis(100);
 
 /// Says that the server, and Keelhaul's service, serve while the gateway is in touch with the cluster.
 ///
-/// Callers only read what one task has found, so any number of them cost the gateway's own thread nothing.
+/// Callers only read what one task has found, so any number of them cost the gateway nothing.
 pub fn routes(service: Service) -> Router {
     let (reporter, server) = health_reporter();
     tokio::spawn(async move {

@@ -2,7 +2,7 @@
 //!
 //! A request passes `api`, which finds its `caller`; a transport (`http` or `grpc`), which only translates; and one
 //! of the `handlers`, which decides what that broker may do. All this runs on the port's threads. Only a checked and
-//! packed call crosses to the gateway's own thread, in [`GatewayNode`]. Costly work first waits for a permit from the
+//! packed call goes on to the gateway, in [`GatewayNode`]. Costly work first waits for a permit from the
 //! `broker_quota`. All that a broker's calls hold counts against its `memory`.
 //!
 //! The past comes from the archives. `fetch` gets it, and `entries` says who sees what of it, with the help of the
@@ -31,5 +31,5 @@ mod session;
 mod skipper;
 
 pub use api::Api;
-pub use gateway_node::{GatewayNode, GatewayOutput};
+pub use gateway_node::GatewayNode;
 pub use metrics::{PrometheusPage, prometheus_page};

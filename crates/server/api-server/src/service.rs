@@ -1,4 +1,4 @@
-//! What every handler works with: the way to the gateway's thread, the keys, and the brokers' quotas.
+//! What every handler works with: the way to the gateway, the keys, and the brokers' quotas.
 
 use std::{
     sync::{Arc, Mutex},

@@ -71,7 +71,7 @@ pub enum Attack {
     SmallBodies,
     /// gRPC messages of empty transactions, which take two bytes each on the wire and over a hundred in memory.
     EmptyParts,
-    /// The same with empty submissions in sessions, each of which is a call to the gateway's own thread.
+    /// The same with empty submissions in sessions, each of which is a call that the gateway must take in.
     EmptySubmissions,
     /// One account's authority is given to 64,000 brokers, and then taken from the first and given back, for ever.
     Authorities,

@@ -79,6 +79,30 @@ fn work_under_way_goes_before_new_requests() {
 }
 
 #[test]
+fn a_share_follows_its_work_through_for_a_quantum_and_no_longer() {
+    let mut port = Port::new(1);
+    port.ask(Share::Calls(1), 1);
+    port.ask(Share::Calls(2), 1);
+    let followed_up = [(); 5].map(|()| {
+        let claim = port.queue.next(port.now).unwrap().claim;
+        port.queue.push(claim.share, false, port.now, 0);
+        port.queue.finish(claim, QUANTUM / 2);
+        claim.share
+    });
+    assert_eq!(followed_up, [1, 1, 2, 2, 1].map(Share::Calls));
+}
+
+#[test]
+fn the_backlog_is_the_time_of_the_steps_that_may_run() {
+    let mut port = Port::new(1);
+    port.ask(Share::Calls(1), 1020);
+    (0..1000).for_each(|_| _ = port.run(STEP));
+    port.ask(Share::Strangers, 1000);
+    port.queue.spend(Share::Strangers, 2 * BURST, port.now);
+    assert!((19 * STEP..=20 * STEP).contains(&port.queue.backlog(port.now)));
+}
+
+#[test]
 fn half_of_the_threads_are_kept_for_light_shares_with_little_running() {
     let mut port = Port::new(8);
     for owner in 1..=5 {

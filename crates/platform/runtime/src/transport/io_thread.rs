@@ -166,7 +166,8 @@ impl IoLoop {
     }
 
     fn sleep(&mut self) -> io::Result<()> {
-        self.poller.sleep(|| {
+        self.poller.prepare_to_sleep();
+        let timeout = {
             let queues = self.queues.lock();
             if !queues.commands.is_empty() || queues.is_stopped {
                 Duration::ZERO
@@ -175,7 +176,8 @@ impl IoLoop {
             } else {
                 self.direct.due().saturating_sub(self.started.elapsed())
             }
-        })
+        };
+        self.poller.sleep(timeout)
     }
 
     fn send_queued(&mut self) {

@@ -1,5 +1,5 @@
-//! One node's process. The role has a thread to itself; the main thread accepts HTTP connections
-//! and watches the configuration file. Every role must survive a crash, so a signal simply ends it. Only a gateway, whose
+//! One node's process. The role has a thread to itself, except that a gateway shares its port's. The main thread
+//! accepts HTTP connections and watches the configuration file. Every role must survive a crash, so a signal simply ends it. Only a gateway, whose
 //! clients would be left in doubt, stops in good order on SIGTERM.
 
 mod config_watcher;
@@ -29,7 +29,10 @@ use keelhaul_protocol::{Fatal, Node, Role};
 use keelhaul_recovery::Leaseholder;
 use keelhaul_runtime::{Handle, Runtime, Sockets};
 use signal_hook::consts::{SIGINT, SIGTERM};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::oneshot,
+};
 
 use crate::{Config, files::retry_until_released};
 use config_watcher::ConfigWatcher;
@@ -67,6 +70,8 @@ fn exit_on_signals() -> std::io::Result<Arc<AtomicBool>> {
     Ok(exits_on_sigterm)
 }
 
+type Stopped = oneshot::Sender<Result<(), Fatal>>;
+
 /// All that a role needs from its process.
 struct Process {
     watcher: ConfigWatcher,
@@ -78,20 +83,29 @@ struct Process {
 
 impl Process {
     /// Runs the node that `open` makes on its own thread, and serves what `api` makes of it and of every node's routes.
-    fn host<N: Node + 'static, R: Routes>(
+    fn host<N: Node + 'static>(
         &self,
         open: impl FnOnce() -> Result<N, Fatal> + Send + 'static,
-        api: impl FnOnce(Handle<N>, Router) -> R,
+        api: impl FnOnce(Handle<N>, Router) -> Router,
+    ) -> anyhow::Result<()> {
+        self.serve(|runtime, stopped, handle, routes| {
+            let role = thread::Builder::new().name(self.config.name.to_string()).stack_size(ROLE_STACK_BYTES);
+            role.spawn(move || stopped.send(open().and_then(|node| runtime.run(node))))?;
+            Ok(api(handle, routes))
+        })
+    }
+
+    /// Serves the routes that `start` gives, until the node that it has started stops.
+    fn serve<N: Node + 'static, R: Routes>(
+        &self,
+        start: impl FnOnce(Runtime<N>, Stopped, Handle<N>, Router) -> std::io::Result<R>,
     ) -> anyhow::Result<()> {
         let (id, identity) = (self.config.name, self.watcher.identity());
         let (interface, port) = self.config.endpoint();
         let (peers, clients) = (listen((interface, port))?, listen((interface, self.config.http_port))?);
         let tls = || self.watcher.identity().tls.map(|tls| tls.public);
         let (runtime, handle) = Runtime::new(identity, self.config.cluster_view(), peers, sockets(id.role))?;
-
-        let (stopped, stop) = tokio::sync::oneshot::channel();
-        let role = thread::Builder::new().name(id.to_string()).stack_size(ROLE_STACK_BYTES);
-        role.spawn(move || stopped.send(open().and_then(|node| runtime.run(node))))?;
+        let (stopped, stop) = oneshot::channel();
         tracing::info!(node = %id, port, http_port = self.config.http_port, tls = tls().is_some(), "started");
 
         let threads = if id.role == Role::Gateway { cores().min(GATEWAY_THREADS_MAX) } else { 1 };
@@ -100,7 +114,7 @@ impl Process {
             if id.role == Role::Gateway {
                 self.stop_in_order_on_sigterm()?;
             }
-            let routes = api(handle.clone(), monitor::routes(id, handle.clone()));
+            let routes = start(runtime, stopped, handle.clone(), monitor::routes(id, handle.clone()))?;
             tokio::select! {
                 failure = stop => failure.context("the role panicked")?.with_context(|| format!("{id} stopped")),
                 failure = keelhaul_http_server::serve(clients, tls, routes, budgets, self.stopping.clone()) => failure.context("cannot serve HTTP"),

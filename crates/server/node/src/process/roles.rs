@@ -1,7 +1,7 @@
 //! Which state machine each role is, and what it is given.
 
 use axum::Router;
-use keelhaul_api_server::{Api, GatewayNode};
+use keelhaul_api_server::Api;
 use keelhaul_archive::{Archive, Destination};
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
@@ -21,12 +21,10 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     match id.role {
         Role::Gateway => {
             let store = config.open_public_store()?;
-            let (host, output) =
-                GatewayNode::new(Gateway::new(id, &topology, config.settings()?, config.keys()?));
-            process.host(
-                move || Ok(host),
-                |handle, routes| Api::new(handle, output, store, process.stopping.clone(), routes),
-            )
+            let gateway = Gateway::new(id, &topology, config.settings()?, config.keys()?);
+            process.serve(|runtime, stopped, _, routes| {
+                Ok(Api::new(gateway, runtime, stopped, store, process.stopping.clone(), routes))
+            })
         }
         Role::Sequencer => {
             let (settings, disk) = (config.settings()?, data.patient_disk()?);
