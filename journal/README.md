@@ -71,6 +71,7 @@ If you read only a few, read these, in this order:
 - [Strangers: a budget for each kind of caller, enforced by closing connections](strangers.md)
 - [One queue at the front](one-queue-at-the-front.md)
 - [Turns at the front](turns-at-the-front.md)
+- [A port without timers](a-port-without-timers.md)
 - [What a stolen certificate is worth](stolen-certificates.md)
 - [One broker against the rest](one-broker-against-the-rest.md) (partly replaced)
 

@@ -13,6 +13,8 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use driver::{Answers, Driver, Language};
 use futures_util::future::join_all;
+use keelhaul_clearing::{BrokerId, json::Draft};
+use keelhaul_client::{Client, OnRefusal, Options};
 use keelhaul_manifest::Manifest;
 use serde_json::json;
 use venue::{FUNDS, SET_UP, Venue, id_aged};
@@ -98,6 +100,11 @@ async fn each_client_sends_in_pieces_what_is_too_costly_and_can_try_a_rule() {
     let plain = reqwest::Client::new().post(format!("{}/v1/transactions", venue.manifest.gateways[0]));
     let answer = plain.bearer_auth(&venue.manifest.keys[&0]).json(&uncapped).send().await.unwrap();
     assert!(answer.text().await.unwrap().contains(r#""warning":"asset 1 gets a rule with no charge_max"#));
+    let uncapped = serde_json::from_value::<Draft>(uncapped["txs"][0].clone()).unwrap();
+    let uncapped = [uncapped.unchecked(Some(BrokerId::VENUE)).unwrap()];
+    let options = Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
+    let on_session = Client::new(options).unwrap().submit(uncapped.iter().collect()).await.unwrap();
+    assert!(on_session.len() == 1 && on_session.warning.is_some_and(|it| it.contains("no charge_max")));
 
     // The gateway hears of the rule a moment after it is set.
     let txs = vec![json!({"op": "transfer", "from": 1, "to": 2, "asset": 1, "amount": 1}); COSTLY];

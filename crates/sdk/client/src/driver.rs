@@ -6,6 +6,7 @@
 
 use std::{
     collections::VecDeque,
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -14,10 +15,10 @@ use keelhaul_api_types::Submission;
 use keelhaul_clearing::{Packed, Transaction};
 use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
-    Code, Failure, RequestId, Results, Shared,
+    Code, Failure, Options, RequestId, Results, Shared,
     hedging::Hedging,
     link::{self, Event, Link},
     queue::Queue,
@@ -28,8 +29,6 @@ use crate::{
 const TICK: Duration = Duration::from_millis(10);
 /// A gateway that has made a request late is likely to do it again, so a queue that has moved stays away this long.
 const ABSENCE: Duration = Duration::from_secs(5);
-/// A late queue asks the next gateway each time that its wait has grown by one part in so many.
-const ASK_GROWTH: u32 = 4;
 const QUEUE_EVENTS_MAX: usize = 1024;
 const BURST_MAX: usize = 4096;
 
@@ -49,8 +48,8 @@ struct RoutedQueue {
     link: usize,
     /// Until then it stays where it is, unless a request is late.
     stays_until: Instant,
-    /// The gateway that it last asked about a late request, and when it may ask the next.
-    asked: (usize, Instant),
+    /// When it may next ask the gateways about a late request.
+    ask_at: Instant,
     /// The attempts that went by `link`, from the oldest that is unanswered, and when each did.
     sent: VecDeque<(u64, Instant)>,
     is_closed: bool,
@@ -63,7 +62,7 @@ struct Attempt {
 }
 
 struct Driver {
-    shared: Arc<Shared>,
+    options: Options,
     links: Vec<Option<Link>>,
     queues: FxHashMap<usize, RoutedQueue>,
     /// The queues that may have something to send.
@@ -71,35 +70,42 @@ struct Driver {
     attempts: FxHashMap<u64, Attempt>,
     attempts_made: u64,
     tick_at: Option<Instant>,
+    /// Until then, what is ready lingers.
+    flush_at: Instant,
 }
 
-pub fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Command> {
+pub fn spawn(shared: &Shared) -> mpsc::UnboundedSender<Command> {
     let (command_sender, commands) = mpsc::unbounded_channel();
     let (event_sender, events) = mpsc::channel(QUEUE_EVENTS_MAX);
     for (link, rpc) in shared.gateways.iter().enumerate() {
         tokio::spawn(link::maintain(link, rpc.clone(), shared.options.key.clone(), event_sender.clone()));
     }
-    let links = shared.gateways.iter().map(|_| None).collect();
-    let (queues, ready, attempts) = Default::default();
-    let driver = Driver { shared, links, queues, ready, attempts, attempts_made: 0, tick_at: None };
-    tokio::spawn(driver.run(commands, events));
+    tokio::spawn(Driver::new(shared.options.clone(), Instant::now()).run(commands, events));
     command_sender
 }
 
 impl Driver {
+    fn new(options: Options, now: Instant) -> Self {
+        let links = options.gateways.iter().map(|_| None).collect();
+        let (queues, ready, attempts) = Default::default();
+        Self { options, links, queues, ready, attempts, attempts_made: 0, tick_at: None, flush_at: now }
+    }
+
     async fn run(
         mut self,
         mut commands: mpsc::UnboundedReceiver<Command>,
         mut events: mpsc::Receiver<(usize, Event)>,
     ) {
-        let (mut new_commands, mut is_held, mut flush_at) = (Vec::new(), true, Instant::now());
+        let (mut new_commands, mut is_held, mut alarm) = (Vec::new(), true, pin!(sleep(Duration::ZERO)));
         while is_held || self.tick_at.is_some() {
-            let wake_at = if self.ready.is_empty() { self.tick_at } else { Some(flush_at) };
-            let alarm = tokio::time::sleep_until(wake_at.unwrap_or(flush_at).into());
+            let wake_at = if self.ready.is_empty() { self.tick_at } else { Some(self.flush_at) };
+            if let Some(wake_at) = wake_at.filter(|&wake_at| alarm.deadline() != wake_at.into()) {
+                alarm.as_mut().reset(wake_at.into());
+            }
             tokio::select! {
                 count = commands.recv_many(&mut new_commands, BURST_MAX), if is_held => is_held = count > 0,
                 Some((link, event)) = events.recv() => self.handle_event(link, event, Instant::now()),
-                () = alarm, if wake_at.is_some() => {}
+                () = &mut alarm, if wake_at.is_some() => {}
             }
             // All that has arrived is heard before any request is judged to be late.
             let now = Instant::now();
@@ -108,18 +114,22 @@ impl Driver {
                 self.handle_event(link, event, now);
             }
             new_commands.drain(..).for_each(|command| self.handle_command(command, now));
-            let is_tick = self.tick_at.is_some_and(|tick_at| tick_at <= now);
-            if is_tick {
-                self.tick(now);
-            }
-            if is_tick || (flush_at <= now && !self.ready.is_empty()) {
-                flush_at = now + self.flush(now).max(self.shared.options.linger);
-            }
+            self.advance(now);
+        }
+    }
+
+    fn advance(&mut self, now: Instant) {
+        let is_tick = self.tick_at.is_some_and(|tick_at| tick_at <= now);
+        if is_tick {
+            self.tick(now);
+        }
+        if is_tick || (self.flush_at <= now && !self.ready.is_empty()) {
+            self.flush_at = now + self.flush(now).max(self.options.linger);
         }
     }
 
     fn handle_command(&mut self, command: Command, now: Instant) {
-        let options = &self.shared.options;
+        let options = &self.options;
         match command {
             Command::Open { queue, home, key, stream } => {
                 let routed = RoutedQueue {
@@ -129,7 +139,7 @@ impl Driver {
                     home,
                     link: home,
                     stays_until: now,
-                    asked: (home, now),
+                    ask_at: now,
                     sent: VecDeque::new(),
                     is_closed: false,
                 };
@@ -232,7 +242,7 @@ impl Driver {
                 link.outbox.push(Submission { id, key: key_shown, request: Some(request) });
                 id
             });
-            if let Some(ask_at) = routed.late_at().map(|late_at| late_at.max(routed.asked.1)) {
+            if let Some(ask_at) = routed.late_at().map(|late_at| late_at.max(routed.ask_at)) {
                 self.tick_at = Some(self.tick_at.map_or(ask_at, |tick_at| tick_at.min(ask_at)));
             }
         }
@@ -272,23 +282,18 @@ impl RoutedQueue {
     }
 
     /// A gateway that has outrun the oldest request, or that answers while this queue's own is silent. Until there is
-    /// one, the others are asked in turn.
+    /// one, all are asked whenever the wait has grown by half. In turn would be too slow when a whole site is lost.
     fn quicker_link(&mut self, links: &mut [Option<Link>], now: Instant) -> Option<usize> {
         let (sent_at, late_at) = (self.sent.front()?.1, self.late_at()?);
-        let is_silent =
-            |place: usize| links[place].as_ref().is_none_or(|it| it.is_silent(late_at - sent_at, now));
-        let others: Vec<_> = (0..links.len()).filter(|&it| it != self.link && !is_silent(it)).collect();
-        let is_quicker = |link: &Link| {
-            link.has_outrun(sent_at, late_at) || (is_silent(self.link) && link.has_answered(late_at))
-        };
-        let quicker = others.iter().copied().find(|&it| links[it].as_ref().is_some_and(is_quicker));
-        if quicker.is_none() && now >= self.asked.1 {
-            let next = first_from(self.asked.0 + 1, &others);
-            self.asked = (next.unwrap_or_default(), now + (now - sent_at) / ASK_GROWTH);
-            // When a site is lost every gateway is slow for a while, and only silence shows which are gone.
-            let own = links[self.link].as_mut()?;
-            own.is_asked |= !own.has_answered(late_at);
-            links[next?].as_mut()?.is_asked = true;
+        // The other gateways are then slow too, until there is a new leader, and only silence shows which are gone.
+        let is_silent = links[self.link].as_ref()?.is_silent((late_at - sent_at) / 2, now);
+        let is_quicker =
+            |link: &Link| link.has_outrun(sent_at, late_at) || (is_silent && link.has_answered(late_at));
+        let mut others = (self.link + 1..links.len()).chain(0..self.link);
+        let quicker = others.find(|&other| links[other].as_ref().is_some_and(is_quicker));
+        if quicker.is_none() && now >= self.ask_at {
+            self.ask_at = now + (now - sent_at) / 2;
+            links.iter_mut().flatten().for_each(|link| link.is_asked = true);
         }
         quicker
     }
@@ -303,3 +308,6 @@ impl RoutedQueue {
 fn first_from(start: usize, links: &[usize]) -> Option<usize> {
     links.iter().find(|&&link| link >= start).or(links.first()).copied()
 }
+
+#[cfg(test)]
+mod tests;

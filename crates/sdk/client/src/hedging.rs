@@ -1,7 +1,7 @@
 //! When a request is late, and whether another gateway would do better.
 //!
 //! Most late requests wait for the whole venue, as during an election, and copies would only add to the pile. So before
-//! it sends any, a queue pings another gateway, which says how long its own oldest request has waited. Nothing has to
+//! it sends any, a queue pings the gateways, and each says how long its own oldest request has waited. Nothing has to
 //! decide whether a gateway is dead, paused, cut off or crowded: it is enough that another is far quicker just now.
 
 use std::time::Duration;
@@ -16,19 +16,17 @@ const MEDIAN_SAMPLES: u32 = 32;
 const MEDIAN_MIN: Duration = Duration::from_millis(4);
 /// The estimate before any result.
 const MEDIAN_FIRST: Duration = Duration::from_millis(10);
-/// Requests linger for one part in so many of what the median is beyond this, and for at most as long.
-const LINGER_FROM: Duration = Duration::from_millis(12);
-const LINGER_DIVISOR: u32 = 3;
 
 /// What one queue of requests has seen of its waits.
 pub struct Hedging {
     median: Duration,
     samples: u32,
+    shortest: Duration,
 }
 
 impl Hedging {
     pub fn new() -> Self {
-        Self { median: MEDIAN_FIRST, samples: 0 }
+        Self { median: MEDIAN_FIRST, samples: 0, shortest: Duration::MAX }
     }
 
     /// How long a request may wait for its answer before it is late.
@@ -37,14 +35,16 @@ impl Hedging {
     }
 
     /// How long requests may be gathered, so that they share a packet. A venue that is short of processor time spends much
-    /// of it on packets, and is slow. So the slower it is, the fewer it is sent.
+    /// of it on packets. It shows by a median beyond twice the shortest wait, which distance and costly rules do not cause.
     pub fn linger(&self) -> Duration {
-        (self.median.saturating_sub(LINGER_FROM) / LINGER_DIVISOR).min(LINGER_FROM)
+        let unloaded = self.shortest.max(MEDIAN_MIN).saturating_mul(2);
+        (self.median.saturating_sub(unloaded) / 3).min(unloaded)
     }
 
     /// Takes in how long the copy took that brought a request's results.
     pub fn on_result(&mut self, wait: Duration) {
         let step = self.median / MEDIAN_SAMPLES;
+        self.shortest = self.shortest.min(wait);
         self.samples = self.samples.saturating_add(1);
         self.median = MEDIAN_MIN.max(if self.samples < MEDIAN_SAMPLES {
             (self.median * (self.samples - 1) + wait) / self.samples

@@ -140,7 +140,7 @@ impl Client {
             outstanding: 0.into(),
             queues_opened: [start.into(), start.into()],
         });
-        let requests = QueueHandle::open(shared.clone(), driver::spawn(shared.clone()), key.clone(), None);
+        let requests = QueueHandle::open(shared.clone(), driver::spawn(&shared), key.clone(), None);
         Ok(Self { shared, key, requests: requests.into() })
     }
 

@@ -43,9 +43,9 @@ pub type Rpc = KeelhaulClient<Channel>;
 
 /// The answer to a ping.
 pub struct Pong {
-    connected: bool,
-    log_round_trip: Duration,
-    oldest_wait: Duration,
+    pub connected: bool,
+    pub log_round_trip: Duration,
+    pub oldest_wait: Duration,
 }
 
 /// What a link's task tells the driver.
@@ -122,7 +122,8 @@ fn decode(Answers { answers, connected, log_round_trip_us, oldest_wait_us, .. }:
     let garbled = || Code::OutcomeUnknown.because("the gateway's answer cannot be read");
     let results_of = |result| match result {
         Some(answer::Result::Reply(reply)) => {
-            let mut results = Results { replayed: reply.replayed, ..Results::default() };
+            let mut results =
+                Results { replayed: reply.replayed, warning: reply.warning, ..Results::default() };
             for run in reply.packed {
                 results.reasons.extend(run.reasons.into_iter().map(|(seq, reason)| (Seq(seq), reason)));
                 let mut rest = &run.outcomes[..];

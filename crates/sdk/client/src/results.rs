@@ -16,6 +16,8 @@ pub struct Results {
     pub replayed: bool,
     /// Set in its place on a stream, if a gateway failed with a copy under way, and so either may be the cause.
     pub maybe_replayed: bool,
+    /// Something that was taken, but is probably a mistake, such as a rule that is set with no `charge_max`.
+    pub warning: Option<String>,
 }
 
 impl Results {
@@ -23,6 +25,7 @@ impl Results {
     pub(crate) fn append(&mut self, piece: Self, was_single: bool) {
         self.replayed |= piece.replayed && was_single;
         self.maybe_replayed |= piece.maybe_replayed;
+        self.warning = self.warning.take().or(piece.warning);
         self.reasons.extend(piece.reasons);
         if self.outcomes.is_empty() {
             self.outcomes = piece.outcomes

@@ -19,7 +19,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{caller::Answering, memory::Memory};
+use crate::{
+    caller::Answering,
+    memory::{Memory, Pool},
+};
 
 /// Accounts that one broker may be reading at once with `min_seq`, and as many again without. A larger query goes alone.
 const ACCOUNTS_MAX: u32 = 1_024;
@@ -53,17 +56,21 @@ pub enum Work {
 pub type Permit = Arc<OwnedSemaphorePermit>;
 
 #[derive(Default)]
-pub struct BrokerQuotas(Mutex<FxHashMap<BrokerId, Arc<BrokerQuota>>>);
+pub struct BrokerQuotas(Mutex<FxHashMap<BrokerId, Arc<BrokerQuota>>>, Pool);
 
 impl BrokerQuotas {
     pub fn of(&self, broker: BrokerId) -> Arc<BrokerQuota> {
-        let factor = if broker == BrokerId::VENUE { VENUE_FACTOR } else { 1 };
-        lock(&self.0).entry(broker).or_insert_with(|| BrokerQuota::new(factor)).clone()
+        // The venue borrows from nobody, so that it can always stop an abuse.
+        let new = || match broker {
+            BrokerId::VENUE => BrokerQuota::new(VENUE_FACTOR, Pool::default()),
+            _ => BrokerQuota::new(1, self.1.clone()),
+        };
+        lock(&self.0).entry(broker).or_insert_with(new).clone()
     }
 }
 
 pub struct BrokerQuota {
-    pub memory: Memory,
+    pub memory: Arc<Memory>,
     pub answering: Mutex<Vec<Answering>>,
     reading: Arc<Semaphore>,
     reading_latest: Arc<Semaphore>,
@@ -74,10 +81,10 @@ pub struct BrokerQuota {
 }
 
 impl BrokerQuota {
-    fn new(factor: u32) -> Arc<Self> {
+    fn new(factor: u32, pool: Pool) -> Arc<Self> {
         let permits = |count: u32| Arc::new(Semaphore::new((count * factor) as usize));
         Arc::new(Self {
-            memory: Memory::default(),
+            memory: Memory::new(pool),
             answering: Mutex::default(),
             reading: permits(ACCOUNTS_MAX),
             reading_latest: permits(ACCOUNTS_MAX),
@@ -144,7 +151,7 @@ mod tests {
 
     #[tokio::test]
     async fn reads_that_wait_for_a_majority_do_not_hold_up_those_that_need_none() {
-        let quota = BrokerQuota::new(1);
+        let quota = BrokerQuota::new(1, Pool::default());
         let _waiting = quota.permit(Work::ReadingLatest(usize::MAX)).await.unwrap();
         assert!(quota.permit(Work::ReadingLatest(1)).now_or_never().is_none());
         assert!(matches!(quota.permit(Work::Reading(usize::MAX)).now_or_never(), Some(Ok(_))));

@@ -3,43 +3,70 @@
 //! Whatever a call needs is reserved before it is made: its body before that is read, its transactions before they
 //! wait, and its answer before that is built. It stays reserved until the transport has let go of the answer. What
 //! finds no room is refused, so a client that reads nothing soon gets nothing.
+//!
+//! Only a small part of a broker's budget is its own. The rest is one pool for all, so that a few who fill their
+//! budgets cannot fill the gateway, nor take what another needs in ordinary times.
 
 use std::sync::{
     Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed},
 };
 
 use keelhaul_protocol::api::{Code, Failure};
 
 /// Enough for 0.8 s of half the peak with each transaction in a plain call of its own, and for 8 s in sessions.
 const BUDGET_BYTES: usize = 256 << 20;
+const OWN_BYTES: usize = BUDGET_BYTES / 8;
+const POOL_BYTES: usize = BUDGET_BYTES - OWN_BYTES;
 /// What one item of an answer takes, as a message and then encoded: a result, a leg, a line or an asset.
 pub const ITEM_BYTES: usize = 256;
 
+/// How much all brokers hold beyond what is their own. Two threads' changes may cross, and take it below 0 for a moment.
+pub type Pool = Arc<AtomicIsize>;
+
 /// How much of its budget one broker holds.
-#[derive(Clone, Default)]
-pub struct Memory(Arc<AtomicUsize>);
+pub struct Memory {
+    held: AtomicUsize,
+    pool: Pool,
+}
 
 impl Memory {
-    pub fn reserve(&self, bytes: usize) -> Result<Reservation, Failure> {
+    pub fn new(pool: Pool) -> Arc<Self> {
+        Arc::new(Self { held: AtomicUsize::new(0), pool })
+    }
+
+    pub fn reserve(self: &Arc<Self>, bytes: usize) -> Result<Reservation, Failure> {
         let reservation = Reservation { memory: self.clone(), bytes: AtomicUsize::new(0) };
         reservation.add(bytes).map(|()| reservation)
+    }
+
+    /// Counts more, and says whether there was room for it.
+    fn take(&self, bytes: usize) -> bool {
+        let held = self.held.fetch_add(bytes, Relaxed) + bytes;
+        let borrowed = held.saturating_sub(OWN_BYTES).min(bytes) as isize;
+        held <= OWN_BYTES || self.pool.fetch_add(borrowed, Relaxed) + borrowed <= POOL_BYTES as isize
+    }
+
+    fn give_back(&self, bytes: usize) {
+        if let Some(excess) = self.held.fetch_sub(bytes, Relaxed).checked_sub(OWN_BYTES) {
+            self.pool.fetch_sub(excess.min(bytes) as isize, Relaxed);
+        }
     }
 }
 
 /// Memory that counts against a broker until this is dropped.
 pub struct Reservation {
-    memory: Memory,
+    memory: Arc<Memory>,
     bytes: AtomicUsize,
 }
 
 impl Reservation {
     /// Reserves more, unless there is no room for it.
     pub fn add(&self, bytes: usize) -> Result<(), Failure> {
-        let grow = |held: usize| held.checked_add(bytes).filter(|&total| total <= BUDGET_BYTES);
-        self.memory.0.fetch_update(Relaxed, Relaxed, grow).map_err(|_| {
-            Code::Overloaded.because("this broker has too many calls open, or answers unread")
-        })?;
+        if !self.memory.take(bytes) {
+            self.memory.give_back(bytes);
+            return Err(Code::Overloaded.because("this broker has too many calls open, or answers unread"));
+        }
         self.bytes.fetch_add(bytes, Relaxed);
         Ok(())
     }
@@ -51,24 +78,15 @@ impl Reservation {
 
     /// Counts at least this much, which exists already, and so needs no room.
     pub fn cover(&self, bytes: usize) {
-        self.memory.0.fetch_add(bytes.saturating_sub(self.bytes.fetch_max(bytes, Relaxed)), Relaxed);
+        self.memory.take(bytes.saturating_sub(self.bytes.fetch_max(bytes, Relaxed)));
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.memory.0.fetch_sub(*self.bytes.get_mut(), Relaxed);
+        self.memory.give_back(*self.bytes.get_mut());
     }
 }
 
-#[test]
-fn what_finds_no_room_is_refused_until_memory_is_let_go() {
-    let memory = Memory::default();
-    let reservation = memory.reserve(BUDGET_BYTES - 1).unwrap();
-    assert_eq!(reservation.add(2).unwrap_err().code, Code::Overloaded);
-    drop(memory.reserve(1).unwrap());
-    reservation.cover(BUDGET_BYTES + 1);
-    assert!(memory.reserve(0).is_err());
-    drop(reservation);
-    assert_eq!(memory.0.load(Relaxed), 0);
-}
+#[cfg(test)]
+mod tests;

@@ -50,7 +50,7 @@ struct Finished {
 enum Outcome {
     /// The gateway's reply, and whether its results are to be packed.
     Reply(Reply, bool),
-    /// An answer that took more than that: one with legs, or that of a dry run.
+    /// An answer that took more than that: one with legs or a warning, or that of a dry run.
     Made(Box<SubmitReply>),
 }
 
@@ -110,11 +110,7 @@ impl Session {
             let _decoded = self.caller.quota.memory.reserve(decoded_bytes)?;
             if ping {
                 let place = self.caller.quota.place_in_queue().await;
-                self.caller.service.send(
-                    Ticket::Session(self.ticket(ping_id, false)?),
-                    Call::Ping,
-                    Some(place),
-                );
+                self.caller.service.send(Ticket::Session(self.ticket(ping_id)?), Call::Ping, Some(place));
             }
             for submission in submissions {
                 self.take(submission).await?;
@@ -124,20 +120,27 @@ impl Session {
     }
 
     async fn take(&self, Submission { id, key, request }: Submission) -> Result<(), Failure> {
-        let (request, place) = (request.unwrap_or_default(), self.caller.quota.place_in_queue().await);
-        let (ticket, is_dry_run) = (self.ticket(id, !request.packed.is_empty())?, request.dry_run());
+        let (place, mut ticket) = (self.caller.quota.place_in_queue().await, self.ticket(id)?);
         // The key is checked every time, as it may be revoked while the session lasts.
         let key = if key.is_empty() { self.caller.key } else { KeyProof::of(&key) };
         let checked = async {
             let access = WriteAccess::new(key, self.caller.service.authenticate(&key)?)?;
-            submit::check_message(&self.caller.service, access, request).await
+            submit::check_message(&self.caller.service, access, request.unwrap_or_default()).await
         };
         match checked.await {
-            Ok(submission) if is_dry_run || submission.wants_legs => {
+            Ok(request) if request.is_plain() => {
+                ticket.memory.add(request.held_bytes())?;
+                ticket.packed = request.packed;
+                self.caller.service.send(
+                    Ticket::Session(ticket),
+                    Call::Submit(request.submission),
+                    Some(place),
+                );
+            }
+            Ok(request) => {
                 let service = self.caller.service.clone();
                 let mut answering = async move {
-                    let answer =
-                        submit::answer(&service, &ticket.memory, submission, is_dry_run, false).await;
+                    let answer = submit::answer(&service, &ticket.memory, request).await;
                     ticket.finish(answer.map(|(reply, _)| Outcome::Made(reply.into())));
                 }
                 .boxed();
@@ -146,18 +149,14 @@ impl Session {
                     spawn(answering);
                 }
             }
-            Ok(submission) => {
-                ticket.memory.add(submit::held_bytes(&submission, ticket.packed))?;
-                self.caller.service.send(Ticket::Session(ticket), Call::Submit(submission), Some(place));
-            }
             Err(failure) => ticket.finish(Err(failure)),
         }
         Ok(())
     }
 
-    fn ticket(&self, id: u64, packed: bool) -> Result<SessionTicket, Failure> {
+    fn ticket(&self, id: u64) -> Result<SessionTicket, Failure> {
         let memory = self.caller.quota.memory.reserve(ENVELOPE_BYTES)?;
-        Ok(SessionTicket { id, packed, memory, outbox: self.outbox.clone() })
+        Ok(SessionTicket { id, packed: false, memory, outbox: self.outbox.clone() })
     }
 }
 

@@ -46,6 +46,7 @@ impl Venue {
             outcomes: (first..).take(transactions.len()).map(|seq| (Seq(seq), outcome)).collect(),
             replayed,
             maybe_replayed: false,
+            warning: None,
         })
     }
 }

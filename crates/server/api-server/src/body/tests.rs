@@ -7,7 +7,7 @@ use crate::memory::Memory;
 #[tokio::test]
 async fn a_request_of_unstated_length_is_cut_when_the_budget_is_spent() {
     let mut flood = Body::from_stream(stream::repeat(Ok::<_, Failure>(Bytes::from(vec![0; 1 << 20]))));
-    let memory = Memory::default();
+    let memory = Memory::new(Default::default());
     let flooding = memory.reserve(0).unwrap();
     assert_eq!(read(&mut flood, 512 << 20, &flooding).await.unwrap_err().code, Code::Overloaded);
     assert!(memory.reserve(1).is_err(), "it was cut early");
@@ -19,7 +19,7 @@ async fn a_request_of_unstated_length_is_cut_when_the_budget_is_spent() {
 
 #[tokio::test]
 async fn a_stated_length_counts_once_and_before_any_of_it_is_read() {
-    let (memory, mut body) = (Memory::default(), Body::from(vec![0; 2 << 20]));
+    let (memory, mut body) = (Memory::new(Default::default()), Body::from(vec![0; 2 << 20]));
     let call = memory.reserve(255 << 20).unwrap();
     assert_eq!(read(&mut body, 32 << 20, &call).await.unwrap_err().code, Code::Overloaded);
     assert!(!body.is_end_stream());

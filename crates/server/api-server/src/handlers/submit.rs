@@ -28,8 +28,37 @@ use crate::{
 const QUICK_TYPED_PARTS_MAX: usize = 1_024;
 const QUICK_PACKED_BYTES_MAX: usize = 256 << 10;
 
-/// A checked request, and the highest feature level that it would set.
-pub struct CheckedRequest(Submission, FeatureLevel);
+/// A request whose form and permissions are in order.
+pub struct CheckedRequest {
+    pub submission: Submission,
+    /// The highest feature level that it would set.
+    level: FeatureLevel,
+    warning: Option<String>,
+    is_dry_run: bool,
+    /// Whether its results are to be packed.
+    pub packed: bool,
+}
+
+impl CheckedRequest {
+    /// Checks that every node is ready for it.
+    pub async fn ensure_ready(self, service: &Service) -> Result<Self, Failure> {
+        if self.level > FeatureLevel::FIRST {
+            service.overview().await?.ensure_ready_for(self.level)?;
+        }
+        Ok(self)
+    }
+
+    /// Whether the gateway's reply is all that its answer needs.
+    pub fn is_plain(&self) -> bool {
+        !self.is_dry_run && !self.submission.wants_legs && self.warning.is_none()
+    }
+
+    /// What it takes while it waits, and then its results.
+    pub fn held_bytes(&self) -> usize {
+        let result_bytes = if self.packed { 2 * size_of::<(Seq, Outcome)>() } else { ITEM_BYTES };
+        self.submission.transactions.bytes().len() + self.submission.transactions.len() * result_bytes
+    }
+}
 
 fn malformed(index: usize, fault: &Malformed) -> Failure {
     Code::Malformed.because(format_args!("txs[{index}]: {fault}"))
@@ -51,7 +80,7 @@ pub fn id_of(mut id: Option<String>, headers: &HeaderMap) -> Result<Option<Strin
 /// Whatever form the transactions came in, they are encoded afresh, so that only canonical bytes reach the log.
 pub fn pack(
     WriteAccess { broker, key }: WriteAccess,
-    (id, stream, first): (Option<String>, Option<String>, Option<u64>),
+    SubmitRequest { id, stream, first, legs, dry_run, packed, .. }: SubmitRequest,
     transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
 ) -> Result<CheckedRequest, Failure> {
     let reference = match (id, stream, first) {
@@ -68,7 +97,7 @@ pub fn pack(
     if transactions.size_hint().0 > REQUEST_TRANSACTIONS_MAX {
         return Err(too_large());
     }
-    let (mut packer, mut level) = (Packer::default(), FeatureLevel::FIRST);
+    let (mut packer, mut level, mut warning) = (Packer::default(), FeatureLevel::FIRST, None);
     for (index, transaction) in transactions.enumerate() {
         let transaction = transaction.map_err(|fault| malformed(index, &fault))?;
         match transaction.operation {
@@ -87,26 +116,32 @@ pub fn pack(
         } else if index == REQUEST_TRANSACTIONS_MAX {
             return Err(too_large());
         }
+        warning = warning.or_else(|| transaction.operation.warning());
         packer.push(&transaction);
     }
     let transactions = packer.take();
     if transactions.bytes().len() > REQUEST_BYTES_MAX {
         return Err(too_large());
     }
-    Ok(CheckedRequest(Submission { broker, key, reference, transactions, wants_legs: false }, level))
+    let (wants_legs, is_dry_run) = (legs == Some(true), dry_run == Some(true));
+    let (submission, packed) = (
+        Submission { broker, key, reference, transactions, wants_legs },
+        !packed.is_empty() && !wants_legs && !is_dry_run,
+    );
+    Ok(CheckedRequest { submission, level, warning, is_dry_run, packed })
 }
 
-fn pack_message(access: WriteAccess, request: SubmitRequest) -> Result<CheckedRequest, Failure> {
-    let place = (request.id, request.stream, request.first);
-    match (request.txs.is_empty(), request.packed.is_empty()) {
-        (true, _) => pack(access, place, unpack(&request.packed)),
+fn pack_message(access: WriteAccess, mut request: SubmitRequest) -> Result<CheckedRequest, Failure> {
+    let (txs, packed) = (std::mem::take(&mut request.txs), request.packed.clone());
+    match (txs.is_empty(), packed.is_empty()) {
+        (true, _) => pack(access, request, unpack(&packed)),
         // Typed transactions go by way of their JSON, so that there is one definition of "malformed".
         (false, true) => {
             let read = |typed| {
                 let text = serde_json::to_vec(typed).expect("encoding into memory cannot fail");
                 serde_json::from_slice::<Draft>(&text).map_err(unreadable)?.unchecked(Some(access.broker))
             };
-            pack(access, place, request.txs.iter().map(read))
+            pack(access, request, txs.iter().map(read))
         }
         (false, false) => Err(Code::Malformed.because("give `txs` or `packed`, not both")),
     }
@@ -179,30 +214,19 @@ pub fn timing_headers(timing: Timing) -> [(&'static str, String); 2] {
     [("x-request-id", timing.id.to_string()), ("server-timing", stages)]
 }
 
-/// Checks that every node is ready for it.
-pub async fn check(
-    service: &Service,
-    CheckedRequest(submission, level): CheckedRequest,
-) -> Result<Submission, Failure> {
-    if level > FeatureLevel::FIRST {
-        service.overview().await?.ensure_ready_for(level)?;
-    }
-    Ok(submission)
-}
-
 /// Checks a request that came by gRPC.
 pub async fn check_message(
     service: &Service,
     access: WriteAccess,
     request: SubmitRequest,
-) -> Result<Submission, Failure> {
-    let (parts, wants_legs) = (typed_parts(&request), request.legs());
-    let checked = if parts <= QUICK_TYPED_PARTS_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX {
-        pack_message(access, request)
-    } else {
-        service.quota(access.broker).compute(move || pack_message(access, request)).await
-    };
-    Ok(Submission { wants_legs, ..check(service, checked?).await? })
+) -> Result<CheckedRequest, Failure> {
+    let checked =
+        if typed_parts(&request) <= QUICK_TYPED_PARTS_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX {
+            pack_message(access, request)
+        } else {
+            service.quota(access.broker).compute(move || pack_message(access, request)).await
+        };
+    checked?.ensure_ready(service).await
 }
 
 /// How many typed transactions and members of groups a request holds.
@@ -219,24 +243,14 @@ pub fn decoded_bytes(request: &SubmitRequest) -> usize {
     typed_parts(request) * size_of::<rpc::Transaction>()
 }
 
-/// What a submission takes while it waits, and then its results.
-pub fn held_bytes(submission: &Submission, packed: bool) -> usize {
-    let result_bytes = if packed { 2 * size_of::<(Seq, Outcome)>() } else { ITEM_BYTES };
-    submission.transactions.bytes().len() + submission.transactions.len() * result_bytes
-}
-
-/// Sequences or only tries a submission, and gives its answer.
+/// Sequences or only tries a request, and gives its answer.
 pub async fn answer(
     service: &Service,
     memory: &Reservation,
-    submission: Submission,
-    is_dry_run: bool,
-    packed: bool,
+    request: CheckedRequest,
 ) -> Result<(SubmitReply, Option<Timing>), Failure> {
-    let packed = packed && !submission.wants_legs && !is_dry_run;
-    memory.add(held_bytes(&submission, packed))?;
-    let warn = || submission.transactions.iter().find_map(|transaction| transaction.operation.warning());
-    let warning = if submission.broker == BrokerId::VENUE { warn() } else { None };
+    memory.add(request.held_bytes())?;
+    let CheckedRequest { submission, warning, is_dry_run, packed, .. } = request;
     if is_dry_run {
         return Ok((SubmitReply { warning, ..dry_run(service, submission, memory).await? }, None));
     }
@@ -252,9 +266,8 @@ pub async fn answer(
 
 /// A submission that came as one gRPC call.
 pub async fn submit_message(caller: &Caller, request: SubmitRequest) -> Result<SubmitReply, Failure> {
-    let (is_dry_run, packed) = (request.dry_run(), !request.packed.is_empty());
     let decoded = caller.quota.memory.reserve(decoded_bytes(&request))?;
-    let submission = check_message(&caller.service, caller.write_access()?, request).await?;
+    let request = check_message(&caller.service, caller.write_access()?, request).await?;
     drop(decoded);
-    Ok(answer(&caller.service, &caller.memory, submission, is_dry_run, packed).await?.0)
+    Ok(answer(&caller.service, &caller.memory, request).await?.0)
 }

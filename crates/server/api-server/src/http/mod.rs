@@ -66,15 +66,19 @@ struct SubmitBody {
     responses((status = OK, body = rpc::SubmitReply)))]
 async fn submit(mut request: Request) -> Result<impl IntoResponse, ErrorResponse> {
     let (caller, body) = input::body::<SubmitBody>(&mut request).await?;
-    let place = (submit::id_of(body.id, request.headers())?, body.stream, body.first.map(|first| first.0));
+    let envelope = rpc::SubmitRequest {
+        id: submit::id_of(body.id, request.headers())?,
+        stream: body.stream,
+        first: body.first.map(|first| first.0),
+        legs: body.legs,
+        dry_run: body.dry_run,
+        ..Default::default()
+    };
     drop(request);
     let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
-    let mut submission =
-        submit::check(&caller.service, submit::pack(caller.write_access()?, place, transactions)?).await?;
-    submission.wants_legs = body.legs == Some(true);
-    let (reply, timing) =
-        submit::answer(&caller.service, &caller.memory, submission, body.dry_run == Some(true), false)
-            .await?;
+    let checked =
+        submit::pack(caller.write_access()?, envelope, transactions)?.ensure_ready(&caller.service).await?;
+    let (reply, timing) = submit::answer(&caller.service, &caller.memory, checked).await?;
     Ok((timing.map(submit::timing_headers), Json(reply)))
 }
 

@@ -1,0 +1,138 @@
+//! A driver on a clock of the test's own, in front of gateways that answer when a script says.
+
+use std::sync::Mutex;
+
+use keelhaul_api_types::Submissions;
+use keelhaul_clearing::{AssetId, BrokerId, Operation, Price};
+
+use super::*;
+use crate::link::Pong;
+
+/// How long things take at a gateway, in milliseconds.
+#[derive(Clone, Copy)]
+struct Gateway {
+    round_trip: u64,
+    /// What the venue adds to that for a request.
+    wait: u64,
+    is_silent: bool,
+}
+
+const NEAR: Gateway = Gateway { round_trip: 2, wait: 8, is_silent: false };
+const SILENT: Gateway = Gateway { is_silent: true, ..NEAR };
+
+struct Scene {
+    driver: Driver,
+    start: Instant,
+    now: u64,
+    gateways: Vec<Gateway>,
+    /// Nothing is committed before this, at any gateway.
+    stall: std::ops::Range<u64>,
+    inboxes: Vec<mpsc::Receiver<Submissions>>,
+    answers: Vec<(u64, usize, Event)>,
+}
+
+/// What a second of one request each millisecond came to.
+#[derive(Debug, Default)]
+struct Tally {
+    messages: usize,
+    copies: usize,
+    longest_wait: u64,
+}
+
+impl Scene {
+    /// The queue's home is the first gateway, and it has had a second of calm.
+    fn new(gateways: &[Gateway]) -> Self {
+        let (start, urls) = (Instant::now(), vec![String::new(); gateways.len()]);
+        let mut driver = Driver::new(Options { linger: Duration::ZERO, ..Options::new(urls, "") }, start);
+        driver.handle_command(Command::Open { queue: 0, home: 0, key: "".into(), stream: None }, start);
+        let open = |link| {
+            let (sender, inbox) = mpsc::channel(1_000);
+            driver.handle_event(link, Event::Opened(sender), start);
+            inbox
+        };
+        let (inboxes, gateways) = ((0..gateways.len()).map(open).collect(), gateways.to_vec());
+        let mut scene = Self { driver, start, now: 0, gateways, stall: 0..0, inboxes, answers: Vec::new() };
+        scene.run_a_second();
+        scene
+    }
+
+    fn run_a_second(&mut self) -> Tally {
+        let (mut tally, answered) = (Tally::default(), Arc::new(Mutex::new(Vec::new())));
+        let operation = Operation::SetPrice { asset: AssetId(1), price: Price(1) };
+        let transactions: Packed<_> = [Transaction { by: BrokerId(0), operation }].iter().collect();
+        for _ in 0..1_000 {
+            self.now += 1;
+            let (sent, now, log) = (self.now, self.start + Duration::from_millis(self.now), answered.clone());
+            let done = Box::new(move |result: Result<_, _>| log.lock().unwrap().push(result.map(|_| sent)));
+            let submit = Command::Submit { queue: 0, id: None, transactions: transactions.clone(), done };
+            self.driver.handle_command(submit, now);
+            for (_, link, event) in self.answers.extract_if(.., |(due, ..)| *due <= self.now) {
+                if !self.gateways[link].is_silent {
+                    self.driver.handle_event(link, event, now);
+                }
+            }
+            self.driver.advance(now);
+            (0..self.gateways.len()).for_each(|link| self.serve(link, &mut tally));
+            for sent in answered.lock().unwrap().drain(..) {
+                tally.longest_wait = tally.longest_wait.max(self.now - sent.unwrap());
+            }
+        }
+        tally
+    }
+
+    fn serve(&mut self, link: usize, tally: &mut Tally) {
+        let Gateway { round_trip, wait, .. } = self.gateways[link];
+        while let Ok(Submissions { submissions, ping, .. }) = self.inboxes[link].try_recv() {
+            let stalled = if self.stall.contains(&self.now) { self.now - self.stall.start } else { 0 };
+            let oldest_wait = Duration::from_millis(wait + stalled);
+            let pong = ping.then_some(Pong { connected: true, log_round_trip: Duration::ZERO, oldest_wait });
+            self.answers.push((self.now + round_trip, link, Event::Heard { answers: Vec::new(), pong }));
+            tally.messages += usize::from(!submissions.is_empty());
+            tally.copies += submissions.len();
+            let answers = submissions.iter().map(|it| (it.id, Ok(Results::default()))).collect();
+            let due = self.now.max(self.stall.end) + wait + round_trip;
+            self.answers.push((due, link, Event::Heard { answers, pong: None }));
+        }
+    }
+}
+
+#[test]
+fn a_paused_gateway_costs_a_few_usual_waits() {
+    let mut scene = Scene::new(&[NEAR; 4]);
+    scene.gateways[0] = SILENT;
+    let tally = scene.run_a_second();
+    assert!((20..=35).contains(&tally.longest_wait), "{tally:?}");
+}
+
+#[test]
+fn a_stall_of_the_whole_venue_costs_no_copy() {
+    let mut scene = Scene::new(&[NEAR; 4]);
+    scene.stall = scene.now..scene.now + 300;
+    let tally = scene.run_a_second();
+    assert!(tally.longest_wait >= 300 && tally.copies <= 1_000, "{tally:?}");
+}
+
+/// The other site is 20 ms away, and its gateways look as slow as the lost ones until it has elected a leader.
+#[test]
+fn the_loss_of_the_nearer_gateways_with_the_leader_costs_only_the_election() {
+    let (near, far) = (Gateway { wait: 28, ..NEAR }, Gateway { round_trip: 20, wait: 28, ..NEAR });
+    let mut scene = Scene::new(&[near, near, near, far, far]);
+    scene.gateways[..3].fill(SILENT);
+    scene.stall = scene.now..scene.now + 80;
+    let tally = scene.run_a_second();
+    // The oldest request was about to be answered, and its copy then takes the longer way.
+    assert!((80..=30 + 80 + 48).contains(&tally.longest_wait), "{tally:?}");
+}
+
+#[test]
+fn requests_share_messages_while_the_venue_is_slower_than_it_can_be_and_not_when_it_is_only_far() {
+    let mut scene = Scene::new(&[Gateway { wait: 40, ..NEAR }]);
+    assert_eq!(scene.run_a_second().messages, 1_000);
+    let mut scene = Scene::new(&[NEAR]);
+    for (wait, messages) in [(16, 1_000..=1_000), (40, 100..=200), (8, 1_000..=1_000)] {
+        scene.gateways[0].wait = wait;
+        scene.run_a_second();
+        let tally = scene.run_a_second();
+        assert!(messages.contains(&tally.messages), "{wait} ms: {tally:?}");
+    }
+}
