@@ -264,7 +264,7 @@ impl RoutedQueue {
     fn choose_link(&mut self, usable: &[usize], links: &mut [Option<Link>], now: Instant) {
         let is_open = links[self.link].is_some();
         let chosen = if is_open && self.is_late(now) {
-            self.quicker_link(links, now)
+            self.quicker_link(usable, links, now)
         } else if now >= self.stays_until {
             first_from(self.home, usable)
         } else if !is_open || self.sent.is_empty() {
@@ -283,14 +283,20 @@ impl RoutedQueue {
 
     /// A gateway that has outrun the oldest request, or that answers while this queue's own is silent. Until there is
     /// one, all are asked whenever the wait has grown by half. In turn would be too slow when a whole site is lost.
-    fn quicker_link(&mut self, links: &mut [Option<Link>], now: Instant) -> Option<usize> {
+    fn quicker_link(&mut self, usable: &[usize], links: &mut [Option<Link>], now: Instant) -> Option<usize> {
         let (sent_at, late_at) = (self.sent.front()?.1, self.late_at()?);
         // The other gateways are then slow too, until there is a new leader, and only silence shows which are gone.
-        let is_silent = links[self.link].as_ref()?.is_silent((late_at - sent_at) / 2, now);
-        let is_quicker =
-            |link: &Link| link.has_outrun(sent_at, late_at) || (is_silent && link.has_answered(late_at));
-        let mut others = (self.link + 1..links.len()).chain(0..self.link);
-        let quicker = others.find(|&other| links[other].as_ref().is_some_and(is_quicker));
+        let own = links[self.link].as_ref()?;
+        let is_silent = own.is_silent((late_at - sent_at) / 2, now);
+        // A distant gateway is idle, and so has no long wait to show even when the whole venue stalls.
+        let is_quicker = |&other: &usize| match &links[other] {
+            Some(link) if is_silent => link.has_answered(late_at),
+            Some(link) => {
+                (usable.contains(&other) || own.cut_off_since.is_some()) && link.has_outrun(sent_at, late_at)
+            }
+            None => false,
+        };
+        let quicker = (self.link + 1..links.len()).chain(0..self.link).find(is_quicker);
         if quicker.is_none() && now >= self.ask_at {
             self.ask_at = now + (now - sent_at) / 2;
             links.iter_mut().flatten().for_each(|link| link.is_asked = true);

@@ -159,7 +159,7 @@ pub struct Link {
     /// Whether it is in touch with the cluster. An election is too short to change that.
     is_connected: bool,
     /// Since when it has said that it is not.
-    cut_off_since: Option<Instant>,
+    pub cut_off_since: Option<Instant>,
     distances: VecDeque<Duration>,
     distance: Option<Duration>,
 }

@@ -15,9 +15,11 @@ struct Gateway {
     /// What the venue adds to that for a request.
     wait: u64,
     is_silent: bool,
+    /// An idle gateway has no request by which to see a stall.
+    is_idle: bool,
 }
 
-const NEAR: Gateway = Gateway { round_trip: 2, wait: 8, is_silent: false };
+const NEAR: Gateway = Gateway { round_trip: 2, wait: 8, is_silent: false, is_idle: false };
 const SILENT: Gateway = Gateway { is_silent: true, ..NEAR };
 
 struct Scene {
@@ -81,10 +83,10 @@ impl Scene {
     }
 
     fn serve(&mut self, link: usize, tally: &mut Tally) {
-        let Gateway { round_trip, wait, .. } = self.gateways[link];
+        let Gateway { round_trip, wait, is_idle, .. } = self.gateways[link];
         while let Ok(Submissions { submissions, ping, .. }) = self.inboxes[link].try_recv() {
             let stalled = if self.stall.contains(&self.now) { self.now - self.stall.start } else { 0 };
-            let oldest_wait = Duration::from_millis(wait + stalled);
+            let oldest_wait = Duration::from_millis(if is_idle { 0 } else { wait + stalled });
             let pong = ping.then_some(Pong { connected: true, log_round_trip: Duration::ZERO, oldest_wait });
             self.answers.push((self.now + round_trip, link, Event::Heard { answers: Vec::new(), pong }));
             tally.messages += usize::from(!submissions.is_empty());
@@ -106,7 +108,7 @@ fn a_paused_gateway_costs_a_few_usual_waits() {
 
 #[test]
 fn a_stall_of_the_whole_venue_costs_no_copy() {
-    let mut scene = Scene::new(&[NEAR; 4]);
+    let mut scene = Scene::new(&[NEAR, NEAR, Gateway { round_trip: 20, is_idle: true, ..NEAR }]);
     scene.stall = scene.now..scene.now + 300;
     let tally = scene.run_a_second();
     assert!(tally.longest_wait >= 300 && tally.copies <= 1_000, "{tally:?}");
