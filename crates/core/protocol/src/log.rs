@@ -382,5 +382,16 @@ pub enum LogMessage {
         last: LogIndex,
     },
     /// From a sequencer to the others, regularly: what its clock shows.
-    Clock(Timestamp),
+    Clock(ClockReading),
+}
+
+/// What a sequencer makes of its clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// The time that it believes.
+    pub time: Timestamp,
+    /// For how long it has watched its clock.
+    pub uptime: Time,
+    /// How long ago that jumped ahead, if it does not believe so yet.
+    pub jump_age: Option<Time>,
 }

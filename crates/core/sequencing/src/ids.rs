@@ -2,6 +2,7 @@
 //!
 //! An id holds the time at which it was made, and is taken only while that is near the log's own time. So it can be
 //! forgotten once it is too old to be taken: it will never be applied again, and the store says whether it once was.
+//! That holds even if the clocks are set back, since whatever was forgotten or found too old stays *closed*.
 //!
 //! The close keeps five million ids alive. They lie in sorted pages, 16 bytes each, in one *bucket* for each broker
 //! and each few seconds of their own time. A bucket is dropped whole. Nothing is hashed, so there is no table to grow
@@ -52,6 +53,8 @@ pub(crate) struct Ids {
     /// How many ids each broker has in the buckets, and all of them together.
     held: BTreeMap<BrokerId, usize>,
     total: usize,
+    /// For each broker, the latest time at which an id was made that has been forgotten or found too old.
+    closed_through: BTreeMap<BrokerId, u64>,
     /// The first and last time of each stretch of the log that was recovered without its ids.
     pub lost: Vec<(Timestamp, Timestamp)>,
 }
@@ -77,7 +80,21 @@ impl Ids {
         let window = id.window_ms();
         let may_be_lost =
             self.lost.iter().any(|(from, to)| from.0 <= *window.end() && *window.start() <= to.0);
-        (may_be_lost || now.0 > *window.end()).then_some(Precedent::OldId { may_be_lost })
+        let is_closed = self.closed_through.get(&broker) >= Some(&id.made_at_ms());
+        (may_be_lost || is_closed || now.0 > *window.end()).then_some(Precedent::OldId { may_be_lost })
+    }
+
+    /// As [`Self::precedent`], for a request in the log. Its sender may be told that the id will never be applied.
+    pub fn judge(&mut self, broker: BrokerId, id: RequestId, now: Timestamp) -> Option<Precedent> {
+        if now.0 > *id.window_ms().end() {
+            self.close(broker, id.made_at_ms());
+        }
+        self.precedent(broker, id, now)
+    }
+
+    fn close(&mut self, broker: BrokerId, through: u64) {
+        let closed = self.closed_through.entry(broker).or_default();
+        *closed = through.max(*closed);
     }
 
     /// Gives an id that has no precedent to the request whose transactions begin at `first`.
@@ -110,7 +127,8 @@ impl Ids {
         while let Some(oldest) = self.buckets.first_entry()
             && (oldest.key().0 + 1) * PERIOD_MS + AGE_MAX_MS <= now.0
         {
-            let ((_, broker), bucket) = oldest.remove_entry();
+            let ((period, broker), bucket) = oldest.remove_entry();
+            self.close(broker, (period + 1) * PERIOD_MS - 1);
             let count = bucket.offsets.len();
             *self.held.get_mut(&broker).expect("every id is counted") -= count;
             self.total -= count;

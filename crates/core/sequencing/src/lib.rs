@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Hash, Timestamp,
+    Hash, RequestId, Timestamp,
     archive::Position,
     chain::{Fork, Link},
     keys::KeyGrant,
@@ -76,6 +76,8 @@ pub struct Registry {
     sealed: Seq,
     /// When the last bundle was sequenced.
     time: Timestamp,
+    /// The time by which ids and keys expire: see [`Self::clock_at`].
+    clock: Timestamp,
     halted: Option<BatchNumber>,
     channels: Channels,
     streams: Streams,
@@ -114,10 +116,21 @@ impl Registry {
         if !self.channels.accept(bundle.channel, bundle.number, index) {
             return Admitted::Nothing;
         }
-        // A new leader's clock may be behind the last one's, and any clock may be set back.
-        self.time = self.time.max(bundle.time);
-        self.ids.forget_old(self.time);
+        self.take_stamp(bundle.time);
         Admitted::Bundle(bundle.requests.iter().map(|request| self.admit_request(request)).collect())
+    }
+
+    /// A new leader's clock may be behind the last one's, and any clock may be set back.
+    fn take_stamp(&mut self, stamp: Timestamp) {
+        (self.clock, self.time) = (self.clock_at(stamp), self.time.max(stamp));
+        self.ids.forget_old(self.clock);
+    }
+
+    /// The time by which ids and keys expire in a bundle with this stamp. Unlike the log's time, it follows clocks that
+    /// are set far back. Otherwise one stamp from the future would expire them all until that time had come.
+    fn clock_at(&self, stamp: Timestamp) -> Timestamp {
+        let is_set_back = self.clock.0.saturating_sub(stamp.0) > RequestId::LEAD_MAX.as_millis() as u64;
+        if is_set_back { stamp } else { stamp.max(self.clock) }
     }
 
     fn admit_request(&mut self, request: &Request) -> Disposition {
@@ -170,7 +183,7 @@ impl Registry {
         let unless_halted = self.halted.map_or(Ok(()), |_| Err(Disposition::Halted));
         match reference {
             None => unless_halted,
-            Some(&Reference::Id(broker, id)) => match self.ids.precedent(broker, id, self.time) {
+            Some(&Reference::Id(broker, id)) => match self.ids.judge(broker, id, self.clock) {
                 Some(precedent) => Err(Disposition::Repeat(precedent)),
                 None => unless_halted.and_then(|()| self.ids.take(broker, id, first, self.time)),
             },
@@ -195,7 +208,7 @@ impl Registry {
     /// Why a request with this reference would not be taken for a new one, if it came next.
     pub fn precedent(&self, reference: &Reference) -> Option<Precedent> {
         match *reference {
-            Reference::Id(broker, id) => self.ids.precedent(broker, id, self.time),
+            Reference::Id(broker, id) => self.ids.precedent(broker, id, self.clock),
             Reference::Stream(ref stream, number) => Some(self.stream_next(stream))
                 .filter(|&next| number < next)
                 .map(|next| Precedent::Stream { next }),

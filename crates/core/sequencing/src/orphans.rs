@@ -2,10 +2,7 @@
 //!
 //! A stream that was last used among them expects too low a number, and a resend would be applied a second time. Nobody
 //! knows which streams those are, and even one that seems new may be one. But such a resend begins with an orphan, so a
-//! stream's first request after the gap is refused if it does.
-//!
-//! A stream that takes other transactions is not cleared by that, as they may have used the gap's numbers again. Until it
-//! has passed all that the gap can have used, it refuses a request that holds only orphans, as any late copy does.
+//! request is refused if it does, until its stream has passed every number that the gap can have used.
 //!
 //! The orphans are kept in a Bloom filter, of which only the words that are not zero take room. However many there are,
 //! it stays under 80 MB and misses none. It only takes more and more other transactions for orphans.
@@ -52,10 +49,9 @@ impl Orphans {
             let (place, bits) = locate(&transaction);
             self.words.get(place).is_some_and(|word| word & bits == bits)
         };
-        match self.used_since.get(stream) {
-            None => self.count > 0 && transactions.iter().next().is_some_and(is_orphan),
-            Some(beyond_gap) => number < beyond_gap && transactions.iter().all(is_orphan),
-        }
+        let may_be_in_gap =
+            self.count > 0 && self.used_since.get(stream).is_none_or(|beyond| number < beyond);
+        may_be_in_gap && transactions.iter().next().is_some_and(is_orphan)
     }
 }
 

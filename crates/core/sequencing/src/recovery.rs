@@ -14,8 +14,7 @@ impl Registry {
     /// Takes in an entry that follows a gap, on the word of whoever executed it. `sequenced` says for each request
     /// whether it got sequence numbers, and `first` is the first of those.
     pub fn assume(&mut self, time: Timestamp, command: &Command, sequenced: &[bool], mut first: Seq) {
-        self.time = self.time.max(time);
-        self.ids.forget_old(self.time);
+        self.take_stamp(time);
         if let Command::Halt(batch) = *command {
             self.halted.get_or_insert(batch);
         }
@@ -47,7 +46,7 @@ impl Registry {
                 }
             }
             // The tables have a row for each of a request's transactions.
-            Reference::Id(broker, id) if self.ids.precedent(broker, id, self.time).is_some() => {}
+            Reference::Id(broker, id) if self.ids.judge(broker, id, self.clock).is_some() => {}
             Reference::Id(broker, id) => _ = self.ids.take(broker, id, first, self.time),
         }
     }

@@ -119,6 +119,17 @@ fn a_key_works_from_its_place_in_the_log_until_it_is_revoked_or_expires() {
 }
 
 #[test]
+fn a_key_works_again_once_clocks_return_from_the_future() {
+    let mut venue = Venue::default();
+    let expiring = KeyGrant { expires: Some(Timestamp(3_600_000)), ..KeyGrant::full(BrokerId(9)) };
+    assert!(venue.takes(set_key("venue", "nine", Some(expiring)), "venue"));
+    venue.time = Timestamp(30 * 86_400_000);
+    assert!(!venue.takes(transfers_by(&[9]), "nine"));
+    venue.time = Timestamp(5_000);
+    assert!(venue.takes(transfers_by(&[9]), "nine"));
+}
+
+#[test]
 fn a_read_only_key_changes_nothing() {
     let mut venue = Venue::default();
     let read_only = KeyGrant { is_read_only: true, ..KeyGrant::full(BrokerId::VENUE) };

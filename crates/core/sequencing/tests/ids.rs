@@ -91,3 +91,23 @@ fn an_id_of_a_time_that_was_recovered_without_ids_is_neither_new_nor_expired() {
     assert_eq!(found, [OLD, lost, lost, sequenced(3)]);
     assert_eq!(submit(registry, 2 * NOW, 1, RequestId::new(NOW, 1)), lost);
 }
+
+#[test]
+fn fresh_ids_are_taken_again_once_clocks_return_from_the_future_and_no_answer_is_taken_back() {
+    let (registry, month_later) = (&mut Registry::default(), NOW + 30 * 86_400_000);
+    let [applied, refused, fresh] = [NOW, NOW + 9_000, NOW + 9_001].map(|time| RequestId::new(time, 0));
+    let early = RequestId::new(month_later, 0);
+    assert_eq!(submit(registry, NOW, 1, applied), sequenced(1));
+    assert_eq!(submit(registry, month_later, 2, refused), OLD);
+    assert_eq!(submit(registry, month_later, 2, early), sequenced(3));
+
+    assert_eq!(submit(registry, NOW + 10_000, 1, applied), OLD, "it was forgotten, so the store must say");
+    assert_eq!(submit(registry, NOW + 10_000, 2, refused), OLD, "it was said to have expired");
+    assert_eq!(submit(registry, NOW + 10_000, 2, early), repeat(3));
+    assert_eq!(
+        [1, 2].map(|broker| submit(registry, NOW + 10_000, broker, fresh)),
+        [sequenced(5), sequenced(7)]
+    );
+    assert_eq!(submit(registry, NOW + 80_000, 3, fresh), OLD, "ids go on expiring");
+    assert_eq!(registry.time(), Timestamp(month_later));
+}

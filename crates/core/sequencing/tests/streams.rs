@@ -177,9 +177,7 @@ fn a_late_copy_of_a_request_that_lost_its_stream_is_refused_though_the_stream_ha
     };
     assert!(matches!(send(1, &[8, 9]), Sequenced { .. }));
     assert_eq!(send(3, &[3, 4]), Disposition::MayRepeat);
-    assert!(
-        matches!(send(3, &[3, 10]), Sequenced { .. }),
-        "no request that was applied had a new transaction"
-    );
+    assert_eq!(send(3, &[3, 4, 10]), Disposition::MayRepeat, "a resend may have gained new transactions");
+    assert!(matches!(send(3, &[10, 3]), Sequenced { .. }), "no resend begins with a new one");
     assert!(matches!(send(5, &[3, 4]), Sequenced { .. }), "the gap cannot have used these numbers");
 }

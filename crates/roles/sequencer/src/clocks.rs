@@ -1,15 +1,15 @@
 //! The time with which the leader stamps a bundle.
 //!
-//! The log's time never decreases, so one stamp from the far future would be the time of every later entry, and would
-//! make every key and every request's id expire. Two rules guard against that. A sequencer believes a jump ahead of
-//! its own clock only once the jump has lasted. And a stamp is within about a second of a time that a majority of the
-//! sequencers believe, which covers one that started during the jump, or whose clock stays wrong.
+//! The log's time never decreases, so one stamp from the far future would be the time of every later entry. Three rules
+//! guard against that. A sequencer believes a jump ahead of its own clock only once the jump has lasted. One that
+//! started during a jump is held to the time of any that saw it. And a stamp is within about a second of a time that a
+//! majority of the sequencers believe, which covers a clock that stays wrong.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Timestamp, Topology,
-    log::LogMessage,
+    log::{ClockReading, LogMessage},
     timing::{LogLimiter, Periodic},
 };
 
@@ -30,7 +30,7 @@ struct SteadyClock {
 }
 
 impl SteadyClock {
-    fn read(&mut self, io: &dyn Io) -> Timestamp {
+    fn read(&mut self, io: &dyn Io) -> ClockReading {
         let (shown, now) = (io.wall_clock(), io.now());
         let uptime_ms = now.as_millis() as u64;
         let said = shown.0.saturating_sub(uptime_ms);
@@ -48,17 +48,20 @@ impl SteadyClock {
             self.jump = Some((said, now));
         }
         // A time that is too early does no lasting harm.
-        shown.min(Timestamp(*began + uptime_ms))
+        let time = shown.min(Timestamp(*began + uptime_ms));
+        ClockReading {
+            time,
+            uptime: now,
+            jump_age: self.jump.filter(|_| time < shown).map(|(_, since)| now - since),
+        }
     }
 }
 
 pub struct Clocks {
     own: SteadyClock,
     peers: Vec<NodeId>,
-    /// What each peer's clock showed when it last said so.
-    readings: BTreeMap<NodeId, Timestamp>,
-    /// The same, the latest first.
-    ranked: Vec<Timestamp>,
+    /// What each peer last said, and when.
+    readings: BTreeMap<NodeId, (ClockReading, Time)>,
     timer: Periodic,
     log: LogLimiter,
 }
@@ -69,7 +72,6 @@ impl Clocks {
             own: SteadyClock::default(),
             peers: topology.of(Role::Sequencer).filter(|&peer| peer != id).collect(),
             readings: BTreeMap::new(),
-            ranked: Vec::new(),
             timer: Periodic::new(PERIOD),
             log: LogLimiter::default(),
         }
@@ -83,22 +85,40 @@ impl Clocks {
         }
     }
 
-    pub fn hear(&mut self, peer: NodeId, reading: Timestamp) {
-        self.readings.insert(peer, reading);
-        self.ranked = self.readings.values().copied().collect();
-        self.ranked.sort_unstable_by(|one, other| other.cmp(one));
+    /// A peer that has started since a jump must hear of that before it can be elected.
+    pub fn hear(&mut self, peer: NodeId, reading: ClockReading, io: &mut dyn Io) {
+        self.readings.insert(peer, (reading, io.now()));
+        let own = self.own.read(io);
+        if own.jump_age.is_some() && reading.jump_age.is_none() {
+            io.send(peer, LogMessage::Clock(own).into());
+        }
     }
 
     /// The time for a bundle, once enough peers have been heard.
     pub fn stamp(&mut self, io: &dyn Io) -> Option<Timestamp> {
-        let own = self.own.read(io);
+        let (own, now) = (self.own.read(io), io.now());
+        let all =
+            || self.readings.values().map(|&(it, heard_at)| (it, now - heard_at)).chain([(own, Time::ZERO)]);
+        let believe = |(reading, age): (ClockReading, Duration)| {
+            // A jump is noticed only at the next reading.
+            let has_missed =
+                |jump_age| jump_age < JUMP_TIME_MAX && reading.uptime + age < jump_age + 2 * PERIOD;
+            let witnesses =
+                all().filter(|&(it, age)| it.jump_age.is_some_and(|jump_age| has_missed(jump_age + age)));
+            witnesses
+                .map(|(it, age)| Timestamp(it.time.0 + age.as_millis() as u64))
+                .fold(reading.time, Ord::min)
+        };
+        let mut ranked: Vec<_> = all().map(believe).collect();
+        let own = ranked.pop()?;
+        ranked.sort_unstable_by(|one, other| other.cmp(one));
         let Some(enough) = self.peers.len().checked_sub(1).map(|others| others / 2) else { return Some(own) };
         // A majority has reached the first of these if this sequencer has, and the second whether it has or not.
-        let latest = Timestamp(self.ranked.get(enough)?.0.saturating_add(TOLERANCE_MS));
-        let earliest = self.ranked.get(enough + 1).copied().unwrap_or_default();
+        let latest = Timestamp(ranked.get(enough)?.0.saturating_add(TOLERANCE_MS));
+        let earliest = ranked.get(enough + 1).copied().unwrap_or_default();
         let stamp = own.clamp(earliest, latest);
         if own.0.abs_diff(stamp.0) > TOLERANCE_MS
-            && let Some(suppressed) = self.log.admit(io.now())
+            && let Some(suppressed) = self.log.admit(now)
         {
             tracing::warn!(%own, %stamp, suppressed, "this clock differs from the other sequencers': using theirs");
         }

@@ -136,7 +136,7 @@ impl Sequencer {
                     leadership.check_subscriber(from, have, &mut self.replica);
                 }
             }
-            LogMessage::Clock(reading) => self.clocks.hear(from, reading),
+            LogMessage::Clock(reading) => self.clocks.hear(from, reading, io),
             LogMessage::Witness { held, store_end } => self.witnesses.hear(from, held, store_end),
             LogMessage::Release(through) => self.release(from, through)?,
             _ => {}

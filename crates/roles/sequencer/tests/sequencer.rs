@@ -433,3 +433,22 @@ fn a_lasting_correction_is_taken_and_a_short_jump_back_leaves_no_trace() {
     scene.wait(31_000);
     assert_eq!(scene.seconds_ahead(1), MONTH_MS / 1_000);
 }
+
+#[test]
+fn one_sequencer_that_saw_a_jump_outweighs_all_that_started_during_it() {
+    let mut scene = Scene::new();
+    let witness = scene.leader().unwrap();
+    scene.set_clock_errors(MONTH_MS);
+    scene.wait(500);
+    for (id, number) in scene.topology.clone().of(Role::Sequencer).filter(|&id| id != witness).zip(0..) {
+        let disk = Box::new(SimulatedDisk::new());
+        let fresh = Sequencer::new(id, &scene.topology, Settings::default(), "venue", HALT_KEY, disk);
+        scene.world.start(id, fresh.unwrap());
+        scene.wait(1_000);
+        assert_eq!(scene.seconds_ahead(number), 0);
+    }
+    while scene.leader() == Some(witness) {
+        scene.depose(witness);
+    }
+    assert_eq!(scene.seconds_ahead(9), 0);
+}

@@ -10,7 +10,8 @@ use anyhow::{Context, bail, ensure};
 use keelhaul_archive::{Batch, HistoryRecord, NewBackup};
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
-    Timestamp, archive::Position, chain::Link, log::Command, results::Disposition, settlement::BatchNumber,
+    RequestId, Timestamp, archive::Position, chain::Link, log::Command, results::Disposition,
+    settlement::BatchNumber,
 };
 use keelhaul_sequencing::{Admitted, Registry, Submitter};
 use keelhaul_state::{Serial, State};
@@ -369,7 +370,11 @@ impl<'a, 'b> Replay<'a, 'b> {
             "the venue has changed its keys but has no transaction, so make a new one"
         );
         unknown.extend(self.unknown_since.map(|since| (since, survey.stopped_by.max(since))));
-        unknown.into_iter().for_each(|(from, until)| registry.lose_ids(from, until));
+        for (from, until) in unknown {
+            // A log whose time has run into the future does not say when its ids were made.
+            let is_ahead = from.0 > survey.stopped_by.0 + RequestId::LEAD_MAX.as_millis() as u64;
+            registry.lose_ids(if is_ahead { Timestamp(0) } else { from }, until);
+        }
         let start = match self.output {
             Some(output) => output.finish(serial.state(), registry).context("cannot write to the store")?,
             None => Position::default(),
