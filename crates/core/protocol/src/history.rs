@@ -139,9 +139,6 @@ impl ExecutedBundle {
 
     /// The first transaction that has a reference, if it is one of these.
     pub fn find(&self, wanted: Reference<&str>) -> Option<Seq> {
-        if wanted.id().is_some_and(|id| !id.window_ms().contains(&self.time.0)) {
-            return None;
-        }
         self.requests().find_map(|(first, count, reference)| match (reference?, wanted) {
             (Reference::Stream(stream, start), Reference::Stream(same, number)) if stream == same => {
                 let place = number.checked_sub(start)?;

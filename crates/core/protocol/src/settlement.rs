@@ -58,7 +58,7 @@ pub struct ForkCheck {
 pub enum Finding {
     /// The same header, or else the ledger has none yet.
     Same,
-    /// No header. Either the archives are still catching up, or the venue has lost that batch.
+    /// No header, on an archive that has caught up with the log: the venue seems to have lost that batch.
     Missing,
     /// Another header: the venue's history has forked from the ledger's.
     Different,

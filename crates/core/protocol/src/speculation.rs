@@ -146,7 +146,7 @@ pub struct ExecutorStatus {
 }
 
 /// How far one resolver has come, for another that may want its blocks.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The last entry that it finished.
     pub finished: LogIndex,

@@ -131,6 +131,12 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: impl AsRef<[u8]>) -> impl Itera
     })
 }
 
+/// The size of the first of some intact records, as far as their values pass a test.
+pub(crate) fn prefix_bytes<T: DeserializeOwned>(bytes: &[u8], test: impl Fn(T) -> bool) -> usize {
+    let passing = values(bytes).take_while(|value| postcard::from_bytes(value).is_ok_and(&test));
+    passing.map(|value| VALUE_OFFSET + value.len()).sum()
+}
+
 /// The encoded values of records that are known to be intact.
 pub(crate) fn values(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {

@@ -78,7 +78,7 @@ impl Remains {
             if remains.start.is_some() && remains.end.index < segment {
                 remains.flaws.push(format!("it lacks the entries after {}", remains.end.index.0));
             }
-            remains.take_history(&decode_history(segment, 0, &bytes));
+            remains.take_history(span_of(&decode_history(segment, 0, &bytes)));
             remains.parts.push((remains.end, Part::File(segment)));
             remains.check_records(file, &bytes);
         }
@@ -113,10 +113,10 @@ impl Remains {
         }
     }
 
-    pub(crate) fn take_history(&mut self, records: &[HistoryRecord]) {
-        self.start = self.start.or(records.first().map(|first| Seq(first.first().0 - 1)));
-        self.end =
-            records.last().map(|last| last.end).filter(|end| end.index > self.end.index).unwrap_or(self.end);
+    pub(crate) fn take_history(&mut self, span: Option<(Seq, Position)>) {
+        let Some((start, end)) = span else { return };
+        self.start.get_or_insert(start);
+        self.end = std::cmp::max_by_key(end, self.end, |end| end.index);
     }
 
     pub(crate) fn take_headers(&mut self, offset: u64, bytes: &[u8]) {
@@ -185,6 +185,11 @@ impl Remains {
     pub fn rewind(&mut self) {
         self.cursor = Default::default();
     }
+}
+
+/// The transaction after which some records begin, and where they end.
+pub(crate) fn span_of(records: &[HistoryRecord]) -> Option<(Seq, Position)> {
+    Some((Seq(records.first()?.first().0 - 1), records.last()?.end))
 }
 
 fn read_whole(files: &mut Files, file: ArchiveFile) -> io::Result<Vec<u8>> {

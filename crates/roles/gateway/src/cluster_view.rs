@@ -42,6 +42,8 @@ pub(crate) struct ClusterView {
     archives: BTreeMap<NodeId, (ArchiveStatus, Time)>,
     reports: BTreeMap<NodeId, (Report, Time)>,
     keys_versions: BTreeMap<NodeId, u64>,
+    /// The furthest that any archive has allowed. Work that was once done is not overdue because its disk was lost.
+    limits: Option<Limits>,
     backlog_bytes: u64,
     pub backlog_budget_bytes: u64,
     pub is_backlog_full: bool,
@@ -105,6 +107,10 @@ impl ClusterView {
     /// The backlog is what the archive that has come furthest says it is.
     pub fn on_archive_status(&mut self, from: NodeId, status: ArchiveStatus, now: Time) {
         self.archives.insert(from, (status, now));
+        self.limits = self.limits.into_iter().chain(status.limits).reduce(|one, other| Limits {
+            by_restart: one.by_restart.max(other.by_restart),
+            by_store: one.by_store.max(other.by_store),
+        });
         let fresh = self.archives.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
         let furthest = fresh.max_by_key(|(status, heard_at)| (status.stored.seq, *heard_at));
         self.backlog_bytes = furthest.map_or(0, |(status, _)| status.backlog_bytes);
@@ -140,13 +146,7 @@ impl ClusterView {
             bytes: self.backlog_bytes,
             published: self.settled.published,
             executed: self.progress.executed,
-            // One archive that keeps up is enough to start from.
-            limits: self.archives.values().filter_map(|(status, _)| status.limits).reduce(|one, other| {
-                Limits {
-                    by_restart: one.by_restart.max(other.by_restart),
-                    by_store: one.by_store.max(other.by_store),
-                }
-            }),
+            limits: self.limits,
         }
     }
 

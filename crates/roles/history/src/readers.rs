@@ -1,4 +1,7 @@
 //! Answering gateways' questions, each on one of a few workers.
+//!
+//! After an outage brokers ask about thousands of ids of about the same time. Those lie together in the index, so one
+//! worker answers all of them at once.
 
 use std::{collections::VecDeque, io, time::Duration};
 
@@ -7,6 +10,7 @@ use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     NodeId, Time,
     archive::{Lookup, LookupResult},
+    log::Reference,
     timing::{GATEWAY_CALL_TIMEOUT, LogLimiter},
 };
 use keelhaul_store::Store;
@@ -17,6 +21,8 @@ use crate::{snapshot::Snapshot, statement::statement};
 const WORKERS: usize = 3;
 /// An answer from the store stops at this many transactions, whatever was asked for.
 const ENTRIES_MAX: u32 = 8_192;
+/// Ids are looked for together if their times are this close, which keeps one search to a few dozen row groups.
+const TOGETHER_MS: u64 = 2_000;
 const WAITING_MAX: usize = 4096;
 /// A gateway asks again for as long as it cares, so a question that has waited this long is dropped.
 const WAIT_MAX: Duration = GATEWAY_CALL_TIMEOUT.checked_div(2).expect("two is not zero");
@@ -25,8 +31,8 @@ const WAIT_MAX: Duration = GATEWAY_CALL_TIMEOUT.checked_div(2).expect("two is no
 pub type Asker = (NodeId, u64);
 
 pub(crate) struct Readers {
-    /// Each with the question that it is working on.
-    workers: [(Worker<io::Result<LookupResult>>, Option<Asker>); WORKERS],
+    /// Each with those whose questions it is working on.
+    workers: [(Worker<io::Result<Vec<LookupResult>>>, Vec<Asker>); WORKERS],
     waiting: VecDeque<(Asker, Lookup, Time)>,
     pub answers: Vec<(Asker, LookupResult)>,
     failures: LogLimiter,
@@ -44,8 +50,19 @@ pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
     }
 }
 
-fn answer(snapshot: &Snapshot, lookup: &Lookup) -> io::Result<LookupResult> {
-    Ok(match *lookup {
+/// The id that a question is about, and when that was made.
+fn id_of(lookup: &Lookup) -> Option<(Reference<&str>, u64)> {
+    let Lookup::Reference { reference, .. } = lookup else { return None };
+    Some((reference.borrowed(), reference.id()?.made_at_ms()))
+}
+
+/// Answers one question, or several about ids.
+fn answer(snapshot: &Snapshot, lookups: &[Lookup]) -> io::Result<Vec<LookupResult>> {
+    let ids: Vec<_> = lookups.iter().filter_map(id_of).map(|(id, _)| id).collect();
+    if !ids.is_empty() {
+        return Ok(snapshot.find_ids(&ids)?.into_iter().map(LookupResult::Reference).collect());
+    }
+    Ok(vec![match lookups[0] {
         Lookup::Entries { from, limit, .. } if from <= snapshot.catalog.stored() => LookupResult::Entries(
             snapshot.stored_entries(from.max(Seq(1)), limit.clamp(1, ENTRIES_MAX) as usize)?,
         ),
@@ -54,17 +71,17 @@ fn answer(snapshot: &Snapshot, lookup: &Lookup) -> io::Result<LookupResult> {
         ),
         Lookup::Statement(query) => LookupResult::Statement(statement(snapshot, query)?),
         Lookup::Reference { ref reference, .. } => {
-            LookupResult::Reference(snapshot.find(reference.borrowed())?)
+            LookupResult::Reference(snapshot.find_number(reference.borrowed())?)
         }
         Lookup::Skip { broker, from } => LookupResult::Skip(snapshot.skip(broker, from)?),
         _ => unreachable!("only a question with a reach is taken in"),
-    })
+    }])
 }
 
 impl Readers {
     pub fn new() -> Self {
         Self {
-            workers: std::array::from_fn(|_| (Worker::new("history-reader"), None)),
+            workers: std::array::from_fn(|_| (Worker::new("history-reader"), Vec::new())),
             waiting: VecDeque::new(),
             answers: Vec::new(),
             failures: LogLimiter::default(),
@@ -78,7 +95,7 @@ impl Readers {
 
     /// Lines a question up, unless it repeats one that is being answered.
     pub fn ask(&mut self, asker: Asker, lookup: Lookup, now: Time) {
-        let is_repeat = self.workers.iter().any(|&(_, current)| current == Some(asker))
+        let is_repeat = self.workers.iter().any(|(_, current)| current.contains(&asker))
             || self.waiting.iter().any(|&(waiting, ..)| waiting == asker);
         if !is_repeat && self.waiting.len() < WAITING_MAX {
             self.waiting.push_back((asker, lookup, now + WAIT_MAX));
@@ -90,11 +107,11 @@ impl Readers {
         let mut has_failed = false;
         for (worker, current) in &mut self.workers {
             let Some(result) = worker.poll() else { continue };
-            let asker = current.take().expect("a busy worker has a question");
+            let askers = std::mem::take(current);
             match result {
-                Ok(result) => {
-                    self.answer_count += 1;
-                    self.answers.push((asker, result));
+                Ok(results) => {
+                    self.answer_count += results.len() as u64;
+                    self.answers.extend(askers.into_iter().zip(results));
                 }
                 Err(error) => {
                     has_failed = true;
@@ -113,9 +130,20 @@ impl Readers {
         for (worker, current) in self.workers.iter_mut().filter(|(worker, _)| !worker.is_busy()) {
             let ready = self.waiting.iter().position(|(_, lookup, _)| reach(lookup) <= Some(end));
             let Some((asker, lookup, _)) = ready.and_then(|place| self.waiting.remove(place)) else { break };
-            let snapshot = snapshot(reach(&lookup).expect("only a question with a reach is taken in"));
-            *current = Some(asker);
-            worker.start_job(snapshot.files.store.is_simulated(), move || answer(&snapshot, &lookup))?;
+            let made_at = id_of(&lookup).map(|(_, time)| time);
+            let mut lookups = vec![lookup];
+            current.push(asker);
+            self.waiting.retain(|(asker, other, _)| {
+                let is_near =
+                    made_at.zip(id_of(other)).is_some_and(|(own, (_, it))| own.abs_diff(it) <= TOGETHER_MS);
+                let is_taken = is_near && reach(other) <= Some(end);
+                current.extend(is_taken.then_some(asker));
+                lookups.extend(is_taken.then(|| other.clone()));
+                !is_taken
+            });
+            let snapshot =
+                snapshot(lookups.iter().filter_map(reach).max().expect("each question has a reach"));
+            worker.start_job(snapshot.files.store.is_simulated(), move || answer(&snapshot, &lookups))?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::io;
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::history::ExecutedBundle;
-use keelhaul_store::{Object, Store, VenueStore, if_intact};
+use keelhaul_store::{Object, Store, VenueStore, if_intact, in_parallel};
 
 use crate::{
     index::{FOLDER, MANIFESTS, Span},
@@ -54,14 +54,13 @@ impl Tables {
     pub fn check(&mut self, after: Seq) -> io::Result<&[Seq]> {
         let skipped = self.firsts.partition_point(|first| first.0 <= after.0 + 1).saturating_sub(1);
         let mut next = if skipped == 0 { Some(Seq(1)) } else { None };
-        for &first in &self.firsts[skipped..] {
+        let (files, firsts) = (&self.files, &self.firsts[skipped..]);
+        let check = |&first: &Seq| {
+            files.check(&transactions::key(first)).and_then(|_| transactions::open(files, first))
+        };
+        for (&first, file) in firsts.iter().zip(in_parallel(&files.store, firsts, check)) {
             self.holes.extend(next.filter(|&next| next < first));
-            let file = if_intact(
-                self.files
-                    .check(&transactions::key(first))
-                    .and_then(|_| transactions::open(&self.files, first)),
-            )?;
-            next = file.map(|file| Seq(first.0 + file.row_count()));
+            next = if_intact(file)?.map(|file| Seq(first.0 + file.row_count()));
             self.holes.extend(next.is_none().then_some(first));
         }
         Ok(&self.holes)

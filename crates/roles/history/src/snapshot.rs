@@ -1,9 +1,10 @@
 //! What a worker is given: all history up to some transaction, partly in the store and partly in memory.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use keelhaul_clearing::{AssetId, BrokerId, Seq, Terms};
 use keelhaul_protocol::{
+    RequestId,
     history::{Entry, ExecutedBundle},
     log::Reference,
 };
@@ -11,7 +12,7 @@ use keelhaul_store::in_parallel;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    index::{Span, brokers, catalog::Catalog, references},
+    index::{Span, brokers, catalog::Catalog, references, sorted::key_of},
     parquet_file::{FileReader, Files, damaged},
     tables::transactions,
     tail::Unstored,
@@ -52,29 +53,48 @@ impl Snapshot {
         Ok((transactions::open(&self.files, span.first)?, span))
     }
 
-    /// The first transaction that has a reference.
-    pub fn find(&self, reference: Reference<&str>) -> io::Result<Option<Seq>> {
-        // The store may have cut a request in two, and then a tail that was fed from there lacks its beginning.
-        let unstored = self.tail.iter().find_map(|unstored| unstored.bundle.find(reference));
-        if unstored.is_some() && reference.id().is_none() {
-            return Ok(unstored);
+    /// The transaction that has a number of a stream.
+    pub fn find_number(&self, reference: Reference<&str>) -> io::Result<Option<Seq>> {
+        if let Some(found) = self.tail.iter().find_map(|unstored| unstored.bundle.find(reference)) {
+            return Ok(Some(found));
         }
+        let key = references::key_for(reference);
         let in_runs = in_parallel(&self.files.store, &self.catalog.runs, |run| {
-            references::candidates(&self.files, run, reference)
+            references::find_number(&self.files, run, key)
         });
-        let mut candidates = in_runs.collect::<io::Result<Vec<_>>>()?.concat();
-        // Of a stream, only the last indexed number before the one that is wanted can share its row group.
-        candidates.sort_unstable();
-        let skipped = if reference.id().is_some() { 0 } else { candidates.len().saturating_sub(1) };
-        for &candidate in &candidates[skipped..] {
-            let found =
-                self.stored_entries(candidate, usize::MAX)?.iter().find_map(|bundle| bundle.find(reference));
-            if found.is_some() {
-                return Ok(found);
-            }
-            self.check_file_is_whole(candidate)?;
+        // Only the last indexed number before the one that is wanted can share its row group.
+        let Some(near) = in_runs.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().max() else {
+            return Ok(None);
+        };
+        match self.stored_entries(near, usize::MAX)?.iter().find_map(|bundle| bundle.find(reference)) {
+            None => self.check_file_is_whole(near).map(|()| None),
+            found => Ok(found),
         }
-        Ok(unstored)
+    }
+
+    /// The first transaction of each of some ids. It goes by their hashes, and whoever asked reads the transaction anyway.
+    pub fn find_ids(&self, ids: &[Reference<&str>]) -> io::Result<Vec<Option<Seq>>> {
+        let mut keys: Vec<_> = ids.iter().map(|&id| references::key_for(id)).collect();
+        keys.sort_unstable();
+        let in_runs = in_parallel(&self.files.store, &self.catalog.runs, |run| {
+            references::find_ids(&self.files, run, &keys)
+        });
+        let mut rows = in_runs.collect::<io::Result<Vec<_>>>()?.concat();
+        let made = |id: &Reference<&str>| id.id().map(RequestId::made_at_ms);
+        let times: BTreeSet<_> = ids.iter().filter_map(made).collect();
+        for unstored in self.tail.iter().filter(|it| times.last().is_some_and(|&last| it.has_id_by(last))) {
+            let requests = unstored.bundle.requests().filter_map(|(first, _, id)| Some((first, id?)));
+            let near = requests.filter(|(_, id)| made(id).is_some_and(|time| times.contains(&time)));
+            rows.extend(near.map(|(first, id)| references::row_of(id, first)));
+        }
+        // A request may have been cut in two, and the first part counts.
+        rows.sort_unstable();
+        let first_of = |key| {
+            let row =
+                rows.get(rows.partition_point(|row| key_of(row) < key)).filter(|row| key_of(row) == key);
+            row.map(|[.., seq]| Seq(seq.cast_unsigned()))
+        };
+        Ok(ids.iter().map(|&id| first_of(references::key_for(id))).collect())
     }
 
     /// A transaction from `from` on, before which a broker other than the venue has no entry. It is at most the first

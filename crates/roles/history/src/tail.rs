@@ -6,7 +6,10 @@ use std::{
 };
 
 use keelhaul_clearing::{AccountId, Operation, Seq};
-use keelhaul_protocol::history::{Entry, ExecutedBundle};
+use keelhaul_protocol::{
+    RequestId,
+    history::{Entry, ExecutedBundle},
+};
 
 use crate::index::Span;
 
@@ -14,7 +17,7 @@ use crate::index::Span;
 #[derive(Debug)]
 pub(crate) struct Unstored {
     pub bundle: ExecutedBundle,
-    /// The first statement that passes over the bundle makes this, so that the others can skip it.
+    /// The first question that passes over the bundle makes this, so that the others can skip it.
     digest: OnceLock<Digest>,
 }
 
@@ -23,6 +26,8 @@ struct Digest {
     /// The accounts that its movements name, sorted.
     named: Vec<AccountId>,
     is_administrative: bool,
+    /// When the oldest of its ids was made.
+    oldest_id_ms: Option<u64>,
 }
 
 impl Unstored {
@@ -36,6 +41,8 @@ impl Unstored {
                     Operation::Move(_) | Operation::Atomic(_) | Operation::SetPrice { .. }
                 );
             }
+            let ids = self.bundle.requests().filter_map(|(.., reference)| reference?.id());
+            digest.oldest_id_ms = ids.map(RequestId::made_at_ms).min();
             digest.named.sort_unstable();
             digest.named.dedup();
             digest
@@ -45,6 +52,11 @@ impl Unstored {
     /// Whether it may list, issue or retire an asset, or move the date.
     pub fn is_administrative(&self) -> bool {
         self.digest().is_administrative
+    }
+
+    /// Whether it has an id that was made at this time or before.
+    pub fn has_id_by(&self, time_ms: u64) -> bool {
+        self.digest().oldest_id_ms.is_some_and(|oldest| oldest <= time_ms)
     }
 
     /// Whether one of its movements names an account.

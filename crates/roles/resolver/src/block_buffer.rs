@@ -97,9 +97,19 @@ impl BlockBuffer {
     }
 
     /// Removes and returns the blocks that are durable on all archives that can be heard, or on one if room is short.
-    pub fn trim(&mut self, durable: impl Iterator<Item = LogIndex>, kept_bytes: usize) -> Vec<Arc<Block>> {
+    /// It is not worth stopping the venue to keep blocks that the other resolver is making again.
+    pub fn trim(
+        &mut self,
+        durable: impl Iterator<Item = LogIndex>,
+        are_made_again: bool,
+        kept_bytes: usize,
+    ) -> Vec<Arc<Block>> {
         let mut trimmed = Vec::new();
-        let safe = if self.bytes() > FULL_BYTES / 2 { durable.max() } else { durable.min() };
+        let (safe, kept_bytes) = match (self.bytes() > FULL_BYTES / 2, are_made_again) {
+            (false, _) => (durable.min(), kept_bytes),
+            (true, false) => (durable.max(), kept_bytes),
+            (true, true) => (Some(self.end()), FULL_BYTES / 2),
+        };
         while self.bytes() > kept_bytes
             && let Some((block, _)) = self.blocks.pop_front_if(|(block, _)| Some(block.index) <= safe)
         {
@@ -183,24 +193,26 @@ mod tests {
         }
     }
 
+    fn block(index: u64, size_bytes: usize) -> Block {
+        let (link, outcomes, particulars) = Default::default();
+        let writes = Packed::from_parts(0, vec![0; size_bytes].into());
+        Block { index: LogIndex(index), link, command: Command::Seal, outcomes, particulars, writes }
+    }
+
+    #[test]
+    fn blocks_that_the_other_resolver_makes_again_do_not_fill_it() {
+        for are_made_again in [false, true] {
+            let mut buffer = BlockBuffer::new(LogIndex(9));
+            (10..20).for_each(|index| buffer.push(block(index, FULL_BYTES / 8), Time::ZERO));
+            buffer.trim([LogIndex(0)].into_iter(), are_made_again, 0);
+            assert_eq!(buffer.is_full(), !are_made_again);
+        }
+    }
+
     #[test]
     fn an_archive_that_is_behind_has_several_full_replies_on_their_way() {
         let (mut buffer, mut io) = (BlockBuffer::new(LogIndex(0)), Replies::default());
-        let writes = Packed::from_parts(0, vec![0; REPLY_BYTES_MAX / 2].into());
-        for index in (1..=11).map(LogIndex) {
-            let (outcomes, particulars) = Default::default();
-            buffer.push(
-                Block {
-                    index,
-                    link: Default::default(),
-                    command: Command::Seal,
-                    outcomes,
-                    particulars,
-                    writes: writes.clone(),
-                },
-                Time::ZERO,
-            );
-        }
+        (1..=11).for_each(|index| buffer.push(block(index, REPLY_BYTES_MAX / 2), Time::ZERO));
         let mut ask = |role, after| {
             buffer.want(NodeId { role, index: 0 }, LogIndex(after));
             io.1 += REPLY_GAP;

@@ -308,7 +308,7 @@ impl Node for Resolver {
                 self.keep_state("no archive sends its checkpoint");
                 io.now()
             }
-            Readiness::Loading(loader) => loader.poll(io),
+            Readiness::Loading(loader) => loader.poll(io).min(self.announce_loading(io)),
             _ => self.turn(io)?,
         })
     }

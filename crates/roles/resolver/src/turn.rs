@@ -133,19 +133,14 @@ impl Resolver {
         self.dispatcher.executor_pool().review(io);
         self.pipeline.discarded = self.block_buffer.trim(
             self.block_fetcher.archives(now).map(|(_, holding)| holding.durable),
+            self.archive_watch.is_helped,
             self.settings.block_buffer_bytes,
         );
         self.pipeline.recent_requests.trim(self.settings.block_buffer_bytes);
         self.validator.engine.prepare_rules(&self.pipeline.state);
         self.review_readiness(now);
-        for other in self.topology.of(Role::Resolver).filter(|&other| other != self.id) {
-            let heartbeat = Heartbeat {
-                finished: self.pipeline.finished(),
-                executed: self.pipeline.executed(),
-                buffered_after: self.block_buffer.after(),
-            };
-            io.send(other, SpeculationMessage::Heartbeat(heartbeat).into());
-        }
+        let (finished, executed) = (self.pipeline.finished(), self.pipeline.executed());
+        self.send_heartbeat(Heartbeat { finished, executed, buffered_after: self.block_buffer.after() }, io);
         if self.is_current() && self.timers.progress.due(now) {
             self.announce_progress(io);
         }
@@ -154,8 +149,23 @@ impl Resolver {
             tracing::info!(is_current, "whether it keeps up with the log has changed");
         }
         let archives: Vec<_> = self.block_fetcher.archives(now).collect();
-        if let Some(archive) = self.archive_watch.review(&archives, self.block_buffer.after(), now) {
+        let in_peer = self.block_fetcher.peers(now).map(|(_, peer)| peer.buffered_after).min();
+        if let Some(archive) = self.archive_watch.review(&archives, self.block_buffer.after(), in_peer, now) {
             self.reload(archive, "the archives lack blocks that only executing again can make", now);
+        }
+    }
+
+    /// One that loads a checkpoint will make every block after it, and says so by starting from nothing.
+    pub(crate) fn announce_loading(&mut self, io: &mut dyn Io) -> Time {
+        if self.timers.heartbeat.due(io.now()) {
+            self.send_heartbeat(Heartbeat::default(), io);
+        }
+        self.timers.heartbeat.next()
+    }
+
+    fn send_heartbeat(&self, heartbeat: Heartbeat, io: &mut dyn Io) {
+        for other in self.topology.of(Role::Resolver).filter(|&other| other != self.id) {
+            io.send(other, SpeculationMessage::Heartbeat(heartbeat).into());
         }
     }
 

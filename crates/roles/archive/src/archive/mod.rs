@@ -56,6 +56,8 @@ pub struct Archive {
     damaged_file: Option<String>,
     /// The last entry that a sequencer has said to be pruned, once one has been heard.
     log_pruned: Option<LogIndex>,
+    /// The last that one has said to be committed.
+    log_head: Option<LogIndex>,
     historian: Historian,
     /// The latest that any poster has reported since this archive started.
     settlement: Option<SettlementProgress>,
@@ -100,6 +102,7 @@ impl Archive {
             refill: Refill::new(destination.store.clone()),
             damaged_file: None,
             log_pruned: None,
+            log_head: None,
             historian: Historian::new(destination, id.index, topology.slot),
             settlement: None,
             catch_up: CatchUp::default(),
@@ -282,6 +285,7 @@ impl Archive {
             seq_elsewhere,
             batch_elsewhere,
             is_refilling: self.refill.is_busy(),
+            is_current: self.catch_up.is_current(),
         };
         let has_more = self.server.advance(&mut responder, io);
         Ok(if self.tolerate(has_more)? == Some(false) { Time::MAX } else { io.now() })
@@ -359,7 +363,10 @@ impl Node for Archive {
                 self.log_pruned = self.log_pruned.max(Some(pruned));
                 // A log that ends before the backup does is not the whole of it.
                 let store_end = self.backup.uploader.store_end().unwrap_or_default().index;
-                head.into_iter().for_each(|head| self.catch_up.hear(head.max(store_end), io.now()));
+                self.log_head = head.or(self.log_head);
+                head.into_iter()
+                    .filter(|&head| head >= store_end)
+                    .for_each(|head| self.catch_up.hear(head, io.now()));
                 Ok(())
             }
             _ => Ok(()),
@@ -419,6 +426,11 @@ impl Node for Archive {
             .not_ready_if(
                 !is_current && status.store_end.is_some_and(|end| end.index > status.stored.index),
                 "the store holds later history than it does",
+            )
+            .not_ready_if(
+                !is_current
+                    && status.store_end.zip(self.log_head).is_some_and(|(end, head)| end.index > head),
+                "the store holds later history than the log does",
             )
             .not_ready_if(!is_current && self.catch_up.is_behind(), "it is catching up with the log")
             .not_ready_if(

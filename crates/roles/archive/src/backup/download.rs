@@ -12,6 +12,7 @@ use super::{
     JobError,
     layout::{self, PAGE_HEADERS, Piece, Place, Stretch},
     snapshot::Snapshot,
+    writes,
 };
 use crate::{
     files::Files,
@@ -37,7 +38,9 @@ pub(super) fn download(
     };
     download.pages(last_header.0 / PAGE_HEADERS)?;
     download.pieces(pieces, last_header)?;
-    download.newest_checkpoint(store, last_header)
+    let manifest = download.newest_checkpoint(store, last_header)?;
+    manifest.iter().try_for_each(|manifest| download.writes(manifest.position.index))?;
+    Ok(manifest)
 }
 
 struct Download<'a> {
@@ -91,6 +94,21 @@ impl Download<'_> {
         let starts = self.segments.values().map(|segment| &segment.start.index).chain(&self.written);
         let mut all = starts.map(|&start| ArchiveFile::History(start)).chain([ArchiveFile::Headers]);
         all.try_for_each(|file| self.files.sync(file)).map_err(JobError::Fatal)
+    }
+
+    /// The archive takes in as many of these as have no gap, and syncs them, when it opens its files.
+    fn writes(&mut self, snapshot: LogIndex) -> Result<(), JobError> {
+        let (backup, mut wanted) = (self.backup.clone(), writes::list(&*self.backup)?);
+        wanted.retain(|&(segment, _)| segment >= snapshot);
+        let read = |&start: &writes::Start| if_intact(backup.get(&writes::key(start)));
+        for (&(segment, offset), bytes) in wanted.iter().zip(in_parallel(&*backup, &wanted, read)) {
+            self.write(&Stretch {
+                file: ArchiveFile::Writes(segment),
+                offset,
+                bytes: &bytes?.unwrap_or_default(),
+            })?;
+        }
+        Ok(())
     }
 
     fn take(&mut self, piece: Piece) -> Result<(), JobError> {

@@ -1,7 +1,7 @@
 //! The backup: all that the venue needs, in the object store, to come back after losing every disk.
 //!
 //! It is a copy of an archive's history files and headers, which grows by a *piece* each second, together with the
-//! `snapshot`s of the state. The writes are left out, since executing the log from a snapshot makes them again.
+//! `snapshot`s of the state. It needs no `writes`, since executing the log from a snapshot makes them again.
 //! Three rules keep it sufficient:
 //!
 //! 1. Nothing leaves the cluster before it is in the backup: no header goes to a poster, and no Parquet file or snapshot
@@ -25,6 +25,7 @@ mod snapshot;
 mod snapshot_uploader;
 mod upload;
 mod uploader;
+mod writes;
 
 use std::{collections::VecDeque, io, time::Duration};
 
@@ -38,7 +39,7 @@ use keelhaul_protocol::{
 use keelhaul_store::{Store, VenueStore};
 
 pub(crate) use self::refill::{Refill, Refilled};
-use self::{check::Checker, snapshot_uploader::SnapshotUploader, uploader::Uploader};
+use self::{check::Checker, snapshot_uploader::SnapshotUploader, uploader::Uploader, writes::WritesUploader};
 pub use self::{keys::stored_keys, rewrite::NewBackup, salvage::check_snapshots};
 use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Storage};
 
@@ -68,6 +69,7 @@ impl From<JobError> for io::Error {
 pub(crate) struct Backup {
     pub uploader: Uploader,
     snapshots: SnapshotUploader,
+    writes: WritesUploader,
     checker: Checker,
     store: VenueStore,
     keys_task: Task<()>,
@@ -90,7 +92,8 @@ impl Backup {
     pub fn new(id: NodeId, store: &VenueStore, slot: Duration) -> Self {
         Self {
             uploader: Uploader::new(id, store.backup(), slot),
-            snapshots: SnapshotUploader::new(id, store.clone()),
+            snapshots: SnapshotUploader::new(store.clone()),
+            writes: WritesUploader::new(store.backup()),
             checker: Checker::new(store.clone()),
             store: store.clone(),
             keys_task: Task::new("keys", store.is_simulated()),
@@ -163,8 +166,14 @@ impl Backup {
             self.keys_version = storage.registry.keys_version();
             self.keys_task.start(keys::store_keys(self.store.private(), storage.registry.keys()));
         }
+        let (rank, mut writes_due) = (self.uploader.rank(peers), Time::MAX);
+        if rank == 0 {
+            self.writes.advance(self.snapshot.index, self.confirmed.position.index, storage, files, now);
+            writes_due = self.writes.task.due(now);
+        }
         let due = [
-            self.snapshots.advance(may_upload, storage, files, now),
+            writes_due,
+            self.snapshots.advance(may_upload, rank, storage, files, now),
             self.uploader.advance(self.confirmed, storage, files, peers, now)?,
             self.checker.advance((self.confirmed, self.snapshot.index), storage, files, now)?,
             self.keys_task.due(now),

@@ -5,16 +5,17 @@
 
 use std::io;
 
-use keelhaul_disk::SimulatedDisk;
+use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_protocol::{
     Time, Timestamp,
     archive::{BackupEnd, Position},
     chain::{ChainHash, ChainKey},
     log::{Command, LogIndex},
+    settlement::BatchNumber,
 };
 use keelhaul_sequencing::Registry;
 use keelhaul_state::State;
-use keelhaul_store::VenueStore;
+use keelhaul_store::{VenueStore, in_parallel};
 
 use super::{
     layout::{self, Place},
@@ -29,20 +30,25 @@ use crate::{
     storage::{
         batches::{self, Batch},
         checkpoint::Manifest,
-        segment::{HistoryRecord, Tail, WritesRecord},
+        segment::{HistoryRecord, Segment, Tail, WritesRecord},
     },
 };
+
+/// Compressing is most of the work, so this many segments are uploaded side by side. Each takes about 100 MB meanwhile.
+const SEGMENTS_AT_ONCE: usize = 6;
 
 /// A backup on its way into the store.
 pub struct NewBackup {
     store: VenueStore,
     key: ChainKey,
-    /// In memory: the headers, and the segment that is growing.
+    /// It holds the headers, and the segments that are not uploaded yet.
+    memory: SimulatedDisk,
     files: Files,
+    start: Position,
+    finished: Vec<Segment>,
     tail: Tail,
     time: Timestamp,
     last_batch: Option<Batch>,
-    uploaded: BackupEnd,
 }
 
 impl NewBackup {
@@ -50,7 +56,8 @@ impl NewBackup {
     pub fn begin(store: &VenueStore, earlier: &[Batch]) -> io::Result<Self> {
         let backup = store.backup();
         backup.list("")?.iter().try_for_each(|object| backup.delete(&object.key))?;
-        let mut files = Files::new(Box::new(SimulatedDisk::new()));
+        let memory = SimulatedDisk::new();
+        let mut files = Files::new(memory.share());
         batches::save(&mut files, earlier)?;
         let (seq, batch) =
             earlier.last().map(|last| (last.header.last, last.header.number)).unwrap_or_default();
@@ -60,11 +67,13 @@ impl NewBackup {
         Ok(Self {
             store: store.clone(),
             key: ChainKey::of("recovery"),
+            memory,
             files,
+            start,
+            finished: Vec::new(),
             tail: Tail::new(start),
             time: Timestamp::default(),
             last_batch: earlier.last().copied(),
-            uploaded: BackupEnd { position: start, next: (start.index, 0), ..BackupEnd::default() },
         })
     }
 
@@ -97,32 +106,40 @@ impl NewBackup {
         batches::save(&mut self.files, &[batch])?;
         self.last_batch = Some(batch);
         let is_full = self.tail.segment.block_bytes() >= Settings::default().segment_bytes;
-        if is_full { self.upload_segment() } else { Ok(()) }
+        if is_full {
+            self.finished.push(self.tail.finish(&mut self.files, Time::ZERO)?);
+        }
+        if self.finished.len() == SEGMENTS_AT_ONCE { self.upload_segments() } else { Ok(()) }
     }
 
-    fn upload_segment(&mut self) -> io::Result<()> {
-        let (backup, segment) = (self.store.backup(), self.tail.finish(&mut self.files, Time::ZERO)?);
-        if self.uploaded.headers.0 == 0 {
-            layout::mark_start(&*backup, segment.start.index)?;
-        }
-        let until = Place { history: (segment.end.position.index, 0), headers: segment.end.position.batch };
-        while let Some(end) = add_piece(&*backup, &mut self.files, Some(&segment), self.uploaded, until)? {
-            self.uploaded = end;
-        }
-        assert_eq!(Place::of(&self.uploaded), until, "files in memory are intact");
+    fn upload_segments(&mut self) -> io::Result<()> {
+        let (backup, segments) = (self.store.backup(), std::mem::take(&mut self.finished));
         self.files.block_writer.catch_up(self.files.disk.as_mut())?;
-        [segment.history().file, segment.changes(0).file]
-            .into_iter()
-            .try_for_each(|file| self.files.disk.remove(&records::name(file)))
+        let upload = |segment: &Segment| {
+            let (start, end) = (segment.start, segment.end.position);
+            let headers = if start == self.start { BatchNumber(0) } else { start.batch };
+            let mut uploaded = BackupEnd { position: start, next: (start.index, 0), headers };
+            let until = Place { history: (end.index, 0), headers: end.batch };
+            let mut files = Files::new(self.memory.share());
+            while let Some(end) = add_piece(&*backup, &mut files, Some(segment), uploaded, until)? {
+                uploaded = end;
+            }
+            assert_eq!(Place::of(&uploaded), until, "files in memory are intact");
+            let mut names = [segment.history().file, segment.changes(0).file].into_iter().map(records::name);
+            names.try_for_each(|name| files.disk.remove(&name))
+        };
+        in_parallel(&*backup, &segments, upload).collect()
     }
 
     /// Stores the rest, and the snapshot after the last batch, and says where that is. Without any batch, the backup stays empty.
     pub fn finish(mut self, state: &State, mut registry: Registry) -> io::Result<Position> {
         let Some(batch) = self.last_batch else { return Ok(Position::default()) };
         let position = self.tail.segment.end.position;
-        if position != self.uploaded.position {
-            self.upload_segment()?;
+        if position != self.tail.segment.start {
+            self.finished.push(self.tail.finish(&mut self.files, Time::ZERO)?);
         }
+        self.upload_segments()?;
+        layout::mark_start(&*self.store.backup(), self.start.index)?;
         registry.restart_at(position);
         let mut checkpoint = Manifest { position, batch: Some(batch), ..Manifest::default() };
         compaction::write_whole(&mut checkpoint, state, registry, &mut self.files)?;

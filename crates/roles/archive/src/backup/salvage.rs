@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     files::Files,
-    salvage::{Origin, Part, Remains, decode_history},
+    salvage::{Origin, Part, Remains, decode_history, span_of},
     storage::{checkpoint::Manifest, segment::HistoryRecord},
 };
 
@@ -21,15 +21,15 @@ pub(crate) struct Pieces(Vec<Place>);
 impl Pieces {
     /// Their entries, in order and each once.
     pub fn read(&self, store: &VenueStore) -> io::Result<Vec<HistoryRecord>> {
-        let mut records: Vec<_> = self.get(store)?.iter().flatten().flat_map(entries_of).collect();
+        let backup = store.backup();
+        let read = |&end: &Place| io::Result::Ok(Piece::get(&*backup, end)?.as_ref().map(entries_of));
+        let mut records = Vec::<HistoryRecord>::new();
+        for entries in in_parallel(&*backup, &self.0, read) {
+            records.extend(entries?.unwrap_or_default());
+        }
         records.sort_by_key(|record| record.end.index);
         records.dedup_by_key(|record| record.end.index);
         Ok(records)
-    }
-
-    fn get(&self, store: &VenueStore) -> io::Result<Vec<Option<Piece>>> {
-        let backup = store.backup();
-        in_parallel(&*backup, &self.0, |&end| Piece::get(&*backup, end)).collect()
     }
 }
 
@@ -44,8 +44,11 @@ pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
     remains.checkpoints = list_snapshots(&*backup)?;
     let (places, mut covered) = (Place::list(&*backup)?, (layout::start(&*backup)?, 0));
     for pieces in places.chunks(PARALLEL_CALLS).map(|places| Pieces(places.to_vec())) {
-        for (place, piece) in pieces.0.iter().zip(pieces.get(store)?) {
-            let Some(piece) = piece else {
+        let read = |&end: &Place| {
+            io::Result::Ok(Piece::get(&*backup, end)?.map(|it| (span_of(&entries_of(&it)), it)))
+        };
+        for (place, piece) in pieces.0.iter().zip(in_parallel(&*backup, &pieces.0, read)) {
+            let Some((span, piece)) = piece? else {
                 // A live venue may just have pruned it.
                 if place.history >= (layout::start(&*backup)?, 0) {
                     remains.flaws.push(format!("{} is damaged", place.key()));
@@ -57,7 +60,7 @@ pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
                 remains.flaws.push(format!("a piece is missing before {}", place.key()));
             }
             covered = covered.max(place.history);
-            remains.take_history(&entries_of(&piece));
+            remains.take_history(span);
             remains.take_headers(piece.stretches()[1].offset, &piece.headers);
         }
         remains.parts.push((remains.end, Part::Pieces(pieces)));

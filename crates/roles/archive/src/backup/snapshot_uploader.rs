@@ -2,21 +2,24 @@
 //!
 //! A snapshot is worth its room once executing the transactions since the last one would cost more than loading
 //! it, so the interval grows with the state. Archives do not coordinate. Each asks the store for the last snapshot,
-//! and archive *n* waits *n* + 1 intervals, so that the others write few while the first is up.
+//! and waits one more interval for each archive before it that keeps up, so that the others write few while the first does.
 
 use std::{io, time::Duration};
 
 use keelhaul_disk::Task;
-use keelhaul_protocol::{NodeId, Report, Time, archive::Position, log::LogIndex, timing::Backoff};
+use keelhaul_protocol::{Report, Time, archive::Position, log::LogIndex, timing::Backoff};
 use keelhaul_store::{Store, VenueStore};
 
 use super::snapshot::Snapshot;
 use crate::{
     files::Files,
-    storage::{Storage, checkpoint::Manifest},
+    storage::{
+        Storage,
+        checkpoint::{Manifest, Section},
+    },
 };
 
-/// A snapshot is due after one transaction for each this many bytes of the checkpoint.
+/// A snapshot is due after one transaction for each this many bytes of the state.
 const BYTES_PER_TRANSACTION: u64 = 32;
 /// A quiet venue's is due after this many batches, which is two and a quarter hours.
 const INTERVAL_BATCHES: u64 = 4096;
@@ -26,7 +29,9 @@ const INTERVAL_ENTRIES: u64 = 1_000_000;
 /// How many intervals lie between a snapshot, or else the start of the log, and a checkpoint.
 fn intervals_between(last: Option<&Snapshot>, checkpoint: &Manifest) -> u64 {
     let (before, bytes_before) = last.map(|last| (last.position, last.batch.total_bytes)).unwrap_or_default();
-    let (position, state_bytes) = (checkpoint.position, checkpoint.state().end);
+    // The registry grows with the rate of requests, and must not put snapshots off just when they are needed most.
+    let registry = checkpoint.chunks.iter().find(|chunk| chunk.section == Section::Registry);
+    let (position, state_bytes) = (checkpoint.position, registry.map_or(1, |first| first.offset.max(1)));
     let by_transactions = (position.seq.0.saturating_sub(before.seq.0) * BYTES_PER_TRANSACTION) / state_bytes;
     // The log is pruned only up to a snapshot, so a few huge transactions call for one too.
     let by_bytes =
@@ -38,7 +43,6 @@ fn intervals_between(last: Option<&Snapshot>, checkpoint: &Manifest) -> u64 {
 
 /// Looks at each new checkpoint, and uploads it if a snapshot is due. No failure of the store stops the archive.
 pub(crate) struct SnapshotUploader {
-    id: NodeId,
     store: VenueStore,
     /// It gives the last snapshot that the store has, and whether that is its own work.
     task: Task<io::Result<(Position, bool)>>,
@@ -55,11 +59,11 @@ pub(crate) struct SnapshotUploader {
 }
 
 impl SnapshotUploader {
-    pub fn new(id: NodeId, store: VenueStore) -> Self {
+    pub fn new(store: VenueStore) -> Self {
         let task = Task::new("snapshots", store.is_simulated());
         let backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
         let (considered, newest, damaged, retry_at, stored_count, failure_count) = Default::default();
-        Self { id, store, task, considered, newest, damaged, backoff, retry_at, stored_count, failure_count }
+        Self { store, task, considered, newest, damaged, backoff, retry_at, stored_count, failure_count }
     }
 
     /// Has a fresh snapshot stored, due or not, in place of one that is damaged.
@@ -89,8 +93,16 @@ impl SnapshotUploader {
         }
     }
 
-    /// Starts the next job, and says when to be called again. The newest checkpoint waits until it `may_upload`.
-    pub fn advance(&mut self, may_upload: bool, storage: &Storage, files: &Files, now: Time) -> Time {
+    /// Starts the next job, and says when to be called again. The newest checkpoint waits until it `may_upload`, and
+    /// `rank` archives have the first turn.
+    pub fn advance(
+        &mut self,
+        may_upload: bool,
+        rank: usize,
+        storage: &Storage,
+        files: &Files,
+        now: Time,
+    ) -> Time {
         let (checkpoint, index) = (&storage.checkpoints.newest, storage.checkpoints.newest.position.index);
         let is_new = checkpoint.batch.is_some() && index > self.considered;
         if !self.task.is_busy() && may_upload && is_new && now >= self.retry_at {
@@ -98,7 +110,7 @@ impl SnapshotUploader {
             // An earlier snapshot is of no use: it is damaged, or the archive lacks the blocks that follow it.
             let replaced = self.damaged.filter(|&damaged| damaged <= index);
             let useful_from = replaced.map_or(LogIndex(0), LogIndex::next).max(storage.writes_floor);
-            let (store, checkpoint, rank) = (self.store.clone(), checkpoint.clone(), self.id.index);
+            let (store, checkpoint) = (self.store.clone(), checkpoint.clone());
             // A real disk keeps the file open, so the upload goes on even if the checkpoint is replaced meanwhile.
             let mut files = files.share();
             self.task.start(async move {
@@ -107,7 +119,7 @@ impl SnapshotUploader {
                 let last = newest.map(|index| Snapshot::get(&*store.backup(), index)).transpose()?.flatten();
                 let position = last.as_ref().map(|last| last.position).unwrap_or_default();
                 if position.index >= useful_from
-                    && intervals_between(last.as_ref(), &checkpoint) <= rank.into()
+                    && intervals_between(last.as_ref(), &checkpoint) <= rank as u64
                 {
                     return Ok((position, false));
                 }

@@ -78,6 +78,14 @@ impl Uploader {
         self.furthest.filter(|_| self.refusal().is_none())
     }
 
+    /// How many archives have a lower number, keep up with the log and can reach the store.
+    pub fn rank(&self, peers: &Peers) -> usize {
+        peers
+            .statuses()
+            .filter(|&(peer, status)| peer < self.id && status.is_current && status.backup.is_some())
+            .count()
+    }
+
     fn refusal(&self) -> Option<&io::Error> {
         self.failure.as_ref().filter(|error| error.kind() == io::ErrorKind::PermissionDenied)
     }
@@ -158,15 +166,12 @@ impl Uploader {
             self.advanced_at = now;
             return None;
         }
-        let has_senior = peers
-            .statuses()
-            .any(|(peer, status)| peer < self.id && status.is_current && status.backup.is_some());
         let has_stalled = now >= self.advanced_at + self.period * STALL_PERIODS * u32::from(self.id.index);
         // A poster waits for each new header, and a backup that is far behind should not rest.
         let is_due = until.headers > end.headers
             || until.history >= (end.next.0, end.next.1 + PIECE_BYTES)
             || now >= self.started_at + self.period;
-        (is_due && (has_stalled || !has_senior)).then(|| Addition {
+        (is_due && (has_stalled || self.rank(peers) == 0)).then(|| Addition {
             files: files.share(),
             segment: storage.segment(|segment_end| segment_end.index <= end.next.0).without_indexes(),
             until,

@@ -35,6 +35,7 @@ pub(crate) struct Responder<'a> {
     pub seq_elsewhere: Seq,
     pub batch_elsewhere: BatchNumber,
     pub is_refilling: bool,
+    pub is_current: bool,
 }
 
 impl Responder<'_> {
@@ -130,6 +131,14 @@ impl Responder<'_> {
             }
             Lookup::HeaderOf(seq)
                 if seq > batches.rooted_seq() && self.batch_elsewhere > batches.rooted() =>
+            {
+                None
+            }
+            // A poster takes that for a loss of history. So the log must have ended before it, and not only these files.
+            Lookup::HeaderOf(seq)
+                if seq > batches.rooted_seq()
+                    && pending.from.role == Role::Poster
+                    && (!self.is_current || seq <= self.storage.position().seq.max(self.seq_elsewhere)) =>
             {
                 None
             }

@@ -156,3 +156,75 @@ fn records_that_are_damaged_on_every_archive_come_back_from_the_backup() {
         }
     }
 }
+
+#[test]
+fn a_poster_hears_that_a_batch_is_missing_only_if_the_log_ends_before_it() {
+    let mut rig = Rig::new(8, 1000, Settings::small());
+    rig.play_out();
+    rig.world.run_for(A_WHILE);
+    let (poster, last) = (node(Role::Poster, 1), rig.script.headers.last().unwrap().last);
+    let is_missing = |rig: &mut Rig, seq| {
+        rig.start(poster);
+        rig.world.send(
+            poster,
+            archive(0),
+            ArchiveMessage::Lookup { id: 0, lookup: Lookup::HeaderOf(seq) }.into(),
+        );
+        rig.world.run_for(Duration::from_millis(50));
+        let answers = &rig.world.node::<Probe>(poster).unwrap().answers;
+        matches!(answers[..], [ArchiveMessage::LookupResult { result: LookupResult::HeaderOf(None), .. }])
+    };
+    let beyond = keelhaul_clearing::Seq(rig.position().seq.0 + 1);
+    assert!(is_missing(&mut rig, beyond));
+
+    // It has lost its disk, and neither a peer nor the store can tell it what it lacks.
+    ARCHIVES.into_iter().for_each(|index| rig.world.kill(archive(index)));
+    rig.stage.dropped.set(1000);
+    rig.store.set_condition(Condition::Away);
+    rig.disks[0].wipe();
+    rig.start(archive(0));
+    assert!(!is_missing(&mut rig, last));
+}
+
+/// So the loss of one piece need not be damage.
+#[test]
+fn pieces_overlap_if_archives_that_cannot_hear_each_other_upload_at_once() {
+    let mut rig = Rig::new(8, 2000, Settings::small());
+    rig.world.cut(archive(0), archive(1));
+    rig.play_out();
+    rig.world.run_for(A_WHILE);
+    let is_spare = |key: &str| {
+        let piece = rig.store.get(key).unwrap();
+        rig.store.delete(key).unwrap();
+        let remains = Remains::of_backup(&rig.destination.store).unwrap();
+        rig.store.put(key, piece).unwrap();
+        remains.flaws.is_empty() && remains.end == rig.position()
+    };
+    let pieces = rig.store.list("backup/0/pieces").unwrap();
+    assert!(pieces[..pieces.len() - 1].iter().any(|piece| is_spare(&piece.key)));
+}
+
+#[test]
+fn archives_that_all_lose_their_disks_need_only_the_last_blocks_from_a_resolver() {
+    let mut rig = Rig::new(8, 3000, Settings::small());
+    rig.play(1500);
+    // From here on they make no checkpoint, and so no snapshot.
+    (0..crate::rig::SHARDS).for_each(|index| rig.world.set_paused(node(Role::Executor, index), true));
+    rig.play(1000);
+    rig.world.run_for(A_WHILE);
+    rig.stage.dropped.set(2500);
+    for index in ARCHIVES {
+        rig.world.kill(archive(index));
+        rig.disks[usize::from(index)].wipe();
+        rig.start(archive(index));
+    }
+    (0..crate::rig::SHARDS).for_each(|index| rig.world.set_paused(node(Role::Executor, index), false));
+    rig.play_out();
+
+    rig.world.run_for(A_WHILE);
+    let oldest = rig.store.list("backup/0/writes").unwrap().into_iter().next();
+    assert!(
+        oldest.is_none_or(|it| *it.key > *"backup/0/writes/00000000000000002000"),
+        "snapshots replace them"
+    );
+}

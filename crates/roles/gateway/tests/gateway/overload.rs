@@ -268,3 +268,13 @@ fn a_store_that_is_far_behind_slows_the_venue_down_but_never_below_the_close() {
         assert_eq!(summaries.iter().any(|summary| summary.refused > 0), is_slowed, "{summaries:?}");
     }
 }
+
+#[test]
+fn archives_that_have_lost_their_disks_do_not_stop_the_venue() {
+    let lose_disks = |scene: &mut Scene, now_ms: u64| {
+        let by_restart = Seq(if now_ms < 2_000 { 16_000_000 } else { 0 });
+        scene.model.borrow_mut().limits = Some(Limits { by_restart, by_store: Seq(u64::MAX) });
+    };
+    let [summary] = offer(&mut Scene::new(1, 1_000_000, Settings::default()), [market(5_000)], lose_disks);
+    summary.assert_undisturbed();
+}

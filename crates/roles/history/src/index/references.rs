@@ -31,7 +31,7 @@ impl Table<WIDTH> for References {
 }
 
 /// The hash is cryptographic, so that no broker can choose a name that hides another's stream.
-fn key_for(reference: Reference<&str>) -> Key {
+pub(crate) fn key_for(reference: Reference<&str>) -> Key {
     let hash = |name: &[u8]| {
         let hash = blake3::Hasher::new().update(&reference.broker().0.to_le_bytes()).update(name).finalize();
         i64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
@@ -49,11 +49,23 @@ pub(crate) fn row_of(reference: Reference<&str>, seq: Seq) -> Row {
     [first, second, seq.0.cast_signed()]
 }
 
-/// The transactions of this run from which a reference must be looked for, as far as their row groups go.
-pub(crate) fn candidates(files: &Files, run: &Manifest, reference: Reference<&str>) -> io::Result<Vec<Seq>> {
-    let key = key_for(reference);
+/// The transaction of this run in whose row group a number of a stream lies, if it lies in this run.
+pub(crate) fn find_number(files: &Files, run: &Manifest, key: Key) -> io::Result<Option<Seq>> {
     let group = Cursor::seek::<References>(files, run, key)?.next_group(key)?.unwrap_or_default();
     let rows = (0..group.len()).map(|row| group.numbers_at(row)).take_while(|row| key_of(row) <= key);
-    let is_candidate = |row: &Row| row[0] == key.0 && (reference.id().is_none() || row[1] == key.1);
-    Ok(rows.filter(is_candidate).map(|[.., seq]| Seq(seq.cast_unsigned())).collect())
+    Ok(rows.last().filter(|row| row[0] == key.0).map(|[.., seq]| Seq(seq.cast_unsigned())))
+}
+
+/// This run's rows for some ids, whose keys are in order. Each row group is read once, however many it serves.
+pub(crate) fn find_ids(files: &Files, run: &Manifest, mut keys: &[Key]) -> io::Result<Vec<Row>> {
+    let mut found = Vec::new();
+    while let Some(&key) = keys.first() {
+        let mut cursor = Cursor::seek::<References>(files, run, key)?;
+        let (group, next) = (cursor.next_group(key)?.unwrap_or_default(), cursor.next_key()?);
+        let served;
+        (served, keys) = keys.split_at(keys.partition_point(|&key| next.is_none_or(|next| key < next)));
+        let rows = (0..group.len()).map(|row| group.numbers_at(row));
+        found.extend(rows.filter(|row| served.binary_search(&key_of(row)).is_ok()));
+    }
+    Ok(found)
 }

@@ -158,17 +158,20 @@ impl<const WIDTH: usize> Cursor<WIDTH> {
         Ok(())
     }
 
-    /// The next row group, unless there is none or it begins after the key `until`.
-    pub fn next_group(&mut self, until: Key) -> io::Result<Option<Rows<WIDTH, 0>>> {
+    /// The first key of the next row group, if there is one.
+    pub fn next_key(&mut self) -> io::Result<Option<Key>> {
         if let Some((file, part, group)) = &self.place
             && *group == file.group_count()
         {
             self.open_part(part + 1)?;
         }
-        let Some((file, _, group)) = &mut self.place else { return Ok(None) };
-        if file.first_key(*group) > until {
-            return Ok(None);
-        }
+        Ok(self.place.as_ref().map(|(file, _, group)| file.first_key(*group)))
+    }
+
+    /// The next row group, unless there is none or it begins after the key `until`.
+    pub fn next_group(&mut self, until: Key) -> io::Result<Option<Rows<WIDTH, 0>>> {
+        let is_wanted = self.next_key()?.is_some_and(|key| key <= until);
+        let Some((file, _, group)) = self.place.as_mut().filter(|_| is_wanted) else { return Ok(None) };
         *group += 1;
         file.read_group(*group - 1).map(Some)
     }

@@ -18,7 +18,7 @@ use keelhaul_store::{Condition, Owner, Store, VenueStore};
 use keelhaul_workload::{Params, Workload, conflict};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use rig::{Rig, SLOT};
+use rig::{GATEWAY, Rig, SLOT};
 
 /// Every operation and every status, on a few accounts. Or else a market, with fees, charges and several days.
 fn book(seed: u64, length: usize, rng: &mut ChaCha8Rng) -> Book {
@@ -383,4 +383,29 @@ fn an_id_leads_to_its_first_transaction_and_only_for_its_own_broker() {
         rig.run_for(20 * SLOT);
     }
     assert!(rig.book.ids.len() > 30 && rig.metric(0, "history_merges_total") > 0);
+}
+
+#[test]
+fn the_ids_that_are_in_doubt_after_an_outage_are_looked_for_together() {
+    let mut rig = Rig::new(book(1, 4_000, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    rig.execute(rig.book.end().0 / 2);
+    rig.run_for(20 * SLOT);
+    rig.execute(rig.book.end().0);
+    let mut expected = Vec::new();
+    for (applied, first) in rig.book.ids.clone() {
+        let id = applied.id().unwrap();
+        let others = (100..120).map(|broker| (Reference::Id(BrokerId(broker), id), None));
+        for (reference, found) in others.chain([(applied, Some(first))]) {
+            let lookup = Lookup::Reference { reference, min_seq: rig.book.end() };
+            rig.historians[0].ask((GATEWAY, expected.len() as u64), lookup, rig.now);
+            expected.push(Some(found));
+        }
+    }
+    // One at a time, the three workers would need a tick each at the very least.
+    rig.run_for(Duration::from_millis(expected.len() as u64 / 3));
+    for ((_, number), answer) in rig.historians[0].take_answers() {
+        let LookupResult::Reference(found) = answer else { panic!("{answer:?}") };
+        assert_eq!(expected[number as usize].take(), Some(found));
+    }
+    assert_eq!(expected.iter().flatten().count(), 0);
 }

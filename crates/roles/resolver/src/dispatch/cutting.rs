@@ -17,7 +17,7 @@ use crate::{
 /// The most transactions that are looked at in one turn.
 const CUT_SLICE: usize = 2 * STEP_MAX;
 /// How far cutting may run ahead of executing.
-const LOOKAHEAD_MAX: u64 = 200_000;
+pub(super) const LOOKAHEAD_MAX: u64 = 200_000;
 /// And how far while reads are predicted. Further out, too many predictions would rest on a wrong guess.
 const PREDICTED_MAX: u64 = 16_384;
 

@@ -137,6 +137,8 @@ impl ExecutorPool {
         if self.sample.due(now) {
             self.best_heads = [self.best_heads[1], best];
         }
+        // Heads that stand still, as while the archives are away, have stopped in slightly different places.
+        let head_min = if best == self.best_heads[0] { Seq(0) } else { self.best_heads[0].min(best) };
         self.copies.iter_mut().for_each(Vec::clear);
         self.orphaned_reviews.iter_mut().for_each(|reviews| *reviews += 1);
         for (&id, member) in alive().filter(|(_, member)| member.status.shard.count == self.topology.shards) {
@@ -144,7 +146,7 @@ impl ExecutorPool {
             if !member.status.is_stalled {
                 self.orphaned_reviews[shard] = 0;
             }
-            if member.status.head >= Some(self.best_heads[0].min(best)) {
+            if member.status.head >= Some(head_min) {
                 self.copies[shard].push(id);
             }
         }

@@ -238,7 +238,9 @@ impl Dispatcher {
     pub fn on_claim(&mut self, executor: NodeId, header: ChunkHeader, executed: Seq, now: Time) {
         self.sender.pool.hear(executor, now);
         let needed = header.first.max(Seq(executed.max(self.released).0 + 1))..=header.last;
-        if needed.is_empty() || header.resolver == self.id {
+        // A resolver that is this far behind is at work on other chunks, and must not wait for the one that leads.
+        let is_out_of_reach = header.first.0 > executed.0 + 2 * cutting::LOOKAHEAD_MAX;
+        if needed.is_empty() || is_out_of_reach || header.resolver == self.id {
             return;
         }
         self.lead.on_claim(&header, now);

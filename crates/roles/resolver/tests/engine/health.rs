@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_protocol::Role;
+use keelhaul_sim_world::Delivery;
 use keelhaul_workload::{Params, Workload};
 
 use crate::{
@@ -92,4 +93,26 @@ fn no_shard_changes_hands_because_every_archive_was_away() {
     rig.world.run_for(LONG);
     let shards: Vec<_> = rig.reports(Role::Executor).map(|(_, report)| report.metric("shard")).collect();
     assert_eq!(shards, [0, 1, 0, 1]);
+}
+
+#[test]
+fn one_resolver_goes_on_serving_while_the_other_is_slow_to_help_emptied_archives_but_not_for_ever() {
+    let (mut rig, workload) = venue(Params::named("plain", 2000, 6), 4);
+    rig.send(workload.traffic().take(2000), 20);
+    rig.check();
+    let (helper, archives) = (node(Role::Resolver, 0), [0, 1, 2].map(|index| node(Role::Archive, index)));
+    // It hears the archives, but they never get its requests.
+    rig.world.set_filter(move |from, to, _| {
+        if from == helper && to.role == Role::Archive { Delivery::Drop } else { Delivery::Pass }
+    });
+    archives.into_iter().for_each(|id| rig.start(id));
+    for _ in 0..LONG.as_secs() {
+        rig.send(workload.traffic().take(20), 20);
+        rig.wait_for_answers();
+        rig.world.run_for(Duration::from_secs(1));
+        assert!(archives.iter().all(|&id| rig.metric(id, "stored_seq") == 0), "the other has gone back too");
+    }
+    rig.world.run_for(3 * LONG);
+    rig.check();
+    assert!(archives.into_iter().all(|id| rig.is_ready(id)));
 }

@@ -111,3 +111,15 @@ fn a_hedge_goes_to_the_executor_that_was_heard_last() {
     }
     assert_eq!(pool.pick(COST, Urgency::Urgent, |_| false, now * 2), Some(executor(1)));
 }
+
+#[test]
+fn executors_whose_shards_stand_still_in_different_places_are_all_used() {
+    let mut pool = pool(Site(0));
+    for (index, head) in [(0, 1_000), (1, 990)] {
+        let status = ExecutorStatus { shard: Shard::WHOLE, head: Some(Seq(head)), is_stalled: true };
+        pool.on_status(executor(index), status, Time::ZERO);
+    }
+    pool.best_heads = [Seq(1_000); 2];
+    pool.review(&mut Silent);
+    assert_eq!(pool.usable(), 2);
+}
