@@ -30,9 +30,11 @@ const WAIT_MAX: Duration = GATEWAY_CALL_TIMEOUT.checked_div(2).expect("two is no
 /// Who asked, and its number for the question.
 pub type Asker = (NodeId, u64);
 
+type Reader = Worker<io::Result<Vec<LookupResult>>>;
+
 pub(crate) struct Readers {
     /// Each with those whose questions it is working on.
-    workers: [(Worker<io::Result<Vec<LookupResult>>>, Vec<Asker>); WORKERS],
+    workers: [(Reader, Vec<Asker>); WORKERS],
     waiting: VecDeque<(Asker, Lookup, Time)>,
     pub answers: Vec<(Asker, LookupResult)>,
     failures: LogLimiter,
