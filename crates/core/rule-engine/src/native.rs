@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use keelhaul_rules::{
     Arguments, Failure, Host, Returned, Run,
     imports::{self, IMPORTS, Import},
-    limits::{HOST_CALLS_MAX, MEMORY_PAGES_MAX},
+    limits::HOST_CALLS_MAX,
     validation::ENTRY,
 };
 use wasmtime::{
@@ -60,9 +60,9 @@ fn linker(is_watched: bool) -> wasmtime::Result<Linker<CallState>> {
     config.max_wasm_stack(WASM_STACK_BYTES).wasm_backtrace_max_frames(None);
     config.epoch_interruption(is_watched);
     config.native_unwind_info(false).generate_address_map(false);
-    // The defaults would give each instance 4 GiB of addresses, and each module a file descriptor.
-    config.memory_reservation(MEMORY_PAGES_MAX * PAGE_BYTES as u64).memory_may_move(false);
-    config.memory_guard_size(PAGE_BYTES as u64).memory_init_cow(false);
+    // Each memory lies in 4 GiB of addresses, so that loads and stores need no check of their bounds. That saves compiled
+    // rules a fifth of their time. Copy-on-write would cost each module a file descriptor.
+    config.memory_reservation(1 << 32).memory_may_move(false).memory_init_cow(false);
 
     let mut linker = Linker::new(&Engine::new(&config)?);
     for import in &IMPORTS {
@@ -146,8 +146,8 @@ type Check = TypedFunc<(i64, i64, i64, i64, i64, i64, i64, i64), (i64, i64)>;
 struct Instance {
     store: Store<CallState>,
     check: Check,
-    /// A memory that can change, and its initial contents.
-    memory: Option<(Memory, Vec<u8>)>,
+    /// A memory that can change, its initial size, and its initial contents up to the zeros at their end.
+    memory: Option<(Memory, usize, Vec<u8>)>,
 }
 
 impl Native {
@@ -214,7 +214,11 @@ impl Instance {
         let instance = code.0.instantiate(&mut store)?;
         let check = instance.get_typed_func(&mut store, ENTRY)?;
         let memory = instance.get_memory(&mut store, meter::MEMORY).filter(|_| changes == Changes::Memory);
-        let memory = memory.map(|memory| (memory, memory.data(&store).to_vec()));
+        let memory = memory.map(|memory| {
+            let contents = memory.data(&store);
+            let end = contents.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+            (memory, contents.len(), contents[..end].to_vec())
+        });
         Ok(Box::new(Self { store, check, memory }))
     }
 
@@ -251,12 +255,10 @@ impl Instance {
 
     /// Puts the memory back as it was, unless it has grown.
     fn restore(&mut self) -> bool {
-        let Some((memory, initial)) = &self.memory else { return true };
+        let Some((memory, size, initial)) = &self.memory else { return true };
         let contents = memory.data_mut(&mut self.store);
-        let same_size = contents.len() == initial.len();
-        if same_size {
-            contents.copy_from_slice(initial);
-        }
-        same_size
+        contents[..initial.len()].copy_from_slice(initial);
+        contents[initial.len()..*size].fill(0);
+        contents.len() == *size
     }
 }
