@@ -21,7 +21,7 @@ use crate::{
     handle::{self, Handle, Task},
     links::{Links, connection::Inbox, handshake::Membership},
     poller::Poller,
-    transport::{Command, DirectTransport, Transport, io_thread::IoThread},
+    transport::{Transport, Wire},
     usage,
 };
 
@@ -34,13 +34,12 @@ const TASKS_PER_TURN_MAX: usize = 1024;
 pub enum Sockets {
     /// The node's own, which costs the least in all.
     Inline,
-    /// A second one, which leaves the node's own thread the most time.
+    /// A second one while the node's own is busy, which leaves that the most time.
     IoThread,
 }
 
 /// The sockets and the clock for one node of type `N`.
 pub struct Runtime<N> {
-    poller: Poller,
     tasks: tokio::sync::mpsc::Receiver<Task<N>>,
     topology: Topology,
     pub(crate) io: NodeIo,
@@ -58,7 +57,7 @@ pub struct Runtime<N> {
 pub(crate) struct NodeIo {
     id: NodeId,
     started: Instant,
-    transport: Box<dyn Transport>,
+    transport: Transport,
     arrivals: Inbox,
 }
 
@@ -76,12 +75,12 @@ impl Io for NodeIo {
             // A message to itself needs no socket, and meets no injected fault.
             self.arrivals.push_back((to, message));
         } else {
-            self.transport.execute(Command::Send(to, message), self.now());
+            self.transport.send(to, message);
         }
     }
 
     fn flush(&mut self) {
-        self.transport.flush(self.now());
+        self.transport.flush();
     }
 
     fn random(&mut self) -> u64 {
@@ -101,21 +100,13 @@ impl<N: Node> Runtime<N> {
         let id = identity.id;
         let certificate_expires = identity.tls.as_ref().map(|tls| tls.expires);
         let started = Instant::now();
-        let mut poller = Poller::new()?;
+        let poller = Poller::new()?;
         let links = Links::new(Membership { identity, addresses }, listener, poller.registry()?)?;
-        let direct = DirectTransport { links, fault_injector: FaultInjector::new(id, faults) };
-        let transport: Box<dyn Transport> = match sockets {
-            Sockets::Inline => Box::new(direct),
-            Sockets::IoThread => {
-                // The sockets are registered with the first poller, so that one goes to the I/O thread.
-                let socket_poller = std::mem::replace(&mut poller, Poller::new()?);
-                Box::new(IoThread::spawn(direct, socket_poller, poller.waker.clone(), started)?)
-            }
-        };
         let (handle, tasks) = handle::pair(poller.waker.clone());
+        let wire = Wire { poller, links, fault_injector: FaultInjector::new(id, faults), started };
+        let transport = Transport::new(wire, sockets == Sockets::IoThread)?;
         let io = NodeIo { id, started, transport, arrivals: Inbox::new() };
         let runtime = Self {
-            poller,
             tasks,
             topology,
             io,
@@ -134,10 +125,11 @@ impl<N: Node> Runtime<N> {
     /// Runs the node on this thread, until it fails or the last [`Handle`] is dropped.
     pub fn run(mut self, mut node: N) -> Result<(), Fatal> {
         while !(self.tasks.is_closed() && self.tasks.is_empty()) {
-            let before = self.io.now();
-            self.poller.prepare_to_sleep();
-            self.poller.sleep(self.due().saturating_sub(before))?;
-            self.turn(&mut node, before)?;
+            let timeout = self.due().saturating_sub(self.io.now());
+            // A task may come at any moment, so the transport looks again once it can be woken.
+            self.idle +=
+                self.io.transport.wait(|| if self.tasks.is_empty() { timeout } else { Duration::ZERO })?;
+            self.turn(&mut node)?;
         }
         Ok(())
     }
@@ -148,38 +140,33 @@ impl<N: Node> Runtime<N> {
         mut node: N,
         poll_input: impl Fn(&mut N, &mut Context<'_>) -> Poll<()>,
     ) -> Result<(), Fatal> {
-        let (sockets, mut alarm) = (self.poller.descriptor()?, pin!(sleep(Duration::ZERO)));
+        let (sockets, mut alarm) = (self.io.transport.descriptor()?, pin!(sleep(Duration::ZERO)));
         loop {
-            let before = self.io.now();
-            self.poller.prepare_to_sleep();
-            alarm.as_mut().reset((self.io.started + self.due()).into());
+            let (before, due) = (self.io.now(), self.io.transport.prepare_to_sleep().min(self.due()));
+            alarm.as_mut().reset((self.io.started + due).into());
             tokio::select! {
                 biased;
                 () = poll_fn(|context| poll_input(&mut node, context)) => self.next_advance = Time::ZERO,
-                () = async {}, if self.due() <= before => {}
+                () = async {}, if due <= before => {}
                 ready = sockets.readable() => ready?.clear_ready(),
                 () = &mut alarm => {}
             }
-            self.poller.sleep(Duration::ZERO)?;
-            self.turn(&mut node, before)?;
+            self.idle += self.io.now() - before;
+            self.io.transport.wait(|| Duration::ZERO)?;
+            self.turn(&mut node)?;
             yield_now().await;
         }
     }
 
-    /// When there is next something to do, unless a socket is ready before.
+    /// When there is next something to do, apart from the transport's own work.
     fn due(&self) -> Time {
         let is_idle = self.io.arrivals.is_empty() && self.tasks.is_empty();
-        if is_idle {
-            self.next_advance.min(self.next_report).min(self.io.transport.due())
-        } else {
-            Time::ZERO
-        }
+        if is_idle { self.next_advance.min(self.next_report) } else { Time::ZERO }
     }
 
-    fn turn(&mut self, node: &mut N, idle_since: Time) -> Result<(), Fatal> {
+    fn turn(&mut self, node: &mut N) -> Result<(), Fatal> {
         let now = self.io.now();
-        self.idle += now - idle_since;
-        self.io.transport.collect(self.poller.events(), &mut self.io.arrivals, now)?;
+        self.io.transport.collect(&mut self.io.arrivals);
         let inputs = self.deliver(node)? + self.run_tasks(node);
         if inputs > 0 || now >= self.next_advance {
             self.next_advance = node.advance(&mut self.io)?;
@@ -234,7 +221,7 @@ impl<N: Node> Runtime<N> {
 
     pub(crate) fn set_identity(&mut self, identity: Identity) {
         self.certificate_expires = identity.tls.as_ref().map(|tls| tls.expires);
-        self.io.transport.execute(Command::SetIdentity(Box::new(identity)), self.io.now());
+        self.io.transport.set_identity(identity);
     }
 
     pub(crate) fn reconfigure(
@@ -242,7 +229,7 @@ impl<N: Node> Runtime<N> {
         node: &mut N,
         ClusterView { topology, addresses, faults }: ClusterView,
     ) {
-        self.io.transport.execute(Command::Reconfigure(addresses, faults), self.io.now());
+        self.io.transport.reconfigure(addresses, faults);
         if topology != self.topology {
             node.reconfigure(&topology);
             self.topology = topology;

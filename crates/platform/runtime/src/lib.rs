@@ -24,3 +24,4 @@ pub use event_loop::{Runtime, Sockets};
 pub use faults::{Cut, Faults};
 pub use handle::{Busy, Handle};
 pub use tls::{Tls, certificate_expiry, cryptography};
+pub use usage::resident_bytes;
