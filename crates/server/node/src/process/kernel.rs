@@ -11,10 +11,12 @@ use keelhaul_protocol::Role;
 const SHORT_SLICE: Duration = Duration::from_micros(300);
 
 pub fn tune_for(role: Role) {
-    // Only the state is large enough, and read randomly enough, to gain from huge pages. In a queue or a cache that is
-    // still filling, each new one stops the thread while 2 MiB are cleared, which on a virtual machine takes 4 to 8 ms.
+    // Each new huge page stops its thread while 2 MiB are cleared, which on a virtual machine takes 4 to 8 ms.
     if matches!(role, Role::Gateway | Role::Sequencer | Role::Archive) {
         _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
+    if matches!(role, Role::Resolver | Role::Executor) {
+        _ = std::thread::Builder::new().name("huge-pages".into()).spawn(allow_huge_pages_while_growing);
     }
     // These work briefly and often, and every transaction waits for them several times.
     if matches!(role, Role::Gateway | Role::Sequencer | Role::Resolver) {
@@ -23,6 +25,20 @@ pub fn tune_for(role: Role) {
     // No transaction waits for these, which work in bursts of seconds.
     if matches!(role, Role::Poster | Role::Referee) {
         keelhaul_disk::yield_to_main_job();
+    }
+}
+
+/// The state is large enough, and read randomly enough, to gain from huge pages. It comes quickly, when it is loaded or
+/// accounts are opened. What grows slowly is queues and caches, during traffic that would feel every stop.
+fn allow_huge_pages_while_growing() {
+    const PERIOD: Duration = Duration::from_millis(100);
+    /// Nearly ten times what the close adds, and more than two huge pages.
+    const GROWTH_MIN_BYTES: u64 = 5 << 20;
+    let mut before = 0;
+    while let Some(resident) = keelhaul_runtime::resident_bytes() {
+        _ = rustix::thread::disable_transparent_huge_pages(resident < before + GROWTH_MIN_BYTES);
+        before = resident;
+        std::thread::sleep(PERIOD);
     }
 }
 
