@@ -26,6 +26,7 @@ If you read only a few, read these, in this order:
 - [One forecast for rules that conflict](one-forecast.md)
 - [Re-running conflicts: one at a time, or side by side](rerunning-conflicts.md) (partly replaced)
 - [One core executes](one-core-executes.md)
+- [Running a rule for both answers, and what else the resolver's thread lost time to](both-answers.md)
 
 **Rules**
 

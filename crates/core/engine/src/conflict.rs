@@ -14,8 +14,8 @@ pub enum Conflict {
     Arguments,
     /// An exact read of this balance is stale, whether the rule made it or a sweep did.
     Balance(Key),
-    /// A question to `holds` about this balance now has the other answer.
-    Predicate(Key),
+    /// The question whether this balance `holds` this amount now has the other answer.
+    Predicate(Key, i64),
     /// A price, the date or some other record has changed.
     Record,
 }
@@ -24,7 +24,7 @@ impl Conflict {
     /// The balance that was read too early, if that is the cause.
     pub fn stale_balance(self) -> Option<Key> {
         match self {
-            Self::Balance(key) | Self::Predicate(key) => Some(key),
+            Self::Balance(key) | Self::Predicate(key, _) => Some(key),
             Self::Arguments | Self::Record => None,
         }
     }
@@ -51,7 +51,7 @@ pub fn find_conflict(
     let &(question, _) = trace.read_set.iter().find(|&&(question, seen)| is_stale(question, seen))?;
     Some(match question {
         HostCall::Balance { account, asset } => Conflict::Balance(key(account, asset)),
-        HostCall::Holds { account, asset, .. } => Conflict::Predicate(key(account, asset)),
+        HostCall::Holds { account, asset, amount } => Conflict::Predicate(key(account, asset), amount),
         _ => Conflict::Record,
     })
 }

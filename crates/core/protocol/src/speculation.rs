@@ -111,6 +111,9 @@ pub struct Chunk {
     /// What the resolver expects keys to hold just before a transaction, in order. These need no fetch.
     /// Values that are merely the present ones bear a number from before the chunk.
     pub predictions: Packed<(Seq, Key, Cell)>,
+    /// Questions to `holds` whose answers have lately changed while a chunk was out. A rule that asks one is run for
+    /// both answers.
+    pub doubts: Packed<HostCall>,
     /// Whom to read each shard from, or one node that holds them all.
     pub sources: Vec<NodeId>,
 }

@@ -9,6 +9,7 @@ use keelhaul_protocol::{
     speculation::{Cell, Chunk, ChunkHeader, Key, SpeculationMessage, Trace, Traces},
 };
 use keelhaul_rule_engine::Runner;
+use keelhaul_rules::HostCall;
 use rustc_hash::FxHashSet;
 
 use super::{
@@ -48,6 +49,7 @@ pub(crate) struct ChunkRun {
     /// The resolvers that get the traces.
     pub audience: Vec<NodeId>,
     predictions: Vec<(Seq, Key, Cell)>,
+    doubts: FxHashSet<HostCall>,
     sources: Vec<NodeId>,
     expires: Time,
     /// What this pass has yet to run, last first.
@@ -77,6 +79,7 @@ impl ChunkRun {
             header: chunk.header,
             audience,
             predictions: chunk.predictions.iter().collect(),
+            doubts: chunk.doubts.iter().collect(),
             // The resolver holds every shard, so it can stand in for them all.
             sources: if chunk.sources.is_empty() { vec![chunk.header.resolver] } else { chunk.sources },
             expires: io.now() + RUN_TIMEOUT,
@@ -212,11 +215,9 @@ impl ChunkRun {
         }
         let kept = self.traces.len();
         let mut speculative_view = SpeculativeView::new(held.catalog(), &mut self.known);
-        execute(
-            &transaction,
-            &mut speculative_view,
-            &mut Tracer { runner: &mut context.runner, seq, traces: &mut self.traces },
-        );
+        let (runner, doubts, traces) = (&mut context.runner, &self.doubts, &mut self.traces);
+        let mut tracer = Tracer { runner, seq, doubts, second_runs: &mut self.repeated, traces };
+        execute(&transaction, &mut speculative_view, &mut tracer);
         let misses = speculative_view.finish();
         let Some(movement) = movements.first() else { return self.again.push((seq, transaction)) };
         context.counts.speculated += 1;

@@ -15,9 +15,9 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::speculation::{Cell, Key, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, Module, Verdict};
+use keelhaul_rules::{Arguments, HostCall, Module, Verdict};
 use keelhaul_state::Catalog;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// What a chunk knows beyond the catalog.
 #[derive(Default)]
@@ -145,6 +145,9 @@ impl View for SpeculativeView<'_> {
 pub(crate) struct Tracer<'a> {
     pub runner: &'a mut Runner,
     pub seq: Seq,
+    pub doubts: &'a FxHashSet<HostCall>,
+    /// How many calls it has made for the other answer to one of those.
+    pub second_runs: &'a mut u32,
     pub traces: &'a mut Vec<Trace>,
 }
 
@@ -153,14 +156,23 @@ impl<V: View> Rules<V> for Tracer<'_> {
         // The view is only a guess at the state, so it need not be consistent. Without a trace, the resolver
         // runs the rule itself.
         let Some(module) = view.rule(rule) else { return keelhaul_rules::Run::ABANDONED.verdict };
-        let mut read_set = ReadSet::new();
-        let run = self.runner.run(rule.0, module, arguments, &mut |question| {
-            let answer = keelhaul_clearing::answer(view, question);
-            read_set.push((question, answer));
-            Some(answer)
-        });
-        let (seq, arguments) = (self.seq, *arguments);
-        self.traces.push(Trace { seq, rule, arguments, read_set, verdict: run.verdict, cost: run.cost });
-        run.verdict
+        let mut run = |negated: Option<HostCall>| {
+            let mut read_set = ReadSet::new();
+            let run = self.runner.run(rule.0, module, arguments, &mut |question| {
+                let answer = keelhaul_clearing::answer(view, question) ^ i64::from(negated == Some(question));
+                read_set.push((question, answer));
+                Some(answer)
+            });
+            let doubt = read_set.iter().map(|asked| asked.0).find(|question| self.doubts.contains(question));
+            let (seq, arguments) = (self.seq, *arguments);
+            self.traces.push(Trace { seq, rule, arguments, read_set, verdict: run.verdict, cost: run.cost });
+            (run.verdict, doubt)
+        };
+        let (verdict, doubt) = run(None);
+        if doubt.is_some() {
+            run(doubt);
+            *self.second_runs += 1;
+        }
+        verdict
     }
 }

@@ -94,14 +94,14 @@ fn chunk(first: u64, operations: &[Operation]) -> Chunk {
         cost: 0,
         is_leading: true,
     };
-    Chunk { header, transactions, predictions: Packed::default(), sources: vec![EXECUTOR] }
+    let (predictions, doubts) = Default::default();
+    Chunk { header, transactions, predictions, doubts, sources: vec![EXECUTOR] }
 }
 
 /// The writes that set up a small venue, which has rule 1 installed.
 fn venue() -> Packed<Write> {
     let (mut state, mut changes) = (State::genesis(Shard::WHOLE), WriteCoalescer::default());
-    let mut tracer =
-        speculative_view::Tracer { runner: &mut Runner::new(), seq: Seq(0), traces: &mut Vec::new() };
+    let mut tracer = Runner::new();
     for transaction in Workload::new(Params::named("close", 100, 1)).setup() {
         keelhaul_clearing::execute(&transaction, &mut Recording::new(&mut state, &mut changes), &mut tracer);
     }

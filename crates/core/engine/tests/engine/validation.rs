@@ -55,7 +55,7 @@ fn a_wrong_answer_to_any_question_is_a_conflict() {
         // There is no wildcard, so that a new kind of question cannot be forgotten here.
         let expected = match question {
             HostCall::Balance { .. } => Conflict::Balance(key),
-            HostCall::Holds { .. } => Conflict::Predicate(key),
+            HostCall::Holds { amount, .. } => Conflict::Predicate(key, amount),
             HostCall::Class { .. }
             | HostCall::Price { .. }
             | HostCall::CouponBps { .. }

@@ -8,7 +8,7 @@ use keelhaul_protocol::speculation::{Cell, Key};
 use keelhaul_speculation::{AccessPatterns, read_cell};
 
 use super::upcoming::Upcoming;
-use crate::{read_cells, validator::Validator};
+use crate::validator::Validator;
 
 /// Changes to the catalog that are remembered for executors that have not seen them.
 const CATALOG_CHANGES_MAX: usize = 4096;
@@ -48,25 +48,14 @@ impl CatalogChanges {
     }
 }
 
-/// Calls `want` with every key that a transaction is expected to read.
-fn expected_keys(seq: Seq, upcoming: Upcoming, patterns: &AccessPatterns, mut want: impl FnMut(Key)) {
-    for movement in upcoming.get(seq).movements() {
+/// Every key that some transactions are expected to read.
+pub(super) fn expected_keys(seqs: &[Seq], upcoming: Upcoming, patterns: &AccessPatterns) -> Vec<Key> {
+    let mut keys = Vec::with_capacity(2 * seqs.len());
+    for movement in seqs.iter().flat_map(|&seq| upcoming.get(seq).movements()) {
         let rule = upcoming.pipeline.state.asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
-        patterns.predict(rule, movement, &mut want);
+        patterns.predict(rule, movement, |key| keys.push(key));
     }
-}
-
-/// The present values of all that some transactions are expected to read.
-pub(super) fn current_reads(
-    seqs: &[Seq],
-    upcoming: Upcoming,
-    patterns: &AccessPatterns,
-) -> Packed<(Seq, Key, Cell)> {
-    let mut keys = Vec::new();
-    seqs.iter().for_each(|&seq| expected_keys(seq, upcoming, patterns, |key| keys.push(key)));
-    read_cells(&upcoming.pipeline.state, &keys)
-        .map(|(key, cell)| (upcoming.pipeline.executed(), key, cell))
-        .collect()
+    keys
 }
 
 /// Keeps a forecast of the balances ahead of the chunks, so that rules which conflict can still run on the executors.
@@ -104,8 +93,8 @@ impl ReadPredictor {
                 self.forecast.assume(state, upcoming.get(Seq(next)));
             }
             let view = self.forecast.at(state, self.turns[(seq.0 - self.after.0 - 1) as usize]);
-            let patterns = &validator.access_patterns;
-            expected_keys(seq, upcoming, patterns, |key| reads.push(&(seq, key, read_cell(&view, key))));
+            let keys = expected_keys(&[seq], upcoming, &validator.access_patterns);
+            keys.into_iter().for_each(|key| reads.push(&(seq, key, read_cell(&view, key))));
         }
         reads.take()
     }

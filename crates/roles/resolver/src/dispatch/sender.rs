@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Io, NodeId, Time, Topology,
-    speculation::{Chunk, ChunkHeader, PackedTraces, SpeculationMessage},
+    speculation::{Chunk, ChunkHeader, Key, PackedTraces, SpeculationMessage},
 };
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     open_chunk::OpenChunk,
     upcoming::{Uncommitted, Upcoming},
 };
-use crate::{Reads, Settings, pipeline::Pipeline, validator::Validator};
+use crate::{Reads, Settings, pipeline::Pipeline, read_cells, validator::Validator};
 
 /// The executors, and all that goes into a chunk besides the pipeline's transactions and state.
 pub(super) struct Sender {
@@ -38,6 +38,8 @@ struct Unsent {
     /// The last transaction whose writes that executor has.
     head: Seq,
     seqs: Vec<Seq>,
+    /// Those of its reads that are in doubt.
+    doubted: Vec<Key>,
     chunk: Chunk,
 }
 
@@ -92,14 +94,16 @@ impl Sender {
         self.counters.dispatched_early +=
             (seqs.len() - seqs.partition_point(|&seq| seq <= pipeline.sequenced())) as u64;
         for &executor in executors {
-            let (transactions, predictions) = Default::default();
-            let chunk = Chunk {
-                header: flight.header,
-                transactions,
-                predictions,
-                sources: self.pool.sources(executor),
-            };
-            self.outbox.push(Unsent { executor, head: self.pool.head(executor), seqs: seqs.clone(), chunk });
+            let (transactions, predictions, doubts, doubted) = Default::default();
+            let (header, sources) = (flight.header, self.pool.sources(executor));
+            let chunk = Chunk { header, transactions, predictions, doubts, sources };
+            self.outbox.push(Unsent {
+                executor,
+                head: self.pool.head(executor),
+                seqs: seqs.clone(),
+                doubted,
+                chunk,
+            });
             let booked = self.pool.book(executor, flight.header.cost, true, now);
             let (attempt, usual) = booked.expect("it was picked from the pool");
             flight.attempts.push(attempt);
@@ -117,15 +121,19 @@ impl Sender {
                 chunk.predictions = predictor.reads(seqs, upcoming, validator);
             }
         }
-        let fill = |Unsent { head, seqs, chunk, .. }: &mut Unsent| {
+        let fill = |Unsent { head, seqs, doubted, chunk, .. }: &mut Unsent| {
             chunk.transactions = self.catalog_changes.interleave(seqs, *head, upcoming);
             if self.read_predictor.is_none() && self.settings.reads == Reads::Inlined {
-                chunk.predictions = chunk_builder::current_reads(seqs, upcoming, &validator.access_patterns);
+                let keys = chunk_builder::expected_keys(seqs, upcoming, &validator.access_patterns);
+                let cells = read_cells(&pipeline.state, &keys);
+                chunk.predictions = cells.map(|(key, cell)| (pipeline.executed(), key, cell)).collect();
+                doubted.extend(keys.iter().filter(|&&key| validator.doubts.contains(key)));
             }
         };
         let size = self.outbox.iter().map(|unsent| unsent.seqs.len()).sum();
         validator.engine.workers.for_each(size, self.outbox.iter_mut(), fill);
-        for Unsent { executor, chunk, .. } in self.outbox.drain(..) {
+        for Unsent { executor, doubted, mut chunk, .. } in self.outbox.drain(..) {
+            chunk.doubts = doubted.into_iter().filter_map(|key| validator.doubts.spend(key)).collect();
             self.counters.reads_inlined += chunk.predictions.len() as u64;
             io.send(executor, SpeculationMessage::Chunk(chunk).into());
         }

@@ -35,8 +35,12 @@ impl SpeculationPolicy {
     pub fn should_predict(&mut self, costs: Costs, tolerance: u64, executed: Seq, cursor: Seq) -> bool {
         let new = costs.since(std::mem::replace(&mut self.seen, costs));
         let averted = self.predicts_after.map_or(0, |_| new.exact);
+        // While only a sample goes out, its stale reads stand for those of all the rest.
+        let stale = new.stale * if self.is_futile { SAMPLE_PERIOD / SAMPLE_RUN } else { 1 };
         self.need =
-            (self.need + new.stale + averted).saturating_sub(new.transactions * FORECAST_COST).min(NEED_MAX);
+            (self.need + stale + averted).saturating_sub(new.transactions * FORECAST_COST).min(NEED_MAX);
+        // A new forecast must first go through all that is out already.
+        let tolerance = tolerance.max((cursor.0 - executed.0) * FORECAST_COST);
         if self.need == 0 {
             self.predicts_after = None;
         } else if self.predicts_after.is_none() && self.need > tolerance.min(NEED_MAX / 2) {
@@ -71,4 +75,17 @@ fn predicting_goes_on_while_rules_read_exact_balances_and_no_longer() {
     };
     assert!(!after_a_million(10_000_000, 0) && after_a_million(0, 10_000_000));
     assert!(after_a_million(10_000_000, 0) && !after_a_million(0, 0));
+}
+
+#[test]
+fn futile_speculation_stays_a_sample_while_its_rules_are_worth_predicting_for() {
+    let (mut policy, mut costs) = (SpeculationPolicy::default(), Costs::default());
+    let mut speculated = 0;
+    for seq in (1..=1_000_000).map(Seq) {
+        let is_sent = u64::from(policy.speculates_on(seq));
+        (costs.transactions, costs.stale) = (seq.0, costs.stale + is_sent * 3 * FORECAST_COST);
+        policy.should_predict(costs, 5_000_000, seq, seq);
+        speculated += is_sent;
+    }
+    assert!(speculated < 70_000, "{speculated}");
 }

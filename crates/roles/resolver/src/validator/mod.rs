@@ -1,9 +1,10 @@
 //! Executing transactions with the [`Engine`], which validates traces, and learning from what it finds.
 //!
 //! What is learnt changes no result. The dispatcher uses the `cost_estimator` to size chunks, and the access patterns
-//! to choose which balances to send with them. The `hot_accounts` are for the console.
+//! and `doubts` to choose what to send with them. The `hot_accounts` are for the console.
 
 mod cost_estimator;
+mod doubts;
 mod hot_accounts;
 
 use keelhaul_clearing::{Seq, Transaction};
@@ -13,7 +14,7 @@ use keelhaul_speculation::AccessPatterns;
 use keelhaul_state::State;
 
 pub(crate) use self::cost_estimator::CostEstimator;
-use self::hot_accounts::HotAccounts;
+use self::{doubts::Doubts, hot_accounts::HotAccounts};
 use crate::usage_meter::UsageMeter;
 
 /// Of a long run of valid traces, the cost estimator is shown only about so many. Looking at all of them would be
@@ -58,6 +59,7 @@ pub(super) struct Validator {
     pub engine: Engine,
     /// What rules have been seen to read stale.
     pub access_patterns: AccessPatterns,
+    pub doubts: Doubts,
     pub cost_estimator: CostEstimator,
     pub hottest: HotAccounts,
     pub usage: UsageMeter,
@@ -72,6 +74,7 @@ impl Validator {
         Self {
             engine,
             access_patterns: AccessPatterns::default(),
+            doubts: Doubts::default(),
             cost_estimator: CostEstimator::default(),
             hottest: HotAccounts::default(),
             usage: UsageMeter::default(),
@@ -95,6 +98,7 @@ impl Validator {
         run_lengths: &[usize],
         jobs: Vec<Job<'_>>,
     ) -> (usize, Vec<Executed>) {
+        let is_behind = self.engine.workers.backlog >= self.engine.workers.size_min;
         let Step { executed: count, packed, calls } =
             self.engine.step(state, first, transactions, run_lengths, jobs);
         self.usage.on_calls(first, calls);
@@ -110,6 +114,10 @@ impl Validator {
                 continue;
             }
             self.cost_run += call.cost;
+            // Unless transactions are waiting for this thread, one run here is cheaper than many on the executors.
+            if is_behind && let Source::Rerun(Conflict::Predicate(key, threshold)) = call.source {
+                self.doubts.raise(key, threshold);
+            }
             if let Source::Rerun(conflict) = call.source
                 && let Some(key) = conflict.stale_balance()
             {
@@ -167,7 +175,7 @@ impl Calls {
             Source::Untraced => &mut self.untraced,
             Source::Rerun(Conflict::Arguments) => &mut self.other_arguments,
             Source::Rerun(Conflict::Balance(_)) => &mut self.stale_balance,
-            Source::Rerun(Conflict::Predicate(_)) => &mut self.stale_predicate,
+            Source::Rerun(Conflict::Predicate(..)) => &mut self.stale_predicate,
             Source::Rerun(Conflict::Record) => &mut self.stale_record,
         } += 1;
     }

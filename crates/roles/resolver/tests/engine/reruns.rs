@@ -91,3 +91,19 @@ fn without_conflicts_there_is_no_predicting() {
     }
     rig.check();
 }
+
+#[test]
+fn a_rule_is_run_for_both_answers_about_a_balance_that_hovers_at_its_threshold() {
+    // Doubts are raised only by a resolver for which this many transactions wait.
+    let [idle, behind] = [usize::MAX, 0].map(|waiting| {
+        let rig = Rig::with(2, 16, |settings| settings.parallel_transactions_min = waiting);
+        let mut params = Params { issued: 5_000_000, ..Params::named("market", 30, 2) };
+        // Costlier rules would have their reads predicted instead.
+        params.shape.instructions = Some(12_000);
+        let (mut rig, workload) = set_up(rig, params);
+        rig.send(workload.traffic().take(20_000), 50);
+        rig.check();
+        rig.total("reruns_predicate_total")
+    });
+    assert!(idle > 500 && behind < idle / 2, "{behind} ran again, against {idle}");
+}
