@@ -182,7 +182,7 @@ impl Sender<'_> {
             let is_new_arrival = last_position.replace(position) != Some(position);
             let is_full = taken == TICK_TRANSACTIONS_MAX || (taken >= room && is_new_arrival);
             let Some(due) = due.filter(|&due| due <= now && !is_full) else { break due };
-            if is_new_arrival && self.trial.protocol != Protocol::Session {
+            if is_new_arrival && matches!(self.trial.protocol, Protocol::Grpc | Protocol::Http) {
                 self.submit();
             }
             let (_, transaction) = traffic.next().expect("it was just seen");
