@@ -86,18 +86,12 @@ fn extend(key: u64, part: u64) -> u64 {
 struct CounterTree([Counter; 1 << SYMBOL_BITS]);
 
 /// Everything learnt about symbols.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, smart_default::SmartDefault)]
 pub struct Predictor {
     places: FxHashMap<u64, u32>,
     lines: Vec<CounterTree>,
+    #[default(vec![[Mixer::NEW; MIXERS_PER_STEP]; FIELDS * STEPS])]
     mixers: Vec<[Mixer; MIXERS_PER_STEP]>,
-}
-
-impl Default for Predictor {
-    fn default() -> Self {
-        let mixers = vec![[Mixer::NEW; MIXERS_PER_STEP]; FIELDS * STEPS];
-        Self { places: FxHashMap::default(), lines: Vec::new(), mixers }
-    }
 }
 
 impl Predictor {

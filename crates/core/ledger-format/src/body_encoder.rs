@@ -52,7 +52,7 @@ pub(crate) struct BodyEnd {
 }
 
 /// A window on the body stream, which grows at its end and is let go at its start.
-#[derive(Debug)]
+#[derive(Debug, smart_default::SmartDefault)]
 pub struct BodyEncoder {
     encoder: Encoder,
     /// It is made from the encoder when the first frame of a segment is to be checked.
@@ -61,6 +61,7 @@ pub struct BodyEncoder {
     released: u64,
     segment: CodecSegment,
     segment_bytes: u64,
+    #[default(SEGMENT_BYTES)]
     segment_bytes_max: u64,
     /// The transactions of the frame being gathered, and their canonical size.
     gathered: Vec<Transaction>,
@@ -83,26 +84,8 @@ pub struct BodyEncoder {
 impl BodyEncoder {
     /// The stream from the start of a segment.
     pub fn new(segment: CodecSegment) -> Self {
-        Self {
-            encoder: Encoder::new(),
-            checker: None,
-            released: 0,
-            segment,
-            segment_bytes: 0,
-            segment_bytes_max: SEGMENT_BYTES,
-            gathered: Vec::new(),
-            gathered_bytes: 0,
-            taken: 0,
-            hasher: blake3::Hasher::new(),
-            done: segment.after,
-            done_offset: segment.start.offset,
-            start: segment.start,
-            end: segment.start,
-            bytes: Vec::new(),
-            body_ends: VecDeque::new(),
-            recent_frame_bytes: 0,
-            recent_canonical_bytes: 0,
-        }
+        let CodecSegment { after: done, start } = segment;
+        Self { segment, done, done_offset: start.offset, start, end: start, ..Self::default() }
     }
 
     /// Ends segments at another canonical size. All the posters of one ledger must always use the same.

@@ -50,6 +50,13 @@ pub enum Command {
     Halt(BatchNumber),
 }
 
+impl Command {
+    /// Its requests. Only a bundle has any.
+    pub fn requests(&self) -> &[Request] {
+        if let Self::Bundle(bundle) = self { &bundle.requests } else { &[] }
+    }
+}
+
 /// A gateway's numbering of its bundles. They count once each and in order, so the gateway may send them again
 /// after any doubt, as an idempotent producer does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -172,6 +179,19 @@ pub enum Request {
     SetKey(KeyChange),
     /// What a resolver puts in a block in place of a request that its key did not allow.
     Unauthorized,
+}
+
+impl Request {
+    /// Its reference and its transactions, if it submits any.
+    pub fn submission(&self) -> Option<(Option<&Reference>, &Packed<Transaction>)> {
+        let Self::Submit { reference, transactions } = self else { return None };
+        Some((reference.as_ref(), transactions))
+    }
+
+    /// The size of its transactions.
+    pub fn transaction_bytes(&self) -> usize {
+        self.submission().map_or(0, |(_, transactions)| transactions.bytes().len())
+    }
 }
 
 /// A change to the API keys, which are known by their ids.

@@ -60,7 +60,7 @@ impl Submitter {
 }
 
 /// Knows the keys that the cluster began with. The registry knows the changes since.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Authorizer {
     initial_keys: Keyring,
 }

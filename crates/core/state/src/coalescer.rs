@@ -13,18 +13,13 @@ const TABLE_BITS: u32 = 13;
 const WAITING_MAX: usize = 4096;
 
 /// Collects writes. The same writes always give the same list, whatever came before the last [`take`](Self::take).
-#[derive(Debug)]
+#[derive(Debug, smart_default::SmartDefault)]
 pub struct WriteCoalescer {
     packed: Packer<Write>,
     waiting: Vec<(AccountId, AssetId, Amount)>,
     /// By a balance's hash, where in `waiting` one with that hash was last put. It is never cleared.
+    #[default(Box::new([0; _]))]
     places: Box<[u16; 1 << TABLE_BITS]>,
-}
-
-impl Default for WriteCoalescer {
-    fn default() -> Self {
-        Self { packed: Packer::default(), waiting: Vec::new(), places: Box::new([0; _]) }
-    }
 }
 
 impl WriteCoalescer {

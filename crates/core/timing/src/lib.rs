@@ -5,14 +5,16 @@
 
 mod backoff;
 mod catch_up;
+mod log_limiter;
 mod moving_average;
 mod periodic;
 mod timeouts;
 
 pub use backoff::Backoff;
 pub use catch_up::CatchUp;
+pub use log_limiter::LogLimiter;
 pub use moving_average::MovingAverage;
-pub use periodic::{LogLimiter, Periodic};
+pub use periodic::Periodic;
 pub use timeouts::*;
 
 /// The time since a node started. It decides when to try again, and never what is true.

@@ -31,30 +31,3 @@ impl Periodic {
         self.next
     }
 }
-
-/// Bounds how often one kind of event is logged, so that nobody can fill the log by causing it.
-///
-/// ```
-/// # use {keelhaul_timing::LogLimiter, std::time::Duration};
-/// let mut bad_keys = LogLimiter::default();
-/// assert_eq!(bad_keys.admit(Duration::from_millis(0)), Some(0));
-/// assert_eq!(bad_keys.admit(Duration::from_millis(1)), None);
-/// assert_eq!(bad_keys.admit(Duration::from_secs(1)), Some(1));
-/// ```
-#[derive(Clone, Debug, smart_default::SmartDefault)]
-pub struct LogLimiter {
-    #[default(Periodic::new(Duration::from_secs(1)))]
-    timer: Periodic,
-    suppressed: u64,
-}
-
-impl LogLimiter {
-    /// Counts an event. If it may be logged, returns how many were left out since the last line.
-    pub fn admit(&mut self, now: Time) -> Option<u64> {
-        if self.timer.due(now) {
-            return Some(std::mem::take(&mut self.suppressed));
-        }
-        self.suppressed += 1;
-        None
-    }
-}

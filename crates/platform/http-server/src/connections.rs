@@ -13,11 +13,11 @@ use std::{
         Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use futures_util::task::AtomicWaker;
-use keelhaul_timing::LogLimiter;
+use keelhaul_timing::log_limited;
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -36,32 +36,25 @@ const SURGE_FACTOR: usize = 3;
 pub type Owner = u16;
 
 /// What those who connect to one port may hold.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, smart_default::SmartDefault)]
 pub struct Budgets {
     /// The most threads that serve them.
+    #[default(1)]
     pub threads: usize,
     /// Connections that have shown no key.
+    /// As many as the owners have, since a growing pool's new connections show no key until they are first used.
+    #[default(4096)]
     pub stranger_connections: usize,
     /// Those that have, of all owners together.
+    /// Twenty for each of 200 brokers.
+    #[default(4096)]
     pub owned_connections: usize,
     /// Memory for the requests and the unread answers of all strangers together.
+    #[default(64 << 20)]
     pub stranger_bytes: usize,
     /// The same for each owner. It is above a broker's quota at the API, which refuses requests and closes nothing.
+    #[default(384 << 20)]
     pub owner_bytes: usize,
-}
-
-impl Default for Budgets {
-    fn default() -> Self {
-        Self {
-            threads: 1,
-            // As many as the owners have, since a growing pool's new connections show no key until they are first used.
-            stranger_connections: 4096,
-            // Twenty for each of 200 brokers.
-            owned_connections: 4096,
-            stranger_bytes: 64 << 20,
-            owner_bytes: 384 << 20,
-        }
-    }
 }
 
 /// One client's connection. A request to a [`Router`](axum::Router) carries its own as an extension.
@@ -146,19 +139,16 @@ pub(crate) struct Connections {
 /// By number, and so from the oldest.
 type Table = BTreeMap<u64, Connection>;
 
+#[derive(Default)]
 struct Open {
     next_number: u64,
     strangers: Table,
     owned: Table,
-    started: Instant,
-    eviction_log: LogLimiter,
 }
 
 impl Connections {
     pub fn new(budgets: Budgets) -> Arc<Self> {
-        let (strangers, owned, eviction_log) = Default::default();
-        let open = Open { next_number: 0, strangers, owned, started: Instant::now(), eviction_log };
-        Arc::new(Self { budgets, growth_bytes: 0.into(), is_stopping: false.into(), open: open.into() })
+        Arc::new(Self { budgets, growth_bytes: 0.into(), is_stopping: false.into(), open: Mutex::default() })
     }
 
     /// Takes in a newcomer, which `task` will serve.
@@ -282,10 +272,7 @@ impl Open {
         let Some(Connection(record)) = self.remove(number) else { return };
         record.task.cancel();
         record.waker.wake();
-        if let Some(suppressed) = self.eviction_log.admit(self.started.elapsed()) {
-            let (address, broker) = (record.address, record.owner.get());
-            tracing::warn!(%address, broker, suppressed, cause, "closed an HTTP connection");
-        }
+        log_limited!(warn, address = %record.address, broker = record.owner.get(), cause, "closed an HTTP connection");
     }
 }
 

@@ -18,7 +18,7 @@ const STABLE_TIMEOUTS: u32 = 2;
 /// What a change of leader takes: the pre-vote, the vote, the gateways' resends and the first commit.
 const FAILOVER_ROUND_TRIPS: u32 = 4;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Timers {
     pub heartbeat: Duration,
     election: Duration,
@@ -38,12 +38,7 @@ impl Timers {
             heartbeat: settings.heartbeat(),
             election: settings.election(),
             patience: Duration::from_millis(settings.patience_ms),
-            round_trip: Duration::ZERO,
-            clock: Time::ZERO,
-            now: Duration::ZERO,
-            term: 0,
-            recent_elections: 0,
-            stable_since: Duration::ZERO,
+            ..Self::default()
         }
     }
 

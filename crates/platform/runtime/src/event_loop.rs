@@ -11,7 +11,7 @@ use std::{
 
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
-    timing::{LogLimiter, REPORT_PERIOD},
+    timing::{REPORT_PERIOD, log_limited},
 };
 use tokio::{task::yield_now, time::sleep};
 
@@ -50,7 +50,6 @@ pub struct Runtime<N> {
     messages_received: u64,
     certificate_expires: Option<SystemTime>,
     messages_denied: u64,
-    denial_log: LogLimiter,
 }
 
 /// What the node sees as its [`Io`].
@@ -117,7 +116,6 @@ impl<N: Node> Runtime<N> {
             messages_received: 0,
             certificate_expires,
             messages_denied: 0,
-            denial_log: LogLimiter::default(),
         };
         Ok((runtime, handle))
     }
@@ -202,10 +200,7 @@ impl<N: Node> Runtime<N> {
     /// No honest node sends what its role may not, so this is a sign of a stolen certificate.
     fn deny(&mut self, from: NodeId, message: &Message) {
         self.messages_denied += 1;
-        if let Some(suppressed) = self.denial_log.admit(self.io.now()) {
-            let kind = message.kind();
-            tracing::error!(%from, kind, suppressed, "dropped a message that the sender's role may not send");
-        }
+        log_limited!(error, %from, kind = message.kind(), "dropped a message that the sender's role may not send");
     }
 
     fn run_tasks(&mut self, node: &mut N) -> usize {

@@ -13,18 +13,13 @@ use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Why a read gave nothing.
-#[derive(Debug)]
+#[derive(Debug, derive_more::From)]
 pub(crate) enum ReadError {
     /// A record is missing or fails its checksum. A refill puts that right.
     Damaged(ArchiveFile),
     /// The disk itself failed.
+    #[from]
     Fatal(io::Error),
-}
-
-impl From<io::Error> for ReadError {
-    fn from(error: io::Error) -> Self {
-        Self::Fatal(error)
-    }
 }
 
 impl From<ReadError> for io::Error {

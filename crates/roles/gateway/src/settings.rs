@@ -5,37 +5,29 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 /// What an operator may tune.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, smart_default::SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// New transactions are refused while more than this waits to be published. The default holds 400,000,000
     /// ordinary transactions, which is more than the ledger's day, with room for the busiest broker's share.
+    #[default(10 << 30)]
     pub backlog_budget_bytes: u64,
     /// A gateway lets into the log what the cluster can execute in this time and twice its usual wait. Two and a half
     /// times as much again is overload, and so much in one request is too large. A very high value, such as an hour,
     /// switches admission off.
+    #[default(80)]
     pub window_ms: u64,
     /// The rules that the venue has vetted. Calls to any other are admitted by the longest that they can take. Without
     /// this list, every rule that the venue installs counts as vetted.
     pub vetted_rules: Option<BTreeSet<u32>>,
     /// A broker may add this many balances and authorities to the state through each gateway, besides one for every two
     /// of its transactions. Half of them are forgotten each hour.
+    #[default(1_000_000)]
     pub broker_new_entries_max: u64,
     /// A busy gateway proposes one bundle in this time.
+    #[default(500)]
     pub bundle_period_us: u64,
     /// A request that waits longer than this counts as slow, in the metrics and the log.
+    #[default(20)]
     pub slow_request_ms: u64,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            backlog_budget_bytes: 10 << 30,
-            window_ms: 80,
-            vetted_rules: None,
-            broker_new_entries_max: 1_000_000,
-            bundle_period_us: 500,
-            slow_request_ms: 20,
-        }
-    }
 }

@@ -97,7 +97,7 @@ impl Historian {
             writer: Writer::new(files.clone(), rank, slot, sizes),
             merger: Merger::new(files.clone(), slot, sizes),
             checker: Checker::new(files.clone()),
-            readers: Readers::new(),
+            readers: Readers::default(),
             held: Seq(1)..Seq(u64::MAX),
             confirmed: None,
             tail: Tail::default(),
@@ -203,7 +203,7 @@ impl Historian {
         now: Time,
     ) -> io::Result<Time> {
         // A read may have failed because its run was merged away.
-        if self.merger.poll(now) | self.readers.poll(now) {
+        if self.merger.poll(now) | self.readers.poll() {
             self.writer.refresh_soon();
         }
         if self.writer.catalog().is_some_and(|catalog| self.checker.poll(catalog, &self.held, now)) {

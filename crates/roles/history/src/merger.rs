@@ -3,9 +3,8 @@
 use std::{collections::BTreeMap, io, time::Duration};
 
 use keelhaul_disk::{Task, pause};
-use keelhaul_protocol::{Time, timing::LogLimiter};
+use keelhaul_protocol::{Time, timing::log_limited};
 use keelhaul_store::Store;
-use tracing::warn;
 
 use crate::{
     Sizes,
@@ -36,7 +35,6 @@ pub(crate) struct Merger {
     sweep_delay: Duration,
     /// The merged runs whose inputs have been swept, or will be.
     swept: Vec<Span>,
-    failures: LogLimiter,
     pub merge_count: u64,
 }
 
@@ -51,7 +49,6 @@ impl Merger {
             // Simulations last seconds, and have no reader that takes any time.
             sweep_delay: if is_simulated { slot } else { slot.max(SWEEP_DELAY_MIN) },
             swept: Vec::new(),
-            failures: LogLimiter::default(),
             merge_count: 0,
         }
     }
@@ -69,10 +66,8 @@ impl Merger {
         if self.merge_count > merged_before || failure.is_some() {
             self.swept.clear();
         }
-        if let Some(error) = failure
-            && let Some(suppressed) = self.failures.admit(now)
-        {
-            warn!(%error, suppressed, "cannot merge or tidy the store's index; trying again");
+        if let Some(error) = failure {
+            log_limited!(warn, %error, "cannot merge or tidy the store's index; trying again");
         }
         self.merge_count > merged_before
     }

@@ -11,10 +11,9 @@ use keelhaul_protocol::{
     NodeId, Time,
     archive::{Lookup, LookupResult},
     log::Reference,
-    timing::{GATEWAY_CALL_TIMEOUT, LogLimiter},
+    timing::{GATEWAY_CALL_TIMEOUT, log_limited},
 };
 use keelhaul_store::Store;
-use tracing::warn;
 
 use crate::{snapshot::Snapshot, statement::statement};
 
@@ -32,12 +31,13 @@ pub type Asker = (NodeId, u64);
 
 type Reader = Worker<io::Result<Vec<LookupResult>>>;
 
+#[derive(smart_default::SmartDefault)]
 pub(crate) struct Readers {
     /// Each with those whose questions it is working on.
+    #[default(std::array::from_fn(|_| (Worker::new("history-reader"), Vec::new())))]
     workers: [(Reader, Vec<Asker>); WORKERS],
     waiting: VecDeque<(Asker, Lookup, Time)>,
     pub answers: Vec<(Asker, LookupResult)>,
-    failures: LogLimiter,
     pub answer_count: u64,
 }
 
@@ -81,16 +81,6 @@ fn answer(snapshot: &Snapshot, lookups: &[Lookup]) -> io::Result<Vec<LookupResul
 }
 
 impl Readers {
-    pub fn new() -> Self {
-        Self {
-            workers: std::array::from_fn(|_| (Worker::new("history-reader"), Vec::new())),
-            waiting: VecDeque::new(),
-            answers: Vec::new(),
-            failures: LogLimiter::default(),
-            answer_count: 0,
-        }
-    }
-
     pub fn is_busy(&self) -> bool {
         self.workers.iter().any(|(worker, _)| worker.is_busy())
     }
@@ -105,7 +95,7 @@ impl Readers {
     }
 
     /// Collects finished answers, and says whether a read failed. Its asker gets no answer, and asks another node.
-    pub fn poll(&mut self, now: Time) -> bool {
+    pub fn poll(&mut self) -> bool {
         let mut has_failed = false;
         for (worker, current) in &mut self.workers {
             let Some(result) = worker.poll() else { continue };
@@ -117,9 +107,7 @@ impl Readers {
                 }
                 Err(error) => {
                     has_failed = true;
-                    if let Some(suppressed) = self.failures.admit(now) {
-                        warn!(%error, suppressed, "cannot read history from the store");
-                    }
+                    log_limited!(warn, %error, "cannot read history from the store");
                 }
             }
         }

@@ -1,29 +1,22 @@
 //! The sizes of files, and of what is held in memory.
 
 /// The historian's sizes. Nodes that share a store must agree on them, so only simulations change them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, smart_default::SmartDefault)]
 pub struct Sizes {
     /// A file ends after this many transactions, or [`Self::LEGS_PER_TRANSACTION`] times as many legs.
+    #[default(1 << 18)]
     pub(crate) file_transactions: u64,
     /// No more is taken in while this much waits to be stored.
+    #[default(48 << 20)]
     pub(crate) tail_bytes: usize,
     /// How many runs are merged into one.
+    #[default(16)]
     pub(crate) fanout: usize,
     /// How the index's tables are cut into row groups and files.
+    #[default(8192)]
     pub(crate) group_rows: usize,
+    #[default(128)]
     pub(crate) part_groups: usize,
-}
-
-impl Default for Sizes {
-    fn default() -> Self {
-        Self {
-            file_transactions: 1 << 18,
-            tail_bytes: 48 << 20,
-            fanout: 16,
-            group_rows: 8192,
-            part_groups: 128,
-        }
-    }
 }
 
 impl Sizes {

@@ -9,8 +9,8 @@ use std::{
 use keelhaul_protocol::{
     Io, NodeId, Role, Time,
     archive::{ArchiveMessage, Block},
-    log::{Command, LogIndex, Request},
-    timing::LogLimiter,
+    log::{LogIndex, Request},
+    timing::log_limited,
 };
 
 /// With this much that is not durable on any archive, the resolver stops executing, and gateways soon begin to refuse.
@@ -36,6 +36,7 @@ struct Reader {
     not_before: Time,
 }
 
+#[derive(Default)]
 pub(crate) struct BlockBuffer {
     /// The blocks after this one are here.
     after: LogIndex,
@@ -44,18 +45,11 @@ pub(crate) struct BlockBuffer {
     blocks: VecDeque<(Arc<Block>, usize)>,
     pushed_bytes: usize,
     readers: BTreeMap<NodeId, Reader>,
-    log: LogLimiter,
 }
 
 impl BlockBuffer {
     pub fn new(after: LogIndex) -> Self {
-        Self {
-            after,
-            blocks: VecDeque::new(),
-            pushed_bytes: 0,
-            readers: BTreeMap::new(),
-            log: LogLimiter::default(),
-        }
+        Self { after, ..Self::default() }
     }
 
     pub fn after(&self) -> LogIndex {
@@ -75,22 +69,16 @@ impl BlockBuffer {
         self.bytes() > FULL_BYTES
     }
 
-    pub fn push(&mut self, block: Block, now: Time) {
-        let requests = if let Command::Bundle(bundle) = &block.command { &bundle.requests[..] } else { &[] };
-        let size = |request: &Request| match request {
-            Request::Submit { transactions, .. } => REQUEST_OVERHEAD_BYTES + transactions.bytes().len(),
-            Request::SetKey(..) | Request::Unauthorized => REQUEST_OVERHEAD_BYTES,
-        };
+    pub fn push(&mut self, block: Block) {
+        let size = |request: &Request| REQUEST_OVERHEAD_BYTES + request.transaction_bytes();
         let results = block.outcomes.bytes().len() + block.writes.bytes().len();
-        let bytes = BLOCK_OVERHEAD_BYTES + results + requests.iter().map(size).sum::<usize>();
+        let bytes = BLOCK_OVERHEAD_BYTES + results + block.command.requests().iter().map(size).sum::<usize>();
         self.blocks.push_back((Arc::new(block), self.pushed_bytes));
         self.pushed_bytes += bytes;
-        if self.is_full()
-            && let Some(suppressed) = self.log.admit(now)
-        {
-            tracing::warn!(
+        if self.is_full() {
+            log_limited!(
+                warn,
                 bytes = self.bytes(),
-                suppressed,
                 "no archive has the latest blocks safe: executing no more"
             );
         }
@@ -203,7 +191,7 @@ mod tests {
     fn blocks_that_the_other_resolver_makes_again_do_not_fill_it() {
         for are_made_again in [false, true] {
             let mut buffer = BlockBuffer::new(LogIndex(9));
-            (10..20).for_each(|index| buffer.push(block(index, FULL_BYTES / 8), Time::ZERO));
+            (10..20).for_each(|index| buffer.push(block(index, FULL_BYTES / 8)));
             buffer.trim([LogIndex(0)].into_iter(), are_made_again, 0);
             assert_eq!(buffer.is_full(), !are_made_again);
         }
@@ -212,7 +200,7 @@ mod tests {
     #[test]
     fn an_archive_that_is_behind_has_several_full_replies_on_their_way() {
         let (mut buffer, mut io) = (BlockBuffer::new(LogIndex(0)), Replies::default());
-        (1..=11).for_each(|index| buffer.push(block(index, REPLY_BYTES_MAX / 2), Time::ZERO));
+        (1..=11).for_each(|index| buffer.push(block(index, REPLY_BYTES_MAX / 2)));
         let mut ask = |role, after| {
             buffer.want(NodeId { role, index: 0 }, LogIndex(after));
             io.1 += REPLY_GAP;

@@ -9,13 +9,12 @@ use std::collections::VecDeque;
 use keelhaul_clearing::Transaction;
 use keelhaul_engine::{Job, STEP_MAX};
 use keelhaul_protocol::{
-    Time,
     api::REQUEST_TRANSACTIONS_MAX,
     chain::{Fork, Link},
     keys::Keyring,
     log::{Command, LogEntry, LogIndex, Request},
     results::Disposition,
-    timing::LogLimiter,
+    timing::log_limited,
 };
 use keelhaul_sequencing::{Admitted, Authorizer, Registry, Submitter};
 
@@ -28,13 +27,15 @@ const JOB_WEIGHT: usize = 1024;
 /// Admitting a request takes about as long as the serial pass does over so many transactions.
 const REQUEST_WEIGHT: usize = 8;
 
+#[derive(Default)]
 pub(crate) struct Intake {
     received: VecDeque<Waiting>,
     /// Entries that are ready to be admitted. They come before the received ones.
     examined: Vec<Waiting>,
     /// The total weight of both lists.
     weight: usize,
-    key_check: KeyCheck,
+    authorizer: Authorizer,
+    pub requests_unauthorized: u64,
     /// Where the log turned out not to continue this resolver's history. Nothing beyond that is admitted.
     pub fork: Option<Fork>,
 }
@@ -59,23 +60,15 @@ pub(crate) struct Taken {
     pub transactions: Vec<Vec<Transaction>>,
 }
 
-struct KeyCheck {
-    authorizer: Authorizer,
-    requests_unauthorized: u64,
-    log: LogLimiter,
-}
-
 impl Intake {
     pub fn new(initial_keys: Keyring) -> Self {
-        let authorizer = Authorizer::new(initial_keys);
-        let key_check = KeyCheck { authorizer, requests_unauthorized: 0, log: LogLimiter::default() };
-        Self { received: VecDeque::new(), examined: Vec::new(), weight: 0, key_check, fork: None }
+        Self { authorizer: Authorizer::new(initial_keys), ..Self::default() }
     }
 
     /// Takes entries that follow [`Self::last`].
     pub fn push(&mut self, entries: Vec<(LogIndex, LogEntry)>) {
         for (index, LogEntry { link, command }) in entries {
-            let (weight, count) = (weight(&command), requests(&command).len());
+            let (weight, count) = (weight(&command), command.requests().len());
             let (submitters, decoded) = (vec![Submitter::Nobody; count], vec![Vec::new(); count]);
             self.weight += weight;
             self.received.push_back(Waiting { index, link, command, weight, submitters, decoded });
@@ -98,26 +91,18 @@ impl Intake {
         self.weight = 0;
     }
 
-    pub fn requests_unauthorized(&self) -> u64 {
-        self.key_check.requests_unauthorized
-    }
-
     /// One round of jobs, all of which must be done. They admit what the last round examined, and examine some more.
-    pub fn jobs<'a>(
-        &'a mut self,
-        registry: &'a mut Registry,
-        taken: &'a mut Taken,
-        now: Time,
-    ) -> Vec<Job<'a>> {
+    pub fn jobs<'a>(&'a mut self, registry: &'a mut Registry, taken: &'a mut Taken) -> Vec<Job<'a>> {
         let mut jobs = Vec::new();
-        let (examined, key_check) = (std::mem::take(&mut self.examined), &mut self.key_check);
+        let examined = std::mem::take(&mut self.examined);
+        let (authorizer, unauthorized) = (&self.authorizer, &mut self.requests_unauthorized);
         let (fork, weight) = (&mut self.fork, examined.iter().map(|entry| entry.weight).sum());
         self.weight -= weight;
         let admit = move || {
-            for Waiting { index, link, command, submitters, decoded, .. } in examined {
+            for Waiting { index, link, mut command, submitters, decoded, .. } in examined {
                 // A block may have brought the entry meanwhile.
                 if index == registry.position().index.next() {
-                    let command = key_check.authorize(command, &submitters, registry, now);
+                    *unauthorized += authorize(authorizer, &mut command, &submitters, registry);
                     let link = link.unwrap_or(Link::unchanged(registry.position().hash));
                     match NumberedEntry::admit(registry, index, link, command) {
                         Ok(entry) => taken.push(entry, decoded),
@@ -138,7 +123,7 @@ impl Intake {
             let (count, weight) = (submitters.len(), *weight);
             let length = (count * JOB_WEIGHT / weight).max(1);
             let found = submitters.chunks_mut(length).zip(decoded.chunks_mut(length));
-            for (requests, (submitters, decoded)) in requests(command).chunks(length).zip(found) {
+            for (requests, (submitters, decoded)) in command.requests().chunks(length).zip(found) {
                 jobs.push(Job::new(weight * requests.len() / count, move || {
                     for ((request, submitter), decoded) in requests.iter().zip(submitters).zip(decoded) {
                         decoded.reserve_exact(length_of(request));
@@ -162,39 +147,23 @@ impl Taken {
     }
 }
 
-impl KeyCheck {
-    /// Replaces every request that its key did not allow.
-    fn authorize(
-        &mut self,
-        command: Command,
-        submitters: &[Submitter],
-        registry: &Registry,
-        now: Time,
-    ) -> Command {
-        let Command::Bundle(mut bundle) = command else { return command };
-        let replaced = self.authorizer.authorize(&mut bundle, submitters, registry);
-        self.requests_unauthorized += replaced as u64;
-        if replaced > 0
-            && let Some(suppressed) = self.log.admit(now)
-        {
-            tracing::warn!(
-                gateway = %bundle.channel.gateway,
-                replaced,
-                suppressed,
-                "left out requests that their keys did not allow: a key has just ended, or the gateway lies"
-            );
-        }
-        Command::Bundle(bundle)
+/// Replaces every request that its key did not allow, and says how many those were.
+fn authorize(
+    authorizer: &Authorizer,
+    command: &mut Command,
+    submitters: &[Submitter],
+    registry: &Registry,
+) -> u64 {
+    let Command::Bundle(bundle) = command else { return 0 };
+    let (replaced, gateway) = (authorizer.authorize(bundle, submitters, registry), bundle.channel.gateway);
+    if replaced > 0 {
+        log_limited!(warn, %gateway, replaced, "left out requests that their keys did not allow: a key has just ended, or the gateway lies");
     }
-}
-
-/// The requests that have yet to be checked against their keys.
-fn requests(command: &Command) -> &[Request] {
-    if let Command::Bundle(bundle) = command { &bundle.requests } else { &[] }
+    replaced as u64
 }
 
 fn weight(command: &Command) -> usize {
-    1 + requests(command).iter().map(|request| REQUEST_WEIGHT + length_of(request)).sum::<usize>()
+    1 + command.requests().iter().map(|request| REQUEST_WEIGHT + length_of(request)).sum::<usize>()
 }
 
 /// The most transactions that a request can turn out to have.

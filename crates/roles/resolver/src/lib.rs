@@ -115,7 +115,7 @@ impl Resolver {
             readiness: Readiness::Loading(Box::new(StateLoader::new(archives, Time::ZERO))),
             catch_up: CatchUp::default(),
             archive_watch: ArchiveWatch::new(id, topology),
-            timers: Timers::new(),
+            timers: Timers::default(),
             subscription: Subscription::new(id, topology),
             block_fetcher: BlockFetcher::default(),
             intake: Intake::new(initial_keys),
@@ -340,7 +340,7 @@ impl Node for Resolver {
             .counter(
                 "requests_unauthorized_total",
                 "Requests in the log that their keys did not allow.",
-                self.intake.requests_unauthorized(),
+                self.intake.requests_unauthorized,
             )
             .gauge("sequenced_seq", "The last transaction seen committed.", self.pipeline.sequenced().0)
             .gauge("executed_seq", "The last transaction that has its result.", self.pipeline.executed().0)

@@ -11,7 +11,6 @@ use std::{collections::VecDeque, sync::Arc};
 use keelhaul_clearing::{Date, Seq, Transaction, View};
 use keelhaul_engine::{Engine, Executed, Job};
 use keelhaul_protocol::{
-    Time,
     archive::Block,
     chain::Fork,
     history::Particulars,
@@ -93,12 +92,12 @@ impl Pipeline {
     }
 
     /// Takes in what the intake holds, unless that is enough for the workers to do beside the next steps.
-    pub fn take_in(&mut self, intake: &mut Intake, engine: &Engine, now: Time) {
+    pub fn take_in(&mut self, intake: &mut Intake, engine: &Engine) {
         // One round examines entries, and the next admits them.
         for _ in 0..2 {
             if intake.weight() > 0 && !engine.workers.pay_for(intake.weight()) {
                 let mut taken = Taken::default();
-                intake.jobs(&mut self.registry, &mut taken, now).into_iter().for_each(Job::run);
+                intake.jobs(&mut self.registry, &mut taken).into_iter().for_each(Job::run);
                 self.append(taken);
             }
         }
@@ -133,7 +132,7 @@ impl Pipeline {
 
     /// Executes transactions for a few milliseconds at most, and none after `through`. The workers meanwhile pack
     /// earlier entries and take in later ones. False if there was nothing to do.
-    pub fn step(&mut self, through: Seq, intake: &mut Intake, validator: &mut Validator, now: Time) -> bool {
+    pub fn step(&mut self, through: Seq, intake: &mut Intake, validator: &mut Validator) -> bool {
         let run_lengths = self.complete_lengths();
         // Once the front entry is packed, the blocks that are at hand can take over from executing.
         let has_block = self.entries.front().is_some_and(|entry| entry.fetched.is_some());
@@ -145,7 +144,7 @@ impl Pipeline {
             return false;
         }
         let (mut taken, discarded) = (Taken::default(), std::mem::take(&mut self.discarded));
-        let mut jobs = intake.jobs(&mut self.registry, &mut taken, now);
+        let mut jobs = intake.jobs(&mut self.registry, &mut taken);
         jobs.push(Job::new(0, || drop(discarded)));
         let first = Seq(self.executed.0 + 1);
         let (count, packed) = validator.execute(&mut self.state, first, transactions, &run_lengths, jobs);

@@ -45,13 +45,9 @@ impl RecentRequests {
         outcomes: &Packed<Outcome>,
         reasons: &[(Seq, Reason)],
     ) -> Vec<Original> {
-        let submissions =
-            requests.iter().zip(dispositions).filter_map(|(request, &disposition)| match request {
-                Request::Submit { reference, transactions } => {
-                    Some((reference.as_ref(), transactions, disposition))
-                }
-                _ => None,
-            });
+        let submissions = requests.iter().zip(dispositions).filter_map(|(request, &disposition)| {
+            request.submission().map(|(reference, transactions)| (reference, transactions, disposition))
+        });
         // Two copies of a request may be in one bundle.
         self.keep(submissions.clone(), outcomes, reasons);
         submissions

@@ -26,29 +26,37 @@ pub enum Reads {
 }
 
 /// How work is divided. Costs are in a rule's instructions, of which a core runs some 4,000 a microsecond.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, smart_default::SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// A rule that is expected to cost less is run in place, as that is cheaper than sending it away.
+    #[default(2_000)]
     pub speculation_cost_min: u64,
     /// The size of a chunk while the executors are idle.
+    #[default(5_000_000)]
     pub chunk_cost_min: u64,
     /// Its size when they are all busy.
+    #[default(90_000_000)]
     pub chunk_cost_max: u64,
     /// Whether an entry's chunks go out while it is still being replicated.
+    #[default(true)]
     pub early_dispatch: bool,
     /// Whether each chunk runs on two executors, and a verdict is believed only if both give it.
     pub cross_check: bool,
     /// How many cores it uses. By default it is all that the machine has, up to 8.
     pub cores: Option<NonZero<usize>>,
     /// Fewer transactions than this are decoded and packed on one core, as that takes less time than waking the others.
+    #[default(4096)]
     pub parallel_transactions_min: usize,
     /// Who reads for a chunk.
+    #[default(Reads::Inlined)]
     pub reads: Reads,
     /// What is done about conflicts.
+    #[default(Reruns::Parallel)]
     pub reruns: Reruns,
     /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind. As much again
     /// holds the latest results, for repeats: the default is about five seconds of the close.
+    #[default(32 << 20)]
     pub block_buffer_bytes: usize,
 }
 
@@ -59,22 +67,5 @@ impl Settings {
         const CORES_MAX: NonZero<usize> = NonZero::new(8).unwrap();
         let available = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
         Workers::threads(self.cores.unwrap_or(available.min(CORES_MAX)))
-    }
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            speculation_cost_min: 2_000,
-            chunk_cost_min: 5_000_000,
-            chunk_cost_max: 90_000_000,
-            early_dispatch: true,
-            cross_check: false,
-            reads: Reads::Inlined,
-            cores: None,
-            parallel_transactions_min: 4096,
-            reruns: Reruns::Parallel,
-            block_buffer_bytes: 32 << 20,
-        }
     }
 }

@@ -60,6 +60,7 @@ struct Tentative {
     entries: VecDeque<(LogIndex, LogEntry)>,
 }
 
+#[derive(Default)]
 pub(crate) struct Subscription {
     /// Those in this resolver's site first.
     sequencers: Vec<NodeId>,
@@ -80,17 +81,7 @@ pub(crate) struct Subscription {
 
 impl Subscription {
     pub fn new(resolver: NodeId, topology: &Topology) -> Self {
-        Self {
-            sequencers: topology.nearest_first(Role::Sequencer, resolver),
-            committed: BTreeMap::new(),
-            term: None,
-            head: None,
-            leader: None,
-            backup: None,
-            up_to_date_at: Time::ZERO,
-            tentative: Tentative::default(),
-            hedges: 0,
-        }
+        Self { sequencers: topology.nearest_first(Role::Sequencer, resolver), ..Self::default() }
     }
 
     /// The end of the log, if a sequencer has named it lately.

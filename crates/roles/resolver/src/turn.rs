@@ -28,18 +28,12 @@ pub(crate) enum Readiness {
     Current,
 }
 
+#[derive(smart_default::SmartDefault)]
 pub(crate) struct Timers {
+    #[default(Periodic::new(timing::RESOLVER_HEARTBEAT_PERIOD))]
     heartbeat: Periodic,
+    #[default(Periodic::new(timing::RESOLVER_PROGRESS_PERIOD))]
     progress: Periodic,
-}
-
-impl Timers {
-    pub fn new() -> Self {
-        Self {
-            heartbeat: Periodic::new(timing::RESOLVER_HEARTBEAT_PERIOD),
-            progress: Periodic::new(timing::RESOLVER_PROGRESS_PERIOD),
-        }
-    }
 }
 
 impl Resolver {
@@ -49,7 +43,7 @@ impl Resolver {
         let ready =
             self.dispatcher.release(&self.pipeline, &mut self.validator).min(self.pipeline.sequenced());
         self.validator.engine.workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
-        self.pipeline.take_in(&mut self.intake, &self.validator.engine, now);
+        self.pipeline.take_in(&mut self.intake, &self.validator.engine);
         self.entry_timer.begin_turn(self.pipeline.finished(), self.received(), now);
         self.block_fetcher.poll(&self.pipeline, io);
         self.subscription.poll(self.received(), self.wants_entries(now), io);
@@ -101,7 +95,7 @@ impl Resolver {
                 && (!is_late || self.pipeline.has_packed())
                 && let Some((block, result)) = self.pipeline.finish(&mut self.validator, executors)
             {
-                self.block_buffer.push(block, io.now());
+                self.block_buffer.push(block);
                 if let Some(mut result) = result {
                     result.timing = self.entry_timer.timing(result.index, io.now());
                     self.gateway_service.push_result(result, self.is_current());
@@ -115,7 +109,7 @@ impl Resolver {
                     Seq(0)
                 };
                 let began = io.now();
-                if !self.pipeline.step(through, &mut self.intake, &mut self.validator, began) {
+                if !self.pipeline.step(through, &mut self.intake, &mut self.validator) {
                     break;
                 }
                 self.validator.usage.end_step(io.now() - began);

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Timestamp, Topology,
     log::{ClockReading, LogMessage},
-    timing::{LogLimiter, Periodic},
+    timing::{Periodic, log_limited},
 };
 
 /// How often a sequencer tells the others what its clock shows.
@@ -57,24 +57,19 @@ impl SteadyClock {
     }
 }
 
+#[derive(smart_default::SmartDefault)]
 pub struct Clocks {
     own: SteadyClock,
     peers: Vec<NodeId>,
     /// What each peer last said, and when.
     readings: BTreeMap<NodeId, (ClockReading, Time)>,
+    #[default(Periodic::new(PERIOD))]
     timer: Periodic,
-    log: LogLimiter,
 }
 
 impl Clocks {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
-        Self {
-            own: SteadyClock::default(),
-            peers: topology.of(Role::Sequencer).filter(|&peer| peer != id).collect(),
-            readings: BTreeMap::new(),
-            timer: Periodic::new(PERIOD),
-            log: LogLimiter::default(),
-        }
+        Self { peers: topology.of(Role::Sequencer).filter(|&peer| peer != id).collect(), ..Self::default() }
     }
 
     /// Tells the peers the time if that is due. A new leader may have just started, and must not be kept waiting.
@@ -117,10 +112,8 @@ impl Clocks {
         let latest = Timestamp(ranked.get(enough)?.0.saturating_add(TOLERANCE_MS));
         let earliest = ranked.get(enough + 1).copied().unwrap_or_default();
         let stamp = own.clamp(earliest, latest);
-        if own.0.abs_diff(stamp.0) > TOLERANCE_MS
-            && let Some(suppressed) = self.log.admit(now)
-        {
-            tracing::warn!(%own, %stamp, suppressed, "this clock differs from the other sequencers': using theirs");
+        if own.0.abs_diff(stamp.0) > TOLERANCE_MS {
+            log_limited!(warn, %own, %stamp, "this clock differs from the other sequencers': using theirs");
         }
         Some(stamp)
     }

@@ -69,6 +69,7 @@ impl Inbox {
             // The one that all others wait for always has room.
             let is_first = queue.bundles.keys().next().is_none_or(|&first| bundle.number < first);
             if (is_first || queue.bytes < GATEWAY_BYTES_MAX) && !queue.bundles.contains_key(&bundle.number) {
+                let weight = |request: &Request| size_of::<Request>() + request.transaction_bytes();
                 let bytes = size_of::<Waiting>() + bundle.requests.iter().map(weight).sum::<usize>();
                 queue.bytes += bytes;
                 queue.bundles.insert(bundle.number, Waiting { bundle, was_relayed, arrived_at: now, bytes });
@@ -100,9 +101,4 @@ impl Inbox {
             assert!(queue.bundles.values().all(|waiting| waiting.bundle.channel == queue.channel));
         }
     }
-}
-
-fn weight(request: &Request) -> usize {
-    let Request::Submit { transactions, .. } = request else { return size_of::<Request>() };
-    size_of::<Request>() + transactions.bytes().len()
 }

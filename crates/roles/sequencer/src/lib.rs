@@ -20,7 +20,7 @@ use keelhaul_protocol::{
     chain::ChainKey,
     keys::HaltKeys,
     log::{Command, LogIndex, LogMessage, Proposal, SequencerStatus},
-    timing::LogLimiter,
+    timing::log_limited,
     timing::{CatchUp, Periodic, SEQUENCER_STATUS_PERIOD},
 };
 pub use keelhaul_replicated_log::Settings;
@@ -45,7 +45,6 @@ pub struct Sequencer {
     replica: Replica,
     chain_key: ChainKey,
     halt_keys: HaltKeys,
-    forged_halts: LogLimiter,
     /// Present while this node leads.
     leadership: Option<Leadership>,
     inbox: Inbox,
@@ -84,7 +83,6 @@ impl Sequencer {
             replica,
             chain_key: ChainKey::of(venue),
             halt_keys: halt_keys.into(),
-            forged_halts: LogLimiter::default(),
             leadership: None,
             inbox: Inbox::default(),
             clocks: Clocks::new(id, topology),
@@ -116,9 +114,7 @@ impl Sequencer {
                 self.on_proposal(from, proposal, io);
             }
             LogMessage::ProposeHalt(order) if !self.halt_keys.has_signed(&order) => {
-                if let Some(suppressed) = self.forged_halts.admit(io.now()) {
-                    tracing::error!(%from, suppressed, "ignored an order to halt that the referee did not sign");
-                }
+                log_limited!(error, %from, "ignored an order to halt that the referee did not sign");
             }
             LogMessage::ProposeHalt(order) => match self.relay_target(from) {
                 Some(leader) => io.send(leader, message.into()),

@@ -1,13 +1,10 @@
 //! What every handler works with: the way to the gateway, the keys, and the brokers' quotas.
 
-use std::{
-    sync::{Arc, Mutex},
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
-use keelhaul_http_server::{Stopping, lock, waiting_since};
+use keelhaul_http_server::{Stopping, waiting_since};
 use keelhaul_protocol::{
     Timestamp,
     api::{Code, Failure},
@@ -15,13 +12,12 @@ use keelhaul_protocol::{
     keys::{KeyGrant, KeyProof, Keyring},
     log::{STREAM_NAME_BYTES_MAX, StreamId},
     results::{Read, ReadResult},
-    timing::LogLimiter,
+    timing::log_limited,
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc::UnboundedSender, oneshot},
     time::timeout,
 };
-use tracing::warn;
 
 use crate::{
     broker_quota::{BrokerQuota, BrokerQuotas, Permit, Work},
@@ -46,25 +42,15 @@ struct Shared {
     keys: KeyWatch,
     stopping: Stopping,
     quotas: BrokerQuotas,
-    bad_keys: Mutex<LogLimiter>,
-    started: Instant,
+
     directory: Directory,
     live_log: LiveLog,
 }
 
 impl Service {
     pub fn new(gateway: UnboundedSender<QueuedCall>, keys: KeyWatch, stopping: Stopping) -> Self {
-        let (quotas, bad_keys, directory, live_log) = Default::default();
-        let shared = Shared {
-            gateway,
-            keys,
-            stopping,
-            quotas,
-            bad_keys,
-            started: Instant::now(),
-            directory,
-            live_log,
-        };
+        let (quotas, directory, live_log) = Default::default();
+        let shared = Shared { gateway, keys, stopping, quotas, directory, live_log };
         Self { shared: Arc::new(shared), permit: None, reader: BrokerId::VENUE }
     }
 
@@ -104,10 +90,7 @@ impl Service {
         let keys =
             keys.as_ref().ok_or_else(|| Code::Unavailable.because("this gateway reaches no resolver"))?;
         let grant = keys.get(&key.key_id()).copied().ok_or_else(|| {
-            let mut bad_keys = lock(&self.shared.bad_keys);
-            if let Some(suppressed) = bad_keys.admit(self.shared.started.elapsed()) {
-                warn!(suppressed, "refused a request whose API key is unknown or revoked");
-            }
+            log_limited!(warn, "refused a request whose API key is unknown or revoked");
             Code::Unauthenticated.because("this key is unknown or revoked")
         })?;
         match grant.expires {

@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_protocol::{Message, NodeId, Time, timing::LogLimiter};
+use keelhaul_protocol::{Message, NodeId, Time, timing::log_limited};
 use mio::{
     Events, Interest, Registry, Token,
     event::Event,
@@ -73,8 +73,6 @@ pub struct Links {
     scratch: Box<[u8]>,
     next_timer: Time,
     renewal: Option<Renewal>,
-    /// Whoever can reach the port must not be able to fill the log.
-    refusal_log: LogLimiter,
 }
 
 impl Links {
@@ -100,7 +98,6 @@ impl Links {
             scratch: vec![0; READ_BYTES_MAX].into(),
             next_timer: Time::MAX,
             renewal: None,
-            refusal_log: LogLimiter::default(),
         })
     }
 
@@ -212,7 +209,7 @@ impl Links {
                 self.accept(now);
             } else if let Err(error) = self.read(token, arrivals) {
                 if error.kind() == ErrorKind::InvalidData {
-                    self.note_refusal(token, &error, now);
+                    self.note_refusal(token, &error);
                     // Our half of the handshake still goes out, so that the other end can log the reason too.
                     self.connections.entry(token).and_modify(|connection| _ = connection.flush());
                 }
@@ -290,12 +287,10 @@ impl Links {
         }
     }
 
-    fn note_refusal(&mut self, token: Token, reason: &io::Error, now: Time) {
+    fn note_refusal(&mut self, token: Token, reason: &io::Error) {
         self.traffic.connections_refused += 1;
-        if let Some(suppressed) = self.refusal_log.admit(now) {
-            let address = self.connections[&token].socket.peer_addr().ok().map(|address| address.to_string());
-            tracing::warn!(address, %reason, suppressed, "refused a connection");
-        }
+        let address = || self.connections[&token].socket.peer_addr().ok().map(|address| address.to_string());
+        log_limited!(warn, address = address(), %reason, "refused a connection");
     }
 
     /// Gives up on what has taken too long, and dials whoever has messages waiting.

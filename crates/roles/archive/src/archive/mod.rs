@@ -14,7 +14,7 @@ use keelhaul_protocol::{
     results::ResultMessage,
     settlement::SettlementProgress,
     timing::{
-        ARCHIVE_HEARTBEAT_PERIOD, ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS, CatchUp, LogLimiter, Periodic,
+        ARCHIVE_HEARTBEAT_PERIOD, ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS, CatchUp, Periodic, log_limited,
     },
 };
 
@@ -45,7 +45,6 @@ pub struct Archive {
     peers: Peers,
     block_fetcher: BlockFetcher,
     root_collector: RootCollector,
-    contradiction_log: LogLimiter,
     server: Server,
     delta_cache: DeltaCache,
     compactor: Compactor,
@@ -94,7 +93,6 @@ impl Archive {
             peers: Peers::default(),
             block_fetcher: BlockFetcher::new(id, topology),
             root_collector: RootCollector::new(topology),
-            contradiction_log: LogLimiter::default(),
             server: Server::default(),
             delta_cache: DeltaCache::default(),
             backup: Backup::new(id, &destination.store, topology.slot),
@@ -172,10 +170,8 @@ impl Archive {
             }
             ArchiveMessage::Roots(roots) => {
                 let batch = roots.batch.0;
-                if let Some(other) = self.storage.batches.hear(from, roots)
-                    && let Some(suppressed) = self.contradiction_log.admit(io.now())
-                {
-                    tracing::error!(%from, %other, batch, suppressed, "executors disagree on a state root");
+                if let Some(other) = self.storage.batches.hear(from, roots) {
+                    log_limited!(error, %from, %other, batch, "executors disagree on a state root");
                 }
             }
             ArchiveMessage::LookupResult { result: LookupResult::Headers(headers), .. } => {

@@ -4,14 +4,12 @@
 //! damaged it uploads again from the archive's files, except for a snapshot, which is replaced by a fresh one. On the
 //! way it deletes what the archive has pruned.
 
-use std::{
-    io,
-    sync::{Arc, Mutex, MutexGuard},
-};
+use std::{io, sync::Arc};
 
 use keelhaul_disk::{Task, pause};
 use keelhaul_protocol::{Report, Time, archive::BackupEnd, log::LogIndex, settlement::BatchNumber};
 use keelhaul_store::{SharedStore, Store, VenueStore, if_intact};
+use parking_lot::Mutex;
 
 use super::{
     JobError,
@@ -42,10 +40,6 @@ struct Notes {
     is_snapshot_damaged: bool,
 }
 
-fn lock(notes: &Mutex<Notes>) -> MutexGuard<'_, Notes> {
-    notes.lock().expect("nothing panics while it holds the notes")
-}
-
 pub(super) struct Checker {
     store: VenueStore,
     task: Task<Result<(), JobError>>,
@@ -64,7 +58,7 @@ impl Checker {
 
     /// Whether it has found the newest snapshot damaged, since this was last asked.
     pub fn take_snapshot_damage(&mut self) -> bool {
-        std::mem::take(&mut lock(&self.notes).is_snapshot_damaged)
+        std::mem::take(&mut self.notes.lock().is_snapshot_damaged)
     }
 
     /// Keeps the checks going, and says when to be called again. A new one reaches to `end` and `snapshot`.
@@ -79,8 +73,8 @@ impl Checker {
             return Ok(Time::MAX);
         }
         // An archive that could not refill all of its history has not pruned the rest, and it must stay.
-        lock(&self.notes).pruned = if storage.is_short { LogIndex(0) } else { storage.floor().index };
-        let (outcome, hole_count) = (self.task.poll(now), lock(&self.notes).hole_count);
+        self.notes.lock().pruned = if storage.is_short { LogIndex(0) } else { storage.floor().index };
+        let (outcome, hole_count) = (self.task.poll(now), self.notes.lock().hole_count);
         self.hole_count = self.hole_count.max(hole_count);
         match outcome {
             Some(Ok(())) => (self.check_count, self.hole_count) = (self.check_count + 1, hole_count),
@@ -90,7 +84,7 @@ impl Checker {
             None if self.task.is_busy() => self.resume_at = now + PAUSE,
             None if now < self.resume_at => {}
             None => {
-                (lock(&self.notes).hole_count, self.resume_at) = (0, now + PAUSE);
+                (self.notes.lock().hole_count, self.resume_at) = (0, now + PAUSE);
                 let check = Check {
                     backup: self.store.backup(),
                     files: files.share(),
@@ -108,7 +102,7 @@ impl Checker {
     }
 
     pub fn report(&self, report: Report) -> Report {
-        let damage_count = lock(&self.notes).damage_count;
+        let damage_count = self.notes.lock().damage_count;
         report
             .not_ready_if(
                 self.hole_count > 0,
@@ -162,7 +156,7 @@ impl Check {
             && snapshot >= layout::start(&*self.backup)?
         {
             tracing::warn!("the newest snapshot is missing or damaged, so a fresh one will be stored");
-            let mut notes = lock(&self.notes);
+            let mut notes = self.notes.lock();
             (notes.damage_count, notes.is_snapshot_damaged) = (notes.damage_count + 1, true);
         }
         for page in 0..page_count {
@@ -186,7 +180,7 @@ impl Check {
 
     /// What any archive has pruned is no longer needed. That is marked before it is deleted, so it is never missed.
     fn pass_over_pruned(&mut self) -> io::Result<()> {
-        let pruned = lock(&self.notes).pruned.min(self.end.next.0);
+        let pruned = self.notes.lock().pruned.min(self.end.next.0);
         let start = layout::start(&*self.backup)?;
         if pruned > start {
             layout::mark_start(&*self.backup, pruned)?;
@@ -267,7 +261,7 @@ impl Check {
     }
 
     fn note_damage(&self, key: &str, is_mended: bool) {
-        let mut notes = lock(&self.notes);
+        let mut notes = self.notes.lock();
         notes.damage_count += 1;
         notes.hole_count += u64::from(!is_mended);
         if is_mended {

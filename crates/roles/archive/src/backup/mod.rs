@@ -47,17 +47,13 @@ use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Sto
 const LAG_STEP: Duration = Duration::from_secs(1);
 
 /// Why a job on both the store and the disk ended early.
+#[derive(derive_more::From)]
 enum JobError {
     /// The store failed, which is taken to pass.
+    #[from]
     Store(io::Error),
     /// The disk failed, or the store holds another history. The archive must stop.
     Fatal(io::Error),
-}
-
-impl From<io::Error> for JobError {
-    fn from(error: io::Error) -> Self {
-        Self::Store(error)
-    }
 }
 
 impl From<JobError> for io::Error {

@@ -9,7 +9,7 @@ use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     NodeId, Report, Time,
     archive::{BackupEnd, Position},
-    timing::{Backoff, LogLimiter},
+    timing::{Backoff, log_limited},
 };
 use keelhaul_store::SharedStore;
 
@@ -45,7 +45,6 @@ pub(crate) struct Uploader {
     /// Why the last job failed, if it did.
     failure: Option<io::Error>,
     failure_count: u64,
-    failure_log: LogLimiter,
 }
 
 impl Uploader {
@@ -64,7 +63,6 @@ impl Uploader {
             backoff: Backoff::new(period / 4, period * 4),
             failure: None,
             failure_count: 0,
-            failure_log: LogLimiter::default(),
         }
     }
 
@@ -108,9 +106,7 @@ impl Uploader {
                 }
             }
             Some(Err(error)) => {
-                if let Some(suppressed) = self.failure_log.admit(now) {
-                    tracing::warn!(%error, suppressed, "cannot add to the backup, so nothing more may be anchored");
-                }
+                log_limited!(warn, %error, "cannot add to the backup, so nothing more may be anchored");
                 self.failure = Some(error);
                 self.failure_count += 1;
                 self.retry_at = now + self.backoff.fail();

@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     archive::{ArchiveFile, Position},
     chain::{ChainHash, Link},
     history::{ExecutedBundle, Particulars},
-    log::{Command, LogIndex, Reference, Request, StreamId},
+    log::{Command, LogIndex, Reference, StreamId},
 };
 use keelhaul_sequencing::StreamKey;
 use serde::{Deserialize, Serialize};
@@ -65,11 +65,8 @@ impl HistoryRecord {
 
     /// The requests whose transactions got sequence numbers.
     pub(crate) fn submissions(&self) -> impl Iterator<Item = (Option<&Reference>, &Packed<Transaction>)> {
-        let requests = if let Command::Bundle(bundle) = &self.command { &bundle.requests[..] } else { &[] };
-        requests.iter().zip(&self.sequenced).filter_map(|pair| match pair {
-            (Request::Submit { reference, transactions }, true) => Some((reference.as_ref(), transactions)),
-            _ => None,
-        })
+        let requests = self.command.requests().iter().zip(&self.sequenced);
+        requests.filter_map(|(request, &is_sequenced)| request.submission().filter(|_| is_sequenced))
     }
 
     /// The transactions that got sequence numbers.

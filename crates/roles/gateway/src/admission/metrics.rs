@@ -4,11 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
-    Report, Time,
+    Report,
     api::{Failure, Share},
-    timing::LogLimiter,
+    timing::log_limited,
 };
-use tracing::warn;
 
 use super::{Admission, broker::Broker};
 
@@ -19,15 +18,12 @@ const REPORTED_BROKERS: usize = 3;
 #[derive(Default)]
 pub(super) struct Refusals {
     counts: BTreeMap<Option<Share>, u64>,
-    log: LogLimiter,
 }
 
 impl Refusals {
-    pub fn count(&mut self, broker: BrokerId, transactions: u64, failure: &Failure, now: Time) {
+    pub fn count(&mut self, broker: BrokerId, transactions: u64, failure: &Failure) {
         *self.counts.entry(failure.share).or_default() += transactions;
-        if let Some(suppressed) = self.log.admit(now) {
-            warn!(broker = broker.0, suppressed, "refused: {}", failure.message);
-        }
+        log_limited!(warn, broker = broker.0, "refused: {}", failure.message);
     }
 }
 

@@ -158,7 +158,7 @@ impl<Ticket> Admission<Ticket> {
             }
             // It comes back in pieces, so it is not counted.
             Err(failure) if failure.code == Code::TooLarge => self.refused.push_back((job, failure)),
-            Err(failure) => self.refuse(job, failure, now),
+            Err(failure) => self.refuse(job, failure),
         }
     }
 
@@ -343,14 +343,14 @@ impl<Ticket> Admission<Ticket> {
             self.memory_bytes -= reservation.memory_bytes();
         }
         for (job, _) in queue {
-            self.refuse(job, Code::Overloaded.because("more is offered than the cluster can take"), now);
+            self.refuse(job, Code::Overloaded.because("more is offered than the cluster can take"));
         }
     }
 
-    fn refuse(&mut self, job: Job<Ticket>, failure: Failure, now: Time) {
+    fn refuse(&mut self, job: Job<Ticket>, failure: Failure) {
         if let Some(Submission { broker, transactions, .. }) = job.submission() {
             self.broker(*broker).refusals += transactions.len() as f64;
-            self.refusals.count(*broker, transactions.len() as u64, &failure, now);
+            self.refusals.count(*broker, transactions.len() as u64, &failure);
         }
         self.refused.push_back((job, failure));
     }

@@ -14,8 +14,7 @@ pub(crate) mod merge;
 pub(crate) mod references;
 pub(crate) mod sorted;
 
-use std::fmt;
-
+use derive_more::Display;
 use keelhaul_clearing::{AssetId, Date, Seq, Terms};
 use keelhaul_protocol::{Hash, history::Entry};
 use serde::{Deserialize, Serialize};
@@ -27,7 +26,8 @@ pub(crate) const MANIFESTS: &str = "index/manifests";
 const TABLES: [&str; 3] = ["lines", "references", "brokers"];
 
 /// The transactions that a run covers, both ends included. All its objects are named after it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
+#[display("{:016}-{:016}", first.0, last.0)]
 pub(crate) struct Span {
     pub first: Seq,
     pub last: Seq,
@@ -50,12 +50,6 @@ impl Span {
 
     fn contains(self, other: Self) -> bool {
         self.first <= other.first && other.last <= self.last
-    }
-}
-
-impl fmt::Display for Span {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016}-{:016}", self.first.0, self.last.0)
     }
 }
 

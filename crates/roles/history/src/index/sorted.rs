@@ -56,8 +56,7 @@ pub(crate) struct SortedWriter<T, const WIDTH: usize> {
     span: Span,
     sizes: Sizes,
     table: T,
-    file: FileWriter,
-    rows: Rows<WIDTH, 0>,
+    file: FileWriter<WIDTH, 0>,
     /// How many rows the row group may have.
     rows_max: usize,
     last_key: Option<Key>,
@@ -75,7 +74,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
             sizes,
             table: T::default(),
             file: FileWriter::new(T::COLUMNS),
-            rows: Rows::default(),
+
             rows_max: sizes.group_rows,
             last_key: None,
             parts: Vec::new(),
@@ -88,16 +87,16 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
         let key = Some(key_of(&row));
         assert!(self.last_key <= key, "rows come in order of key");
         // Rows of one key stay in one row group, so that a search for that key finds them all.
-        if self.last_key.is_none() || (self.rows.len() >= self.rows_max && self.last_key != key) {
+        if self.last_key.is_none() || (self.file.rows.len() >= self.rows_max && self.last_key != key) {
             self.begin_group(&row);
         }
         self.last_key = key;
         self.table.observe(&row);
-        self.rows.push(row, []);
+        self.file.rows.push(row, []);
     }
 
     fn begin_group(&mut self, next: &[i64; WIDTH]) {
-        self.file.write_group(&mut self.rows);
+        self.file.end_group();
         if self.file.group_count() == self.sizes.part_groups {
             self.end_part();
         }
@@ -107,7 +106,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
         let preamble = self.table.preamble(next);
         // However long the preamble, it is at most a quarter of the row group.
         self.rows_max = self.sizes.group_rows.max(4 * preamble.len());
-        preamble.into_iter().for_each(|row| self.rows.push(row, []));
+        preamble.into_iter().for_each(|row| self.file.rows.push(row, []));
     }
 
     fn end_part(&mut self) {
@@ -118,7 +117,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
 
     /// Completes the last part, and gives the first key of each.
     pub fn finish(&mut self) -> Vec<Key> {
-        self.file.write_group(&mut self.rows);
+        self.file.end_group();
         if self.file.group_count() > 0 {
             self.end_part();
         }

@@ -83,16 +83,12 @@ impl Column {
 }
 
 /// The rows of one row group, column by column. A table's columns of text follow all its others.
-#[derive(Debug)]
+#[derive(Debug, smart_default::SmartDefault)]
 pub(crate) struct Rows<const NUMBERS: usize, const TEXTS: usize> {
+    #[default([const { Vec::new() }; _])]
     pub numbers: [Vec<i64>; NUMBERS],
+    #[default([const { Vec::new() }; _])]
     pub texts: [Vec<Option<ByteArray>>; TEXTS],
-}
-
-impl<const NUMBERS: usize, const TEXTS: usize> Default for Rows<NUMBERS, TEXTS> {
-    fn default() -> Self {
-        Self { numbers: std::array::from_fn(|_| Vec::new()), texts: std::array::from_fn(|_| Vec::new()) }
-    }
 }
 
 impl<const NUMBERS: usize, const TEXTS: usize> Rows<NUMBERS, TEXTS> {

@@ -1,17 +1,12 @@
 //! Reading single row groups from files in the store.
 
-use std::{
-    collections::BTreeSet,
-    hash::Hash,
-    io,
-    num::NonZero,
-    sync::{Arc, Mutex, MutexGuard},
-};
+use std::{collections::BTreeSet, hash::Hash, io, num::NonZero, sync::Arc};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use keelhaul_store::{Store, VenueStore, is_damage};
 use lru::LruCache;
+use parking_lot::Mutex;
 use parquet::{
     column::reader::{ColumnReader, get_column_reader},
     errors::Result,
@@ -19,11 +14,12 @@ use parquet::{
         metadata::{ColumnChunkMetaData, ParquetMetaDataReader},
         serialized_reader::SerializedPageReader,
     },
+    schema::types::SchemaDescriptor,
 };
 
 use super::{
     Column, DIRECTORY_KEY, Group, Key, NULL, Rows, TRAILER_BYTES, damaged, decode, footer_bytes, proof_place,
-    writer::schema_of,
+    writer::schema,
 };
 
 /// How a file begins.
@@ -73,7 +69,7 @@ impl Files {
 
     /// A file that has failed a read.
     pub fn take_suspect(&self) -> Option<String> {
-        let suspect = lock(&self.suspects).pop_first()?;
+        let suspect = self.suspects.lock().pop_first()?;
         // It may have been made again since its directory was read.
         self.forget();
         Some(suspect)
@@ -82,7 +78,7 @@ impl Files {
     fn note_failure(&self, key: &str, error: &io::Error) {
         // A store that is away tells nothing about the file, but some give no clear word for a range beyond its end.
         if is_damage(error) || error.kind() == io::ErrorKind::Other {
-            lock(&self.suspects).insert(key.to_owned());
+            self.suspects.lock().insert(key.to_owned());
         }
     }
 
@@ -94,8 +90,8 @@ impl Files {
 
     /// Forgets all that was read. A store that has lost files may come to hold others under their names.
     pub fn forget(&self) {
-        lock(&self.directories).clear();
-        lock(&self.groups).clear();
+        self.directories.lock().clear();
+        self.groups.lock().clear();
     }
 
     /// Reads a whole file, fails unless every byte of it is as it was written, and gives its size.
@@ -150,18 +146,14 @@ impl Files {
     }
 }
 
-fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
-    shared.lock().expect("nothing panics while it holds a cache")
-}
-
 /// No lock is held while `load` runs, so two threads may both load one value.
 fn cached<K: Hash + Eq, V: Clone>(
     cache: &Mutex<LruCache<K, V>>,
     key: K,
     load: impl FnOnce() -> io::Result<V>,
 ) -> io::Result<V> {
-    let known = lock(cache).get(&key).cloned();
-    known.map_or_else(|| load().inspect(|value| _ = lock(cache).put(key, value.clone())), Ok)
+    let known = cache.lock().get(&key).cloned();
+    known.map_or_else(|| load().inspect(|value| _ = cache.lock().put(key, value.clone())), Ok)
 }
 
 impl Group {
@@ -214,7 +206,7 @@ impl FileReader {
         group: &Group,
         mut bytes: Bytes,
     ) -> Result<Rows<NUMBERS, TEXTS>> {
-        let (schema, count) = (schema_of(self.columns), group.rows as usize);
+        let (schema, count) = (SchemaDescriptor::new(schema(self.columns)), group.rows as usize);
         let mut rows = Rows::default();
         for (place, &size) in group.column_bytes.iter().enumerate() {
             let chunk = ColumnChunkMetaData::builder(schema.column(place))

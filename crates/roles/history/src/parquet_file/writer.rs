@@ -24,13 +24,15 @@ use super::{
 
 const IN_MEMORY: &str = "writing to memory cannot fail";
 
-pub(crate) struct FileWriter {
+pub(crate) struct FileWriter<const NUMBERS: usize, const TEXTS: usize> {
     columns: &'static [Column],
     writer: SerializedFileWriter<Vec<u8>>,
     groups: Vec<Group>,
+    /// Those of the row group that is being filled.
+    pub rows: Rows<NUMBERS, TEXTS>,
 }
 
-fn schema(columns: &[Column]) -> TypePtr {
+pub(super) fn schema(columns: &[Column]) -> TypePtr {
     let field = |&Column { name, kind, is_nullable }: &Column| {
         let repetition = if is_nullable { "optional" } else { "required" };
         match kind {
@@ -71,26 +73,27 @@ fn properties(columns: &[Column]) -> WriterProperties {
     properties.build()
 }
 
-impl FileWriter {
+impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
     pub fn new(columns: &'static [Column]) -> Self {
+        assert_eq!(columns.len(), NUMBERS + TEXTS, "the rows are of this table");
         let writer = SerializedFileWriter::new(Vec::new(), schema(columns), Arc::new(properties(columns)));
-        Self { columns, writer: writer.expect(IN_MEMORY), groups: Vec::new() }
+        Self { columns, writer: writer.expect(IN_MEMORY), groups: Vec::new(), rows: Rows::default() }
     }
 
     pub fn group_count(&self) -> usize {
         self.groups.len()
     }
 
-    /// Moves these rows into a row group, if there are any. Their first two columns are their key.
-    pub fn write_group<const NUMBERS: usize, const TEXTS: usize>(&mut self, rows: &mut Rows<NUMBERS, TEXTS>) {
-        assert_eq!(self.columns.len(), NUMBERS + TEXTS, "the rows are of this table");
+    /// Ends the row group, if it has any rows. Their first two columns are their key.
+    pub fn end_group(&mut self) {
+        let rows = &self.rows;
         if rows.len() == 0 {
             return;
         }
         let first_key: Key = (rows.numbers[0][0], rows.numbers[1][0]);
         let (row_count, offset) = (rows.len() as u32, self.writer.bytes_written());
-        self.encode(rows).expect(IN_MEMORY);
-        rows.clear();
+        self.encode().expect(IN_MEMORY);
+        self.rows.clear();
 
         let written = self.writer.flushed_row_groups().last().expect("a row group was just written");
         let column_bytes: Vec<_> =
@@ -101,11 +104,8 @@ impl FileWriter {
         self.groups.push(Group { first_key, rows: row_count, offset: offset as u64, column_bytes, hash });
     }
 
-    fn encode<const NUMBERS: usize, const TEXTS: usize>(
-        &mut self,
-        rows: &mut Rows<NUMBERS, TEXTS>,
-    ) -> Result<()> {
-        let mut group = self.writer.next_row_group()?;
+    fn encode(&mut self) -> Result<()> {
+        let (rows, mut group) = (&mut self.rows, self.writer.next_row_group()?);
         let mut is_present: Vec<i16> = Vec::new();
         for (place, description) in self.columns.iter().enumerate() {
             let mut column = group.next_column()?.expect("the schema has every column");
@@ -139,6 +139,7 @@ impl FileWriter {
 
     /// The whole file, with the key that it is to be stored under.
     pub fn finish(mut self, store: &VenueStore, key: String) -> (String, Bytes) {
+        self.end_group();
         let directory = BASE64_STANDARD.encode(encode(&self.groups));
         let blank_proof = format!("{PROOF_PREFIX}{}", "0".repeat(PROOF_DIGITS));
         self.writer.append_key_value_metadata(KeyValue::new(DIRECTORY_KEY.to_owned(), directory));
@@ -150,8 +151,4 @@ impl FileWriter {
         footer[place].copy_from_slice(blake3::Hash::from(proof).to_hex().as_bytes());
         (key, file.into())
     }
-}
-
-pub(super) fn schema_of(columns: &[Column]) -> parquet::schema::types::SchemaDescriptor {
-    parquet::schema::types::SchemaDescriptor::new(schema(columns))
 }

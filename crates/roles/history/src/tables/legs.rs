@@ -6,7 +6,7 @@ use keelhaul_protocol::history::Entry;
 use keelhaul_store::VenueStore;
 
 use super::{file_key, word};
-use crate::parquet_file::{Column, FileWriter, Kind, NULL, Rows};
+use crate::parquet_file::{Column, FileWriter, Kind, NULL};
 
 const COLUMNS: &[Column] = &[
     Column::new("seq", Kind::Rising),
@@ -27,15 +27,14 @@ pub(crate) fn key(first: Seq) -> String {
 }
 
 pub(crate) struct Writer {
-    file: FileWriter,
-    rows: Rows<8, 1>,
+    file: FileWriter<8, 1>,
     /// The last leg's transaction, and its place in that.
     last: (Seq, i64),
 }
 
 impl Writer {
     pub fn new() -> Self {
-        Self { file: FileWriter::new(COLUMNS), rows: Rows::default(), last: (Seq(0), 0) }
+        Self { file: FileWriter::new(COLUMNS), last: (Seq(0), 0) }
     }
 
     pub fn push(&mut self, entry: &Entry, leg: &SettledLeg) {
@@ -52,14 +51,13 @@ impl Writer {
             leg.asset.0.into(),
             leg.amount.0.cast_signed(),
         ];
-        self.rows.push(numbers, [word(leg.kind.name())]);
-        if self.rows.len() == GROUP_ROWS {
-            self.file.write_group(&mut self.rows);
+        self.file.rows.push(numbers, [word(leg.kind.name())]);
+        if self.file.rows.len() == GROUP_ROWS {
+            self.file.end_group();
         }
     }
 
-    pub fn finish(mut self, store: &VenueStore, first: Seq) -> (String, Bytes) {
-        self.file.write_group(&mut self.rows);
+    pub fn finish(self, store: &VenueStore, first: Seq) -> (String, Bytes) {
         self.file.finish(store, key(first))
     }
 }

@@ -65,8 +65,7 @@ pub(crate) fn open(files: &Files, first: Seq) -> io::Result<FileReader> {
 }
 
 pub(crate) struct Writer {
-    file: FileWriter,
-    rows: Table,
+    file: FileWriter<14, 7>,
     /// The streams that occur in the row group that is being filled.
     streams: HashMap<BrokerId, HashMap<String, ByteArray>>,
     /// The last id in that row group, with its broker and its text.
@@ -75,7 +74,7 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn new() -> Self {
-        Self { file: FileWriter::new(COLUMNS), rows: Table::default(), streams: HashMap::new(), id: None }
+        Self { file: FileWriter::new(COLUMNS), streams: HashMap::new(), id: None }
     }
 
     /// Adds a row, and says whether it is the first of its stream or its id in its row group.
@@ -143,17 +142,16 @@ impl Writer {
         ];
         let (op, status) = (entry.transaction.operation.name(), entry.outcome.status.name());
         let reason = entry.reason().map(|reason| reason.to_string().into_bytes().into());
-        self.rows.push(numbers, [word(op), word(status), stream, text, members, id, reason]);
-        if self.rows.len() == GROUP_ROWS {
-            self.file.write_group(&mut self.rows);
+        self.file.rows.push(numbers, [word(op), word(status), stream, text, members, id, reason]);
+        if self.file.rows.len() == GROUP_ROWS {
+            self.file.end_group();
             self.streams.clear();
             self.id = None;
         }
         is_first
     }
 
-    pub fn finish(mut self, store: &VenueStore, first: Seq) -> (String, Bytes) {
-        self.file.write_group(&mut self.rows);
+    pub fn finish(self, store: &VenueStore, first: Seq) -> (String, Bytes) {
         self.file.finish(store, key(first))
     }
 }

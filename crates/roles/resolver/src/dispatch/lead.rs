@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::{NodeId, Role, Time, Topology, speculation::ChunkHeader, timing::LogLimiter};
+use keelhaul_protocol::{NodeId, Role, Time, Topology, speculation::ChunkHeader, timing::log_limited};
 
 /// A claim comes one round trip after the entry, or up to 2 ms more if a short chunk's traces stand for it.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(6);
@@ -29,7 +29,6 @@ pub(super) struct Lead {
     frontier: Seq,
     /// When another resolver last went further.
     claimed_at: Time,
-    log: LogLimiter,
 }
 
 impl Lead {
@@ -40,7 +39,6 @@ impl Lead {
             preferred: NodeId { index: 0, ..id },
             frontier: Seq(0),
             claimed_at: Time::ZERO,
-            log: LogLimiter::default(),
         }
     }
 
@@ -80,8 +78,8 @@ impl Lead {
     pub fn on_send(&mut self, last: Seq, now: Time) -> bool {
         // A chunk that only fills a gap between the other's is no reason to take the rest from it.
         let is_taken = !self.is_held() && last > self.frontier;
-        if is_taken && let Some(suppressed) = self.log.admit(now) {
-            tracing::info!(seq = last.0, suppressed, "sending chunks, as no other resolver has claimed them");
+        if is_taken {
+            log_limited!(info, seq = last.0, "sending chunks, as no other resolver has claimed them");
         }
         self.held_since = if is_taken { Some(now) } else { self.held_since };
         self.frontier = self.frontier.max(last);
@@ -95,9 +93,7 @@ impl Lead {
         let wins_tie = header.is_leading && header.resolver == self.preferred;
         if self.is_held() && (is_ahead || wins_tie) {
             self.held_since = None;
-            if let Some(suppressed) = self.log.admit(now) {
-                tracing::info!(to = %header.resolver, suppressed, "leaving the chunks to a resolver that is level or ahead");
-            }
+            log_limited!(info, to = %header.resolver, "leaving the chunks to a resolver that is level or ahead");
         }
         if header.last > self.frontier {
             (self.frontier, self.claimed_at) = (header.last, now);

@@ -27,7 +27,7 @@ use keelhaul_protocol::{
     Io, NodeId, Report, Time, Topology,
     log::{Command, LogIndex},
     speculation::{ChunkHeader, Traces},
-    timing::LogLimiter,
+    timing::log_limited,
 };
 
 use self::{
@@ -58,7 +58,6 @@ pub(crate) struct Dispatcher {
     open: OpenChunk,
     flights: Flights,
     policy: SpeculationPolicy,
-    contradiction_log: LogLimiter,
 }
 
 impl Dispatcher {
@@ -73,7 +72,6 @@ impl Dispatcher {
             open: OpenChunk::default(),
             flights: Flights::default(),
             policy: SpeculationPolicy::default(),
-            contradiction_log: LogLimiter::default(),
         }
     }
 
@@ -290,10 +288,8 @@ impl Dispatcher {
                 Some((author, earlier)) if *author != executor => {
                     let comparison = cross_check::compare(earlier, &traces);
                     self.sender.counters.contradictions += comparison.contradictions;
-                    if comparison.contradictions > 0
-                        && let Some(suppressed) = self.contradiction_log.admit(now)
-                    {
-                        tracing::error!(%author, other = %executor, suppressed, "two executors gave different verdicts on the same inputs: one is faulty");
+                    if comparison.contradictions > 0 {
+                        log_limited!(error, %author, other = %executor, "two executors gave different verdicts on the same inputs: one is faulty");
                     }
                     flight.traces = Some(comparison.agreed);
                 }

@@ -33,7 +33,7 @@ pub(super) struct SpeculationPolicy {
 impl SpeculationPolicy {
     /// Whether to predict reads for the transactions after `cursor`. A loss of up to `tolerance` is borne.
     pub fn should_predict(&mut self, costs: Costs, tolerance: u64, executed: Seq, cursor: Seq) -> bool {
-        let new = costs.since(std::mem::replace(&mut self.seen, costs));
+        let new = costs - std::mem::replace(&mut self.seen, costs);
         let averted = self.predicts_after.map_or(0, |_| new.exact);
         // While only a sample goes out, its stale reads stand for those of all the rest.
         let stale = new.stale * if self.is_futile { SAMPLE_PERIOD / SAMPLE_RUN } else { 1 };
@@ -47,7 +47,7 @@ impl SpeculationPolicy {
             tracing::debug!("stale reads cost more than predicting them would: predicting reads");
             self.predicts_after = Some(cursor);
         }
-        let sample = costs.since(self.sampled);
+        let sample = costs - self.sampled;
         let is_fair = self.predicts_after.is_some_and(|unpredicted| executed > unpredicted);
         if !is_fair || sample.transactions >= SAMPLE_PERIOD {
             self.is_futile = is_fair && sample.stale > sample.validated * FUTILE_RATIO;

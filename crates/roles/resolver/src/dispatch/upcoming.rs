@@ -71,12 +71,9 @@ impl Uncommitted {
             if index != self.entries.back().map_or(pipeline.taken(), |&(index, _)| index).next() {
                 continue;
             }
-            let requests = if let Command::Bundle(bundle) = command { &bundle.requests[..] } else { &[] };
+
             // A bundle that does not fit now is looked at again in each turn, so that is decided without a search.
-            let submitted = requests.iter().filter_map(|request| match request {
-                Request::Submit { reference, transactions } => Some((reference, transactions)),
-                _ => None,
-            });
+            let submitted = command.requests().iter().filter_map(Request::submission);
             let count: u64 = submitted.clone().map(|(_, packed)| packed.len() as u64).sum();
             if self.last().0 + count > pipeline.executed().0 + WAITING_TRANSACTIONS_MAX {
                 return;
@@ -85,7 +82,7 @@ impl Uncommitted {
                 pipeline.registry.precedent(reference).is_none()
                     && self.references.insert(reference.clone(), index).is_none()
             };
-            let mut new = submitted.filter(|(reference, _)| reference.as_ref().is_none_or(&mut is_new));
+            let mut new = submitted.filter(|(reference, _)| reference.is_none_or(&mut is_new));
             // Nothing has checked an uncommitted entry yet, and its gateway may lie.
             let known = self.transactions.len();
             let mut take = |transaction| {

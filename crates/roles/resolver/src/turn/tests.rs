@@ -68,7 +68,7 @@ fn a_key_is_revoked_while_thousands_of_transactions_wait_for_the_archives() {
         particulars,
         writes,
     };
-    resolver.block_buffer.push(block, gateway.now);
+    resolver.block_buffer.push(block);
     let executed = resolver.pipeline.executed();
 
     let sweep = Movement::Sweep { from: AccountId(3), to: AccountId(4), asset: AssetId(1), keep: Amount(0) };

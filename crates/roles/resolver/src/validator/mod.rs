@@ -22,7 +22,7 @@ use crate::usage_meter::UsageMeter;
 const ESTIMATOR_SAMPLE: usize = 256;
 
 /// Running totals of the work done. Rules count by their cost.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, derive_more::Sub)]
 pub(super) struct Costs {
     pub transactions: u64,
     /// Rules whose traces held.
@@ -31,17 +31,6 @@ pub(super) struct Costs {
     pub exact: u64,
     /// Rules that were re-run because of a stale balance.
     pub stale: u64,
-}
-
-impl Costs {
-    pub fn since(self, earlier: Self) -> Self {
-        Self {
-            transactions: self.transactions - earlier.transactions,
-            validated: self.validated - earlier.validated,
-            exact: self.exact - earlier.exact,
-            stale: self.stale - earlier.stale,
-        }
-    }
 }
 
 /// How many calls to rules had each kind of source.
