@@ -160,6 +160,8 @@ mod tests {
     use keelhaul_clearing::Packed;
     use keelhaul_protocol::Message;
 
+    use keelhaul_protocol::log::Command;
+
     use super::*;
 
     /// The first and last block of each reply.

@@ -8,7 +8,10 @@ use keelhaul_clearing::{
 };
 use keelhaul_engine::{Engine, Executed, Totals, Workers};
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::Module;
+use keelhaul_rules::{
+    Module,
+    imports::{IMPORTS, Import},
+};
 use keelhaul_state::State;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -47,6 +50,10 @@ struct Market {
     /// About what an account holds of an asset.
     scale: u64,
     today: u32,
+    /// The kinds of movement that it makes. With few, a group's members all succeed more often.
+    movement_kinds: Vec<u32>,
+    /// The share of assets that have a rule. A group may then move some before it has to wait for one.
+    ruled: f64,
 }
 
 impl Market {
@@ -57,7 +64,11 @@ impl Market {
         let assets =
             (0..pick(&mut random, &[3, 6, 24])).map(|it| AssetId(if it == 2 { u32::MAX } else { it }));
         let scale = pick(&mut random, &[10, 1000, 1 << 40, LARGEST / (4 * u64::from(count))]);
-        Self { accounts: accounts.collect(), assets: assets.collect(), random, scale, today: FIRST_DAY }
+        let (accounts, assets) = (accounts.collect(), assets.collect());
+        let movement_kinds =
+            (0..pick(&mut random, &[2, 4, 30])).map(|_| random.random_range(0..11)).collect();
+        let ruled = pick(&mut random, &[0.4, 0.9]);
+        Self { accounts, assets, random, scale, today: FIRST_DAY, movement_kinds, ruled }
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
@@ -102,25 +113,25 @@ impl Market {
             1 => "(i64.add (local.get $sum) (local.get 4))".into(),
             _ => format!("(i64.const {})", self.pick(&[0, -5, 1, 900])),
         };
-        match self.random.random_range(0..9) {
+        match self.random.random_range(0..11) {
             0..2 => format!("(call $balance {account} {asset})"),
             2..5 => format!("(call $holds {account} {asset} {amount})"),
             5 => format!("(call $class {account})"),
             6 => format!("(call $price {asset})"),
             7 => format!("(call $coupons_left {asset})"),
+            8 => format!("(call $coupon_bps {asset})"),
+            9 => format!("(call $frequency {asset})"),
             _ => "(call $date)".into(),
         }
     }
 
     /// A rule whose verdict depends on every answer. Some ask too much, and some are costly.
     fn install_rule(&mut self, rule: u32) -> Operation {
-        let import = |(name, operands)| {
+        let import = |&Import { name, operands, .. }| {
             let operands = " i64".repeat(operands);
             format!(r#"(import "keelhaul" "{name}" (func ${name} (param{operands}) (result i64)))"#)
         };
-        let imports =
-            [("balance", 2), ("holds", 3), ("class", 1), ("price", 1), ("coupons_left", 1), ("date", 0)];
-        let imports = imports.map(import).concat();
+        let imports: String = IMPORTS.iter().map(import).collect();
         let add =
             |answer| format!("(local.set $sum (i64.add (i64.mul (local.get $sum) (i64.const 3)) {answer}))");
         let questions: String = (0..self.random.random_range(0..5)).map(|_| add(self.question())).collect();
@@ -157,7 +168,11 @@ impl Market {
     fn set_rule(&mut self, asset: AssetId) -> Operation {
         Operation::SetRule {
             asset,
-            rule: RuleId(self.random.random_range(0..7)),
+            rule: RuleId(if self.random.random_bool(self.ruled) {
+                self.random.random_range(1..7)
+            } else {
+                0
+            }),
             param: Amount(self.random.random_range(0..3)),
             cost_max: self.pick(&[10_000_000, 10_000_000, 600]),
             charge_max: self.pick(&[Amount::MAX, Amount::MAX, Amount(0), Amount(12)]),
@@ -229,9 +244,9 @@ impl Market {
         let other = std::iter::repeat_with(|| self.account()).find(|&other| other != client).unwrap();
         let (asset, amount, price) = (self.asset(), self.amount(), self.price());
         let keep = Amount(self.random.random_range(0..3) * self.scale);
-        match self.random.random_range(0..10) {
+        match pick(&mut self.random, &self.movement_kinds) {
             0..3 => Movement::Transfer { from: client, to: other, asset, amount },
-            3 => Movement::Sweep { from: client, to: other, asset, keep },
+            3 | 10 => Movement::Sweep { from: client, to: other, asset, keep },
             4..6 => Movement::Trade { buyer: client, seller: other, asset, quantity: amount, price },
             6..8 => Movement::Trade { buyer: other, seller: client, asset, quantity: amount, price },
             8 => Movement::Subscribe { account: client, asset, cash_amount: amount },
@@ -282,6 +297,20 @@ fn reference(log: &[Transaction], ends: &[usize]) -> (Vec<Executed>, State) {
     (blocks, serial)
 }
 
+/// With a `field` below 3, changes one that is set for good, about which no executor could be wrong by being late.
+fn falsify(operation: &mut Operation, field: u32) {
+    match operation {
+        Operation::OpenAccounts { class, .. } if field == 0 => *class += 1,
+        Operation::ListAsset { listing, .. } => {
+            for coupon in listing.security.iter_mut().flat_map(|security| &mut security.coupon) {
+                coupon.rate_bps += u16::from(field == 1);
+                coupon.frequency = if field == 2 { 4 } else { coupon.frequency };
+            }
+        }
+        _ => {}
+    }
+}
+
 fn run(seed: u64) -> Totals {
     let (log, random) = (Market::new(seed).log(), &mut SmallRng::seed_from_u64(!seed));
     let next_end = |&end: &usize| {
@@ -306,6 +335,8 @@ fn run(seed: u64) -> Totals {
             change.by = BrokerId(1);
         }
     }
+    let field = random.random_range(0..6);
+    seen.iter_mut().for_each(|it| falsify(&mut it.operation, field));
     for chunk in traces(&seen, stale, seed).chunk_by(|a, b| a.seq.0 / 37 == b.seq.0 / 37) {
         if !random.random_bool(lost) {
             engine.traces.admit(&chunk.iter().collect());
