@@ -172,6 +172,7 @@ fn save(member: &mut Member) -> Result<(), Fatal> {
     }
     let entries: Vec<Entry> = member.raft.raft_log.unstable_entries().iter().map(Into::into).collect();
     if let Some(last) = entries.last().map(|entry| entry.position) {
+        member.timers.saved_bytes += entries.iter().map(|entry| entry.payload.len()).sum::<usize>();
         member.log_mut().append(&entries, member.raft.raft_log.committed)?;
         member.raft.raft_log.stable_entries(last.index, last.term);
     }

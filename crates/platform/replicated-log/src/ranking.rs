@@ -27,8 +27,6 @@ const MARGIN_MIN: Duration = Duration::from_millis(2);
 /// slowness that comes with leading. It is reset when no leader has resigned for twice the longest.
 const TOLERANCE: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(60));
 const RESET_AFTER: Duration = Duration::from_secs(120);
-/// A leader that replicates more than this is slow from its load, and its heir would be too. The close is about 7 MB.
-const BUSY_BYTES_PER_SECOND: f64 = 10e6;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Rival {
@@ -47,8 +45,6 @@ pub struct Ranking {
     unanswered: Vec<(Peer, Time)>,
     /// Every member, this one too, so that all go by the scores that were announced.
     rivals: BTreeMap<Peer, Rival>,
-    /// What this replica has proposed since its last ping.
-    pub proposed_bytes: usize,
     pub outranked_since: Option<Duration>,
     tolerance: Backoff,
     resigned_at: Duration,
@@ -57,8 +53,8 @@ pub struct Ranking {
 impl Ranking {
     pub fn new(member: &Member) -> Self {
         let (period, tolerance) = (member.timers.heartbeat * PERIOD_HEARTBEATS, TOLERANCE);
-        let (ping_at, unanswered, rivals, proposed_bytes, outranked_since, resigned_at) = Default::default();
-        Self { period, ping_at, unanswered, rivals, proposed_bytes, outranked_since, tolerance, resigned_at }
+        let (ping_at, unanswered, rivals, outranked_since, resigned_at) = Default::default();
+        Self { period, ping_at, unanswered, rivals, outranked_since, tolerance, resigned_at }
     }
 
     /// Answers this turn's pings, and sends its own if they are due. Returns when the next are due.
@@ -76,10 +72,6 @@ impl Ranking {
         self.rivals.entry(member.raft.id).or_default().score = score.map(|score| (score, now));
         // A ping is timed from when it was due, or its sender's own stalls would seldom show.
         member.broadcast(&PeerMessage::Ping { sent: io.now().saturating_sub(now - due), score }, io);
-        if std::mem::take(&mut self.proposed_bytes) as f64 > BUSY_BYTES_PER_SECOND * self.period.as_secs_f64()
-        {
-            self.outranked_since = None;
-        }
         *self.ping_at.insert(now + self.period.mul_f64(0.5 + io.random() as f64 / u64::MAX as f64))
     }
 
@@ -118,7 +110,8 @@ impl Ranking {
     pub fn is_outranked(&mut self, member: &Member, heir: Peer) -> bool {
         let scores = self.score(member, member.raft.id).zip(self.score(member, heir));
         let is_worse = scores.is_some_and(|(own, heirs)| own > heirs + MARGIN_MIN.max(heirs / 2));
-        self.outranked_since = is_worse.then(|| self.outranked_since.unwrap_or(member.now()));
+        self.outranked_since =
+            (is_worse && !member.timers.is_busy).then(|| self.outranked_since.unwrap_or(member.now()));
         if member.now() > self.resigned_at + RESET_AFTER {
             self.tolerance.reset();
         }

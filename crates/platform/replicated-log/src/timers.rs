@@ -17,6 +17,11 @@ const DOUBLINGS_MAX: u32 = 5;
 const STABLE_TIMEOUTS: u32 = 2;
 /// What a change of leader takes: the pre-vote, the vote, the gateways' resends and the first commit.
 const FAILOVER_ROUND_TRIPS: u32 = 4;
+/// A leader that replicates more than this is slow from its load. Its heir would be too, and would first be sent all that
+/// is in flight again. The close is about 7 MB.
+const BUSY_BYTES_PER_SECOND: f64 = 10e6;
+/// The load is measured over this time.
+const LOAD_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub struct Timers {
@@ -25,6 +30,10 @@ pub struct Timers {
     patience: Duration,
     /// The mean time in which a quorum answers.
     pub round_trip: Duration,
+    /// What the log has grown by in this period, and whether it grew too fast in the last for a change of leader to pay.
+    pub saved_bytes: usize,
+    pub is_busy: bool,
+    period_end: Duration,
     clock: Time,
     now: Duration,
     term: u64,
@@ -46,6 +55,11 @@ impl Timers {
     pub fn observe(&mut self, clock: Time, term: u64) {
         self.now += clock.saturating_sub(self.clock).min(2 * self.heartbeat);
         self.clock = clock;
+        let is_busy = self.saved_bytes as f64 > BUSY_BYTES_PER_SECOND * LOAD_PERIOD.as_secs_f64();
+        self.is_busy |= is_busy;
+        if self.now >= self.period_end {
+            (self.is_busy, self.saved_bytes, self.period_end) = (is_busy, 0, self.now + LOAD_PERIOD);
+        }
         let before = std::mem::replace(&mut self.term, term);
         // The first term that a replica learns of is no news of a failure.
         if before != term && before != 0 {
@@ -75,7 +89,8 @@ impl Timers {
     /// The silence after which a leader is given up while work waits for it. It is about what replacing the leader
     /// costs, so whichever way the stall turns out, no more than twice the necessary time is lost.
     pub fn patience(&self) -> Duration {
-        self.timeout()
-            .min(self.patience.max(FAILOVER_ROUND_TRIPS * self.round_trip) * (1 << self.recent_elections))
+        let patience =
+            self.patience.max(FAILOVER_ROUND_TRIPS * self.round_trip) * (1 << self.recent_elections);
+        if self.is_busy { self.timeout() } else { self.timeout().min(patience) }
     }
 }

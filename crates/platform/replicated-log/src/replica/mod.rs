@@ -158,7 +158,6 @@ impl Replica {
     /// Appends an entry, unless this replica does not lead or too much is waiting. The entry is lost if
     /// another is committed at its index, so believe only [`read`](Self::read).
     pub fn propose(&mut self, payload: Bytes) -> Option<LogIndex> {
-        self.election.ranking.proposed_bytes += payload.len();
         self.has_room().then(|| LogIndex(self.proposals.enqueue(&self.member, payload)))
     }
 

@@ -326,3 +326,27 @@ fn word_that_work_waits_never_puts_an_election_off() {
     });
     assert!(prompted <= unprompted, "{prompted} ms against {unprompted}");
 }
+
+/// At the highest rates the leader's machine is saturated, and each election made the wait longer.
+#[test]
+fn a_short_stall_unseats_a_leader_unless_it_is_busy() {
+    let elections = [100, 50_000].map(|bytes| {
+        let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+        let [leader] = cluster.ranks();
+        for _ in 0..100 {
+            cluster
+                .world
+                .call(node(leader), |host: &mut Host, _| host.replica.propose(vec![1; bytes].into()));
+            cluster.world.run_for(Duration::from_millis(2));
+        }
+        cluster.world.set_paused(node(leader), true);
+        for follower in cluster.all().filter(|&index| index != leader) {
+            cluster.world.call(node(follower), |host: &mut Host, io| host.replica.await_leader(io));
+        }
+        cluster.world.run_for(Duration::from_millis(30));
+        cluster.world.set_paused(node(leader), false);
+        cluster.settle();
+        cluster.elections()
+    });
+    assert_eq!(elections, [2, 1]);
+}
