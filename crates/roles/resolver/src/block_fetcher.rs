@@ -23,8 +23,12 @@ const LAG_MAX: Duration = timing::RESOLVER_HEARTBEAT_PERIOD;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
 /// If no source has brought anything for this long, the resolver stops counting on blocks and does the work itself.
 const SOURCES_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(3);
-/// No more is asked for while this many blocks wait to be applied.
+/// One that is nearly level may be all that is left to answer the gateways. So it counts on blocks only while some have
+/// come this lately, or a heartbeat has.
+const SILENCE_MAX: Duration = LAG_MAX.saturating_mul(3).checked_div(2).unwrap();
+/// No more is asked for while so many blocks wait to be applied, or the blocks of so many transactions.
 const WAITING_BLOCKS_MAX: u64 = 2048;
+const WAITING_TRANSACTIONS_MAX: u64 = 100_000;
 /// A quarter of a second of a busy log.
 const FAR_BEHIND_ENTRIES: u64 = 1024;
 
@@ -43,6 +47,8 @@ pub(crate) struct BlockFetcher {
     behind: Option<(LogIndex, Time)>,
     /// Since when others have been ahead and no block has come.
     waiting_since: Option<Time>,
+    /// When blocks or a heartbeat last came.
+    heard_at: Time,
     request: Option<Request>,
     /// A source that let it down, and until when it is passed over.
     silent: Option<(NodeId, Time)>,
@@ -55,11 +61,12 @@ impl BlockFetcher {
 
     pub fn on_heartbeat(&mut self, resolver: NodeId, heartbeat: Heartbeat, now: Time) {
         self.peers.insert(resolver, (heartbeat, now));
+        self.heard_at = now;
     }
 
     /// Notes that some blocks came.
-    pub fn on_blocks(&mut self) {
-        self.waiting_since = None;
+    pub fn on_blocks(&mut self, now: Time) {
+        (self.waiting_since, self.heard_at) = (None, now);
     }
 
     /// The archives that were heard lately.
@@ -79,7 +86,8 @@ impl BlockFetcher {
     }
 
     /// The last transaction that another node has executed, as long as its block can be expected from there.
-    pub fn made_elsewhere(&mut self, executed: Seq, now: Time) -> Seq {
+    pub fn made_elsewhere(&mut self, pipeline: &Pipeline, now: Time) -> Seq {
+        let executed = pipeline.executed();
         let stored = self.archives(now).map(|(_, status)| status.stored.seq);
         let furthest = stored.chain(self.peers(now).map(|(_, peer)| peer.executed)).max().unwrap_or_default();
         if furthest > executed {
@@ -87,7 +95,8 @@ impl BlockFetcher {
         } else if self.behind.is_none() {
             self.waiting_since = None;
         }
-        if self.has_given_up(now) { executed } else { furthest }
+        let is_heard = now < self.heard_at + SILENCE_MAX && !self.has_given_up(now);
+        if is_heard || self.is_far_behind(pipeline.finished(), now) { furthest } else { executed }
     }
 
     /// Whether blocks are coming for many more entries than those through `taken`.
@@ -107,7 +116,7 @@ impl BlockFetcher {
 
     /// Asks for the next blocks if this resolver is behind.
     pub fn poll(&mut self, pipeline: &Pipeline, io: &mut dyn Io) {
-        let (now, after) = (io.now(), pipeline.fetched_through());
+        let (now, (after, last)) = (io.now(), pipeline.fetched_through());
         if !self.is_behind(after, now) {
             return;
         }
@@ -132,6 +141,7 @@ impl BlockFetcher {
                 self.request = None;
             }
             _ if after.0 > pipeline.finished().0 + WAITING_BLOCKS_MAX => {}
+            _ if last.0 > pipeline.executed().0 + WAITING_TRANSACTIONS_MAX => {}
             _ => {
                 io.send(source, ArchiveMessage::GetBlocks { after }.into());
                 self.request = Some(Request { source, after, sent_at: now });

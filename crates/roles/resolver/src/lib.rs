@@ -200,7 +200,7 @@ impl Resolver {
                 }
             }
             ArchiveMessage::Blocks(blocks) => {
-                self.block_fetcher.on_blocks();
+                self.block_fetcher.on_blocks(now);
                 for block in blocks {
                     self.pipeline
                         .push_block(Arc::unwrap_or_clone(block))

@@ -79,11 +79,10 @@ impl Pipeline {
         self.registry.position().seq
     }
 
-    /// The last of the entries at the front whose blocks are at hand.
-    pub fn fetched_through(&self) -> LogIndex {
-        LogIndex(
-            self.finished.0 + self.entries.iter().take_while(|entry| entry.fetched.is_some()).count() as u64,
-        )
+    /// The last of the entries at the front whose blocks are at hand, and the transaction with which they end.
+    pub fn fetched_through(&self) -> (LogIndex, Seq) {
+        let fetched = self.entries.iter().take_while(|entry| entry.fetched.is_some());
+        fetched.last().map_or((self.finished, self.executed), |entry| (entry.index, entry.last))
     }
 
     /// Whether the front entry needs no more work.

@@ -50,8 +50,8 @@ impl Resolver {
         self.dispatcher.look_ahead(self.subscription.tentative(self.pipeline.taken()), &self.pipeline, now);
         let mut wake = Time::MAX;
         // While fetched blocks wait to be applied, they would overtake any chunk, so none is sent.
-        if self.pipeline.fetched_through() == self.pipeline.finished() {
-            let made_elsewhere = self.block_fetcher.made_elsewhere(self.pipeline.executed(), now);
+        if self.pipeline.fetched_through().0 == self.pipeline.finished() {
+            let made_elsewhere = self.block_fetcher.made_elsewhere(&self.pipeline, now);
             wake = self.dispatcher.poll(made_elsewhere, &self.pipeline, &mut self.validator, io);
             io.flush();
         }

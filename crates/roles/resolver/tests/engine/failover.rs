@@ -6,6 +6,7 @@ use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operatio
 use keelhaul_protocol::{NodeId, Role, Site};
 use keelhaul_sim_world::Delivery;
 use keelhaul_workload::{Params, Workload};
+use rand::seq::SliceRandom;
 
 use crate::{
     rig::{Rig, node},
@@ -310,4 +311,41 @@ fn the_resolver_beside_the_sequencers_comes_to_send_the_chunks_to_its_own_site()
     assert!(wait < Duration::from_millis(15), "{wait:?}");
     assert_eq!((resolvers(&mut market.rig).0, far_work(&market.rig)), (near, before));
     market.rig.check();
+}
+
+/// The nodes of a site do not fall silent at one instant, so the last words of some are ahead of what the survivors have.
+#[test]
+fn nobody_waits_long_when_the_site_that_sends_the_chunks_is_lost_one_link_after_another() {
+    let longest_wait = |seed: u64| {
+        let mut market = Market::open(2 * seed);
+        let (leader, _) = resolvers(&mut market.rig);
+        let is_lost = move |id: NodeId| match id.role {
+            Role::Executor => id.index < EXECUTORS / 2,
+            Role::Archive => id.index == 0,
+            _ => id == leader,
+        };
+        let mut topology = market.rig.topology.clone();
+        let site = |id: NodeId| Site((is_lost(id) || id.role == Role::Sequencer).into());
+        topology.sites = topology.nodes.iter().map(|&id| (id, site(id))).collect();
+        market.rig.world.reconfigure(&topology);
+        market.trade(200 + 4 * seed as usize);
+        let (lost, left): (Vec<_>, Vec<_>) = topology.nodes.iter().partition(|&&id| is_lost(id));
+        let mut links = Vec::from_iter(lost.iter().flat_map(|&from| left.iter().map(move |&to| (from, to))));
+        links.shuffle(market.rig.world.rng());
+        for some in links.chunks(links.len() / 10) {
+            for &(one, other) in some {
+                market.rig.world.cut(one, other);
+                market.rig.world.cut(other, one);
+            }
+            market.trade(if seed.is_multiple_of(2) { 4 } else { 12 });
+        }
+        market.trade(600);
+        market.rig.take_longest_wait()
+    };
+    let waits = Vec::from_iter((1..=40).map(longest_wait));
+    assert!(
+        waits.iter().all(|&wait| wait <= WAIT_MAX),
+        "{:?}",
+        Vec::from_iter(waits.iter().map(Duration::as_millis))
+    );
 }
