@@ -56,7 +56,10 @@ pub trait View {
     /// Applies a leg if the payer holds enough, and says whether it did.
     fn try_leg(&mut self, leg: Leg) -> bool;
     /// Takes back the latest leg that has not been taken back yet.
-    fn undo_leg(&mut self, leg: Leg);
+    fn undo_leg(&mut self, leg: Leg) {
+        let is_returned = self.try_leg(leg.reversed());
+        assert!(is_returned, "legs are taken back in reverse order");
+    }
     /// Makes a change that is not a leg. Only another write can take it back.
     fn write(&mut self, write: Write);
 }

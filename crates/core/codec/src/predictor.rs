@@ -89,7 +89,7 @@ struct CounterTree([Counter; 1 << SYMBOL_BITS]);
 #[derive(Clone, Debug, smart_default::SmartDefault)]
 pub struct Predictor {
     places: FxHashMap<u64, u32>,
-    lines: Vec<CounterTree>,
+    trees: Vec<CounterTree>,
     #[default(vec![[Mixer::NEW; MIXERS_PER_STEP]; FIELDS * STEPS])]
     mixers: Vec<[Mixer; MIXERS_PER_STEP]>,
 }
@@ -176,9 +176,9 @@ impl Predictor {
     }
 
     fn symbol(&mut self, coder: &mut impl Coder, context: Context, width: u32, value: u64) -> u64 {
-        if self.lines.len() + context.keys.len() > COUNTER_TREES_MAX {
+        if self.trees.len() + context.keys.len() > COUNTER_TREES_MAX {
             self.places.clear();
-            self.lines.clear();
+            self.trees.clear();
         }
         let broad = self.place(context.keys[0]);
         let narrow = if context.teaches_narrow {
@@ -190,14 +190,14 @@ impl Predictor {
         let mut node = 1;
         for place in (0..width as usize).rev() {
             let counters =
-                [self.lines[broad].0[node], narrow.map_or(Counter::NEW, |line| self.lines[line].0[node])];
+                [self.trees[broad].0[node], narrow.map_or(Counter::NEW, |tree| self.trees[tree].0[node])];
             let mixer = counters
                 .iter()
                 .fold(place, |index, counter| index * Counter::CONFIDENCES + counter.confidence());
             let bit = mixers[mixer].code(coder, counters, (value >> place) & 1 == 1);
-            self.lines[broad].0[node].learn(bit);
-            if let Some(line) = narrow.filter(|_| context.teaches_narrow) {
-                self.lines[line].0[node].learn(bit);
+            self.trees[broad].0[node].learn(bit);
+            if let Some(tree) = narrow.filter(|_| context.teaches_narrow) {
+                self.trees[tree].0[node].learn(bit);
             }
             node = 2 * node + usize::from(bit);
         }
@@ -210,8 +210,8 @@ impl Predictor {
 
     fn place(&mut self, key: u64) -> usize {
         *self.places.entry(key).or_insert_with(|| {
-            self.lines.push(CounterTree([Counter::NEW; 1 << SYMBOL_BITS]));
-            self.lines.len() as u32 - 1
+            self.trees.push(CounterTree([Counter::NEW; 1 << SYMBOL_BITS]));
+            self.trees.len() as u32 - 1
         }) as usize
     }
 }

@@ -19,12 +19,12 @@ use crate::{
 const PREFETCH_DISTANCE: usize = 4;
 
 /// The traces of one chunk. They take far more room once decoded, so that is done just before their turn.
-pub(crate) struct Chunk {
+pub(crate) struct ChunkTraces {
     packed: PackedTraces,
     decoded: OnceLock<Vec<Trace>>,
 }
 
-impl Chunk {
+impl ChunkTraces {
     /// Decodes them, unless another thread has.
     pub fn decoded(&self) -> &[Trace] {
         self.decoded.get_or_init(|| self.packed.iter().collect())
@@ -35,7 +35,7 @@ impl Chunk {
 #[derive(Default)]
 pub struct Traces {
     /// Whole chunks in sequence order.
-    in_order: VecDeque<Chunk>,
+    in_order: VecDeque<ChunkTraces>,
     /// Traces that this node's own workers made, while looking ahead.
     local: BTreeMap<Seq, Vec<Trace>>,
 }
@@ -43,7 +43,7 @@ pub struct Traces {
 impl Traces {
     /// Takes the traces of a chunk that follows all those before.
     pub fn admit(&mut self, traces: &PackedTraces) {
-        self.in_order.push_back(Chunk { packed: traces.clone(), decoded: OnceLock::new() });
+        self.in_order.push_back(ChunkTraces { packed: traces.clone(), decoded: OnceLock::new() });
     }
 
     pub(crate) fn file_local(&mut self, trace: Trace) {
@@ -59,7 +59,7 @@ impl Traces {
     }
 
     /// The chunks that end by `through` and are yet to be decoded.
-    pub(crate) fn undecoded(&self, through: Seq) -> impl Iterator<Item = &Chunk> {
+    pub(crate) fn undecoded(&self, through: Seq) -> impl Iterator<Item = &ChunkTraces> {
         let near = self.in_order.iter().take_while(move |chunk| chunk.packed.last() <= through);
         near.filter(|chunk| chunk.decoded.get().is_none())
     }
@@ -72,7 +72,7 @@ impl Traces {
 /// Finds the traces of one transaction after another.
 pub(crate) struct Cursor<'a> {
     traces: &'a Traces,
-    chunks: vec_deque::Iter<'a, Chunk>,
+    chunks: vec_deque::Iter<'a, ChunkTraces>,
     /// What is left of the present chunk.
     rest: &'a [Trace],
 }
@@ -108,7 +108,8 @@ impl<'a> Cursor<'a> {
     fn seek(&mut self, seq: Seq) -> &'a [Trace] {
         // A transaction is in one chunk only.
         if self.rest.last().is_none_or(|trace| trace.seq < seq) {
-            let chunk = self.chunks.find(|chunk| chunk.packed.last() >= seq).map_or(&[][..], Chunk::decoded);
+            let chunk =
+                self.chunks.find(|chunk| chunk.packed.last() >= seq).map_or(&[][..], ChunkTraces::decoded);
             self.rest = &chunk[chunk.partition_point(|trace| trace.seq < seq)..];
         }
         self.rest = &self.rest[self.rest.iter().take_while(|trace| trace.seq < seq).count()..];

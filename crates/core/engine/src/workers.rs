@@ -62,22 +62,16 @@ impl Workers {
     pub fn threads(count: NonZero<usize>) -> std::io::Result<Self> {
         let builder = ThreadPoolBuilder::new().num_threads(count.get()).use_current_thread();
         let pool = builder.thread_name(|index| format!("engine-{index}")).build();
-        Ok(Self {
-            count,
-            scheduler: Scheduler::Threads(pool.map_err(std::io::Error::other)?),
-            size_min: 1,
-            backlog: 0,
-        })
+        Ok(Self::new(count, Scheduler::Threads(pool.map_err(std::io::Error::other)?)))
     }
 
     /// Workers that take turns on the calling thread, in an order that `seed` decides.
     pub fn simulated(count: NonZero<usize>, seed: u64) -> Self {
-        Self {
-            count,
-            scheduler: Scheduler::Simulated(SmallRng::seed_from_u64(seed)),
-            size_min: 1,
-            backlog: 0,
-        }
+        Self::new(count, Scheduler::Simulated(SmallRng::seed_from_u64(seed)))
+    }
+
+    fn new(count: NonZero<usize>, scheduler: Scheduler) -> Self {
+        Self { count, scheduler, size_min: 1, backlog: 0 }
     }
 
     /// How many there are.

@@ -44,11 +44,6 @@ impl<S: Sink> View for Recording<'_, S> {
         true
     }
 
-    fn undo_leg(&mut self, leg: Leg) {
-        let returned = self.try_leg(leg.reversed());
-        assert!(returned, "legs are taken back in reverse order");
-    }
-
     fn write(&mut self, write: Write) {
         self.state.apply(&write);
         self.sink.push(&write);

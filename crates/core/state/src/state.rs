@@ -243,11 +243,6 @@ impl View for State {
         self.transfer(leg).is_some()
     }
 
-    fn undo_leg(&mut self, leg: Leg) {
-        let returned = self.try_leg(leg.reversed());
-        assert!(returned, "legs are taken back in reverse order");
-    }
-
     fn write(&mut self, write: Write) {
         self.apply(&write);
     }

@@ -116,7 +116,7 @@ impl Member {
     }
 
     /// Bounds what an append, and those after it, put on the link to a follower that is behind.
-    pub fn pace(&mut self, append: &mut Message) {
+    pub fn bound_in_flight(&mut self, append: &mut Message) {
         // The library repeats a probe at every heartbeat until it is answered, and one entry probes as well as many.
         if self.raft.prs().get(append.to).is_some_and(|follower| follower.state == ProgressState::Probe) {
             append.entries.truncate(1);

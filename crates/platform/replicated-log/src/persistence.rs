@@ -104,7 +104,7 @@ impl Persistence {
         for mut message in std::mem::take(&mut member.raft.msgs) {
             match message.msg_type {
                 MessageType::MsgAppend => {
-                    member.pace(&mut message);
+                    member.bound_in_flight(&mut message);
                     let identity = (message.term, message.index, message.entries.len(), message.commit);
                     let to = member.node_of(message.to);
                     for piece in encoded.entry(identity).or_insert_with(|| encode_in_pieces(message)).iter() {

@@ -10,13 +10,13 @@ use keelhaul_protocol::{
 };
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::HostCall;
+use keelhaul_speculation::AccessPatterns;
 use rustc_hash::FxHashSet;
 
 use super::{
     speculative_view::{KnownState, SpeculativeView, Tracer},
     versioned_shard::VersionedShard,
 };
-use keelhaul_speculation::AccessPatterns;
 
 /// A rule that follows one read to the next may miss every time. After this many it is left to the resolver.
 const PASSES_MAX: u8 = 4;
@@ -26,6 +26,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_millis(12);
 const RUN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What all of an executor's chunk runs share.
+#[derive(Default)]
 pub(crate) struct RunContext {
     pub runner: Runner,
     pub access_patterns: AccessPatterns,

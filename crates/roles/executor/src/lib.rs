@@ -19,18 +19,14 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, Position},
     log::LogMessage,
     speculation::{ExecutorStatus, SpeculationMessage},
-    timing,
-    timing::Periodic,
-    timing::{CatchUp, HEALTHY_LAG_MAX},
+    timing::{self, CatchUp, HEALTHY_LAG_MAX, Periodic},
 };
-use keelhaul_rule_engine::Runner;
 
 use self::{
-    chunk_run::{ChunkRun, Counts, RunContext},
+    chunk_run::{ChunkRun, RunContext},
     root_publisher::RootPublisher,
     shard_follower::ShardFollower,
 };
-use keelhaul_speculation::AccessPatterns;
 
 /// Other executors' reads wait this long at most, or for one rule.
 const SPECULATION_SLICE: Duration = Duration::from_millis(1);
@@ -66,12 +62,7 @@ impl Executor {
             root_publisher: RootPublisher::default(),
             catch_up: CatchUp::default(),
             runs: VecDeque::new(),
-            context: RunContext {
-                runner: Runner::new(),
-                access_patterns: AccessPatterns::default(),
-                next_fetch: 0,
-                counts: Counts::default(),
-            },
+            context: RunContext::default(),
             status: Periodic::new(timing::EXECUTOR_HEARTBEAT_PERIOD),
             rebalance: Periodic::new(REBALANCE_PERIOD),
         }
@@ -132,8 +123,8 @@ impl Executor {
                 self.shard_follower.on_page(from, shard, &page, io.now())
             }
             // An archive that is itself behind does not know where the head is.
-            ArchiveMessage::Status(holding) if holding.is_current => {
-                self.catch_up.hear(holding.stored, io.now())
+            ArchiveMessage::Status(status) if status.is_current => {
+                self.catch_up.hear(status.stored, io.now())
             }
             ArchiveMessage::Deltas { shard, after, deltas } => {
                 self.shard_follower

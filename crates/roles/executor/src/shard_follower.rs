@@ -8,9 +8,9 @@ use keelhaul_protocol::{
     chain::Fork,
     log::LogIndex,
 };
+use keelhaul_speculation::CheckpointLoader;
 
 use super::versioned_shard::VersionedShard;
-use keelhaul_speculation::CheckpointLoader;
 
 /// Speculation bears stale state well, and messages are expensive.
 const DELTA_PERIOD: Duration = Duration::from_millis(30);

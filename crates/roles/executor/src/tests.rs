@@ -11,6 +11,7 @@ use keelhaul_protocol::{
     settlement::BatchNumber,
     speculation::{Chunk, ChunkHeader},
 };
+use keelhaul_rule_engine::Runner;
 use keelhaul_state::{Recording, State, WriteCoalescer};
 use keelhaul_workload::{Params, Workload};
 

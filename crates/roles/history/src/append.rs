@@ -24,7 +24,7 @@ use crate::{
         references::{self, References},
         sorted::encode_table,
     },
-    parquet_file::Files,
+    parquet_file::ParquetFiles,
     tables::{legs, transactions},
     tail::Tail,
 };
@@ -90,7 +90,7 @@ pub(crate) fn append(
 }
 
 /// Finishes a range that was begun. It needs nothing but the store, so it also rebuilds an index that was lost.
-pub(crate) fn finish(files: &Files, catalog: &Catalog, sizes: Sizes) -> io::Result<Vec<Manifest>> {
+pub(crate) fn finish(files: &ParquetFiles, catalog: &Catalog, sizes: Sizes) -> io::Result<Vec<Manifest>> {
     let tail = transactions::read_all(files, Seq(catalog.stored().0 + 1))?;
     let planned = plan(catalog, &tail, tail.end(), u64::MAX);
     complete(&files.store, vec![encode(&files.store, &planned, &tail, sizes)])

@@ -26,7 +26,7 @@ use crate::{
         Span,
         catalog::{self, Catalog},
     },
-    parquet_file::Files,
+    parquet_file::ParquetFiles,
     tables::{self, legs, transactions},
     tail::Tail,
 };
@@ -68,8 +68,8 @@ impl Round {
     }
 }
 
-pub(crate) struct Checker {
-    files: Files,
+pub(crate) struct TableChecker {
+    files: ParquetFiles,
     task: Task<io::Result<(String, Finding)>>,
     /// They take turns: one goes through what the archive has pruned, and one through what it can still make again.
     rounds: [Round; 2],
@@ -82,8 +82,8 @@ pub(crate) struct Checker {
     pub damage_count: u64,
 }
 
-impl Checker {
-    pub fn new(files: Files) -> Self {
+impl TableChecker {
+    pub fn new(files: ParquetFiles) -> Self {
         Self {
             task: Task::new("history-checker", files.store.is_simulated()),
             files,
@@ -147,7 +147,7 @@ impl Checker {
     pub fn advance(&mut self, catalog: &Catalog, held: &Range<Seq>, now: Time) -> Time {
         self.remake.take_if(|(span, tail)| tail.end() < span.last && tail.end().0 + 1 < held.start.0);
         if !self.task.is_busy() && now >= self.resume_at && self.wanted().is_none() {
-            let files = Files::new(self.files.store.clone());
+            let files = ParquetFiles::new(self.files.store.clone());
             if let Some((span, tail)) = self.remake.take() {
                 self.task.start(async move {
                     let mut writer = transactions::Writer::new();
@@ -176,7 +176,7 @@ impl Checker {
     }
 }
 
-fn check(files: &Files, catalog: &Catalog, held: &Range<Seq>, key: &str) -> io::Result<Finding> {
+fn check(files: &ParquetFiles, catalog: &Catalog, held: &Range<Seq>, key: &str) -> io::Result<Finding> {
     let run = catalog.runs.iter().find(|run| Span::of_key(key) == Some(run.span));
     if let Some(run) = run.filter(|run| run.span.manifest_key() == key) {
         return match files.store.private().get(key) {
@@ -215,7 +215,7 @@ fn check(files: &Files, catalog: &Catalog, held: &Range<Seq>, key: &str) -> io::
     files.store.delete(&run.span.manifest_key()).map(|()| Finding::Mended)
 }
 
-fn remake_legs(files: &Files, catalog: &Catalog, span: Span) -> io::Result<Finding> {
+fn remake_legs(files: &ParquetFiles, catalog: &Catalog, span: Span) -> io::Result<Finding> {
     let tail = if_intact(transactions::read_all(files, span.first))?.filter(|tail| tail.end() >= span.last);
     let Some(tail) = tail else { return Ok(Finding::BadTransactions(span.first)) };
     let mut writer = legs::Writer::new();

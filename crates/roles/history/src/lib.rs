@@ -10,7 +10,7 @@
 //! | `tables` | the files that SQL engines read |
 //! | `index`, `merger` | the same history sorted by account, by reference and by broker, and its upkeep |
 //! | `checker` | finds what is damaged in the store, and makes it again |
-//! | `readers`, `snapshot`, `statement` | answer questions from the store and the tail together |
+//! | `readers`, `view`, `statement` | answer questions from the store and the tail together |
 //! | `salvage` | reads the table of transactions back for a recovery |
 //!
 //! The historian has no state but what is in the store, and all slow work is done by its workers. It neither adds to
@@ -26,10 +26,10 @@ mod parquet_file;
 mod readers;
 mod salvage;
 mod settings;
-mod snapshot;
 mod statement;
 mod tables;
 mod tail;
+mod view;
 mod writer;
 
 use std::{io, ops::Range, time::Duration};
@@ -46,8 +46,8 @@ pub use salvage::Tables;
 pub use settings::Sizes;
 
 use crate::{
-    append::Ends, checker::Checker, index::fingerprint, merger::Merger, parquet_file::Files,
-    readers::Readers, snapshot::Snapshot, tail::Tail, writer::Writer,
+    append::Ends, checker::TableChecker, index::fingerprint, merger::Merger, parquet_file::ParquetFiles,
+    readers::Readers, tail::Tail, view::HistoryView, writer::StoreWriter,
 };
 
 /// How soon an answer is noticed. A broker is waiting for it.
@@ -76,12 +76,12 @@ impl Destination {
 
 /// Stores history, and answers questions about it.
 pub struct Historian {
-    files: Files,
+    files: ParquetFiles,
     sizes: Sizes,
     tail: Tail,
-    writer: Writer,
+    writer: StoreWriter,
     merger: Merger,
-    checker: Checker,
+    checker: TableChecker,
     readers: Readers,
     /// The transactions that the archive can feed it.
     held: Range<Seq>,
@@ -92,11 +92,11 @@ pub struct Historian {
 impl Historian {
     /// A historian that has yet to look at the store. Of several, the one of the lowest `rank` writes first.
     pub fn new(Destination { store, sizes }: Destination, rank: u16, slot: Duration) -> Self {
-        let files = Files::new(store);
+        let files = ParquetFiles::new(store);
         Self {
-            writer: Writer::new(files.clone(), rank, slot, sizes),
+            writer: StoreWriter::new(files.clone(), rank, slot, sizes),
             merger: Merger::new(files.clone(), slot, sizes),
-            checker: Checker::new(files.clone()),
+            checker: TableChecker::new(files.clone()),
             readers: Readers::default(),
             held: Seq(1)..Seq(u64::MAX),
             confirmed: None,
@@ -220,12 +220,12 @@ impl Historian {
             if self.writer.is_active {
                 self.merger.start_jobs(catalog, now);
             }
-            let snapshot = |last| Snapshot {
+            let view = |last| HistoryView {
                 files: self.files.clone(),
                 catalog: catalog.clone(),
                 tail: self.tail.through(last),
             };
-            self.readers.advance(self.tail.end(), snapshot, now)?;
+            self.readers.advance(self.tail.end(), view, now)?;
         }
         Ok(due.min(if self.readers.is_busy() { now + READER_POLL_PERIOD } else { self.merger.due(now) }))
     }
@@ -264,7 +264,7 @@ impl Historian {
             )
             .counter(
                 "history_damage_total",
-                "Files of the tables and the index that were found missing or damaged.",
+                "ParquetFiles of the tables and the index that were found missing or damaged.",
                 self.checker.damage_count,
             )
             .gauge(

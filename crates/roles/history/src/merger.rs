@@ -13,7 +13,7 @@ use crate::{
         catalog::Catalog,
         merge::{merge, span_of},
     },
-    parquet_file::Files,
+    parquet_file::ParquetFiles,
 };
 
 /// A question to the store is answered or given up within this time.
@@ -27,7 +27,7 @@ struct Level {
 }
 
 pub(crate) struct Merger {
-    files: Files,
+    files: ParquetFiles,
     sizes: Sizes,
     levels: BTreeMap<u8, Level>,
     sweeper: Task<io::Result<()>>,
@@ -39,7 +39,7 @@ pub(crate) struct Merger {
 }
 
 impl Merger {
-    pub fn new(files: Files, slot: Duration, sizes: Sizes) -> Self {
+    pub fn new(files: ParquetFiles, slot: Duration, sizes: Sizes) -> Self {
         let is_simulated = files.store.is_simulated();
         Self {
             files,

@@ -15,7 +15,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_store::Store;
 
-use crate::{snapshot::Snapshot, statement::statement};
+use crate::{statement::statement, view::HistoryView};
 
 const WORKERS: usize = 3;
 /// An answer from the store stops at this many transactions, whatever was asked for.
@@ -41,7 +41,7 @@ pub(crate) struct Readers {
     pub answer_count: u64,
 }
 
-/// The last transaction that a snapshot must hold to answer a question. `None` if it is not for the historian.
+/// The last transaction that a view must hold to answer a question. `None` if it is not for the historian.
 pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
     match *lookup {
         Lookup::Entries { from, .. } => Some(from),
@@ -59,23 +59,23 @@ fn id_of(lookup: &Lookup) -> Option<(Reference<&str>, u64)> {
 }
 
 /// Answers one question, or several about ids.
-fn answer(snapshot: &Snapshot, lookups: &[Lookup]) -> io::Result<Vec<LookupResult>> {
+fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult>> {
     let ids: Vec<_> = lookups.iter().filter_map(id_of).map(|(id, _)| id).collect();
     if !ids.is_empty() {
-        return Ok(snapshot.find_ids(&ids)?.into_iter().map(LookupResult::Reference).collect());
+        return Ok(view.find_ids(&ids)?.into_iter().map(LookupResult::Reference).collect());
     }
     Ok(vec![match lookups[0] {
-        Lookup::Entries { from, limit, .. } if from <= snapshot.catalog.stored() => LookupResult::Entries(
-            snapshot.stored_entries(from.max(Seq(1)), limit.clamp(1, ENTRIES_MAX) as usize)?,
+        Lookup::Entries { from, limit, .. } if from <= view.catalog.stored() => LookupResult::Entries(
+            view.stored_entries(from.max(Seq(1)), limit.clamp(1, ENTRIES_MAX) as usize)?,
         ),
         Lookup::Entries { .. } => LookupResult::Entries(
-            snapshot.tail.last().map(|unstored| unstored.bundle.clone()).into_iter().collect(),
+            view.tail.last().map(|unstored| unstored.bundle.clone()).into_iter().collect(),
         ),
-        Lookup::Statement(query) => LookupResult::Statement(statement(snapshot, query)?),
+        Lookup::Statement(query) => LookupResult::Statement(statement(view, query)?),
         Lookup::Reference { ref reference, .. } => {
-            LookupResult::Reference(snapshot.find_number(reference.borrowed())?)
+            LookupResult::Reference(view.find_number(reference.borrowed())?)
         }
-        Lookup::Skip { broker, from } => LookupResult::Skip(snapshot.skip(broker, from)?),
+        Lookup::Skip { broker, from } => LookupResult::Skip(view.skip(broker, from)?),
         _ => unreachable!("only a question with a reach is taken in"),
     }])
 }
@@ -115,7 +115,7 @@ impl Readers {
     }
 
     /// Gives each idle worker the oldest question that history up to `end` can answer.
-    pub fn advance(&mut self, end: Seq, snapshot: impl Fn(Seq) -> Snapshot, now: Time) -> io::Result<()> {
+    pub fn advance(&mut self, end: Seq, view: impl Fn(Seq) -> HistoryView, now: Time) -> io::Result<()> {
         while self.waiting.pop_front_if(|&mut (.., until)| now >= until).is_some() {}
         for (worker, current) in self.workers.iter_mut().filter(|(worker, _)| !worker.is_busy()) {
             let ready = self.waiting.iter().position(|(_, lookup, _)| reach(lookup) <= Some(end));
@@ -131,9 +131,8 @@ impl Readers {
                 lookups.extend(is_taken.then(|| other.clone()));
                 !is_taken
             });
-            let snapshot =
-                snapshot(lookups.iter().filter_map(reach).max().expect("each question has a reach"));
-            worker.start_job(snapshot.files.store.is_simulated(), move || answer(&snapshot, &lookups))?;
+            let view = view(lookups.iter().filter_map(reach).max().expect("each question has a reach"));
+            worker.start_job(view.files.store.is_simulated(), move || answer(&view, &lookups))?;
         }
         Ok(())
     }

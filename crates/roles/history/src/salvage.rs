@@ -8,13 +8,13 @@ use keelhaul_store::{Object, Store, VenueStore, if_intact, in_parallel};
 
 use crate::{
     index::{FOLDER, MANIFESTS, Span},
-    parquet_file::Files,
+    parquet_file::ParquetFiles,
     tables::{first_of, transactions},
 };
 
 /// The files of `transactions/`, as they were when they were listed.
 pub struct Tables {
-    files: Files,
+    files: ParquetFiles,
     /// The first transaction of each.
     firsts: Vec<Seq>,
     /// The last transaction in any file that can be opened.
@@ -32,7 +32,7 @@ impl Tables {
         let firsts =
             objects.iter().filter_map(|object| first_of(&object.key)).filter(|first| first.0 > 0).collect();
         let (last, last_intact, holes) = Default::default();
-        let mut tables = Self { files: Files::new(store.clone()), firsts, last, last_intact, holes };
+        let mut tables = Self { files: ParquetFiles::new(store.clone()), firsts, last, last_intact, holes };
         for &first in tables.firsts.iter().rev() {
             let Some(file) = if_intact(transactions::open(&tables.files, first))? else { continue };
             let last = Seq(first.0 + file.row_count() - 1);

@@ -9,8 +9,8 @@ use keelhaul_store::in_parallel;
 use crate::{
     index::lines::{self, AccountLines, Sums},
     parquet_file::damaged,
-    snapshot::Snapshot,
     tail::Unstored,
+    view::HistoryView,
 };
 
 /// A page that is being filled with lines, which come in order.
@@ -39,9 +39,9 @@ impl Page {
     }
 }
 
-/// The snapshot must reach the query's `to`.
-pub(crate) fn statement(snapshot: &Snapshot, query: StatementQuery) -> io::Result<Statement> {
-    let (from, to) = range(snapshot, query);
+/// The view must reach the query's `to`.
+pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result<Statement> {
+    let (from, to) = range(view, query);
     let mut page =
         Page { lines: Vec::new(), limit: query.limit.min(STATEMENT_LINES_MAX) as usize, to, has_more: false };
     let mut sums = Sums::default();
@@ -51,12 +51,12 @@ pub(crate) fn statement(snapshot: &Snapshot, query: StatementQuery) -> io::Resul
         *sum = sum.wrapping_add(amount);
     };
 
-    let runs = &snapshot.catalog.runs;
+    let runs = &view.catalog.runs;
     let runs = &runs[..runs.partition_point(|run| run.span.first <= to)];
     // Each read is a round trip to the store, so they overlap.
-    for run in in_parallel(&snapshot.files.store, runs, |run| {
-        AccountLines::seek(&snapshot.files, run, query.account, from)
-    }) {
+    for run in
+        in_parallel(&view.files.store, runs, |run| AccountLines::seek(&view.files, run, query.account, from))
+    {
         let mut run = run?;
         run.earlier.iter().for_each(|&(asset, amount)| add(&mut sums, asset, amount));
         while !page.has_more
@@ -65,11 +65,11 @@ pub(crate) fn statement(snapshot: &Snapshot, query: StatementQuery) -> io::Resul
         {}
     }
 
-    let terms = snapshot.terms();
+    let terms = view.terms();
     // Fees, charges, subscriptions and redemptions touch accounts that the transaction does not name.
     let is_implied = query.account == AccountId::FEES || terms.values().any(|it| it.issuer == query.account);
     let may_touch = |it: &Unstored| is_implied || it.is_administrative() || it.names(query.account);
-    for entry in snapshot.unstored(may_touch) {
+    for entry in view.unstored(may_touch) {
         if entry.seq > page.to {
             break;
         }
@@ -94,15 +94,15 @@ pub(crate) fn statement(snapshot: &Snapshot, query: StatementQuery) -> io::Resul
 }
 
 /// The first and the last transaction to cover. If there is none, the last is the one before the first.
-fn range(snapshot: &Snapshot, query: StatementQuery) -> (Seq, Seq) {
+fn range(view: &HistoryView, query: StatementQuery) -> (Seq, Seq) {
     let (mut from, mut to) = (query.from.max(Seq(1)), query.to);
     if let Some(day) = query.date {
-        let moves = snapshot.unstored(Unstored::is_administrative);
+        let moves = view.unstored(Unstored::is_administrative);
         let moves = moves.filter(|entry| matches!(entry.transaction.operation, Operation::SetDate { .. }));
         let genesis = [(Seq(1), Date::default())];
         let dates: Vec<_> = genesis
             .into_iter()
-            .chain(snapshot.catalog.dates())
+            .chain(view.catalog.dates())
             .chain(moves.map(|it| (it.seq, it.date)))
             .collect();
         let first_from = |day: Date| dates.iter().find(|&&(_, date)| date >= day).map(|&(seq, _)| seq);

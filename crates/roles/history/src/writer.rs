@@ -15,7 +15,7 @@ use crate::{
     Sizes,
     append::{Ends, append, finish, is_begun},
     index::catalog::Catalog,
-    parquet_file::Files,
+    parquet_file::ParquetFiles,
     tail::Tail,
 };
 
@@ -34,8 +34,8 @@ struct Visit {
     is_begun: bool,
 }
 
-pub(crate) struct Writer {
-    files: Files,
+pub(crate) struct StoreWriter {
+    files: ParquetFiles,
     sizes: Sizes,
     /// The log ends a range within this time, and that must be stored within five times as long.
     slot: Duration,
@@ -58,8 +58,8 @@ pub(crate) struct Writer {
     pub failure_count: u64,
 }
 
-impl Writer {
-    pub fn new(files: Files, rank: u16, slot: Duration, sizes: Sizes) -> Self {
+impl StoreWriter {
+    pub fn new(files: ParquetFiles, rank: u16, slot: Duration, sizes: Sizes) -> Self {
         Self {
             task: Task::new("history-writer", files.store.is_simulated()),
             files,

@@ -26,7 +26,7 @@ const BLOCK_OVERHEAD_BYTES: usize = 400;
 const REQUEST_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Default)]
-struct Reader {
+struct BlockReader {
     /// The last block that it was sent, or that it said it has.
     sent: LogIndex,
     /// The last block of each reply that it has not yet acknowledged.
@@ -44,7 +44,7 @@ pub(crate) struct BlockBuffer {
     /// has the size of all that were pushed before it.
     blocks: VecDeque<(Arc<Block>, usize)>,
     pushed_bytes: usize,
-    readers: BTreeMap<NodeId, Reader>,
+    readers: BTreeMap<NodeId, BlockReader>,
 }
 
 impl BlockBuffer {
@@ -112,7 +112,9 @@ impl BlockBuffer {
         let reader = self.readers.entry(reader).or_default();
         match reader.in_flight.iter().position(|&end| end == after) {
             Some(place) => drop(reader.in_flight.drain(..=place)),
-            None => *reader = Reader { sent: after, not_before: reader.not_before, ..Reader::default() },
+            None => {
+                *reader = BlockReader { sent: after, not_before: reader.not_before, ..BlockReader::default() }
+            }
         }
     }
 

@@ -144,7 +144,7 @@ impl Resolver {
         let Readiness::Loading(loader) = &mut self.readiness else { return };
         if let Some((state, registry)) = loader.on_page(from, shard, page, now) {
             let is_continued =
-                |(archive, holding)| archive == from && self.archive_watch.log_continues_from(&holding, now);
+                |(archive, status)| archive == from && self.archive_watch.log_continues_from(&status, now);
             if page.position.index < self.pipeline.finished()
                 && !self.block_fetcher.archives(now).any(is_continued)
             {
@@ -188,7 +188,7 @@ impl Resolver {
 
     fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, now: Time) -> Result<(), Fatal> {
         match message {
-            ArchiveMessage::Status(holding) => self.block_fetcher.on_archive_status(from, *holding, now),
+            ArchiveMessage::Status(status) => self.block_fetcher.on_archive_status(from, *status, now),
             ArchiveMessage::Checkpoint(shard, page) => self.on_page(from, shard, &page, now),
             _ if !self.is_loaded() => {}
             ArchiveMessage::GetBlocks { after } => self.block_buffer.want(from, after),

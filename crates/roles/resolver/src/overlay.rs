@@ -80,10 +80,6 @@ impl View for Overlay<'_> {
         true
     }
 
-    fn undo_leg(&mut self, leg: Leg) {
-        self.try_leg(leg.reversed());
-    }
-
     fn write(&mut self, write: Write) {
         let changes = &mut self.changes;
         match write {

@@ -60,7 +60,7 @@ struct GatewayLoad {
 }
 
 #[derive(Default)]
-struct Reader {
+struct BrokerReads {
     /// By gateway and id, so that a read which is asked again while it waits is served only once.
     pending: BTreeMap<(NodeId, u64), PendingRead>,
     /// When it will have earned the time that its reads have taken so far.
@@ -71,7 +71,7 @@ struct Reader {
 
 #[derive(Default)]
 pub(crate) struct ReadService {
-    readers: BTreeMap<BrokerId, Reader>,
+    readers: BTreeMap<BrokerId, BrokerReads>,
     gateways: BTreeMap<NodeId, GatewayLoad>,
     /// For dry runs.
     runner: Runner,
@@ -101,7 +101,7 @@ impl ReadService {
     }
 }
 
-impl Reader {
+impl BrokerReads {
     fn serve(
         &mut self,
         broker: BrokerId,

@@ -126,7 +126,7 @@ impl Resolver {
         let now = io.now();
         self.dispatcher.executor_pool().review(io);
         self.pipeline.discarded = self.block_buffer.trim(
-            self.block_fetcher.archives(now).map(|(_, holding)| holding.durable),
+            self.block_fetcher.archives(now).map(|(_, status)| status.durable),
             self.archive_watch.is_helped,
             self.settings.block_buffer_bytes,
         );

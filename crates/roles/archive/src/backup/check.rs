@@ -40,7 +40,7 @@ struct Notes {
     is_snapshot_damaged: bool,
 }
 
-pub(super) struct Checker {
+pub(super) struct BackupChecker {
     store: VenueStore,
     task: Task<Result<(), JobError>>,
     notes: Arc<Mutex<Notes>>,
@@ -50,7 +50,7 @@ pub(super) struct Checker {
     hole_count: u64,
 }
 
-impl Checker {
+impl BackupChecker {
     pub fn new(store: VenueStore) -> Self {
         let task = Task::new("backup-checker", store.is_simulated());
         Self { store, task, notes: Arc::default(), resume_at: Time::ZERO, check_count: 0, hole_count: 0 }

@@ -39,7 +39,9 @@ use keelhaul_protocol::{
 use keelhaul_store::{Store, VenueStore};
 
 pub(crate) use self::refill::{Refill, Refilled};
-use self::{check::Checker, snapshot_uploader::SnapshotUploader, uploader::Uploader, writes::WritesUploader};
+use self::{
+    check::BackupChecker, snapshot_uploader::SnapshotUploader, uploader::Uploader, writes::WritesUploader,
+};
 pub use self::{keys::stored_keys, rewrite::NewBackup, salvage::check_snapshots};
 use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Storage};
 
@@ -66,7 +68,7 @@ pub(crate) struct Backup {
     pub uploader: Uploader,
     snapshots: SnapshotUploader,
     writes: WritesUploader,
-    checker: Checker,
+    checker: BackupChecker,
     store: VenueStore,
     keys_task: Task<()>,
     /// The version of the API keys that is stored, or on its way.
@@ -90,7 +92,7 @@ impl Backup {
             uploader: Uploader::new(id, store.backup(), slot),
             snapshots: SnapshotUploader::new(store.clone()),
             writes: WritesUploader::new(store.backup()),
-            checker: Checker::new(store.clone()),
+            checker: BackupChecker::new(store.clone()),
             store: store.clone(),
             keys_task: Task::new("keys", store.is_simulated()),
             keys_version: 0,

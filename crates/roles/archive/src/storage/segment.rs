@@ -140,7 +140,7 @@ struct Indexes {
 }
 
 /// All that is remembered of a segment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Segment {
     pub start: Position,
     pub end: Mark,
@@ -235,14 +235,7 @@ impl Tail {
     pub fn new(start: Position) -> Self {
         let end = Mark { position: start, ..Mark::default() };
         let indexes = Some(Indexes { marks: vec![end], buckets: vec![Bucket::new(); BUCKETS] });
-        let segment = Segment {
-            start,
-            end,
-            range_ends: Vec::new(),
-            footer: Vec::new(),
-            indexes,
-            finished_at: Time::ZERO,
-        };
+        let segment = Segment { start, end, indexes, ..Segment::default() };
         Self { segment, history: Vec::new(), writes: Vec::new() }
     }
 

@@ -14,7 +14,7 @@ use super::{
     Manifest,
     sorted::{Cursor, Table, key_of},
 };
-use crate::parquet_file::{Column, Files, Kind};
+use crate::parquet_file::{Column, Kind, ParquetFiles};
 
 /// With 200 busy brokers the table then has a twentieth of a row for each transaction, where the lines have four.
 pub(crate) const BLOCK_LENGTH: u64 = 4_096;
@@ -139,7 +139,7 @@ impl<'a> Gatherer<'a> {
 
 /// The last transaction of the first block in this run that concerns a broker, and does not end before `from`.
 pub(crate) fn next_block(
-    files: &Files,
+    files: &ParquetFiles,
     run: &Manifest,
     broker: BrokerId,
     from: Seq,
@@ -148,7 +148,7 @@ pub(crate) fn next_block(
     Ok(own.into_iter().chain(common).min())
 }
 
-fn next_row(files: &Files, run: &Manifest, broker: BrokerId, from: Seq) -> io::Result<Option<Seq>> {
+fn next_row(files: &ParquetFiles, run: &Manifest, broker: BrokerId, from: Seq) -> io::Result<Option<Seq>> {
     let key = (broker.0.into(), from.0.cast_signed());
     let mut cursor = Cursor::<WIDTH>::seek::<Brokers>(files, run, key)?;
     while let Some(group) = cursor.next_group((key.0, i64::MAX))? {

@@ -17,7 +17,7 @@ use super::{
     Manifest,
     sorted::{Cursor, Table},
 };
-use crate::parquet_file::{Column, Files, Kind, NULL, Rows};
+use crate::parquet_file::{Column, Kind, NULL, ParquetFiles, Rows};
 
 pub(crate) const WIDTH: usize = 7;
 pub(crate) type Row = [i64; WIDTH];
@@ -168,7 +168,7 @@ pub(crate) struct AccountLines {
 }
 
 impl AccountLines {
-    pub fn seek(files: &Files, run: &Manifest, account: AccountId, from: Seq) -> io::Result<Self> {
+    pub fn seek(files: &ParquetFiles, run: &Manifest, account: AccountId, from: Seq) -> io::Result<Self> {
         let (account, from) = (i64::from(account.0), from.0.cast_signed());
         let mut cursor = Cursor::seek::<Lines>(files, run, (account, from))?;
         let (mut earlier, mut lines) = (Vec::new(), Vec::new());

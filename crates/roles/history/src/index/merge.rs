@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Sizes,
-    parquet_file::{Files, Key, Rows},
+    parquet_file::{Key, ParquetFiles, Rows},
 };
 
 const KEY_MIN: Key = (i64::MIN, i64::MIN);
@@ -34,7 +34,7 @@ pub(crate) fn span_of(runs: &[Arc<Manifest>]) -> Span {
 }
 
 /// Merges consecutive runs, and commits the result.
-pub(crate) async fn merge(files: Files, runs: Vec<Arc<Manifest>>, sizes: Sizes) -> io::Result<()> {
+pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>, sizes: Sizes) -> io::Result<()> {
     let mut merged = Manifest { span: span_of(&runs), level: runs[0].level + 1, ..Manifest::default() };
     for run in &runs {
         merged.last_entry = run.last_entry;
@@ -54,7 +54,7 @@ pub(crate) async fn merge(files: Files, runs: Vec<Arc<Manifest>>, sizes: Sizes) 
 /// Stores the parts of one table, and gives the first key of each. Whoever else has written a part wrote the same rows, so
 /// it replaces nothing but damage.
 async fn merge_table<T: Table<WIDTH>, const WIDTH: usize>(
-    files: &Files,
+    files: &ParquetFiles,
     runs: &[Arc<Manifest>],
     sizes: Sizes,
 ) -> io::Result<Vec<Key>> {

@@ -13,7 +13,7 @@ use super::{
     Manifest,
     sorted::{Cursor, Table, key_of},
 };
-use crate::parquet_file::{Column, Files, Key, Kind};
+use crate::parquet_file::{Column, Key, Kind, ParquetFiles};
 
 pub(crate) const WIDTH: usize = 3;
 pub(crate) type Row = [i64; WIDTH];
@@ -50,14 +50,14 @@ pub(crate) fn row_of(reference: Reference<&str>, seq: Seq) -> Row {
 }
 
 /// The transaction of this run in whose row group a number of a stream lies, if it lies in this run.
-pub(crate) fn find_number(files: &Files, run: &Manifest, key: Key) -> io::Result<Option<Seq>> {
+pub(crate) fn find_number(files: &ParquetFiles, run: &Manifest, key: Key) -> io::Result<Option<Seq>> {
     let group = Cursor::seek::<References>(files, run, key)?.next_group(key)?.unwrap_or_default();
     let rows = (0..group.len()).map(|row| group.numbers_at(row)).take_while(|row| key_of(row) <= key);
     Ok(rows.last().filter(|row| row[0] == key.0).map(|[.., seq]| Seq(seq.cast_unsigned())))
 }
 
 /// This run's rows for some ids, whose keys are in order. Each row group is read once, however many it serves.
-pub(crate) fn find_ids(files: &Files, run: &Manifest, mut keys: &[Key]) -> io::Result<Vec<Row>> {
+pub(crate) fn find_ids(files: &ParquetFiles, run: &Manifest, mut keys: &[Key]) -> io::Result<Vec<Row>> {
     let mut found = Vec::new();
     while let Some(&key) = keys.first() {
         let mut cursor = Cursor::seek::<References>(files, run, key)?;

@@ -8,7 +8,7 @@ use keelhaul_store::VenueStore;
 use super::{Manifest, Span};
 use crate::{
     Sizes,
-    parquet_file::{Column, FileReader, FileWriter, Files, Key, Rows},
+    parquet_file::{Column, FileReader, FileWriter, Key, ParquetFiles, Rows},
 };
 
 /// One of the index's tables. A value of the type follows the rows as they are written.
@@ -127,7 +127,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
 
 /// Reads a table's row groups, one after another.
 pub(crate) struct Cursor<const WIDTH: usize> {
-    files: Files,
+    files: ParquetFiles,
     span: Span,
     table: (usize, &'static [Column]),
     part_count: usize,
@@ -137,7 +137,7 @@ pub(crate) struct Cursor<const WIDTH: usize> {
 
 impl<const WIDTH: usize> Cursor<WIDTH> {
     /// Stands before the last row group that begins at or before a key, or else before the first.
-    pub fn seek<T: Table<WIDTH>>(files: &Files, run: &Manifest, key: Key) -> io::Result<Self> {
+    pub fn seek<T: Table<WIDTH>>(files: &ParquetFiles, run: &Manifest, key: Key) -> io::Result<Self> {
         let (parts, table) = (&run.parts[T::NUMBER], (T::NUMBER, T::COLUMNS));
         let mut cursor =
             Self { files: files.clone(), span: run.span, table, part_count: parts.len(), place: None };

@@ -16,7 +16,7 @@ use parquet::{
     basic::{Compression, ZstdLevel},
     data_type::ByteArray,
 };
-pub(crate) use reader::{FileReader, Files};
+pub(crate) use reader::{FileReader, ParquetFiles};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(crate) use writer::FileWriter;
 

@@ -35,7 +35,7 @@ const KEPT_GROUP_BYTES_MAX: u64 = 256 << 10;
 
 /// The store, with what was read from it lately. No file ever changes, so that stays true.
 #[derive(Clone)]
-pub(crate) struct Files {
+pub(crate) struct ParquetFiles {
     pub store: VenueStore,
     directories: Arc<Mutex<LruCache<String, Arc<[Group]>>>>,
     /// By file and by offset.
@@ -46,13 +46,13 @@ pub(crate) struct Files {
 
 /// A file whose directory is at hand.
 pub(crate) struct FileReader {
-    files: Files,
+    files: ParquetFiles,
     pub key: String,
     columns: &'static [Column],
     groups: Arc<[Group]>,
 }
 
-impl Files {
+impl ParquetFiles {
     pub fn new(store: VenueStore) -> Self {
         Self {
             store,

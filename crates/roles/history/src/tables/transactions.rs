@@ -20,7 +20,7 @@ use parquet::data_type::ByteArray;
 
 use super::{file_key, word};
 use crate::{
-    parquet_file::{Column, FileReader, FileWriter, Files, Kind, NULL, Rows, damaged},
+    parquet_file::{Column, FileReader, FileWriter, Kind, NULL, ParquetFiles, Rows, damaged},
     tail::Tail,
 };
 
@@ -60,7 +60,7 @@ pub(crate) fn key(first: Seq) -> String {
     file_key("transactions", first)
 }
 
-pub(crate) fn open(files: &Files, first: Seq) -> io::Result<FileReader> {
+pub(crate) fn open(files: &ParquetFiles, first: Seq) -> io::Result<FileReader> {
     files.open(key(first), COLUMNS)
 }
 
@@ -239,7 +239,7 @@ pub(crate) fn read(file: &FileReader, from: Seq, limit: usize) -> io::Result<Vec
 }
 
 /// Every transaction of the file that begins with `first`.
-pub(crate) fn read_all(files: &Files, first: Seq) -> io::Result<Tail> {
+pub(crate) fn read_all(files: &ParquetFiles, first: Seq) -> io::Result<Tail> {
     let (file, mut tail) = (open(files, first)?, Tail::empty_after(Seq(first.0 - 1)));
     while tail.end().0 + 1 < first.0 + file.row_count() {
         for bundle in read(&file, Seq(tail.end().0 + 1), usize::MAX)? {

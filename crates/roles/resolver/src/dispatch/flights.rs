@@ -69,37 +69,13 @@ impl Flight {
 }
 
 /// Flights in the order of their first transactions. No two overlap.
-#[derive(Default)]
+#[derive(Default, derive_more::Deref, derive_more::DerefMut)]
 pub(super) struct Flights(VecDeque<Flight>);
 
 impl Flights {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn front_mut(&mut self) -> Option<&mut Flight> {
-        self.0.front_mut()
-    }
-
-    pub fn pop_front(&mut self) -> Option<Flight> {
-        self.0.pop_front()
-    }
-
     pub fn check_invariants(&self) {
         assert!(self.iter().is_sorted_by(|one, next| one.header.last < next.first), "no two flights overlap");
         assert!(self.iter().all(|flight| flight.traces.is_none() || flight.attempts.is_empty()));
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &Flight> + Clone {
-        self.0.iter()
-    }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Flight> {
-        self.0.iter_mut()
-    }
-
-    pub fn retain(&mut self, keep: impl FnMut(&mut Flight) -> bool) {
-        self.0.retain_mut(keep);
     }
 
     /// How many flights begin at or before a transaction.

@@ -93,7 +93,7 @@ impl Dispatcher {
     /// Forgets the chunks that reach beyond `seq`, so that their transactions are cut again.
     fn forget_after(&mut self, seq: Seq) {
         let mut rewind_to = self.open.range().map_or(seq, |open| seq.min(Seq(open.start().0 - 1)));
-        self.flights.retain(|flight| {
+        self.flights.retain_mut(|flight| {
             let is_kept = flight.header.last <= seq;
             if !is_kept {
                 rewind_to = rewind_to.min(Seq(flight.first.0 - 1));

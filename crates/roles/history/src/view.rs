@@ -13,19 +13,19 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     index::{Span, brokers, catalog::Catalog, references, sorted::key_of},
-    parquet_file::{FileReader, Files, damaged},
+    parquet_file::{FileReader, ParquetFiles, damaged},
     tables::transactions,
     tail::Unstored,
 };
 
-pub(crate) struct Snapshot {
-    pub files: Files,
+pub(crate) struct HistoryView {
+    pub files: ParquetFiles,
     pub catalog: Catalog,
     /// It may begin with transactions that are stored already.
     pub tail: Vec<Arc<Unstored>>,
 }
 
-impl Snapshot {
+impl HistoryView {
     /// The entries that are not stored, from those bundles of the tail that are `wanted`.
     pub fn unstored(&self, wanted: impl Fn(&Unstored) -> bool) -> impl Iterator<Item = Entry<'_>> {
         let stored = self.catalog.stored();
