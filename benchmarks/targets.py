@@ -12,6 +12,7 @@ It wants a quiet Linux machine with 32 cores, and exits with 1 if the new progra
 """
 
 import argparse
+import collections
 import contextlib
 import json
 import os
@@ -40,6 +41,7 @@ class Bench:
         self.flags, self.new = flags, build(flags.new)
         self.seconds = 4 if flags.quick else 15
         self.capacities = {}
+        self.verdicts = collections.defaultdict(list)
 
     @contextlib.contextmanager
     def venue(self, program, load, *up_flags):
@@ -72,16 +74,31 @@ def waits(report):
     return {"missed": missed(report), **{name: report[name] for name in ("p50_ms", "p99_ms", "max_ms")}}
 
 
-def from_idle(bench, program, load):
+def step_from_idle(bench, program, load, *up_flags):
     rate = int(0.8 * bench.capacity(load))
-    with bench.venue(program, load) as venue:
+    with bench.venue(program, load, *up_flags) as venue:
         report = venue.bench("--rate", rate, "--seconds", bench.seconds)
         if missed(report):
             logs = "".join(path.read_text() for path in venue.dir.glob("logs/gateway*"))
-            print(f"{'':8}missed {report['misses']}", *re.findall("overloaded (offered=.*)", logs)[:1], flush=True)
-    first, worst = report["series"][0]["p99_ms"], report["worst_second_p99_ms"]
-    figures = {"missed": missed(report), "p99_ms": report["p99_ms"], "first_second_ms": first, "worst_second_ms": worst}
-    return figures, not missed(report) and max(report["p99_ms"], first) <= 200
+            evidence = re.findall(" overloaded (.*)", logs)[:1] + re.findall("refused: (.*)", logs)[:1]
+            print(f"{'':8}missed {report['misses']}", *evidence, flush=True)
+    first = report["series"][0]["p99_ms"]
+    figures = {"missed": missed(report), "p99_ms": report["p99_ms"], "first_second_ms": first}
+    return {**figures, "max_ms": report["max_ms"]}, not missed(report) and max(report["p99_ms"], first) <= 200
+
+
+def from_idle(bench, program, load):
+    """A miss of the new program is run again with admission off. If that meets the target, admission is suspect."""
+    figures, is_met = step_from_idle(bench, program, load)
+    if program == bench.new:
+        verdict = "met"
+        if not is_met:
+            without = step_from_idle(bench, program, load, ADMISSION_OFF)
+            print(f"{'admission off':>14}  {worst([without])}", flush=True)
+            verdict = "refused" if figures["missed"] else "late"
+            verdict += ", but met with admission off" if without[1] else ", and late with admission off"
+        bench.verdicts[verdict].append(load)
+    return figures, is_met
 
 
 def the_close(bench, program, load, p50_max, p99_max, wait_max):
@@ -254,6 +271,8 @@ def main():
         for version in filter(runs.get, runs):
             print(f"{version:>14}  {worst(runs[version])}", flush=True)
         misses += [name] if not all(is_met for _, is_met in runs["new"]) else []
+    for verdict, loads in sorted(bench.verdicts.items()):
+        print(f"T0, {verdict}: {len(loads)}", *([] if verdict == "met" else loads), sep="; ")
     print(f"The new program met {len(selected) - len(set(misses))} of {len(selected)}.")
     return 1 if misses else 0
 
