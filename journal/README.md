@@ -11,7 +11,7 @@ If you read only a few, read these, in this order:
 3. [Two active resolvers](two-active-resolvers.md): doing work twice in place of detecting failures.
 4. [Restarting without trusting the disk](restarting-without-trusting-the-disk.md): where Keelhaul is stricter than Raft.
 5. [Posting without memory](posting.md): how each batch reaches the ledger exactly once.
-6. [Admission by measurement](admission-by-measurement.md): serving every honest broker, and refusing the flooder. [Refusing on evidence](refusing-on-evidence.md) mends it for noisy machines.
+6. [Admission by measurement](admission-by-measurement.md): serving every honest broker, and refusing the flooder. [Refusing on evidence](refusing-on-evidence.md) and [Late rather than refused](late-rather-than-refused.md) mend it for noisy machines.
 
 ## All entries
 
@@ -64,6 +64,7 @@ If you read only a few, read these, in this order:
 - [Five million ids](five-million-ids.md)
 - [A late request goes twice](a-late-request-goes-twice.md)
 - [Admission by measurement](admission-by-measurement.md)
+- [Late rather than refused](late-rather-than-refused.md)
 
 **Security**
 

@@ -12,9 +12,8 @@ pub struct Settings {
     /// ordinary transactions, which is more than the ledger's day, with room for the busiest broker's share.
     #[default(10 << 30)]
     pub backlog_budget_bytes: u64,
-    /// A gateway lets into the log what the cluster can execute in this time and twice its usual wait. Two and a half
-    /// times as much again is overload, and so much in one request is too large. A very high value, such as an hour,
-    /// switches admission off.
+    /// A gateway lets into the log what the cluster can execute in this time and twice its usual wait. Twice as much
+    /// again may be overload. A very high value, such as an hour, switches admission off.
     #[default(80)]
     pub window_ms: u64,
     /// The rules that the venue has vetted. Calls to any other are admitted by the longest that they can take. Without

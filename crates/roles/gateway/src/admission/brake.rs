@@ -11,8 +11,8 @@ use keelhaul_protocol::{
     archive::Limits,
 };
 
-/// With ten reviews a second, a gateway takes what would fill the room in two seconds.
-const REVIEWS_TO_FILL: u64 = 20;
+/// With ten reviews a second, a gateway takes what would fill the room in a second.
+const REVIEWS_TO_FILL: u64 = 10;
 /// A store that lags delays no restart, so it never slows a gateway to less than this in each review. That leaves room
 /// for the close, and for its largest broker.
 const STORE_ALLOWANCE_MIN: u64 = 15_000;

@@ -29,9 +29,10 @@ pub(crate) struct Reservation {
     pub(super) is_urgent: bool,
     /// When it reached the gateway, and later when it was sent on.
     pub(super) since: Time,
-    /// Once it is sent on: its price, and where it is in the window.
+    /// Once it is sent on: its price, where it is in the window, and how much had been answered by then.
     pub price: Duration,
     pub(super) place: Place,
+    pub(super) answered: Duration,
 }
 
 impl Reservation {
@@ -45,6 +46,7 @@ impl Reservation {
             since,
             price: Duration::ZERO,
             place: Place::Anywhere,
+            answered: Duration::ZERO,
         }
     }
 
@@ -58,7 +60,7 @@ impl Reservation {
 pub(super) enum Class {
     /// The venue, when its next request stops an abuse.
     Urgent,
-    /// One whose next request has passed the deadline, with no sign of overload. These go in the order of their arrival.
+    /// One whose next request has waited long, with no sign of overload. These go in the order of their arrival.
     Overdue,
     Ordinary,
     /// One that was lately refused for overload, or has stalled the log.
@@ -77,8 +79,8 @@ pub(super) struct Turn {
 
 pub(super) struct Broker<Ticket> {
     pub queue: VecDeque<(Job<Ticket>, Reservation)>,
-    /// The size of those together.
-    pub waiting: Size,
+    /// The size of those together, and of those in flight.
+    pub held: Size,
     /// Its entry in the fair queue, which it has while any request waits.
     pub turn: Option<Turn>,
     /// The price of what was sent on and has no result yet, and its calls to rules.
@@ -87,9 +89,13 @@ pub(super) struct Broker<Ticket> {
     /// The memory of its requests, waiting or in flight.
     pub memory_bytes: u64,
     pub restrained_until: Time,
+    /// Until then its requests are limited by their price, as one of them has held up the log.
+    pub limited_until: Time,
     /// For each stream whose waiting requests were last refused, the number after them.
     pub gaps: BTreeMap<StreamId, u64>,
     pub call_times: CallTimes,
+    /// The movements and the calls that it had answered in the calm that the window remembers.
+    pub usual: [f64; 2],
     pub holding: Holding,
     /// The transactions that were refused, and the seconds that the rest took, in about the last second.
     pub refusals: f64,
@@ -100,17 +106,19 @@ impl<Ticket> Broker<Ticket> {
     pub fn new(call_times: CallTimes) -> Self {
         Self {
             queue: VecDeque::new(),
-            waiting: Size::default(),
+            held: Size::default(),
             turn: None,
             in_flight: Duration::ZERO,
             calls_in_flight: 0,
             memory_bytes: 0,
             restrained_until: Time::ZERO,
+            limited_until: Time::ZERO,
             gaps: BTreeMap::new(),
             call_times,
             holding: Holding::default(),
             refusals: 0.0,
             execution: 0.0,
+            usual: [0.0; 2],
         }
     }
 
@@ -120,7 +128,7 @@ impl<Ticket> Broker<Ticket> {
 
     /// Adds a request at the back. An urgent one goes to the front, unless it would pass another of its stream.
     pub fn enqueue(&mut self, job: Job<Ticket>, reservation: Reservation) {
-        self.waiting += reservation.size;
+        self.held += reservation.size;
         self.memory_bytes += reservation.memory_bytes();
         if reservation.is_urgent && !self.queue.iter().any(|(other, _)| job.shares_stream_with(other)) {
             self.queue.push_front((job, reservation));
@@ -129,16 +137,19 @@ impl<Ticket> Broker<Ticket> {
         }
     }
 
-    /// What it has in flight and waiting. One request, however large, is no sign of overload, and nor is a guess. So
-    /// the next one is left out, and until its own calls are measured they are taken to be like `all` others.
-    pub fn backlog(&self, all: &CallTimes) -> Duration {
-        let Some((_, next)) = self.queue.front().filter(|_| !self.is_setting_up()) else {
-            return self.in_flight;
+    /// The price of what it has in flight and waiting, and of so many `periods` of its usual traffic. One request, however
+    /// large, is no sign of overload, and nor is a guess. So the next one is left out, and until its own calls are measured
+    /// they are taken to be no dearer than `all` others.
+    pub fn backlog_and_usual(&self, periods: f64, all: &CallTimes) -> (Duration, Duration) {
+        let mut backlog = self.held;
+        self.queue.front().inspect(|(_, next)| backlog -= next.size);
+        let [movements, calls] = self.usual.map(|count| (count * periods) as u32);
+        let price = |size| match (self.call_times.is_measured(), all.is_measured()) {
+            (true, _) => self.call_times.price(size),
+            (false, true) => self.call_times.price(size).min(all.price(size)),
+            (false, false) => price::fixed(size),
         };
-        let mut size = self.waiting;
-        size -= next.size;
-        let measured = [&self.call_times, all].into_iter().find(|times| times.is_measured());
-        self.in_flight + measured.map_or(price::fixed(size), |times| times.price(size))
+        (price(backlog), price(Size { movements, calls, ..Size::default() }))
     }
 
     /// Whether it is the venue, and its next request is bulk work that moves nothing, such as opening accounts. That is
@@ -153,12 +164,12 @@ impl<Ticket> Broker<Ticket> {
     }
 
     /// The entry that it should have in the fair queue.
-    pub fn next_turn(&self, overdue_before: Time, now: Time) -> Option<Turn> {
+    pub fn next_turn(&self, overdue_before: Option<Time>, now: Time) -> Option<Turn> {
         let &(_, Reservation { broker, size, since, is_urgent, .. }) = self.queue.front()?;
         let class = match () {
             _ if is_urgent => Class::Urgent,
             _ if self.is_restrained(now) => Class::Restrained,
-            _ if since < overdue_before && !self.is_setting_up() => Class::Overdue,
+            _ if Some(since) < overdue_before && !self.is_setting_up() => Class::Overdue,
             _ => Class::Ordinary,
         };
         let work = self.in_flight + self.call_times.price(size);

@@ -4,18 +4,18 @@
 //! the `price` of requests, which follows what they really take. Whatever finds the window full waits here, and the
 //! `broker` that would then have least in flight goes next.
 //!
-//! A full window alone refuses nobody, since noise fills it too. A request that passes the deadline is *overdue*, and
-//! goes past the window, unless far more has been offered than the cluster can do soon. That is *overload*. The brokers
-//! with more than a fair share are then refused, and *restrained* for a moment: they go last, and their window, deadline
-//! and largest request are all smaller.
+//! A full window alone refuses nobody, since noise fills it too. A request that has waited long is *overdue*, and goes
+//! first, unless the venue shows signs of `overload`. The brokers who are to blame for that are refused, and *restrained*
+//! for a moment: they go last, and their window, deadline and largest request are all smaller.
 //!
 //! The backlog and the state fill up too slowly for a queue to guard them, so a broker has `shares` of those. A
 //! `brake` keeps the venue from outrunning its background work.
-//! docs/shares.md describes all this as brokers see it, and journal/admission-by-measurement.md has the reasons.
+//! docs/shares.md describes all this as brokers see it, and journal/late-rather-than-refused.md has the reasons.
 
 mod brake;
 mod broker;
 mod metrics;
+mod overload;
 mod price;
 mod shares;
 mod window;
@@ -56,8 +56,8 @@ const RESTRAINT: Duration = Duration::from_millis(500);
 /// A restrained broker's deadline and largest request are divided by these.
 const RESTRAINED_DEADLINE_DIVISOR: u32 = 4;
 const RESTRAINED_REQUEST_DIVISOR: u32 = 16;
-/// A broker that has stalled the log is restrained for so many times as long, which leaves the others' p99 alone.
-const RESTRAINT_PER_STALL: u32 = 100;
+/// A broker that has held up the log is limited for so many times as long, which leaves the others' p99 alone.
+const PENALTY_FACTOR: u32 = 100;
 /// A price is only an average, so this bounds how far one request can exceed its own.
 const REQUEST_CALLS_MAX: u32 = 2_048;
 const GROUP_CALLS_MAX: u32 = 16;
@@ -93,9 +93,10 @@ type Decision<Ticket> = Result<Job<Ticket>, (Job<Ticket>, Failure)>;
 pub(crate) struct Admission<Ticket> {
     pub rules: AssetRules,
     window: Window,
-    /// How much longer than the window's span the work in hand may take, before that is overload. It is also the
-    /// highest price of one request.
-    tolerance: Duration,
+    /// The setting `window_ms`, from which the other times follow.
+    margin: Duration,
+    /// A request that takes longer than this has held up the log.
+    request_time_max: Duration,
     /// Those of all brokers together.
     call_times: CallTimes,
     shares: Shares,
@@ -110,10 +111,10 @@ pub(crate) struct Admission<Ticket> {
     suspended_until: Time,
     memory_bytes: u64,
     deadline_timer: Periodic,
-    /// Requests that came before this have passed the deadline, and were not refused.
-    overdue_before: Time,
-    /// Until then the tolerance is halved, as a request was just refused for overload.
-    overloaded_until: Time,
+    /// Requests that came before this are overdue. None is while there are signs of overload.
+    overdue_before: Option<Time>,
+    /// When a request was last overdue with no such signs.
+    bearable_at: Time,
     reviewed_at: Time,
     refusals: Refusals,
 }
@@ -124,7 +125,8 @@ impl<Ticket> Admission<Ticket> {
         Self {
             rules: AssetRules::new(settings.vetted_rules.clone()),
             window: Window::new(margin, topology.of(Role::Gateway).count()),
-            tolerance: margin * 5 / 2,
+            margin,
+            request_time_max: margin * 5 / 2,
             call_times: CallTimes::new(topology.of(Role::Executor).count()),
             shares: Shares::new(settings),
             brake: Brake::default(),
@@ -135,8 +137,8 @@ impl<Ticket> Admission<Ticket> {
             suspended_until: Time::ZERO,
             memory_bytes: 0,
             deadline_timer: Periodic::new(DEADLINE_POLL),
-            overdue_before: Time::ZERO,
-            overloaded_until: Time::ZERO,
+            overdue_before: Some(Time::ZERO),
+            bearable_at: Time::ZERO,
             reviewed_at: Time::ZERO,
             refusals: Refusals::default(),
         }
@@ -181,11 +183,15 @@ impl<Ticket> Admission<Ticket> {
         }
         self.shares.check(&broker.holding)?;
         let is_restrained = broker.is_restrained(now);
-        let time_max = self.tolerance / if is_restrained { RESTRAINED_REQUEST_DIVISOR } else { 1 };
+        let time_max = match () {
+            _ if is_restrained => self.request_time_max / RESTRAINED_REQUEST_DIVISOR,
+            _ if now < broker.limited_until => self.request_time_max,
+            _ => Duration::MAX,
+        };
         let mut size = Size::EMPTY_REQUEST;
         for (fits, transaction) in (0..).zip(transactions) {
             size = self.rules.add(size, &transaction);
-            let is_too_slow = broker.call_times.steady_price(size) > time_max;
+            let is_too_slow = broker.call_times.price(size) > time_max;
             // One transaction cannot be split, and a request may always make as many calls as one group can.
             let can_split = fits > 0 && !(1..=GROUP_CALLS_MAX).contains(&size.calls);
             if size.calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || (is_too_slow && can_split) {
@@ -223,16 +229,15 @@ impl<Ticket> Admission<Ticket> {
     }
 
     /// A job whose wait is over, if there is any. One that is not refused has a reservation for [`Self::finish`].
-    pub fn next(&mut self, now: Time) -> Option<Decision<Ticket>> {
+    pub fn next(&mut self, oldest_in_flight: Option<Time>, now: Time) -> Option<Decision<Ticket>> {
         if self.window.total().is_zero() {
             self.window.on_idle(now);
         }
+        if self.deadline_timer.due(now) {
+            self.enforce_deadline(oldest_in_flight, now);
+        }
         if let Some((id, place)) = self.next_in_turn(now) {
             return Some(Ok(self.send(id, place, now)));
-        }
-        if !self.turns.is_empty() && self.deadline_timer.due(now) {
-            self.enforce_deadline(now);
-            return self.next(now);
         }
         self.refused.pop_front().map(Err)
     }
@@ -246,7 +251,7 @@ impl<Ticket> Admission<Ticket> {
     fn next_in_turn(&self, now: Time) -> Option<(BrokerId, Place)> {
         let risk_max =
             if now < self.suspended_until { Duration::ZERO } else { RISK_MAX - self.risk_in_flight };
-        let outside = self.window.in_flight[Place::Outside as usize];
+        let [_, half, outside] = self.window.in_flight;
         for turn in self.turns.iter().take(TURNS_TRIED_MAX) {
             let broker = &self.brokers[&turn.broker];
             let size = broker.queue[0].1.size;
@@ -257,10 +262,12 @@ impl<Ticket> Admission<Ticket> {
                 continue;
             }
             let price = broker.call_times.price(size);
-            // A slow rule may be the cause of a stall, and must not be given more calls.
+            // The window may be too small for a cluster that has moved away. But a slow rule may be the cause of a stall,
+            // and must not be given more calls.
             let may_pass = || {
-                (size.calls == 0 || !self.window.is_stalled(now))
-                    && outside + price <= self.window.work_in(self.tolerance)
+                now >= turn.since + QUEUE_DEADLINE
+                    && (size.calls == 0 || !self.window.is_stalled(now))
+                    && outside + price <= self.window.work_in(self.window.span())
             };
             let place = match turn.class {
                 Class::Urgent => return Some((turn.broker, Place::Anywhere)),
@@ -268,8 +275,14 @@ impl<Ticket> Admission<Ticket> {
                 Class::Overdue | Class::Ordinary => Place::Anywhere,
                 Class::Restrained => Place::Half,
             };
-            let fits = price <= self.window.room(place)?;
-            if fits || outside.is_zero() {
+            // Otherwise small requests would keep taking the room that a basket waits for.
+            let overdraft = self.window.work_in(self.margin) * u32::from(turn.class == Class::Overdue);
+            let fits = price <= self.window.room(place)? + overdraft;
+            let may_stand_outside = match turn.class {
+                Class::Restrained => half.is_zero(),
+                _ => self.overdue_before.is_some(),
+            };
+            if fits || (outside.is_zero() && may_stand_outside) {
                 return Some((turn.broker, if fits { place } else { Place::Outside }));
             }
         }
@@ -280,50 +293,29 @@ impl<Ticket> Admission<Ticket> {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         let (job, reservation) = broker.queue.pop_front().expect("only a broker that waits has a turn");
         let price = broker.call_times.price(reservation.size);
-        broker.waiting -= reservation.size;
         broker.in_flight += price;
         broker.calls_in_flight += reservation.size.calls;
         self.window.in_flight[place as usize] += price;
         self.risk_in_flight += reservation.size.risk;
         self.schedule(id, now);
-        let reservation = Reservation { since: now, price, place, ..reservation };
+        let reservation =
+            Reservation { since: now, price, place, answered: self.window.answered, ..reservation };
         Job { admitted_at: now, reservation: Some(reservation), ..job }
     }
 
-    /// If the venue is overloaded, the most that a broker may have in flight and waiting without being to blame.
-    ///
-    /// It is overloaded when its unrestrained brokers have more than the cluster can do in the window's span, the last
-    /// stall and the tolerance. The share leaves out half of the tolerance, so that one round of refusals is enough.
-    fn overload_share(&self, now: Time) -> Option<Duration> {
-        let unrestrained = self.brokers.values().filter(|broker| !broker.is_restrained(now));
-        let backlogs: Vec<_> = unrestrained.map(|broker| broker.backlog(&self.call_times)).collect();
-        let capacity = |extra| self.window.capacity_in(self.window.span() + self.window.stall(now) + extra);
-        let tolerance = if now < self.overloaded_until { self.tolerance / 2 } else { self.tolerance };
-        let (offered, limit) = (backlogs.iter().sum::<Duration>(), capacity(tolerance));
-        if offered <= limit {
-            return None;
+    /// Refuses the requests that can wait no longer, and marks those that are overdue.
+    fn enforce_deadline(&mut self, oldest_in_flight: Option<Time>, now: Time) {
+        for id in self.find_culprits(oldest_in_flight, now) {
+            self.restrain(id, RESTRAINT, now);
         }
-        if now >= self.overloaded_until {
-            warn!(?offered, ?limit, span = ?self.window.span(), stall = ?self.window.stall(now), "overloaded");
-        }
-        max_min_share(backlogs, capacity(self.tolerance / 2))
-    }
-
-    /// Decides about the requests that have passed their deadline: they are refused, or else they are overdue.
-    fn enforce_deadline(&mut self, now: Time) {
-        self.overdue_before = now.saturating_sub(QUEUE_DEADLINE);
-        let is_late = |turn: &Turn| turn.class != Class::Restrained && turn.since < self.overdue_before;
-        let share = if self.turns.iter().any(is_late) { self.overload_share(now) } else { None };
         for Turn { class, since, broker: id, .. } in Vec::from_iter(self.turns.iter().copied()) {
-            let broker = &self.brokers[&id];
             let patience = match class {
-                _ if broker.is_setting_up() => QUEUE_TIMEOUT,
-                Class::Restrained => QUEUE_DEADLINE / RESTRAINED_DEADLINE_DIVISOR,
-                _ if share.is_some_and(|share| broker.backlog(&self.call_times) > share) => Duration::ZERO,
+                Class::Restrained if !self.brokers[&id].is_setting_up() => {
+                    QUEUE_DEADLINE / RESTRAINED_DEADLINE_DIVISOR
+                }
                 _ => QUEUE_TIMEOUT,
             };
             if now >= since + patience {
-                self.overloaded_until = now + RESTRAINT;
                 self.restrain(id, RESTRAINT, now);
             }
             self.schedule(id, now);
@@ -335,10 +327,10 @@ impl<Ticket> Admission<Ticket> {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         broker.restrained_until = broker.restrained_until.max(now + time);
         broker.gaps.clear();
-        broker.waiting = Size::default();
         let queue = std::mem::take(&mut broker.queue);
         for (job, reservation) in &queue {
             job.submission().inspect(|submission| broker.add_gap(submission));
+            broker.held -= reservation.size;
             broker.memory_bytes -= reservation.memory_bytes();
             self.memory_bytes -= reservation.memory_bytes();
         }
@@ -360,22 +352,26 @@ impl<Ticket> Admission<Ticket> {
         let Reservation { broker: id, count, bytes, size, price, .. } = reservation;
         let was_stalled = self.window.is_stalled(now);
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
-        let believed = usage.map(|usage| broker.call_times.add(size.calls, usage.rule_time));
         let sample = Sample {
             price,
-            work: price::fixed(size) + believed.unwrap_or_default(),
+            answered: reservation.answered,
             wait: now - reservation.since,
             is_queueing: self.turns.first().is_some_and(|turn| turn.class != Class::Restrained),
         };
-        self.window.on_result(sample, now);
+        if self.window.on_result(sample, now) {
+            broker.usual[0] += f64::from(size.movements);
+            broker.usual[1] += f64::from(size.calls);
+        }
         self.window.in_flight[reservation.place as usize] -= price;
         broker.in_flight -= price;
+        broker.held -= size;
         broker.calls_in_flight -= size.calls;
         self.risk_in_flight -= size.risk;
         broker.memory_bytes -= reservation.memory_bytes();
         self.memory_bytes -= reservation.memory_bytes();
         if let Some(RequestUsage { rule_time, new_entries }) = usage {
-            self.call_times.add(size.calls, rule_time);
+            broker.call_times.add(size.calls, rule_time, broker.held.calls);
+            self.call_times.add(size.calls, rule_time, 0);
             broker.execution += (price::fixed(size) + rule_time).as_secs_f64();
             broker.holding.add_sequenced(count, bytes, new_entries);
             self.shares.add_backlog(bytes);
@@ -383,9 +379,15 @@ impl<Ticket> Admission<Ticket> {
             if !size.risk.is_zero() && rule_time > UNVETTED_TIME_MAX {
                 self.suspended_until = now + SUSPENSION;
             }
-            // No price would have let in a request that takes so long.
-            if id != BrokerId::VENUE && rule_time > 2 * self.tolerance {
-                self.restrain(id, rule_time * RESTRAINT_PER_STALL, now);
+            // A pause that stopped several executors is charged once for each.
+            let held_up = rule_time.min(now - reservation.since);
+            if held_up > self.request_time_max {
+                warn!(broker = id.0, ?held_up, ?price, calls = size.calls, "a request held up the log");
+                broker.limited_until = broker.limited_until.max(now + held_up * PENALTY_FACTOR);
+            }
+            // Anything shorter may have been the machines' fault.
+            if id != BrokerId::VENUE && held_up > FAILOVER_MAX {
+                self.restrain(id, held_up * PENALTY_FACTOR, now);
             }
         } else {
             broker.holding.add_unsequenced(bytes);
@@ -393,7 +395,7 @@ impl<Ticket> Admission<Ticket> {
         self.schedule(id, now);
         // The result may show that what waits is far too much, and then no more of it must go.
         if was_stalled {
-            self.enforce_deadline(now);
+            self.deadline_timer = Periodic::new(DEADLINE_POLL);
         }
     }
 
@@ -402,30 +404,32 @@ impl<Ticket> Admission<Ticket> {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.shares.review(self.brokers.values_mut().map(|broker| &mut broker.holding), elapsed, backlog);
         self.brake.review(backlog.limits, backlog.executed);
+        let kept = self.window.fade_calm();
+        self.brokers.values_mut().for_each(|broker| broker.usual = broker.usual.map(|count| count * kept));
         self.age_rates(elapsed);
     }
 
     /// Asserts that the totals are those of the brokers' queues, and of the reservations that are `in_flight`.
     pub fn check_invariants<'a>(&self, in_flight: impl Iterator<Item = &'a Reservation>) {
-        let mut held = BTreeMap::<_, (Duration, u32, u64)>::new();
+        let mut held = BTreeMap::<_, (Duration, u32, Size, u64)>::new();
         let (mut risk, mut by_place) = (Duration::ZERO, [Duration::ZERO; 3]);
         for reservation in in_flight {
-            let (price, calls, bytes) = held.entry(reservation.broker).or_default();
+            let (price, calls, size, bytes) = held.entry(reservation.broker).or_default();
             *price += reservation.price;
             *calls += reservation.size.calls;
+            *size += reservation.size;
             *bytes += reservation.memory_bytes();
             risk += reservation.size.risk;
             by_place[reservation.place as usize] += reservation.price;
         }
         for (id, broker) in &self.brokers {
-            let (price, calls, mut bytes) = held.get(id).copied().unwrap_or_default();
-            let mut waiting = Size::default();
+            let (price, calls, mut size, mut bytes) = held.get(id).copied().unwrap_or_default();
             for (_, reservation) in &broker.queue {
-                waiting += reservation.size;
+                size += reservation.size;
                 bytes += reservation.memory_bytes();
             }
             assert_eq!((broker.in_flight, broker.calls_in_flight), (price, calls));
-            assert_eq!((broker.waiting, broker.memory_bytes), (waiting, bytes));
+            assert_eq!((broker.held, broker.memory_bytes), (size, bytes));
             assert_eq!(broker.turn.is_some(), !broker.queue.is_empty());
         }
         let turns: BTreeSet<_> = self.brokers.values().filter_map(|broker| broker.turn).collect();
@@ -434,18 +438,6 @@ impl<Ticket> Admission<Ticket> {
         assert_eq!(self.window.in_flight, by_place);
         assert!(self.risk_in_flight == risk && risk <= RISK_MAX);
     }
-}
-
-/// The most that each may have, if not all `demands` can be met from `supply`, and the small ones are met in full.
-fn max_min_share(mut demands: Vec<Duration>, mut supply: Duration) -> Option<Duration> {
-    demands.sort_unstable();
-    for (&demand, sharers) in demands.iter().zip((1..=demands.len() as u32).rev()) {
-        if demand > supply / sharers {
-            return Some(supply / sharers);
-        }
-        supply -= demand;
-    }
-    None
 }
 
 fn too_large(fits: u32) -> Failure {

@@ -19,10 +19,10 @@ use super::window::STALL_MIN;
 const MOVEMENT_TIME: Duration = Duration::from_micros(1);
 /// Until a broker's calls are measured, each is taken to be a costly one that all the executors share.
 const COSTLY_CALL_TIME: Duration = Duration::from_micros(640);
-/// With few executors it is held to this, so that a guess alone makes no request too large.
+/// With few executors it is held to this, so that a guess does not hold back a market's opening for long.
 const FIRST_CALL_TIME_MAX: Duration = Duration::from_micros(90);
-/// A broker's calls are priced at the mean of about so many of its latest.
-const CALLS_REMEMBERED: f64 = 256.0;
+/// A broker's calls are priced at the mean of about so many of its latest, or of as many as it has under way.
+const CALLS_REMEMBERED: u32 = 256;
 /// Calls that take over so many times that mean are a *surprise*.
 const SURPRISE_FACTOR: f64 = 8.0;
 
@@ -119,18 +119,18 @@ impl CallTimes {
         Self { calls: 0.0, seconds: 0.0, latest: Duration::ZERO, ..*self }
     }
 
-    /// Takes in what a request's calls were said to take, and returns as much of that as is believed. A machine may have
-    /// paused in one of them, so a surprise counts in full only if the next request bears it out, or no pause explains it.
-    pub fn add(&mut self, calls: u32, time: Duration) -> Duration {
-        let Some(each) = time.checked_div(calls) else { return Duration::ZERO };
+    /// Takes in what a request's calls were said to take, while `under_way` more are to be priced. A machine may have paused
+    /// in one of them, so a surprise counts in full only if the next request bears it out, or no pause explains it.
+    pub fn add(&mut self, calls: u32, time: Duration, under_way: u32) {
+        let Some(each) = time.checked_div(calls) else { return };
         let credible = Duration::from_secs_f64(SURPRISE_FACTOR * self.mean()).max(self.latest);
         let believed = time.min(credible * calls).max(time.saturating_sub(STALL_MIN));
-        let kept = (-f64::from(calls) / CALLS_REMEMBERED).exp();
-        let weight = (1.0 - kept) * CALLS_REMEMBERED;
+        let remembered = f64::from(CALLS_REMEMBERED.max(under_way));
+        let kept = (-f64::from(calls) / remembered).exp();
+        let weight = (1.0 - kept) * remembered;
         self.calls = self.calls * kept + weight;
         self.seconds = self.seconds * kept + weight * believed.as_secs_f64() / f64::from(calls);
         self.latest = each;
-        believed
     }
 
     /// The best guess at what a request will take.
@@ -149,12 +149,5 @@ impl CallTimes {
 
     fn mean(&self) -> f64 {
         if self.is_measured() { self.seconds / self.calls } else { self.first_guess }
-    }
-
-    /// The price by which a request may be refused. A few calls prove little, as a machine may have paused in one of
-    /// them, so the first guess stands in for those that the broker has yet to make.
-    pub fn steady_price(&self, size: Size) -> Duration {
-        let seconds = self.seconds + (CALLS_REMEMBERED - self.calls).max(0.0) * self.first_guess;
-        fixed(size) + Duration::from_nanos((seconds * 1e9 / CALLS_REMEMBERED * f64::from(size.calls)) as u64)
     }
 }

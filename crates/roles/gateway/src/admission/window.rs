@@ -12,9 +12,7 @@ use keelhaul_protocol::{Time, timing::FAILOVER_MAX};
 
 /// The window follows the results of about the shorter time. What is usual follows those of the longer.
 const SHORT_MEMORY: Duration = Duration::from_millis(200);
-const LONG_MEMORY: Duration = Duration::from_secs(2);
-/// A longer wait is never taken to be usual.
-const USUAL_WAIT_MAX: Duration = Duration::from_millis(100);
+const LONG_MEMORY: Duration = Duration::from_secs(1);
 /// Trust halves in this time while results are late, and doubles while the venue is calm. At its least it is *spent*.
 const TRUST_HALF_LIFE: Duration = Duration::from_millis(40);
 const TRUST_MIN: f64 = 1.0 / 32.0;
@@ -22,7 +20,7 @@ const TRUST_MIN: f64 = 1.0 / 32.0;
 const NOMINAL_IN_WINDOW: f64 = 0.25;
 /// Until trust is spent the cluster may yet do this multiple of it, as a cold start or a slow moment says little.
 const NOMINAL_IN_CAPACITY: f64 = 2.0;
-/// A silence as long as this, while results are awaited, is a stall.
+/// A silence as long as this, while results are awaited, is a stall. No longer wait is taken to be usual.
 pub(super) const STALL_MIN: Duration = Duration::from_millis(100);
 /// A cluster that is nine tenths full needs this many times as long as a stall to work off what came meanwhile.
 const CATCH_UP_FACTOR: u32 = 10;
@@ -64,9 +62,9 @@ impl Rate {
 
 /// What one result tells of the cluster.
 pub(super) struct Sample {
-    /// What the request was expected to take, and what it took.
+    /// The request's price, and that of all that had been answered when it was sent.
     pub price: Duration,
-    pub work: Duration,
+    pub answered: Duration,
     /// For how long it was in flight.
     pub wait: Duration,
     /// Whether brokers that are not restrained are waiting for room.
@@ -78,7 +76,11 @@ pub(super) struct Window {
     margin: Duration,
     /// The price of what is in flight, by its place.
     pub in_flight: [Duration; 3],
-    /// How fast the cluster has got through this gateway's requests: just now by their prices, and lately by their work.
+    /// The price of all that has been answered.
+    pub answered: Duration,
+    /// How fast the cluster has got through this gateway's requests: while the last one was in flight, lately, and while
+    /// the venue was *calm*. That is when results are prompt, and nobody waits here or is restrained.
+    latest_rate: f64,
     rate: Rate,
     usual_rate: Rate,
     /// A cluster with room to spare shows only what it is given. But prices are real times, so it is expected to do a
@@ -99,6 +101,8 @@ impl Window {
         Self {
             margin,
             in_flight: [Duration::ZERO; 3],
+            answered: Duration::ZERO,
+            latest_rate: 0.0,
             rate: Rate::default(),
             usual_rate: Rate::default(),
             nominal_rate: 1.0 / gateways.max(1) as f64,
@@ -116,7 +120,7 @@ impl Window {
 
     /// The wait that we will bear.
     pub fn span(&self) -> Duration {
-        self.margin + 2 * self.usual_wait.max(self.least_wait.unwrap_or_default()).min(USUAL_WAIT_MAX)
+        self.margin + 2 * self.usual_wait.max(self.least_wait.unwrap_or_default()).min(STALL_MIN)
     }
 
     /// The most of this gateway's work that the cluster may be able to do in this time.
@@ -137,7 +141,8 @@ impl Window {
         if place == Place::Half {
             return Some((size * 4 / 5).checked_sub(anywhere + half)?.min((size / 2).checked_sub(half)?));
         }
-        size.checked_sub(anywhere + half)
+        // A cluster that answers at once has room to spare, and one round trip is enough to show it.
+        size.max(self.span().mul_f64(self.latest_rate)).checked_sub(anywhere + half)
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
@@ -168,26 +173,45 @@ impl Window {
         self.progress_at = now;
     }
 
-    pub fn on_result(&mut self, Sample { price, work, wait, is_queueing }: Sample, now: Time) {
+    /// Takes in a result, and says whether the venue is calm.
+    pub fn on_result(&mut self, sample: Sample, now: Time) -> bool {
+        let Sample { price, answered, wait, is_queueing } = sample;
         let mut elapsed = now - self.progress_at;
         if self.is_stalled(now) {
             elapsed = elapsed.min(price.div_f64(self.nominal_rate));
         }
         self.on_progress(now);
+        self.answered += price;
+        self.latest_rate = (self.answered - answered).div_duration_f64(wait).min(self.nominal_rate);
         self.rate.add(price, elapsed, SHORT_MEMORY);
-        self.usual_rate.add(work, elapsed, LONG_MEMORY);
         self.least_wait = Some(self.least_wait.map_or(wait, |least| least.min(wait)));
         // Otherwise the wait is the window's own doing, and to allow for it would only lengthen it.
         let is_calm = !is_queueing && self.in_flight[Place::Half as usize].is_zero();
         if is_calm {
             let kept = (-elapsed.div_duration_f64(LONG_MEMORY)).exp();
-            self.usual_wait = self.usual_wait.mul_f64(kept) + wait.min(USUAL_WAIT_MAX).mul_f64(1.0 - kept);
+            self.usual_wait = self.usual_wait.mul_f64(kept) + wait.min(STALL_MIN).mul_f64(1.0 - kept);
         }
         let factor = elapsed.div_duration_f64(TRUST_HALF_LIFE).exp2();
-        if wait > self.span() / 2 {
+        let is_late = wait > self.span() / 2;
+        if is_late {
             self.trust = (self.trust / factor).max(TRUST_MIN);
         } else if is_calm {
+            self.usual_rate.add(price, elapsed, Duration::MAX);
             self.trust = (self.trust * factor).min(1.0);
         }
+        is_calm && !is_late
+    }
+
+    /// Forgets all but the latest of the calm, and says which part is kept.
+    pub fn fade_calm(&mut self) -> f64 {
+        let Rate { work, time } = self.usual_rate;
+        let kept = (LONG_MEMORY.as_secs_f64() / time).min(1.0);
+        self.usual_rate = Rate { work: work * kept, time: time * kept };
+        kept
+    }
+
+    /// How many times the calm that is remembered goes into this time. A moment's calm counts for little.
+    pub fn calm_periods_in(&self, time: Duration) -> f64 {
+        time.as_secs_f64() / self.usual_rate.time.max(SHORT_MEMORY.as_secs_f64())
     }
 }

@@ -68,7 +68,7 @@ impl<Ticket> Gateway<Ticket> {
     /// Sends on or refuses whatever admission has decided about.
     pub(super) fn advance_admission(&mut self, io: &mut dyn Io) {
         let now = io.now();
-        while let Some(decision) = self.admission.next(now) {
+        while let Some(decision) = self.admission.next(self.proposer.oldest_arrival(), now) {
             match decision {
                 Ok(job) => self.send(job),
                 Err((job, failure)) => self.refuse_unadmitted(job, failure, io),

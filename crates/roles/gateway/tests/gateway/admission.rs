@@ -1,6 +1,8 @@
 //! Honest load below the capacity, in simulated time: none of it may be refused. With `--nocapture` each test prints
 //! its figures.
 
+use std::ops::Range;
+
 use keelhaul_gateway::Settings;
 use keelhaul_protocol::{Message, Role, results::ResultMessage};
 use keelhaul_sim_world::Delivery;
@@ -8,7 +10,7 @@ use rand::Rng;
 
 use crate::{
     GATEWAYS, Scene,
-    load::{BROKERS, CASH, Load, SECONDS, market, offer, submit, transfers},
+    load::{BROKERS, CASH, Load, LoadSummary, SECONDS, market, offer, submit, transfers},
     model::BOND,
     ms, submission,
 };
@@ -77,6 +79,100 @@ fn a_step_to_four_fifths_of_the_capacity_is_served_on_noisy_machines() {
     }
 }
 
+/// The market runs at four fifths of the capacity, with a quarter of it from one broker and a fifth in baskets.
+fn busy_market(window_ms: u64, each_ms: impl FnMut(&mut Scene, u64)) -> [LoadSummary; 3] {
+    let part = |brokers, rate| Load { brokers, asset: BOND, rule_us: 9, during_ms: 0..6_000, ..market(rate) };
+    let loads =
+        [part(1..2, 20_000), Load { size: 250, ..part(1..BROKERS, 16_000) }, part(2..BROKERS, 44_000)];
+    let mut scene = Scene::new(1, 1_000_000, Settings { window_ms, ..Settings::default() });
+    scene.world.set_filter(
+        |_, to, _| if to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass },
+    );
+    offer(&mut scene, loads, each_ms)
+}
+
+/// The machines stand still for a part of every 20 ms, which the resolvers charge to whichever call was running.
+fn slow_spell(during_ms: Range<u64>, lost_ms: u64) -> impl FnMut(&mut Scene, u64) {
+    move |scene, now_ms| {
+        if during_ms.contains(&now_ms) && now_ms % 20 == 0 {
+            scene.model.borrow_mut().pause(ms(lost_ms));
+        }
+    }
+}
+
+#[test]
+fn a_slow_spell_makes_the_market_late_but_refuses_nothing() {
+    for (during_ms, lost_ms) in [(2_000..2_500, 16), (2_000..3_000, 12), (2_000..4_000, 8), (300..900, 14)] {
+        for summary in busy_market(Settings::default().window_ms, slow_spell(during_ms.clone(), lost_ms)) {
+            assert_eq!((summary.refused, summary.unknown), (0, 0), "{during_ms:?}: {summary:?}");
+            assert!(summary.late > 0, "{summary:?}");
+        }
+    }
+}
+
+/// A fair queue would leave all the waiting to the largest broker.
+#[test]
+fn what_would_be_in_time_with_admission_off_is_in_time_with_it_on() {
+    for (during_ms, lost_ms) in [(2_000..2_200, 16), (2_000..2_400, 10), (2_000..3_000, 6), (0..300, 12)] {
+        for window_ms in [3_600_000, Settings::default().window_ms] {
+            let summaries = busy_market(window_ms, slow_spell(during_ms.clone(), lost_ms));
+            let missed: u64 = summaries.iter().map(|summary| summary.late + summary.refused).sum();
+            assert!(missed <= 480, "over a thousandth in {during_ms:?}, with {window_ms}: {summaries:?}");
+        }
+    }
+}
+
+#[test]
+fn a_cluster_that_stays_slow_ends_by_refusing_and_leaves_nothing_in_doubt() {
+    for lost_ms in [8, 16, 18] {
+        let summaries = busy_market(Settings::default().window_ms, slow_spell(1_000..10_000, lost_ms));
+        println!("{lost_ms}: {summaries:?}");
+        assert!(summaries[0].refused > 0 && summaries.iter().all(|it| it.unknown == 0), "{summaries:?}");
+    }
+}
+
+/// A rule is interpreted until it is compiled.
+#[test]
+fn calls_that_were_slow_for_a_moment_do_not_make_a_basket_too_large() {
+    let mut scene = Scene::new(1, 1_000_000, Settings::default());
+    for _ in 0..10 {
+        scene.ask(0, submit(1, transfers(BOND, 2_000, 20))).unwrap();
+    }
+    scene.ask(0, submit(1, transfers(BOND, 50, 500))).unwrap();
+}
+
+#[test]
+fn a_broker_is_not_restrained_for_a_pause_of_the_machines_in_its_basket() {
+    let mut scene = Scene::new(1, 1_000_000, Settings::default());
+    scene.model.borrow_mut().pause(ms(600));
+    for count in [150, 20, 20] {
+        scene.ask(0, submit(1, transfers(BOND, 50, count))).unwrap();
+    }
+}
+
+/// Four executors stand still together, and the resolvers charge the pause once for each.
+#[test]
+fn a_slow_spell_that_is_charged_to_a_few_cheap_calls_refuses_nothing() {
+    let mut spell = slow_spell(2_000..2_700, 12);
+    let overcharge = |scene: &mut Scene, now_ms| {
+        spell(scene, now_ms);
+        if now_ms % 20 == 0 {
+            scene.model.borrow_mut().unexplained *= 4;
+        }
+    };
+    for summary in busy_market(Settings::default().window_ms, overcharge) {
+        assert_eq!((summary.refused, summary.unknown), (0, 0), "{summary:?}");
+    }
+}
+
+/// Payments can take less than their price. The window must follow the cluster, and not the price.
+#[test]
+fn a_quiet_cluster_that_is_faster_than_the_prices_say_takes_its_whole_load_at_once() {
+    let opening = Load { during_ms: 1_000..2_000, ..market(2_000_000) };
+    let [_, summary] = offer(&mut far_scene(2_500_000, 25), [market(200), opening], |_, _| {});
+    assert!(summary.refused == 0 && summary.wait_max_ms <= 100, "{summary:?}");
+}
+
 /// For its first 220 ms the cluster runs at a tenth of its speed, as one does whose caches are cold.
 #[test]
 fn a_cold_start_at_half_of_the_capacity_is_served() {
@@ -128,6 +224,20 @@ fn a_log_that_is_far_away_carries_four_fifths_of_the_capacity() {
     println!("110 ms from the log: {summary:?}");
     assert_eq!((summary.refused, summary.unknown, summary.late), (0, 0, 0), "{summary:?}");
     assert!(summary.wait_max_ms <= 130, "{summary:?}");
+}
+
+/// The waits are then longer than the window's span, so that less would be let in with each round trip.
+#[test]
+fn a_log_that_moves_far_away_still_carries_half_of_the_capacity() {
+    let move_away = |scene: &mut Scene, now_ms| {
+        if now_ms == 2_000 {
+            scene.world.set_filter(|_, to, _| {
+                if to.role == Role::Sequencer { Delivery::Delay(ms(120)) } else { Delivery::Pass }
+            });
+        }
+    };
+    let [summary] = offer(&mut far_scene(80_000, 1), [market(40_000)], move_away);
+    assert!(summary.refused == 0 && summary.wait_max_ms <= 350, "{summary:?}");
 }
 
 #[test]
@@ -254,6 +364,37 @@ fn brokers_who_move_from_a_failed_gateway_neither_queue_nor_are_refused() {
     {
         println!("a gateway fails: {summary:?}");
         assert!(summary.refused == 0 && summary.wait_max_ms <= 50, "{summary:?}");
+    }
+}
+
+/// A site is lost. The log stands still, and then the other gateway's brokers come, with all that they sent meanwhile.
+#[test]
+fn a_gateway_whose_traffic_multiplies_after_a_stall_holds_nothing_back_while_the_cluster_has_room() {
+    for (stall_ms, before, distance_ms) in [(50, 40_000, 2), (90, 8_000, 20), (200, 8_000, 20), (200, 0, 2)] {
+        let longest_wait = |window_ms| {
+            let stayers = Load { gateway: Some(0), rule_us: 3, during_ms: 0..4_000, ..honest(before) };
+            let stayers = Load { size: 8, ..stayers };
+            let back = 3_000 + stall_ms;
+            let moved = Load { rate: 80_000 - before, during_ms: back..4_000, ..stayers.clone() };
+            let in_doubt = Load { rate: moved.rate * stall_ms, during_ms: back..back + 1, ..moved.clone() };
+            let mut scene = Scene::new(1, 2_000_000, Settings { window_ms, ..Settings::default() });
+            scene.world.set_filter(move |_, to, _| {
+                if to.role == Role::Sequencer { Delivery::Delay(ms(distance_ms)) } else { Delivery::Pass }
+            });
+            let stall = |scene: &mut Scene, now_ms| {
+                if now_ms == 3_000 {
+                    scene.model.borrow_mut().pause(ms(stall_ms));
+                }
+            };
+            let [_, moved, in_doubt] = offer(&mut scene, [stayers, moved, in_doubt], stall);
+            assert_eq!(moved.refused + in_doubt.refused, 0);
+            moved.wait_max_ms.max(in_doubt.wait_max_ms)
+        };
+        let (with, without) = (longest_wait(Settings::default().window_ms), longest_wait(3_600_000));
+        println!(
+            "a stall of {stall_ms} ms, from {before} a second: {with} ms, and {without} with admission off"
+        );
+        assert!(with <= without + 40, "{with} {without}");
     }
 }
 

@@ -32,7 +32,7 @@ pub struct Model {
     /// By how much the work takes longer than the resolvers report, as when machines are shared.
     pub slowdown: f64,
     /// The time of a pause that the next call to a rule will be charged with.
-    unexplained: Duration,
+    pub unexplained: Duration,
     resumes_at: Duration,
     /// What the leader stamps on a bundle.
     pub time: Timestamp,

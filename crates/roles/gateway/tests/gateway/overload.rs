@@ -112,6 +112,7 @@ fn the_first_second_of_a_flood_keeps_nobody_else_waiting_either() {
             let honest = Load { brokers: 10..200, asset: BOND, ..market(honest_rate) };
             let [_, others] =
                 offer(&mut Scene::new(1, 1_500_000, Settings::default()), [flood, honest], |_, _| {});
+            println!("{count} with calls of {rule_us} us: {others:?}");
             others.assert_unharmed();
         }
     }
@@ -179,6 +180,41 @@ fn when_a_flooder_meets_a_burst_the_flooder_is_the_one_refused() {
         println!("the flooders: {flood:?}\nthe large broker: {large:?}\nthe others: {others:?}");
         assert!(flood.refused > 0 && flood.within_200_ms > 0, "{flood:?}");
         assert_eq!((large.last_miss_ms, others.last_miss_ms), (0, 0), "{large:?} {others:?}");
+    }
+}
+
+/// The large broker has far more than an equal share when the flood begins.
+#[test]
+fn a_flood_that_meets_a_busy_market_gets_no_honest_broker_refused() {
+    for (large, others) in [(100_000, 300_000), (200_000, 200_000), (200_000, 500_000)] {
+        for (asset, rule_us, size, rate) in [(CASH, 1, 8_000, 3_000_000), (BOND, 70, 1_600, 100_000)] {
+            let flood = Load { brokers: 1..6, asset, rule_us, size, is_spread: true, ..market(rate) };
+            let part = |brokers, rate| Load { brokers, during_ms: 0..4_000, ..market(rate) };
+            let loads =
+                [Load { during_ms: 2_000..4_000, ..flood }, part(6..7, large), part(10..BROKERS, others)];
+            let [flood, large, others] =
+                offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, |_, _| {});
+            println!("the flooders: {flood:?}\nthe large broker: {large:?}\nthe others: {others:?}");
+            assert!(flood.refused > 0 && large.refused + others.refused == 0, "{large:?} {others:?}");
+        }
+    }
+}
+
+/// The brokers' sizes fall off as in a real market.
+#[test]
+fn an_uneven_market_that_doubles_past_the_capacity_has_nine_tenths_of_it_in_time() {
+    let parts = [(1..2, 26), (2..3, 11), (3..6, 16), (6..20, 21), (20..BROKERS, 26)];
+    for (before, factor) in [(500, 2), (900, 2), (500, 10)] {
+        let loads: [Load; 10] = std::array::from_fn(|place| {
+            let (brokers, percent) = parts[place / 2].clone();
+            let (rate, during_ms) = [(before, 0..2_000), (factor * 1_000, 2_000..5_000)][place % 2].clone();
+            Load { brokers, asset: BOND, rule_us: 9, during_ms, ..market(rate * percent) }
+        });
+        let summaries = offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, |_, _| {});
+        let in_time = [2, 3, 4].map(|second| summaries.iter().map(|it| it.by_second[second]).sum::<u64>());
+        println!("{factor} times: {in_time:?}");
+        assert!(in_time.iter().all(|&served| served >= 90_000), "{in_time:?}");
+        assert!(summaries.iter().all(|it| it.refusal_wait_max_ms <= 200), "{summaries:?}");
     }
 }
 

@@ -49,6 +49,7 @@ fn a_request_that_is_too_costly_is_told_how_much_of_it_fits() {
     for _ in 0..4 {
         scene.ask(0, submit(2, transfers(BOND, 500, 190))).unwrap();
     }
+    scene.ask(0, submit(2, transfers(BOND, 500, 600))).expect("it has not yet held anybody up");
     let fits = scene.ask(0, submit(2, transfers(BOND, 500, 600))).unwrap_err().fits.unwrap();
     assert!((390..440).contains(&fits), "{fits} calls of half a millisecond");
 }
