@@ -69,11 +69,12 @@ impl BlockBuffer {
         self.bytes() > FULL_BYTES
     }
 
-    pub fn push(&mut self, block: Block) {
+    pub fn push(&mut self, block: impl Into<Arc<Block>>) {
+        let block = block.into();
         let size = |request: &Request| REQUEST_OVERHEAD_BYTES + request.transaction_bytes();
         let results = block.outcomes.bytes().len() + block.writes.bytes().len();
         let bytes = BLOCK_OVERHEAD_BYTES + results + block.command.requests().iter().map(size).sum::<usize>();
-        self.blocks.push_back((Arc::new(block), self.pushed_bytes));
+        self.blocks.push_back((block, self.pushed_bytes));
         self.pushed_bytes += bytes;
         if self.is_full() {
             log_limited!(

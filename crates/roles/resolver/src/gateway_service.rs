@@ -20,7 +20,8 @@ const RESEND_BYTE_TIME: Duration = Duration::from_nanos(16);
 
 #[derive(Default)]
 struct Outbox {
-    results: VecDeque<BundleResult>,
+    /// They are boxed, since a growing queue copies all that it holds in one turn.
+    results: VecDeque<Box<BundleResult>>,
     bytes: usize,
     /// How many of the newest results are yet to be sent.
     unsent: usize,
@@ -51,10 +52,10 @@ impl GatewayService {
     pub fn push_result(&mut self, result: BundleResult, is_fresh: bool) {
         let outbox = self.outboxes.entry(result.channel.gateway).or_default();
         outbox.bytes += size(&result);
-        outbox.results.push_back(result);
+        outbox.results.push_back(Box::new(result));
         outbox.unsent = if is_fresh { outbox.unsent + 1 } else { 0 };
         while outbox.bytes > KEPT_BYTES && outbox.results.len() > outbox.unsent {
-            outbox.bytes -= outbox.results.pop_front().as_ref().map_or(0, size);
+            outbox.bytes -= outbox.results.pop_front().as_deref().map_or(0, size);
         }
     }
 
@@ -64,7 +65,7 @@ impl GatewayService {
         let Some(outbox) = self.outboxes.get_mut(&channel.gateway).filter(|it| now >= it.resend_at) else {
             return;
         };
-        let kept = outbox.results.iter();
+        let kept = outbox.results.iter().map(Box::as_ref);
         let results: Vec<_> = kept.filter(|it| it.channel == channel && it.number >= from).cloned().collect();
         // Passing over a result is as much work as sending a byte or two.
         let work = outbox.results.len() * 2 + results.iter().map(size).sum::<usize>();
@@ -77,7 +78,12 @@ impl GatewayService {
     /// Sends what is ready. The results of one turn share a message, so messages grow with the load.
     pub fn serve(&mut self, io: &mut dyn Io) {
         for (&gateway, outbox) in self.outboxes.iter_mut().filter(|(_, outbox)| outbox.unsent > 0) {
-            let results = outbox.results.range(outbox.results.len() - outbox.unsent..).cloned().collect();
+            let results = outbox
+                .results
+                .range(outbox.results.len() - outbox.unsent..)
+                .map(Box::as_ref)
+                .cloned()
+                .collect();
             io.send(gateway, ResultMessage::Results(results).into());
             outbox.unsent = 0;
         }

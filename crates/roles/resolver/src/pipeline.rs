@@ -172,7 +172,7 @@ impl Pipeline {
         &mut self,
         validator: &mut Validator,
         executors: usize,
-    ) -> Option<(Block, Option<BundleResult>)> {
+    ) -> Option<(Arc<Block>, Option<BundleResult>)> {
         let front = self.entries.front_mut()?;
         let Executed { outcomes, details, writes, new_date, new_entries } =
             if let Some(executed) = self.packed.pop_front() {
@@ -194,34 +194,27 @@ impl Pipeline {
         self.date = new_date.unwrap_or(self.date);
         let NumberedEntry { index, link, command, admitted, last, .. } = self.entries.pop_front()?;
         self.finished = index;
-        let answer = match (&command, admitted) {
-            (Command::Bundle(bundle), Admitted::Bundle(dispositions)) => {
-                let (channel, number, outcomes) = (bundle.channel, bundle.number, outcomes.clone());
-                let seq = |place| Seq(last.0 - outcomes.len() as u64 + 1 + u64::from(place));
-                let details = particulars.details.iter();
-                let reasons: Vec<_> =
-                    details.filter_map(|(place, detail)| Some((seq(place), detail.reason()?))).collect();
-                Some(BundleResult {
-                    usage: validator.usage.take(&dispositions, &new_entries, executors),
-                    originals: self.recent_requests.finish(
-                        &bundle.requests,
-                        &dispositions,
-                        &outcomes,
-                        &reasons,
-                    ),
-                    channel,
-                    number,
-                    index,
-                    seq: last,
-                    dispositions,
-                    outcomes,
-                    reasons,
-                    timing: Default::default(),
-                })
-            }
-            _ => None,
+        let block = Arc::new(Block { index, link, command, outcomes, particulars, writes });
+        let (Command::Bundle(bundle), Admitted::Bundle(dispositions)) = (&block.command, admitted) else {
+            return Some((block, None));
         };
-        Some((Block { index, link, command, outcomes, particulars, writes }, answer))
+        let seq = |place| Seq(last.0 - block.outcomes.len() as u64 + 1 + u64::from(place));
+        let details = block.particulars.details.iter();
+        let reasons: Vec<_> =
+            details.filter_map(|(place, detail)| Some((seq(place), detail.reason()?))).collect();
+        let result = BundleResult {
+            usage: validator.usage.take(&dispositions, &new_entries, executors),
+            originals: self.recent_requests.finish(&block, &dispositions, &reasons),
+            channel: bundle.channel,
+            number: bundle.number,
+            index,
+            seq: last,
+            dispositions,
+            outcomes: block.outcomes.clone(),
+            reasons,
+            timing: Default::default(),
+        };
+        Some((block, Some(result)))
     }
 
     pub fn check_invariants(&self) {

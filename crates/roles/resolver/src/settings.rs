@@ -54,8 +54,8 @@ pub struct Settings {
     /// What is done about conflicts.
     #[default(Reruns::Parallel)]
     pub reruns: Reruns,
-    /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind. As much again
-    /// holds the latest results, for repeats: the default is about five seconds of the close.
+    /// How much of the latest blocks is kept even when safe, for a reader that is a moment behind and to answer
+    /// repeats. The default is about three seconds of the close.
     #[default(32 << 20)]
     pub block_buffer_bytes: usize,
 }

@@ -130,7 +130,7 @@ impl Resolver {
             self.archive_watch.is_helped,
             self.settings.block_buffer_bytes,
         );
-        self.pipeline.recent_requests.trim(self.settings.block_buffer_bytes);
+        self.pipeline.recent_requests.trim();
         self.validator.engine.prepare_rules(&self.pipeline.state);
         self.review_readiness(now);
         let (finished, executed) = (self.pipeline.finished(), self.pipeline.executed());
