@@ -111,7 +111,7 @@ impl Ranking {
         let scores = self.score(member, member.raft.id).zip(self.score(member, heir));
         let is_worse = scores.is_some_and(|(own, heirs)| own > heirs + MARGIN_MIN.max(heirs / 2));
         self.outranked_since =
-            (is_worse && !member.timers.is_busy).then(|| self.outranked_since.unwrap_or(member.now()));
+            (is_worse && !member.timers.is_busy()).then(|| self.outranked_since.unwrap_or(member.now()));
         if member.now() > self.resigned_at + RESET_AFTER {
             self.tolerance.reset();
         }

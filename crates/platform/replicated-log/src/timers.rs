@@ -30,9 +30,9 @@ pub struct Timers {
     patience: Duration,
     /// The mean time in which a quorum answers.
     pub round_trip: Duration,
-    /// What the log has grown by in this period, and whether it grew too fast in the last for a change of leader to pay.
+    /// What the log has grown by in this period, and in the last.
     pub saved_bytes: usize,
-    pub is_busy: bool,
+    saved_before: usize,
     period_end: Duration,
     clock: Time,
     now: Duration,
@@ -55,10 +55,9 @@ impl Timers {
     pub fn observe(&mut self, clock: Time, term: u64) {
         self.now += clock.saturating_sub(self.clock).min(2 * self.heartbeat);
         self.clock = clock;
-        let is_busy = self.saved_bytes as f64 > BUSY_BYTES_PER_SECOND * LOAD_PERIOD.as_secs_f64();
-        self.is_busy |= is_busy;
         if self.now >= self.period_end {
-            (self.is_busy, self.saved_bytes, self.period_end) = (is_busy, 0, self.now + LOAD_PERIOD);
+            (self.saved_before, self.period_end) =
+                (std::mem::take(&mut self.saved_bytes), self.now + LOAD_PERIOD);
         }
         let before = std::mem::replace(&mut self.term, term);
         // The first term that a replica learns of is no news of a failure.
@@ -69,6 +68,16 @@ impl Timers {
             self.recent_elections = self.recent_elections.saturating_sub(1);
             self.stable_since = self.now;
         }
+    }
+
+    /// How fast the log grows.
+    pub fn bytes_per_second(&self) -> f64 {
+        self.saved_bytes.max(self.saved_before) as f64 / LOAD_PERIOD.as_secs_f64()
+    }
+
+    /// Whether that is too fast for a change of leader to pay.
+    pub fn is_busy(&self) -> bool {
+        self.bytes_per_second() > BUSY_BYTES_PER_SECOND
     }
 
     /// The waking time.
@@ -91,6 +100,6 @@ impl Timers {
     pub fn patience(&self) -> Duration {
         let patience =
             self.patience.max(FAILOVER_ROUND_TRIPS * self.round_trip) * (1 << self.recent_elections);
-        if self.is_busy { self.timeout() } else { self.timeout().min(patience) }
+        if self.is_busy() { self.timeout() } else { self.timeout().min(patience) }
     }
 }

@@ -20,6 +20,9 @@ use crate::payload::decode;
 
 /// The entries in one message, unless a single one is larger. Copying this much takes well under 1 ms.
 const PUSH_BYTES_MAX: usize = 512 << 10;
+/// A leader that sends its followers this much pushes nothing, and its subscribers turn to a follower, as they do when it
+/// is cut off. That adds a few milliseconds to each wait, but the leader's link is what limits the highest rates.
+const SATURATED_BYTES_PER_SECOND: f64 = 100e6;
 
 struct Subscriber {
     /// The last entry that it was told is committed.
@@ -65,6 +68,9 @@ impl Subscribers {
             io.send(id, LogMessage::Pruned(pruned).into());
         }
         self.has_more = false;
+        if replica.replicated_bytes_per_second() > SATURATED_BYTES_PER_SECOND {
+            return Ok(());
+        }
         for (&id, subscriber) in &mut self.subscribers {
             subscriber.confirm(id, replica, io);
             self.has_more |= subscriber.push(id, replica, io)?;

@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     Message, NodeId, Role, Topology,
     archive::Position,
     chain::{ChainHash, ChainKey},
-    keys::{HaltKey, HaltOrder},
+    keys::{HaltKey, HaltOrder, KeyProof},
     log::{Bundle, Channel, Command, Committed, LogEntry, LogIndex, LogMessage, Proposal},
     settlement::BatchNumber,
 };
@@ -317,6 +317,22 @@ fn a_subscriber_is_pushed_one_message_for_each_batch() {
     let heard = scene.heard.take();
     let pushes = heard.iter().filter(|(_, said)| matches!(said, LogMessage::Tentative { .. })).count();
     assert!((8..=12).contains(&pushes), "{pushes} in 20 ms");
+}
+
+#[test]
+fn a_saturated_leader_leaves_the_pushing_to_its_followers_until_its_load_falls() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    let follower = scene.topology.of(Role::Sequencer).find(|&id| id != leader).unwrap();
+    for number in 0..3 {
+        let LogMessage::Propose(mut large) = proposal(0, [number]) else { unreachable!() };
+        large.bundles[0].key_proofs = vec![KeyProof::of("a key"); 2_000_000 / size_of::<KeyProof>()];
+        scene.world.send(GATEWAY, leader, LogMessage::Propose(large).into());
+    }
+    scene.wait(10);
+    assert!(bundles(scene.subscribe(leader, 0, u64::MAX, true)).is_empty());
+    assert_eq!(bundles(scene.subscribe(follower, 0, u64::MAX, true)), [0, 1, 2]);
+    assert_eq!(bundles(scene.wait(200)), [0, 1, 2]);
 }
 
 #[test]

@@ -240,6 +240,12 @@ impl Replica {
         (self.member.is_leader() && self.member.raft.commit_to_current_term()).then_some(self.term())
     }
 
+    /// What it sends its followers in a second, if it leads.
+    pub fn replicated_bytes_per_second(&self) -> f64 {
+        let copies = if self.member.is_leader() { self.member.peers.len() } else { 0 };
+        self.member.timers.bytes_per_second() * copies as f64
+    }
+
     /// Who is believed to lead.
     pub fn leader(&self) -> Option<NodeId> {
         let leader = self.member.raft.leader_id;
