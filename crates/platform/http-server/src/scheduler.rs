@@ -152,7 +152,7 @@ pub(crate) struct Scheduler {
 
 struct State {
     queue: FairQueue<(Runnable, Arc<Task>)>,
-    /// Whether a step has been queued since a thread last found none that may run.
+    /// Whether a step has been queued, or a turn cut short, since a thread last found none that may run.
     has_news: bool,
     /// The first thread, while it waits for that.
     sleeper: Option<Waker>,
@@ -230,6 +230,8 @@ impl Scheduler {
             state.queue.finish(claim, time);
             state.queue.spend(payer, spent, now);
         }
+        // Another thread may have found nothing that it could run only because this one held a place.
+        state.has_news = true;
         Ok(())
     }
 }
@@ -335,4 +337,20 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// What this thread has used.
 fn processor_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
+/// The helper finds only steps that it may not run, as the first thread has the one place of the heavy shares.
+#[test]
+fn steps_that_a_helper_had_to_leave_are_run_though_nothing_more_comes() {
+    let (scheduler, share) = (Scheduler::start(2).unwrap(), Share::Calls(1));
+    let (done, finished) = std::sync::mpsc::channel();
+    lock(&scheduler.state).queue.spend(share, Duration::from_millis(99), Instant::now());
+    for _ in 0..2 {
+        let done = done.clone();
+        scheduler.task(share, false).start(Instant::now(), async move {
+            thread::sleep(5 * STUCK);
+            done.send(()).unwrap();
+        });
+    }
+    (0..2).for_each(|_| finished.recv_timeout(Duration::from_secs(10)).expect("the port is asleep"));
 }
