@@ -3,7 +3,7 @@
 **The problem.** Version 0.2 had nearly twice the code of 0.1, and much of the growth was second ways to do something that had a first. "Ask, wait, try the next peer" was written about a dozen times.
 Version 0.3 was to end smaller than 0.2, with all its new work in it, and without packing lines or dropping promises.
 
-**It did not.** It has 64,747 lines, where 0.2 had 62,435. Without tests, examples and benchmarks it has 62,707, where 0.2 had 59,962. The numeric constants went from 757 to 737, and the assertions from 75 to 132. [The table](#before-and-after) gives each crate.
+**It did not.** It has 64,786 lines, where 0.2 had 62,435. Without tests, examples and benchmarks it has 62,732, where 0.2 had 59,962. The numeric constants went from 757 to 738, and the assertions from 75 to 132. [The table](#before-and-after) gives each crate.
 
 This entry is about the search across crates. The roles' own redesigns have entries of their own, such as [Admission by measurement](admission-by-measurement.md) and [One way to mend](one-way-to-mend.md).
 
@@ -23,7 +23,7 @@ This entry is about the search across crates. The roles' own redesigns have entr
 | six pieces of script that started a cluster, and two that dealt faults | `benchmarks/venue.py` and `benchmarks/faults.py` | not product |
 
 The table of operations has a price. Reading a transaction of `plain` from JSON takes about 300 ns, where it took 245 ns. Each figure is the best of eight runs on a busy machine, in a build without link-time optimization.
-Fields are now found by name in a short list, and inlining that search changed nothing. Submissions over gRPC do not pay it.
+Fields are now found by name in a short list, and inlining that search changed nothing. Movements sent over gRPC do not pay it.
 
 Posters, the referee, executors, a loading resolver and the archives now all ask through `ReplicaClient`. The rest solve another problem, and were left.
 A gateway and a client have many requests out at once, and hedge them. A proposer and a subscriber must find the leader. A resolver that copies blocks chooses its source by what each says that it holds, and a replica that repairs its log needs an answer from every peer.
@@ -82,7 +82,7 @@ The thread costs processor time at an ordinary rate, and the waits did not diffe
 
 ## Before and after
 
-This is the output of `tools/code-size 403672b c31d0ac`. The first commit is version 0.2.
+This is the output of `tools/code-size 403672b d2baf92`. The first commit is version 0.2.
 
 | crate | lines before | after | change | constants before | after | assertions before | after |
 |---|---:|---:|---:|---:|---:|---:|---:|
@@ -102,8 +102,8 @@ This is the output of `tools/code-size 403672b c31d0ac`. The first commit is ver
 | ledger/audit | 2,014 | 1,821 | -193 | 8 | 8 | 1 | 5 |
 | ledger/base-ledger | 1,436 | 1,444 | +8 | 24 | 24 | 3 | 9 |
 | platform/disk | 787 | 1,060 | +273 | 3 | 7 | 1 | 2 |
-| platform/http-server | 1,164 | 1,418 | +254 | 17 | 25 | 2 | 1 |
-| platform/replicated-log | 3,002 | 3,574 | +572 | 24 | 24 | 9 | 9 |
+| platform/http-server | 1,164 | 1,436 | +272 | 17 | 25 | 2 | 1 |
+| platform/replicated-log | 3,002 | 3,589 | +587 | 24 | 24 | 9 | 9 |
 | platform/runtime | 2,076 | 1,987 | -89 | 27 | 28 | 1 | 1 |
 | platform/snapshot | 328 | 314 | -14 | 6 | 6 | 2 | 1 |
 | platform/store | 565 | 956 | +391 | 2 | 7 | 0 | 1 |
@@ -113,12 +113,12 @@ This is the output of `tools/code-size 403672b c31d0ac`. The first commit is ver
 | roles/history | 3,381 | 3,700 | +319 | 33 | 33 | 7 | 8 |
 | roles/poster | 829 | 830 | +1 | 8 | 8 | 0 | 4 |
 | roles/resolver | 4,938 | 4,998 | +60 | 76 | 76 | 3 | 15 |
-| roles/sequencer | 583 | 992 | +409 | 3 | 8 | 1 | 6 |
+| roles/sequencer | 583 | 998 | +415 | 3 | 9 | 1 | 6 |
 | sdk/api-types | 344 | 460 | +116 | 2 | 2 | 0 | 0 |
 | sdk/client | 1,796 | 2,239 | +443 | 33 | 28 | 0 | 0 |
 | sdk/manifest | 72 | 69 | -3 | 0 | 0 | 0 | 0 |
 | server/api-server | 4,393 | 3,991 | -402 | 61 | 57 | 3 | 2 |
 | server/node | 3,104 | 3,063 | -41 | 29 | 30 | 1 | 0 |
 | server/recovery | 0 | 1,649 | +1,649 | 0 | 4 | 0 | 2 |
-| **all** | 62,435 | 64,747 | +2,312 | 757 | 737 | 75 | 132 |
-| without tests, examples and benchmarks | 59,962 | 62,707 | +2,745 | 757 | 737 | 75 | 132 |
+| **all** | 62,435 | 64,786 | +2,351 | 757 | 738 | 75 | 132 |
+| without tests, examples and benchmarks | 59,962 | 62,732 | +2,770 | 757 | 738 | 75 | 132 |
