@@ -52,7 +52,8 @@ impl Rate {
     fn add(&mut self, work: Duration, time: Duration, memory: Duration) {
         self.fade(time, memory);
         self.work += work.as_secs_f64();
-        self.time += time.as_secs_f64();
+        // A result may take no time when the past has faded to nothing, and the rate must stay finite.
+        self.time = (self.time + time.as_secs_f64()).max(1e-6);
     }
 
     fn get(&self) -> f64 {

@@ -218,3 +218,20 @@ fn requests_that_fill_the_log_without_being_sequenced_use_up_a_share_too() {
     let endings: Vec<_> = refusals.map(|refusal| (refusal.code, refusal.share)).collect();
     assert_eq!([endings[0], endings[19]], [(Code::OutOfOrder, None), (Code::Overloaded, Some(Share::State))]);
 }
+
+/// A freeze has no price, so it ends the stall without any time being counted for the result that comes with it.
+#[test]
+fn a_freeze_and_a_transfer_that_end_a_stall_after_a_quiet_minute_are_both_answered() {
+    let mut scene = scene();
+    scene.ask(0, submit(1, transfers(CASH, 1, 1))).unwrap();
+    scene.world.run_for(ms(60_000));
+    scene.model.borrow_mut().leader = None;
+    let freeze = Operation::SetFrozen { account: AccountId(1), frozen: true };
+    scene.call(0, 0, submit(0, [Transaction { by: BrokerId::VENUE, operation: freeze }].iter().collect()));
+    scene.call(0, 1, submit(1, transfers(CASH, 1, 1)));
+    scene.world.run_for(ms(150));
+    scene.model.borrow_mut().leader = Some((2, 1));
+    scene.world.run_for(ms(500));
+    assert_eq!(scene.step().iter().filter(|(_, reply)| reply.is_ok()).count(), 2);
+    scene.ask(0, submit(1, transfers(CASH, 1, 1))).unwrap();
+}
