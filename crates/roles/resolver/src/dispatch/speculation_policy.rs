@@ -27,6 +27,8 @@ pub(super) struct SpeculationPolicy {
     predicts_after: Option<Seq>,
     /// The costs when the present sample began.
     sampled: Costs,
+    /// Whether the last sample was that stale. One alone may be of chunks that the other resolver sent without predictions.
+    was_stale: bool,
     is_futile: bool,
 }
 
@@ -50,8 +52,8 @@ impl SpeculationPolicy {
         let sample = costs - self.sampled;
         let is_fair = self.predicts_after.is_some_and(|unpredicted| executed > unpredicted);
         if !is_fair || sample.transactions >= SAMPLE_PERIOD {
-            self.is_futile = is_fair && sample.stale > sample.validated * FUTILE_RATIO;
-            self.sampled = costs;
+            let is_stale = is_fair && sample.stale > sample.validated * FUTILE_RATIO;
+            (self.is_futile, self.was_stale, self.sampled) = (is_stale && self.was_stale, is_stale, costs);
         }
         self.predicts_after.is_some()
     }
