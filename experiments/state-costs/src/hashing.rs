@@ -27,7 +27,7 @@ pub fn measure(transactions: impl Iterator<Item = Transaction>, total: usize) {
     println!("from scratch: {scratch:.2?}, {}", resident());
 
     for transaction in transactions {
-        execute(&transaction, &mut Recording::new(&mut state, &mut changes), &mut runner);
+        execute(&transaction, &mut Recording::new(&mut state, |write| changes.push(write)), &mut runner);
     }
     let writes: Vec<Write> = changes.take().iter().collect();
     let touching = timed(|| writes.iter().for_each(|write| commitment.touch(write)));

@@ -65,7 +65,7 @@ fn main() {
         }),
         Design::Recorded => race(&workload, txs, genesis, |state, next, upcoming| {
             prefetch(state, upcoming);
-            let outcome = execute(next, &mut Recording::new(state, &mut changes), &mut runner);
+            let outcome = execute(next, &mut Recording::new(state, |write| changes.push(write)), &mut runner);
             (outcome, upcoming.is_empty().then(|| changes.take()))
         }),
         Design::Hashing => {

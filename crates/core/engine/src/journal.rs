@@ -8,7 +8,7 @@ use std::ops::Range;
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, Date, Detail, Leg, Outcome, Packed, Packer, Status, Write,
 };
-use keelhaul_state::{Sink, WriteCoalescer};
+use keelhaul_state::WriteCoalescer;
 
 /// A long run is packed in pieces of so many transactions, so that several workers can share it. Writes are coalesced
 /// only within a piece, so this is part of what makes every resolver's blocks the same.

@@ -6,8 +6,6 @@
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Packed, Packer, Write};
 
-use crate::Sink;
-
 /// The table and the waiting balances together stay in the second-level cache.
 const TABLE_BITS: u32 = 13;
 const WAITING_MAX: usize = 4096;
@@ -41,11 +39,10 @@ impl WriteCoalescer {
             self.packed.push_write(&Write::Balance { account, asset, amount });
         }
     }
-}
 
-impl Sink for WriteCoalescer {
+    /// Takes a write that was just made.
     #[inline]
-    fn push(&mut self, write: &Write) {
+    pub fn push(&mut self, write: &Write) {
         let &Write::Balance { account, asset, amount } = write else {
             // This write may add to balances, so the earlier writes of balances must be listed before it.
             self.pack();

@@ -21,6 +21,6 @@ pub use coalescer::WriteCoalescer;
 pub use commitment::{BalanceProof, Commitment, Hash, PartitionPath, genesis_root, state_root};
 pub use page_table::PREFETCH_BATCH;
 pub use prefetch::prefetch;
-pub use recording::{Recording, Sink};
+pub use recording::Recording;
 pub use serial::Serial;
 pub use state::State;

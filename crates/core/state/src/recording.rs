@@ -4,29 +4,22 @@ use keelhaul_clearing::{AccountId, Amount, AssetId, Leg, View, Write};
 
 use crate::state::State;
 
-/// Where a [`Recording`] sends its writes.
-pub trait Sink {
-    /// Takes a write that was just made.
-    fn push(&mut self, write: &Write);
-}
-
 /// A view that changes a state and records each change.
 ///
 /// It has no memory of its own, so one can be made for each transaction at no cost.
-#[derive(Debug)]
 pub struct Recording<'a, S> {
     state: &'a mut State,
-    sink: &'a mut S,
+    sink: S,
 }
 
-impl<'a, S> Recording<'a, S> {
-    /// Changes `state`, and records to `sink`.
-    pub fn new(state: &'a mut State, sink: &'a mut S) -> Self {
+impl<'a, S: FnMut(&Write)> Recording<'a, S> {
+    /// Changes `state`, and shows `sink` each write once it is made.
+    pub fn new(state: &'a mut State, sink: S) -> Self {
         Self { state, sink }
     }
 }
 
-impl<S: Sink> View for Recording<'_, S> {
+impl<S: FnMut(&Write)> View for Recording<'_, S> {
     keelhaul_clearing::read_records_from!(state);
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
@@ -38,14 +31,14 @@ impl<S: Sink> View for Recording<'_, S> {
         let Some([left, reached]) = self.state.transfer(leg) else { return false };
         // A leg from an account to itself only checks the balance.
         if leg.from != leg.to {
-            self.sink.push(&Write::Balance { account: leg.from, asset: leg.asset, amount: left });
-            self.sink.push(&Write::Balance { account: leg.to, asset: leg.asset, amount: reached });
+            (self.sink)(&Write::Balance { account: leg.from, asset: leg.asset, amount: left });
+            (self.sink)(&Write::Balance { account: leg.to, asset: leg.asset, amount: reached });
         }
         true
     }
 
     fn write(&mut self, write: Write) {
         self.state.apply(&write);
-        self.sink.push(&write);
+        (self.sink)(&write);
     }
 }

@@ -44,7 +44,7 @@ impl Serial {
     pub fn execute_in_detail(&mut self, transaction: &Transaction) -> (Outcome, Option<Detail>) {
         execute_in_detail(
             transaction,
-            &mut Recording::new(&mut self.state, &mut self.commitment),
+            &mut Recording::new(&mut self.state, |write| self.commitment.touch(write)),
             &mut self.runner,
         )
     }

@@ -104,7 +104,11 @@ fn venue() -> Packed<Write> {
     let (mut state, mut changes) = (State::genesis(Shard::WHOLE), WriteCoalescer::default());
     let mut tracer = Runner::new();
     for transaction in Workload::new(Params::named("close", 100, 1)).setup() {
-        keelhaul_clearing::execute(&transaction, &mut Recording::new(&mut state, &mut changes), &mut tracer);
+        keelhaul_clearing::execute(
+            &transaction,
+            &mut Recording::new(&mut state, |write| changes.push(write)),
+            &mut tracer,
+        );
     }
     changes.take()
 }

@@ -11,6 +11,7 @@ use std::{collections::VecDeque, sync::Arc};
 use keelhaul_clearing::{Date, Seq, Transaction, View};
 use keelhaul_engine::{Engine, Executed, Job};
 use keelhaul_protocol::{
+    Io,
     archive::Block,
     chain::Fork,
     history::Particulars,
@@ -131,7 +132,13 @@ impl Pipeline {
 
     /// Executes transactions for a few milliseconds at most, and none after `through`. The workers meanwhile pack
     /// earlier entries and take in later ones. False if there was nothing to do.
-    pub fn step(&mut self, through: Seq, intake: &mut Intake, validator: &mut Validator) -> bool {
+    pub fn step(
+        &mut self,
+        through: Seq,
+        intake: &mut Intake,
+        validator: &mut Validator,
+        io: &dyn Io,
+    ) -> bool {
         let run_lengths = self.complete_lengths();
         // Once the front entry is packed, the blocks that are at hand can take over from executing.
         let has_block = self.entries.front().is_some_and(|entry| entry.fetched.is_some());
@@ -146,7 +153,7 @@ impl Pipeline {
         let mut jobs = intake.jobs(&mut self.registry, &mut taken);
         jobs.push(Job::new(0, || drop(discarded)));
         let first = Seq(self.executed.0 + 1);
-        let (count, packed) = validator.execute(&mut self.state, first, transactions, &run_lengths, jobs);
+        let (count, packed) = validator.execute(&mut self.state, first, transactions, &run_lengths, jobs, io);
         self.packed.extend(packed);
         self.transactions.drain(..count);
         self.executed.0 += count as u64;

@@ -108,11 +108,9 @@ impl Resolver {
                 } else {
                     Seq(0)
                 };
-                let began = io.now();
-                if !self.pipeline.step(through, &mut self.intake, &mut self.validator) {
+                if !self.pipeline.step(through, &mut self.intake, &mut self.validator, io) {
                     break;
                 }
-                self.validator.usage.end_step(io.now() - began);
             }
             // A step may have executed past a raise of the feature level, but none of its results has left this node yet.
             self.pipeline.state.feature_level().ensure_supported()?;

@@ -19,8 +19,6 @@ const BLOCKING_MIN: Duration = Duration::from_millis(5);
 const CHUNK_SLACK: Duration = Duration::from_millis(5);
 /// Far more chunks than can be waiting for their turn.
 const CHUNKS_MAX: usize = 4_096;
-/// Far more transactions than can be executed while their entries are unfinished.
-const UNFINISHED_MAX: u64 = 1 << 20;
 
 /// How quickly an executor got through a chunk.
 struct ChunkSpeed {
@@ -43,11 +41,8 @@ struct Spent {
 pub(crate) struct UsageMeter {
     /// In the order of their first transactions.
     chunks: VecDeque<ChunkSpeed>,
-    /// From the transaction `first` on, as far as any has called a rule.
-    spent: VecDeque<Spent>,
-    first: Seq,
-    /// The calls that ran on this node in the present step, whose time is not known yet.
-    run_here: Vec<(Seq, u64)>,
+    /// The transactions that have called a rule, in order, until their bundles are finished.
+    spent: VecDeque<(Seq, Spent)>,
 }
 
 impl UsageMeter {
@@ -62,55 +57,31 @@ impl UsageMeter {
         self.chunks.truncate(CHUNKS_MAX);
     }
 
-    /// Counts the calls of one step of execution, which begins at `first`. [`Self::end_step`] must follow.
-    pub fn on_calls(&mut self, first: Seq, calls: &[RuleCall]) {
-        while self.chunks.pop_front_if(|chunk| *chunk.seqs.end() < first).is_some() {}
-        // After loading a checkpoint, execution goes on from somewhere else, before or after.
-        let is_elsewhere = first.0.checked_sub(self.first.0).is_none_or(|ahead| ahead > UNFINISHED_MAX);
-        if self.spent.is_empty() || is_elsewhere {
-            self.spent.clear();
-            self.first = first;
-        }
-        // Calls come in runs of the same chunk, so the last one found is tried first.
-        let mut place = 0;
+    /// Counts the calls of one step of execution, which took `elapsed`. They are in order.
+    pub fn on_calls(&mut self, calls: &[RuleCall], elapsed: Duration) {
+        let run_here = calls.iter().filter(|call| call.source != Source::Validated).map(|call| call.cost);
+        let own_unit_seconds = elapsed.as_secs_f32() / run_here.sum::<u64>().max(1) as f32;
         for call in calls {
-            if call.source != Source::Validated {
-                self.run_here.push((call.seq, call.cost));
-                continue;
+            // Of chunks that overlap, the later one counts.
+            while self.chunks.get(1).is_some_and(|next| *next.seqs.start() <= call.seq) {
+                self.chunks.pop_front();
             }
-            if self.chunks.get(place).is_none_or(|chunk| !chunk.seqs.contains(&call.seq)) {
-                place =
-                    self.chunks.partition_point(|chunk| *chunk.seqs.start() <= call.seq).saturating_sub(1);
-            }
-            let Some(chunk) = self.chunks.get(place).filter(|chunk| chunk.seqs.contains(&call.seq)) else {
-                continue;
+            let (unit_seconds, is_blocking) = match self.chunks.front() {
+                _ if call.source != Source::Validated => (own_unit_seconds, true),
+                Some(chunk) if chunk.seqs.contains(&call.seq) => (chunk.unit_seconds, chunk.is_blocking),
+                _ => continue,
             };
-            let seconds = call.cost as f32 * chunk.unit_seconds;
-            if chunk.is_blocking {
-                self.spent_by(call.seq).serial += seconds.min(seconds_max(call.cost));
+            if self.spent.back().is_none_or(|&(seq, _)| seq != call.seq) {
+                self.spent.push_back((call.seq, Spent::default()));
+            }
+            let (seconds, (_, spent)) =
+                (call.cost as f32 * unit_seconds, self.spent.back_mut().expect("there is one"));
+            if is_blocking {
+                spent.serial += seconds.min(seconds_max(call.cost));
             } else {
-                self.spent_by(call.seq).parallel += seconds;
+                spent.parallel += seconds;
             }
         }
-    }
-
-    /// Divides the time of a step among the calls that ran in it.
-    pub fn end_step(&mut self, elapsed: Duration) {
-        let mut calls = std::mem::take(&mut self.run_here);
-        let unit_seconds =
-            elapsed.as_secs_f32() / calls.iter().map(|&(_, cost)| cost).sum::<u64>().max(1) as f32;
-        for (seq, cost) in calls.drain(..) {
-            self.spent_by(seq).serial += (cost as f32 * unit_seconds).min(seconds_max(cost));
-        }
-        self.run_here = calls;
-    }
-
-    fn spent_by(&mut self, seq: Seq) -> &mut Spent {
-        let place = (seq.0 - self.first.0) as usize;
-        if place >= self.spent.len() {
-            self.spent.resize(place + 1, Spent::default());
-        }
-        &mut self.spent[place]
     }
 
     /// What each request of a finished bundle took. `new_entries` goes by its transactions' places in the bundle.
@@ -141,13 +112,12 @@ impl UsageMeter {
 
     /// The time of all transactions before `end` that has not been taken yet.
     fn take_time(&mut self, end: Seq, executors: usize) -> Duration {
-        let count = (end.0.saturating_sub(self.first.0) as usize).min(self.spent.len());
-        self.first.0 += count as u64;
         let (blocking_min, overlap) = (BLOCKING_MIN.as_secs_f32(), 1.0 / executors.max(1) as f32);
-        let held_up = |Spent { serial, parallel }| {
+        let held_up = |(_, Spent { serial, parallel })| {
             serial + parallel * if parallel > blocking_min { 1.0 } else { overlap }
         };
-        Duration::from_secs_f32(self.spent.drain(..count).map(held_up).sum())
+        let taken = std::iter::from_fn(|| self.spent.pop_front_if(|(seq, _)| *seq < end));
+        Duration::from_secs_f32(taken.map(held_up).sum())
     }
 }
 
@@ -183,23 +153,10 @@ mod tests {
         let pause = [worst_case_time(1_000_000).as_micros(), worst_case_time(3_000_000).as_micros()];
         for (elapsed_ms, expected) in [(2, [500, 1_500]), (900, pause)] {
             let mut meter = UsageMeter::default();
-            meter.on_calls(
-                Seq(1),
-                &[call(4, 3_000_000, Source::Untraced), call(2, 1_000_000, Source::Untraced)],
-            );
-            meter.end_step(Duration::from_millis(elapsed_ms));
+            let calls = [call(2, 1_000_000, Source::Untraced), call(4, 3_000_000, Source::Untraced)];
+            meter.on_calls(&calls, Duration::from_millis(elapsed_ms));
             assert_eq!(charges(&mut meter), expected);
         }
-    }
-
-    #[test]
-    fn it_starts_afresh_when_execution_goes_on_from_a_checkpoint() {
-        let mut meter = UsageMeter::default();
-        for first in [50, u64::MAX / 2, 1] {
-            meter.on_calls(Seq(first), &[call(first, 1_000_000, Source::Untraced)]);
-            meter.end_step(Duration::from_millis(1));
-        }
-        assert_eq!(charges(&mut meter), [1_000, 0]);
     }
 
     #[test]
@@ -217,8 +174,8 @@ mod tests {
         let mut meter = UsageMeter::default();
         meter.on_traces(&Traces { header, traces: PackedTraces::default(), busy_us: 8_800, repeated: 0 });
         let mut calls = vec![call(3, 10_000_000, Source::Validated); 4];
-        calls.push(call(1, 4_000_000, Source::Validated));
-        meter.on_calls(Seq(1), &calls);
+        calls.insert(0, call(1, 4_000_000, Source::Validated));
+        meter.on_calls(&calls, Duration::ZERO);
         assert_eq!(charges(&mut meter), [800 / 8, 8_000]);
     }
 }

@@ -14,7 +14,7 @@ mod quad;
 use keelhaul_clearing::{AccountId, AssetId, PARTITIONS, Shard, Write};
 pub use proof::{BalanceProof, PartitionPath};
 
-use crate::{recording::Sink, state::State};
+use crate::state::State;
 use catalog::CatalogTree;
 use partition::PartitionTree;
 
@@ -100,13 +100,6 @@ impl Commitment {
         if let Some(partition) = &mut self.partitions[usize::from(account.partition())] {
             partition.touch(account, asset);
         }
-    }
-}
-
-impl Sink for Commitment {
-    #[inline]
-    fn push(&mut self, write: &Write) {
-        self.touch(write);
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Shard, Status, Transaction, Write, execute};
 use keelhaul_rule_engine::Runner;
-use keelhaul_state::{Recording, Serial, Sink, State, WriteCoalescer};
+use keelhaul_state::{Recording, Serial, State, WriteCoalescer};
 use keelhaul_workload::conflict;
 use proptest::prelude::*;
 
@@ -13,7 +13,7 @@ const TRANSACTIONS: usize = 1_000;
 fn record(transactions: &[Transaction], state: &mut State, changes: &mut WriteCoalescer) {
     let mut runner = Runner::new();
     for transaction in transactions {
-        execute(transaction, &mut Recording::new(state, changes), &mut runner);
+        execute(transaction, &mut Recording::new(state, |write| changes.push(write)), &mut runner);
     }
 }
 

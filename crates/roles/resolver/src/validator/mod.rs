@@ -9,7 +9,7 @@ mod hot_accounts;
 
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_engine::{Conflict, Engine, Executed, Job, RuleCall, Source, Step, Traces};
-use keelhaul_protocol::Report;
+use keelhaul_protocol::{Io, Report};
 use keelhaul_speculation::AccessPatterns;
 use keelhaul_state::State;
 
@@ -73,9 +73,10 @@ impl Validator {
         }
     }
 
-    /// Forgets every trace. The cost estimates stay, because without them chunks start out tiny.
+    /// Forgets every trace, and all times that were not yet charged. The cost estimates stay, because without them chunks start out tiny.
     pub fn forget(&mut self) {
         self.engine.traces = Traces::default();
+        self.usage = UsageMeter::default();
     }
 
     /// Has the engine take a [step](Engine::step), and returns how many transactions it executed and what it packed.
@@ -86,11 +87,13 @@ impl Validator {
         transactions: &[Transaction],
         run_lengths: &[usize],
         jobs: Vec<Job<'_>>,
+        io: &dyn Io,
     ) -> (usize, Vec<Executed>) {
         let is_behind = self.engine.workers.backlog >= self.engine.workers.size_min;
+        let began = io.now();
         let Step { executed: count, packed, calls } =
             self.engine.step(state, first, transactions, run_lengths, jobs);
-        self.usage.on_calls(first, calls);
+        self.usage.on_calls(calls, io.now() - began);
         let sample_period = 1 + calls.len() / ESTIMATOR_SAMPLE;
         for (place, call) in calls.iter().enumerate() {
             self.calls.count(call);
