@@ -51,6 +51,7 @@ If you read only a few, read these, in this order:
 - [Routing round a broken link](routing-round-a-broken-link.md)
 - [An heir to the leader](an-heir-to-the-leader.md) (partly replaced)
 - [The leader's packets, and who should lead](the-leaders-packets.md)
+- [Stalls of our own](stalls-of-our-own.md)
 - [Faster failover](faster-failover.md) (partly replaced)
 - [Clocks that jump](clocks-that-jump.md)
 - [Full disks](full-disks.md)

@@ -1,5 +1,7 @@
 # The leader's packets, and who should lead
 
+*[A later trace](stalls-of-our-own.md) found that most of the elections which remain here were our own doing, and that the host does throttle. The load also handicapped version 0.2 in these runs, by sending each transaction as a request of its own.*
+
 ## The problem
 
 With [an heir](an-heir-to-the-leader.md), the slowest 1% on real machines waited longer than in version 0.2: 85 ms against 54 to 60. The sequencers held one or two elections a second with no fault.
