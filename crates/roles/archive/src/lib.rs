@@ -43,4 +43,7 @@ pub use backup::{NewBackup, check_snapshots, stored_keys};
 pub use keelhaul_history::Destination;
 pub use salvage::Remains;
 pub use settings::Settings;
-pub use storage::{batches::Batch, segment::HistoryRecord};
+pub use storage::{
+    batches::{Batch, OpenBatch},
+    segment::HistoryRecord,
+};

@@ -12,10 +12,9 @@
 //! | `lineage` | which generation is the last, where each earlier one was cut off, and what was lost on the way |
 //! | `survey` | what each source holds, and what is wrong with it |
 //! | `ledger`, `logs` | the base ledger and the sequencers' logs, as sources |
-//! | `replay`, `batches` | the pass itself, and the headers that it makes |
+//! | `replay` | the pass itself |
 //! | `report` | what the operator is told |
 
-mod batches;
 mod lease;
 mod ledger;
 mod lineage;

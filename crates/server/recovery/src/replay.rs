@@ -7,7 +7,7 @@
 //! checkpoint makes it exact again.
 
 use anyhow::{Context, bail, ensure};
-use keelhaul_archive::{Batch, HistoryRecord, NewBackup};
+use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     RequestId, Timestamp, archive::Position, chain::Link, log::Command, results::Disposition,
@@ -17,7 +17,7 @@ use keelhaul_sequencing::{Admitted, Registry, Submitter};
 use keelhaul_state::{Serial, State};
 use keelhaul_store::VenueStore;
 
-use crate::{Bridged, Kept, batches::Batches, ledger::Bodies, survey::Survey};
+use crate::{Bridged, Kept, ledger::Bodies, survey::Survey};
 
 /// The history that was kept.
 pub(crate) struct Rebuilt {
@@ -58,7 +58,7 @@ pub(crate) fn run(
                 return replay.execute();
             }
             // Only execution can give the results of the next transaction.
-            latest = replay.batches.last_seq;
+            latest = replay.last_seq;
         }
     }
     Replay::new(survey, store, Serial::new(), Registry::default())?.execute()
@@ -67,7 +67,10 @@ pub(crate) fn run(
 struct Replay<'a, 'b> {
     survey: &'a mut Survey<'b>,
     output: Option<NewBackup>,
-    batches: Batches,
+    /// Every batch from the first on, and the last transaction, sealed or not.
+    sealed: Vec<Batch>,
+    open: OpenBatch,
+    last_seq: Seq,
     /// The state at the checkpoint, and later after the last transaction that was kept.
     serial: Serial,
     registry: Registry,
@@ -95,14 +98,16 @@ impl<'a, 'b> Replay<'a, 'b> {
         let (reached, needed_after) = (registry.position(), survey.needed_after());
         // A backup holds at least the batch that its snapshot follows.
         let earlier = survey.batches.range(..reached.batch).map(|(_, batch)| *batch);
-        let batches = Batches::after(earlier.take_while(|batch| batch.header.last <= needed_after).collect());
-        let output = store.map(|store| NewBackup::begin(store, &batches.sealed)).transpose()?;
+        let sealed: Vec<_> = earlier.take_while(|batch| batch.header.last <= needed_after).collect();
+        let output = store.map(|store| NewBackup::begin(store, &sealed)).transpose()?;
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
         let (bodies, unknown_since, unknown) = Default::default();
         Ok(Self {
             survey,
             output,
-            batches,
+            open: OpenBatch::after(sealed.last()),
+            last_seq: sealed.last().map_or(Seq(0), |last| last.header.last),
+            sealed,
             serial,
             registry,
             is_exact: true,
@@ -115,11 +120,18 @@ impl<'a, 'b> Replay<'a, 'b> {
         })
     }
 
+    fn open_number(&self) -> BatchNumber {
+        BatchNumber(self.sealed.len() as u64 + 1)
+    }
+
+    fn is_open_empty(&self) -> bool {
+        self.last_seq == self.sealed.last().map_or(Seq(0), |last| last.header.last)
+    }
+
     /// Gathers the transactions before the checkpoint, with their results. False if some are in no archive or table.
     fn gather(&mut self) -> anyhow::Result<bool> {
-        while self.batches.last_seq < self.reached.seq {
-            let (seq, header) =
-                (self.batches.last_seq, self.survey.batches[&self.batches.open_number()].header);
+        while self.last_seq < self.reached.seq {
+            let (seq, header) = (self.last_seq, self.survey.batches[&self.open_number()].header);
             let records = match self.survey.first_record(|end| end.seq > seq)? {
                 Some(record) if record.first().0 == seq.0 + 1 => vec![record],
                 later => {
@@ -130,12 +142,8 @@ impl<'a, 'b> Replay<'a, 'b> {
                 return Ok(false);
             }
             records.into_iter().try_for_each(|record| self.keep(record))?;
-            if self.batches.last_seq >= header.last {
-                ensure!(
-                    self.batches.last_seq == header.last,
-                    "an entry spans the end of batch {}",
-                    header.number.0
-                );
+            if self.last_seq >= header.last {
+                ensure!(self.last_seq == header.last, "an entry spans the end of batch {}", header.number.0);
                 self.seal(header.root)?;
             }
         }
@@ -152,7 +160,7 @@ impl<'a, 'b> Replay<'a, 'b> {
                 }
                 later => {
                     // An entry that may have been overruled must give way to whatever is known to be committed.
-                    let is_last = later.is_none() && self.survey.last_shown().1 <= self.batches.last_seq;
+                    let is_last = later.is_none() && self.survey.last_shown().1 <= self.last_seq;
                     let may_follow = self.is_exact && (is_last || self.survey.logs.is_committed(next));
                     let entry = if may_follow { self.survey.logs.entry_after(self.reached)? } else { None };
                     if let Some((link, command)) = entry {
@@ -181,7 +189,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.reached = record.end;
         self.check_results(&mut record)?;
         self.take(record)?;
-        self.kept.certain_through = self.batches.last_seq.0;
+        self.kept.certain_through = self.last_seq.0;
         Ok(())
     }
 
@@ -200,7 +208,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         record.execute(&mut self.serial)?;
         self.take(record)?;
         if self.survey.logs.is_committed(end.index) {
-            self.kept.certain_through = self.batches.last_seq.0;
+            self.kept.certain_through = self.last_seq.0;
         }
         Ok(())
     }
@@ -215,7 +223,7 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     fn check_results(&mut self, record: &mut HistoryRecord) -> anyhow::Result<()> {
-        let (first, recorded) = (Seq(self.batches.last_seq.0 + 1), record.outcomes.clone());
+        let (first, recorded) = (Seq(self.last_seq.0 + 1), record.outcomes.clone());
         ensure!(record.first() == first, "transaction {} comes where {first} should", record.first());
         record.execute(&mut self.serial)?;
         ensure!(
@@ -231,13 +239,13 @@ impl<'a, 'b> Replay<'a, 'b> {
 
     /// Goes some way towards the next entry that any source has, and says whether there was any way to go.
     fn bridge(&mut self, later: Option<HistoryRecord>) -> anyhow::Result<bool> {
-        let seq = self.batches.last_seq;
+        let seq = self.last_seq;
         let goal = later.as_ref().map_or(self.survey.last_shown().1, |record| Seq(record.first().0 - 1));
         if later.is_none() && goal <= seq {
             return Ok(false);
         }
         self.is_exact = false;
-        let batch_end = self.survey.batch_end_from(Seq(seq.0 + u64::from(self.batches.is_open_empty())));
+        let batch_end = self.survey.batch_end_from(Seq(seq.0 + u64::from(self.is_open_empty())));
         if batch_end == Some(seq) {
             self.seal_executed()?;
             return self.adopt_registry().map(|()| true);
@@ -254,19 +262,19 @@ impl<'a, 'b> Replay<'a, 'b> {
         if records.is_empty() {
             self.bridge_from_ledger(last)?;
         }
-        self.kept.certain_through = self.batches.last_seq.0;
+        self.kept.certain_through = self.last_seq.0;
         Ok(true)
     }
 
     fn read_tables(&mut self, last: Seq) -> anyhow::Result<Vec<HistoryRecord>> {
-        let first = Seq(self.batches.last_seq.0 + 1);
+        let first = Seq(self.last_seq.0 + 1);
         let bundles = self.survey.tables.read(first, last).context("cannot read the store")?;
         bundles.last().into_iter().for_each(|bundle| self.note_bridged(bundle.last(), false));
         Ok(bundles.iter().map(HistoryRecord::of_bundle).collect())
     }
 
     fn bridge_from_ledger(&mut self, last: Seq) -> anyhow::Result<()> {
-        let (seq, sealed) = (self.batches.last_seq, BatchNumber(self.batches.open_number().0 - 1));
+        let (seq, sealed) = (self.last_seq, BatchNumber(self.open_number().0 - 1));
         let last =
             self.survey.tables.next_file_after(Seq(seq.0 + 1)).map_or(last, |next| last.min(Seq(next.0 - 1)));
         let transactions =
@@ -289,7 +297,7 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     fn note_bridged(&mut self, Seq(last): Seq, from_ledger: bool) {
-        let (bridged, first) = (&mut self.kept.bridged, self.batches.last_seq.0 + 1);
+        let (bridged, first) = (&mut self.kept.bridged, self.last_seq.0 + 1);
         let before = bridged.pop_if(|it| it.last + 1 == first && it.from_ledger == from_ledger);
         bridged.push(Bridged { first: before.map_or(first, |it| it.first), last, from_ledger });
     }
@@ -297,7 +305,7 @@ impl<'a, 'b> Replay<'a, 'b> {
     /// A checkpoint here knows all that the gap did to streams, ids and keys.
     fn adopt_registry(&mut self) -> anyhow::Result<()> {
         for (position, source) in self.survey.checkpoints() {
-            if position.seq == self.batches.last_seq
+            if position.seq == self.last_seq
                 && position.index > self.reached.index
                 && let Some((_, registry)) = self.survey.load(position, source)?
             {
@@ -317,7 +325,8 @@ impl<'a, 'b> Replay<'a, 'b> {
         } else {
             self.unknown.extend(self.unknown_since.take().map(|since| (since, record.time)));
         }
-        self.batches.add(&record);
+        self.open.add(&record);
+        self.last_seq.0 += record.outcomes.len() as u64;
         if let Some(output) = &mut self.output {
             output.push(record);
         }
@@ -333,12 +342,12 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     fn seal_executed(&mut self) -> anyhow::Result<()> {
-        if self.batches.is_open_empty() {
+        if self.is_open_empty() {
             return Ok(());
         }
         let root = self.serial.root();
-        let is_last = self.survey.batches.keys().next_back() == Some(&self.batches.open_number());
-        let is_sealed_here = self.registry.position().batch == self.batches.open_number();
+        let is_last = self.survey.batches.keys().next_back() == Some(&self.open_number());
+        let is_sealed_here = self.registry.position().batch == self.open_number();
         if is_last
             && is_sealed_here
             && self.is_exact
@@ -351,7 +360,9 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     fn seal(&mut self, root: keelhaul_protocol::Hash) -> anyhow::Result<()> {
-        let batch = self.batches.seal(root);
+        assert!(!self.is_open_empty(), "no batch is empty");
+        let batch = self.open.seal(self.last_seq).finished(self.sealed.last(), root);
+        self.sealed.push(batch);
         self.survey.ensure_agrees(&batch.header)?;
         self.output.as_mut().map_or(Ok(()), |output| output.seal(batch)).context("cannot write to the store")
     }
@@ -359,10 +370,10 @@ impl<'a, 'b> Replay<'a, 'b> {
     fn finish(mut self) -> anyhow::Result<Rebuilt> {
         self.survey.logs.ensure_none_committed_after(self.reached.index)?;
         self.seal_executed()?;
-        let last = self.batches.last_seq;
+        let last = self.last_seq;
         assert!(last >= self.survey.last_shown().1, "the pass ends only when no source shows more");
 
-        let Self { survey, mut registry, mut serial, batches, mut unknown, .. } = self;
+        let Self { survey, mut registry, mut serial, sealed, mut unknown, .. } = self;
         let keys = keelhaul_archive::stored_keys(&survey.store).context("cannot read the store")?;
         registry.merge_keys(keys.into_iter().flatten().collect());
         ensure!(
@@ -384,7 +395,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             Kept { kept_through: last.0, anchored_through, root: hex::encode(serial.root()), ..self.kept };
         Ok(Rebuilt {
             kept,
-            headers: batches.sealed,
+            headers: sealed,
             cut: Position { seq: last, ..self.reached },
             start,
             checkpoint: self.checkpoint,

@@ -50,16 +50,60 @@ struct Draft {
     sealed_at: Time,
 }
 
-/// A hash of many short pieces. BLAKE3 is several times faster on long ones, so they are gathered first.
-type Digest = BufWriter<blake3::Hasher>;
-
-fn new_digest() -> Digest {
-    BufWriter::with_capacity(64 << 10, blake3::Hasher::new())
+impl Batch {
+    /// Gives a draft its root, and links it to the batch before.
+    #[must_use]
+    pub fn finished(mut self, before: Option<&Self>, root: Hash) -> Self {
+        self.header.root = root;
+        self.header.parent = before.map(|before| before.header.hash()).unwrap_or_default();
+        self.header.previous_root =
+            before.map_or_else(keelhaul_state::genesis_root, |before| before.header.root);
+        self
+    }
 }
 
-/// The hash of all that it was given since this was last called.
-fn take_hash(digest: &mut Digest) -> Hash {
-    std::mem::replace(digest, new_digest()).into_inner().expect(HASHING).finalize().into()
+/// The transactions since the last seal.
+pub struct OpenBatch {
+    /// The hashes of the transactions and of their outcomes. BLAKE3 is several times faster on long pieces.
+    digests: [BufWriter<blake3::Hasher>; 2],
+    before: (BatchNumber, Seq),
+    total_bytes: u64,
+}
+
+impl OpenBatch {
+    /// An empty one, after a batch or at the start of the log.
+    pub fn after(batch: Option<&Batch>) -> Self {
+        let (before, total_bytes) =
+            batch.map(|it| ((it.header.number, it.header.last), it.total_bytes)).unwrap_or_default();
+        Self {
+            digests: [(); 2].map(|()| BufWriter::with_capacity(64 << 10, blake3::Hasher::new())),
+            before,
+            total_bytes,
+        }
+    }
+
+    /// Adds an entry's transactions.
+    pub fn add(&mut self, entry: &HistoryRecord) {
+        for transactions in entry.sequenced_transactions() {
+            self.digests[0].write_all(transactions.bytes()).expect(HASHING);
+            self.total_bytes += transactions.bytes().len() as u64;
+        }
+        self.digests[1].write_all(entry.outcomes.bytes()).expect(HASHING);
+    }
+
+    /// Ends it with a transaction, gives its draft, and begins the next.
+    pub fn seal(&mut self, last: Seq) -> Batch {
+        let [transactions_hash, results_hash] = self.digests.each_mut().map(|digest| {
+            digest.flush().expect(HASHING);
+            std::mem::take(digest.get_mut()).finalize().into()
+        });
+        let (number, first) = (BatchNumber(self.before.0.0 + 1), Seq(self.before.1.0 + 1));
+        let (parent, previous_root, root) = Default::default();
+        self.before = (number, last);
+        let header =
+            Header { number, first, last, parent, previous_root, root, transactions_hash, results_hash };
+        Batch { header, total_bytes: self.total_bytes }
+    }
 }
 
 pub(crate) struct Batches {
@@ -69,10 +113,8 @@ pub(crate) struct Batches {
     pub votes: RootVotes,
     /// When the votes are next worth counting.
     count_at: Time,
-    transactions: Digest,
-    outcomes: Digest,
-    total_bytes: u64,
-    /// How many of `total_bytes` are known to be on the base ledger.
+    open: OpenBatch,
+    /// How many bytes of transactions are known to be on the base ledger.
     pub published_bytes: u64,
 }
 
@@ -84,9 +126,7 @@ impl Batches {
             drafts: VecDeque::new(),
             votes: RootVotes::default(),
             count_at: Time::ZERO,
-            transactions: new_digest(),
-            outcomes: new_digest(),
-            total_bytes: last.map_or(0, |batch| batch.total_bytes),
+            open: OpenBatch::after(last.as_ref()),
             published_bytes,
         }
     }
@@ -107,33 +147,15 @@ impl Batches {
     }
 
     pub fn backlog_bytes(&self) -> u64 {
-        self.total_bytes.saturating_sub(self.published_bytes)
+        self.open.total_bytes.saturating_sub(self.published_bytes)
     }
 
     /// Takes in the next entry of the log.
     pub fn take(&mut self, entry: &HistoryRecord, sealed: bool, now: Time) {
-        for transactions in entry.sequenced_transactions() {
-            self.transactions.write_all(transactions.bytes()).expect(HASHING);
-            self.total_bytes += transactions.bytes().len() as u64;
-        }
-        self.outcomes.write_all(entry.outcomes.bytes()).expect(HASHING);
+        self.open.add(entry);
         if sealed {
-            let before = self.drafts.back().map(|draft| &draft.batch).or(self.last.as_ref());
-            let header = Header {
-                number: entry.end.batch,
-                first: Seq(before.map_or(0, |batch| batch.header.last.0) + 1),
-                last: entry.end.seq,
-                parent: Hash::default(),
-                previous_root: Hash::default(),
-                root: Hash::default(),
-                transactions_hash: take_hash(&mut self.transactions),
-                results_hash: take_hash(&mut self.outcomes),
-            };
-            self.drafts.push_back(Draft {
-                batch: Batch { header, total_bytes: self.total_bytes },
-                log_hash: entry.end.hash,
-                sealed_at: now,
-            });
+            let batch = self.open.seal(entry.end.seq);
+            self.drafts.push_back(Draft { batch, log_hash: entry.end.hash, sealed_at: now });
             self.count_at = Time::ZERO;
         }
     }
@@ -195,12 +217,8 @@ impl Batches {
     }
 
     fn finish(&mut self, root: Hash) -> Batch {
-        let mut batch = self.drafts.pop_front().expect("there is a draft to finish").batch;
-        batch.header.root = root;
-        (batch.header.parent, batch.header.previous_root) = match &self.last {
-            Some(before) => (before.header.hash(), before.header.root),
-            None => (Hash::default(), keelhaul_state::genesis_root()),
-        };
+        let draft = self.drafts.pop_front().expect("there is a draft to finish");
+        let batch = draft.batch.finished(self.last.as_ref(), root);
         self.last = Some(batch);
         self.votes.forget_long_before(self.rooted());
         self.count_at = Time::ZERO;
