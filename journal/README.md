@@ -86,6 +86,7 @@ If you read only a few, read these, in this order:
 - [The store is the backup](the-store-is-the-backup.md)
 - [Recovering into a new backup](recovering-into-a-new-backup.md)
 - [One way to mend an archive, and a backup that is checked](one-way-to-mend.md)
+- [When every archive is lost](when-every-archive-is-lost.md)
 - [A day's backlog](a-days-backlog.md)
 - [Background work yields, and a brake bounds it](background-work.md)
 

@@ -34,7 +34,7 @@ The audit covered the 5,211,602 transactions that had been published.
    slowly: about 4,000 transactions' worth a second, once the load's machine had cores to spare again. It refused the other copies as `overloaded`. From 1,030 s on, only about 4,000,000 transactions were added.
 5. We raised the load's limit on memory at 1,189 s, which did not help, and stopped new arrivals at 1,250 s so that the record could be judged. The last loss of power came after the load had ended.
 
-**45,964 requests were still in doubt after five minutes,** when the customer gives up. That breaks one of its claims, and nothing has been mended. The customer's own retries and saturation are part of the cause, and the run cannot say how large a part.
+**45,964 requests were still in doubt after five minutes,** when the customer gives up. That breaks one of its claims. [The causes have since been mended](when-every-archive-is-lost.md). The customer's own retries and saturation are part of the cause, and the run cannot say how large a part.
 
 [An earlier try](../benchmarks/results/independent-check/e945017-customer-machines.txt) at `e945017` had 7,680,069 transactions and 5 faults, and only four executors. It also failed: when the machine with two of them lost power, 133 requests were refused within 6 s.
 The wait for executors grew steadily meanwhile, so we take that for a true overload. All else was kept.
@@ -55,8 +55,8 @@ The machine was shared, and mostly had two or three times as much work as cores.
 | customer at 10,500 a second | `1e704a7` | **168 requests were refused** before any fault, while every stage was short of cores. On 16 reserved cores the same run kept all. |
 | customer at 84,000 a second, sharing 16 cores with the venue | `1e704a7` | **36 copies were refused** as overloaded, with no fault. Another gateway took each. |
 
-- **Seed 6001656** calls fresh ids `expired`, and still does. Full disks make two of three sequencers restart while all clocks are a month ahead, so the log's time moves by a month. That is [a documented limit](clocks-that-jump.md#what-is-left), which the simulation
-  means to avoid, but it overlooks a node that stops and starts within one step. The limit is harsh: afterwards no request with an id is taken until that time has come.
+- **Seed 6001656** called fresh ids `expired`. Full disks make two of three sequencers restart while all clocks are a month ahead, so the log's time moves by a month. That was a documented limit, which the simulation
+  meant to avoid, but it overlooks a node that stops and starts within one step. The limit was too harsh, and [has been lifted](clocks-that-jump.md#when-a-jump-is-believed-all-the-same).
 - **`limits`** found that a call's stated length no longer counted against its broker's memory, which is mended. It also still expected the old limits on idle connections.
 - **`sites`** was wrong itself. Its poll for finality waited on a paused gateway, while its own record showed finality after 6 s. It now believes any status that was asked for within the same limit.
 - **`clients`** lost a ledger while that was paused, with no message. A paused process cannot end itself, but we did not find out what killed it.

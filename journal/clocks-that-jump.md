@@ -23,9 +23,26 @@ We first treated a jump back in the same way. But a stamp that is too early only
 
 Writing the test for one slow clock showed another fault: a leader whose clock was behind stopped `time`, which would now make every id seem to come from the future. It now takes a time that a majority has reached.
 
+## When a jump is believed all the same
+
+One seed in 12,000 restarted two of three sequencers during a jump. They believed their clocks, `time` moved by a month, and every id was `expired` from then on. We had listed that as a limit, but it stops a venue for a few seconds' fault.
+
+| option | why, or why not |
+|---|---|
+| A sequencer that starts doubts any time far beyond the log's for 30 s. | Every start after a real outage or a quiet night would take 30 s longer, or stamp a false time. |
+| Keep what the clock showed on disk. | It cannot tell a jump from an outage either. |
+| **One that started during a jump is held to the time of any that saw it.** | One witness is enough, and a cold start hears from every sequencer. It does nothing if all restart. |
+| **Ids and keys expire by the latest stamp, and not by `time`.** | It needs no witness, and covers a jump of any length. `time` itself still stands still. |
+
+We built both. For the second, the registry has a *clock* beside its time, which follows stamps that go back by more than 10 s. An id must still never be applied after it was forgotten or called `expired`,
+so the registry keeps, for each broker, the latest time at which such an id was made. Ids up to that time stay too old. After the clocks return that costs a broker at most the ids of some 14 s, and one broker's ids cannot close another's.
+
+The price is that an expired key works again while most sequencers' clocks are set far back. The gateways check it by their own clocks too.
+
 ## What is left
 
-A jump is believed if it lasts 30 s, or if a majority of the sequencers start during it. Nothing can tell those from a correction and an outage.
+A jump is believed if it lasts 30 s, or if all the sequencers start during it. Nothing can tell those from a correction and an outage. Fresh ids are `expired` while it lasts, and `time` then stands still.
+A broker whose own clock took part in such a jump for over a minute has closed its ids until that time, and must use streams.
 In the other direction, `time` is late for 30 s after a true correction, or after the machines were suspended, and ids are refused meanwhile if that is by over 10 s.
 
 ## Tests

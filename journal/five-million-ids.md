@@ -8,7 +8,7 @@ So each request may carry an id, and the registry must recognise it again. At th
 
 ## Forgetting safely
 
-An id is a UUID of version 7, so it says when it was made. The registry takes it only from 10 s before that time until 65 s after, by the log's own clock, which never goes back.
+An id is a UUID of version 7, so it says when it was made. The registry takes it only from 10 s before that time until 65 s after, by the log's own clock. If that is [set back](clocks-that-jump.md#when-a-jump-is-believed-all-the-same), what was too old stays so.
 After that the id can never be applied, so it can be forgotten, and `expired` is final. The promise is 60 s, and a request may be 5 s on its way. That leaves 5.5 million live ids at the close.
 
 Whether a forgotten id *was* applied is a question for the history. Its index has a row for each id, whose key begins with the id's time, and the transactions table has the id itself.

@@ -34,7 +34,7 @@ Only dictionaries are clearly worse, so scattered integers stay plain, which eve
 
 ## Measured at 400,000,000 transactions
 
-The example `scale` drove one historian, without a gateway, on a folder in memory (so syncing was free) and on a machine that others kept at a load of 60 to 400.
+[A small program](../experiments/history-scale/src/main.rs) drove one historian, without a gateway, on a folder in memory (so syncing was free) and on a machine that others kept at a load of 60 to 400.
 It stored 218,000 transactions a second, in 65 bytes each and 35 runs. [The output](../benchmarks/results/history/scale-400m.txt):
 
 | question | median | worst |

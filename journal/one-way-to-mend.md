@@ -14,7 +14,7 @@ It left two things open.
 | option | why not |
 |---|---|
 | every checkpoint becomes a snapshot, as in the prototype | Snapshots are kept for ever, and a quiet venue would store sixteen times as many. |
-| the backup holds the writes too | They are larger than the history. |
+| the backup holds the writes too | They are larger than the history. We later added [a copy of the latest](when-every-archive-is-lost.md#not-executing-again-at-all), for when no peer is left. |
 | **archives keep the writes from the last snapshot but one** | It costs disk, which goes on growing while the store is away. |
 
 **What becomes of the old files?** The prototype deleted them first. That loses the last copy if the store has a hole, and fetches a day's backlog for one flipped bit. But the files are

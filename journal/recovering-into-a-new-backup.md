@@ -82,6 +82,6 @@ Streams had only a warning in the runbook. But `submit`, run again after such a 
 | Keep them in a Bloom filter, and refuse a request that begins with one, on a stream that has not been used since. | It refuses some honest requests, which must go with an id. |
 
 Only the first transaction is compared, since a resend may be cut differently, and the gap may end inside it. At first a stream was trusted once it had been used, as brokers often send the same transaction twice on purpose.
-But it may have been given *other* transactions under the gap's numbers, and a test then had a late copy of the gap's next request applied again. Such a stream now refuses a request whose transactions are *all* in the filter,
-as those of any late copy are, until it has passed every number that the gap can have used. To go on comparing the first would stop a new file at any request that happened to begin with a daily sweep.
-What is left is a sender that has changed the transactions under some of its numbers, and also mixes the gap's with new ones in one request.
+But it may have been given *other* transactions under the gap's numbers, and a test then had a late copy of the gap's next request applied again. We then had such a stream refuse a request whose transactions were *all* in the filter,
+so that a new file would not stop at a request that happened to begin with a daily sweep. But a resend that had gained new transactions at its end passed, and paid twice.
+So the first transaction is compared again, until the stream has passed every number that the gap can have used. After a very large gap that makes streams hard to use, and brokers should turn to ids.

@@ -1,6 +1,6 @@
 //! Stores a long history in a real store, and times statements and lookups on it.
 //!
-//!     cargo run --release -p keelhaul-history --example scale -- file:///tmp/store --transactions 100000000
+//!     cargo run --release -p history-scale -- file:///tmp/store --transactions 100000000
 //!
 //! The transactions are the workload `close` with a cheap rule, really executed. Each is a request of its own, in
 //! its broker's stream, as at the close. Run again on the same store, it only asks.
