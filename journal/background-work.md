@@ -99,7 +99,7 @@ The price is that a venue with no executor at all now stops, after 200 s of the 
 These are [one run each](../benchmarks/results/background/quiet-machine.txt), on a machine of 32 cores that ran nothing else, with the files in memory.
 
 **Restarts (T9) hold.** A backlog of 400,730,687 was built in 351 s, with one sequencer, archive and ledger. Of 1,500,000 a second that were offered, a fifth were refused; we did not count how many by the brake.
-Under it the slowest role to return was a resolver, in 22 s, and a start of everything was healthy after 16 s. With every disk lost, `recover` took 180 s, where version 0.2 took 45. We did not trace that.
+Under it the slowest role to return was a resolver, in 22 s, and a start of everything was healthy after 16 s. With every disk lost, `recover` took 180 s, where version 0.2 took 45. [We traced that later](recovering-into-a-new-backup.md#where-its-time-goes).
 
 **The lasting rate (T4a) is not shown for `market`.** Offered 600,000 a second for 160 s, the whole cluster on this one machine confirmed 512,000 a second and refused the rest, while it used about 25 of the cores.
 The background work kept up with that: no transaction waited over 30 s for `anchored` or `stored`. On 16 busy cores, `plain` at 600,000 a second was stored as it came in three runs of 70 to 90 s,
@@ -116,7 +116,28 @@ of which one refused nothing and the others up to 0.2%. The target needs separat
 
 The archive that writes history takes about 400 MiB more than the others at such rates, for the files that it encodes side by side. That is the price of the rate. With the allocator returning memory after 1 s, and not 30,
 it peaked at 879 MiB against 1,017, for 7% more processor time, in one pair of runs. We left that, as we could not measure what it costs at the highest rate.
+[The archive has since been bounded](#what-an-archive-really-holds).
 After 400,000,000 transactions the accounts hold far more balances, and a resolver that restarted there peaked at 1,665 MiB. On 16 busy cores, which could not carry the gRPC load, a gateway reached 816 and 1,181 MiB.
 
 **Ids add nothing to the ledger's entries,** which hold no references. The same 2,000,000 transactions of `close` took 5.46 bytes each in sessions with ids, 5.51 in streams, and 5.56 with a gRPC call and an id for each.
 The three ways put them in the log in slightly different orders. These are from the busy machine, with slots of 600 ms, and count the set-up's bytes, as [`settlement.py`](../benchmarks/settlement.py) does.
+
+## What an archive really holds
+
+We had blamed the files that are encoded side by side. An allocator that counted bytes by thread showed otherwise. At 600,000 a second of `plain`, no more than 556 MiB were ever in use while 1,041 were resident:
+up to 230 on the archive's own thread, 200 for writing history, 120 for a checkpoint and 40 each for merging and the backup. The rest had been freed. The allocator keeps that for 30 s, and apart for each class of sizes.
+
+These are single runs of 90 to 110 s with one archive, on a machine that others kept at a load of 45 to 85. Some ran two at a time.
+
+| freed memory goes back | peak, MiB | µs a transaction |
+|---|---|---|
+| after 30 s | 1,134 | 4.0 |
+| the same, with arenas of 32 MiB | 987 | 4.4 |
+| after 1 s, with half the memory for a checkpoint | 897 | 5.1 |
+| after 0.1 s | 838 | 5.5 |
+| **after 30 s, or every 0.1 s while over 640 MiB are resident** | 772 | 4.7 |
+
+The last costs nothing at the close, where an archive stays under 640 MiB. It is no hard limit, as what is in use still grows with the ids of the last minute.
+
+We also looked again for work to save. At 80,000 a second of `market` the three archives took 12.5 µs a transaction and the posters 2.4, with no backlog yet, and no function had over 4% of that.
+The largest parts are writing history (3.0), merging its index (1.1), receiving blocks (2.4) and taking them in (3.5). Two fifths of a poster's time go to decoding what it has just compressed, a check that we kept. Nothing was saved.

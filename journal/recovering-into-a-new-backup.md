@@ -85,3 +85,21 @@ Only the first transaction is compared, since a resend may be cut differently, a
 But it may have been given *other* transactions under the gap's numbers, and a test then had a late copy of the gap's next request applied again. We then had such a stream refuse a request whose transactions were *all* in the filter,
 so that a new file would not stop at a request that happened to begin with a daily sweep. But a resend that had gained new transactions at its end passed, and paid twice.
 So the first transaction is compared again, until the stream has passed every number that the gap can have used. After a very large gap that makes streams hard to use, and brokers should turn to ids.
+
+## Where its time goes
+
+With a backlog of 400,000,000, `recover` took 180 s where version 0.2 had taken 45. We traced that on 60,000,000 transactions of `plain` at 3,000,000 accounts, with only the store and the ledger left.
+These are one run each, on 16 quiet cores with the store in memory, and the parts are read from a profile to about 2 s.
+
+| seconds | 0.2 | before | now |
+|---|---|---|---|
+| reading the backlog twice, checking it, and writing it anew | | 21 | 11 |
+| executing the 8 or 9 million transactions after the snapshot, with each batch's root | none | 12 | 12 |
+| loading, hashing and storing the state | | 9 | 8 |
+| **all** | 9 | 42 | 31 |
+
+Only the first row grows with the backlog. Pieces were decoded and compressed on one thread, the tables were checked on one, and each request went to BLAKE3 by itself. Those now use several threads, and the archives' own buffered hashing.
+The sequencers' logs, which we had suspected, play no part when their disks are lost. The rarer checkpoints do, since they make the snapshot older.
+
+The rest is the price of what version 0.2 did not do: it executed nothing, and made no rehearsal. By these figures 400,000,000 would now take about 110 s, but we did not run that.
+Costly rules add to the second row, as they run on one core.

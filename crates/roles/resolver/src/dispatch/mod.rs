@@ -337,3 +337,16 @@ impl Dispatcher {
         self.sender.counters.report(report)
     }
 }
+
+#[test]
+fn a_resolver_that_is_far_behind_does_not_wait_for_the_one_that_leads() {
+    use keelhaul_protocol::Role;
+    let [id, resolver] = [0, 1].map(|index| NodeId { role: Role::Resolver, index });
+    let (first, last, now) = (Seq(3_000_000), Seq(3_000_100), Time::from_secs(1));
+    let header = ChunkHeader { resolver, number: 1, first, last, count: 50, cost: 1, is_leading: true };
+    for (executed, waits) in [(2_999_000, true), (0, false)] {
+        let mut dispatcher = Dispatcher::new(id, &Topology::default(), Settings::default());
+        dispatcher.on_claim(NodeId { role: Role::Executor, index: 0 }, header, Seq(executed), now);
+        assert_eq!(dispatcher.put_off(now) > now && dispatcher.flights.len() == 1, waits);
+    }
+}

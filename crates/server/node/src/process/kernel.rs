@@ -1,6 +1,6 @@
-//! What a node asks of Linux, so that a transaction seldom waits for the kernel.
+//! What a node asks of Linux, so that a transaction seldom waits for the kernel, and what an archive gives back to it.
 //!
-//! Neither request needs a privilege, and a node works without them. Threads inherit both, so they are made before any
+//! No request needs a privilege, and a node works without them. Threads inherit them, so they are made before any
 //! thread is started. The journal has the measurements.
 
 use std::time::Duration;
@@ -17,6 +17,9 @@ pub fn tune_for(role: Role) {
     }
     if matches!(role, Role::Resolver | Role::Executor) {
         _ = std::thread::Builder::new().name("huge-pages".into()).spawn(allow_huge_pages_while_growing);
+    }
+    if role == Role::Archive {
+        _ = std::thread::Builder::new().name("free-memory".into()).spawn(return_freed_memory_when_large);
     }
     // These work briefly and often, and every transaction waits for them several times.
     if matches!(role, Role::Gateway | Role::Sequencer | Role::Resolver) {
@@ -38,6 +41,22 @@ fn allow_huge_pages_while_growing() {
     while let Some(resident) = keelhaul_runtime::resident_bytes() {
         _ = rustix::thread::disable_transparent_huge_pages(resident < before + GROWTH_MIN_BYTES);
         before = resident;
+        std::thread::sleep(PERIOD);
+    }
+}
+
+/// The allocator keeps freed memory for a long time, and an archive's jobs need buffers of such different sizes that it
+/// would keep as much again as is in use. To clear pages anew is costly, so that is put off until memory is short.
+#[expect(unsafe_code, reason = "the allocator has only a C interface for this")]
+fn return_freed_memory_when_large() {
+    const PERIOD: Duration = Duration::from_millis(100);
+    /// More than the close needs, and far enough below 1 GiB for the jobs that may start meanwhile.
+    const KEPT_BYTES_MAX: u64 = 640 << 20;
+    while let Some(resident) = keelhaul_runtime::resident_bytes() {
+        if resident > KEPT_BYTES_MAX {
+            // SAFETY: any thread may call it at any time.
+            unsafe { libmimalloc_sys::mi_collect(true) };
+        }
         std::thread::sleep(PERIOD);
     }
 }
