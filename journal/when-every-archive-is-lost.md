@@ -29,8 +29,10 @@ So one archive now [copies them to the store](../crates/roles/archive/src/backup
 |---|---|---|---|---|
 | before | 3,400,000 | both | 108 s | nearly all, until the load ended 100 s later |
 | one resolver executes again | 6,300,000 | one | 65 s | none in 40 s |
-| **the writes come from the store** | 5,000,000 | none | 4 s | 5,637, all in one second |
-LANE
+| **the writes come from the store** | about 5,000,000 | none | 4 s | 5,637, all in one second |
+
+The load of the machine may explain those last refusals, but we did not show it. On 16 quiet cores, with 1,000,000 accounts, two runs refused nothing. They had 200,000 and 2,400,000 transactions since the snapshot,
+the archives were healthy after 2 and 3 s, and the worst second had a p99 of 80 and 39 ms.
 
 The copy costs the archive that makes it about 0.03 µs a transaction, and the store one more request a second and about 35 bytes a transaction, for up to 512 MiB of blocks.
 A resolver goes back all the same if the venue has no snapshot yet, if the copy has a gap, or if its 32 MiB of old blocks cover less than the backup's lag, as they may above some 200,000 transactions a second.
