@@ -17,6 +17,8 @@ use crate::{call::Submission, job::Job};
 
 /// About what a request costs in memory, besides its transactions.
 const REQUEST_BYTES: u64 = 256;
+/// So many calls of a newcomer are not taken to be costly.
+const TRIAL_CALLS: u32 = 32;
 
 /// What an admitted request holds until it ends.
 #[derive(Clone, Copy, Debug)]
@@ -150,6 +152,15 @@ impl<Ticket> Broker<Ticket> {
             (false, false) => price::fixed(size),
         };
         (price(backlog), price(Size { movements, calls, ..Size::default() }))
+    }
+
+    /// The price of its next request. A newcomer's first few calls are taken to be like `all` others, so that brokers who
+    /// come from a gateway that has failed are not held back by a guess.
+    pub fn next_price(&self, all: &CallTimes) -> Duration {
+        let size = self.queue[0].1.size;
+        let own = self.call_times.price(size);
+        let is_trial = !self.call_times.is_measured() && self.calls_in_flight + size.calls <= TRIAL_CALLS;
+        if is_trial { own.min(all.price(size)) } else { own }
     }
 
     /// Whether it is the venue, and its next request is bulk work that moves nothing, such as opening accounts. That is

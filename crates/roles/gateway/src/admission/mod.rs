@@ -204,6 +204,7 @@ impl<Ticket> Admission<Ticket> {
                 ));
             }
             if is_too_slow && is_restrained {
+                broker.restrained_until = broker.restrained_until.max(now + RESTRAINT);
                 return Err(too_slow(
                     "this broker's calls to rules have been slow",
                     broker.restrained_until - now,
@@ -261,13 +262,13 @@ impl<Ticket> Admission<Ticket> {
             if size.risk > risk_max || (size.calls > 0 && is_on_hold()) {
                 continue;
             }
-            let price = broker.call_times.price(size);
+            let price = broker.next_price(&self.call_times);
             // The window may be too small for a cluster that has moved away. But a slow rule may be the cause of a stall,
-            // and must not be given more calls.
+            // and must not be given more calls, nor must a guess be trusted.
             let may_pass = || {
                 now >= turn.since + QUEUE_DEADLINE
-                    && (size.calls == 0 || !self.window.is_stalled(now))
-                    && outside + price <= self.window.work_in(self.window.span())
+                    && (size.calls == 0 || (broker.call_times.is_measured() && !self.window.is_stalled(now)))
+                    && outside + price <= self.window.done_in(self.window.span())
             };
             let place = match turn.class {
                 Class::Urgent => return Some((turn.broker, Place::Anywhere)),
@@ -291,8 +292,8 @@ impl<Ticket> Admission<Ticket> {
 
     fn send(&mut self, id: BrokerId, place: Place, now: Time) -> Job<Ticket> {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
+        let price = broker.next_price(&self.call_times);
         let (job, reservation) = broker.queue.pop_front().expect("only a broker that waits has a turn");
-        let price = broker.call_times.price(reservation.size);
         broker.in_flight += price;
         broker.calls_in_flight += reservation.size.calls;
         self.window.in_flight[place as usize] += price;
@@ -352,10 +353,14 @@ impl<Ticket> Admission<Ticket> {
         let Reservation { broker: id, count, bytes, size, price, .. } = reservation;
         let was_stalled = self.window.is_stalled(now);
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
+        let wait = now - reservation.since;
+        // A pause that stopped several executors is charged once for each.
+        let held_up = usage.unwrap_or_default().rule_time.min(wait);
         let sample = Sample {
             price,
+            work: price::fixed(size) + held_up,
             answered: reservation.answered,
-            wait: now - reservation.since,
+            wait,
             is_queueing: self.turns.first().is_some_and(|turn| turn.class != Class::Restrained),
         };
         if self.window.on_result(sample, now) {
@@ -379,8 +384,6 @@ impl<Ticket> Admission<Ticket> {
             if !size.risk.is_zero() && rule_time > UNVETTED_TIME_MAX {
                 self.suspended_until = now + SUSPENSION;
             }
-            // A pause that stopped several executors is charged once for each.
-            let held_up = rule_time.min(now - reservation.since);
             if held_up > self.request_time_max {
                 warn!(broker = id.0, ?held_up, ?price, calls = size.calls, "a request held up the log");
                 broker.limited_until = broker.limited_until.max(now + held_up * PENALTY_FACTOR);

@@ -30,13 +30,15 @@ impl<Ticket> Admission<Ticket> {
             return Vec::new();
         }
         let age = now - oldest.min(oldest_in_flight.unwrap_or(now));
-        let suspects = self.suspects(age, now).unwrap_or_default();
+        let (suspects, is_far_over) = self.suspects(age, now);
         if suspects.is_empty() {
             self.bearable_at = now;
             return suspects;
         }
         self.overdue_before = None;
-        if now < (oldest + QUEUE_DEADLINE).max(self.bearable_at + CONFIRMATION) {
+        // A cold cluster may yet speed up, and then all would have been in time.
+        let is_late = is_far_over || age > self.request_time_max;
+        if !is_late || now < (oldest + QUEUE_DEADLINE).max(self.bearable_at + CONFIRMATION) {
             return Vec::new();
         }
         let capacity = self.window.capacity_in(age);
@@ -44,9 +46,9 @@ impl<Ticket> Admission<Ticket> {
         suspects
     }
 
-    /// The brokers with more than a fair share of the excess, if the gateway holds far too much. Its oldest unanswered
-    /// request has this `age`.
-    fn suspects(&self, age: Duration, now: Time) -> Option<Vec<BrokerId>> {
+    /// The brokers who are furthest over their usual traffic, if the gateway holds too much, and whether it holds twice
+    /// that. Its oldest unanswered request has this `age`.
+    fn suspects(&self, age: Duration, now: Time) -> (Vec<BrokerId>, bool) {
         let periods = USUAL_SLACK * self.window.calm_periods_in(age);
         let usual_max = self.window.capacity_in(age * USUAL_IN_CAPACITY_MAX);
         let (mut offered, mut usual, mut excesses) = (Duration::ZERO, Duration::ZERO, Vec::new());
@@ -55,28 +57,30 @@ impl<Ticket> Admission<Ticket> {
                 let (backlog, allowed) = broker.backlog_and_usual(periods, &self.call_times);
                 let allowed = allowed.min(usual_max);
                 (offered, usual) = (offered + backlog, usual + allowed);
-                excesses.push((backlog.saturating_sub(allowed), id));
+                excesses.push((backlog.saturating_sub(allowed), backlog, id));
             }
         }
         let tolerance = self.margin * 2;
         let spare = self.window.capacity_in(tolerance / 3);
         let limit = self.window.capacity_in(self.window.span() + self.window.stall(now) + tolerance);
         if offered <= limit.max(usual + spare) {
-            return None;
+            return (Vec::new(), false);
         }
-        over_max_min_share(excesses, spare)
-    }
-}
-
-/// The brokers whose `demands` cannot be met from `supply`, if the small ones are met in full.
-fn over_max_min_share(mut demands: Vec<(Duration, BrokerId)>, mut supply: Duration) -> Option<Vec<BrokerId>> {
-    demands.sort_unstable();
-    for (place, &(demand, _)) in demands.iter().enumerate() {
-        let rest = &demands[place..];
-        if demand > supply / rest.len() as u32 {
-            return Some(rest.iter().rev().map(|&(_, id)| id).collect());
+        let is_far_over = offered > limit * 2;
+        // The largest excesses go first, each with all that are at least half as large, until the rest are bearable.
+        excesses.sort_unstable();
+        let mut all_excess: Duration = excesses.iter().map(|&(excess, ..)| excess).sum();
+        let (mut suspects, mut peers_from) = (Vec::new(), Duration::MAX);
+        for (excess, backlog, id) in excesses.into_iter().rev() {
+            if excess < peers_from {
+                if all_excess <= spare || offered <= self.window.capacity_in(age / 3) {
+                    break;
+                }
+                peers_from = excess / 2;
+            }
+            (all_excess, offered) = (all_excess - excess, offered - backlog);
+            suspects.push(id);
         }
-        supply -= demand;
+        (suspects, is_far_over)
     }
-    None
 }

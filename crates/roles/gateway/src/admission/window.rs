@@ -63,8 +63,10 @@ impl Rate {
 
 /// What one result tells of the cluster.
 pub(super) struct Sample {
-    /// The request's price, and that of all that had been answered when it was sent.
+    /// What the request was expected to take, and what it took.
     pub price: Duration,
+    pub work: Duration,
+    /// The price of all that had been answered when it was sent.
     pub answered: Duration,
     /// For how long it was in flight.
     pub wait: Duration,
@@ -79,8 +81,8 @@ pub(super) struct Window {
     pub in_flight: [Duration; 3],
     /// The price of all that has been answered.
     pub answered: Duration,
-    /// How fast the cluster has got through this gateway's requests: while the last one was in flight, lately, and while
-    /// the venue was *calm*. That is when results are prompt, and nobody waits here or is restrained.
+    /// How fast the cluster has got through this gateway's requests: by their prices while the last one was in flight and
+    /// just now, and lately by their work.
     latest_rate: f64,
     rate: Rate,
     usual_rate: Rate,
@@ -88,6 +90,8 @@ pub(super) struct Window {
     /// second of them in a second, and this is one gateway's part. `trust` is how far that is still believed.
     nominal_rate: f64,
     trust: f64,
+    /// The latest seconds in which the venue was *calm*: results were prompt, and nobody waited here or was restrained.
+    calm_seconds: f64,
     /// What results take while the venue is calm, and the least that any has taken.
     usual_wait: Duration,
     least_wait: Option<Duration>,
@@ -108,6 +112,7 @@ impl Window {
             usual_rate: Rate::default(),
             nominal_rate: 1.0 / gateways.max(1) as f64,
             trust: 1.0,
+            calm_seconds: 0.0,
             usual_wait: Duration::ZERO,
             least_wait: None,
             progress_at: Time::ZERO,
@@ -127,7 +132,12 @@ impl Window {
     /// The most of this gateway's work that the cluster may be able to do in this time.
     pub fn capacity_in(&self, time: Duration) -> Duration {
         let hoped = if self.trust > TRUST_MIN { NOMINAL_IN_CAPACITY * self.nominal_rate } else { 0.0 };
-        time.mul_f64(self.rate.get().max(self.usual_rate.get()).max(hoped))
+        self.done_in(time).max(time.mul_f64(hoped))
+    }
+
+    /// How much of it the cluster has lately done in this time.
+    pub fn done_in(&self, time: Duration) -> Duration {
+        time.mul_f64(self.rate.get().max(self.usual_rate.get()))
     }
 
     /// How much of it the cluster can be counted on to do in this time.
@@ -176,7 +186,7 @@ impl Window {
 
     /// Takes in a result, and says whether the venue is calm.
     pub fn on_result(&mut self, sample: Sample, now: Time) -> bool {
-        let Sample { price, answered, wait, is_queueing } = sample;
+        let Sample { price, work, answered, wait, is_queueing } = sample;
         let mut elapsed = now - self.progress_at;
         if self.is_stalled(now) {
             elapsed = elapsed.min(price.div_f64(self.nominal_rate));
@@ -185,6 +195,7 @@ impl Window {
         self.answered += price;
         self.latest_rate = (self.answered - answered).div_duration_f64(wait).min(self.nominal_rate);
         self.rate.add(price, elapsed, SHORT_MEMORY);
+        self.usual_rate.add(work, elapsed, LONG_MEMORY);
         self.least_wait = Some(self.least_wait.map_or(wait, |least| least.min(wait)));
         // Otherwise the wait is the window's own doing, and to allow for it would only lengthen it.
         let is_calm = !is_queueing && self.in_flight[Place::Half as usize].is_zero();
@@ -197,7 +208,7 @@ impl Window {
         if is_late {
             self.trust = (self.trust / factor).max(TRUST_MIN);
         } else if is_calm {
-            self.usual_rate.add(price, elapsed, Duration::MAX);
+            self.calm_seconds += elapsed.as_secs_f64();
             self.trust = (self.trust * factor).min(1.0);
         }
         is_calm && !is_late
@@ -205,14 +216,13 @@ impl Window {
 
     /// Forgets all but the latest of the calm, and says which part is kept.
     pub fn fade_calm(&mut self) -> f64 {
-        let Rate { work, time } = self.usual_rate;
-        let kept = (LONG_MEMORY.as_secs_f64() / time).min(1.0);
-        self.usual_rate = Rate { work: work * kept, time: time * kept };
+        let kept = (LONG_MEMORY.as_secs_f64() / self.calm_seconds).min(1.0);
+        self.calm_seconds *= kept;
         kept
     }
 
     /// How many times the calm that is remembered goes into this time. A moment's calm counts for little.
     pub fn calm_periods_in(&self, time: Duration) -> f64 {
-        time.as_secs_f64() / self.usual_rate.time.max(SHORT_MEMORY.as_secs_f64())
+        time.as_secs_f64() / self.calm_seconds.max(SHORT_MEMORY.as_secs_f64())
     }
 }

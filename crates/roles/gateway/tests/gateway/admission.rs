@@ -398,6 +398,16 @@ fn a_gateway_whose_traffic_multiplies_after_a_stall_holds_nothing_back_while_the
     }
 }
 
+/// Nothing is known here of the 190 brokers who come, each with the calls of its last 150 ms.
+#[test]
+fn brokers_who_are_new_to_a_gateway_are_not_held_back_by_a_guess() {
+    let stayer =
+        Load { brokers: 1..2, gateway: Some(0), rule_us: 1, size: 1, during_ms: 0..2_000, ..honest(2_000) };
+    let moved = Load { brokers: 10..200, rate: 5_000_000, during_ms: 1_000..1_001, ..stayer.clone() };
+    let [_, moved] = offer(&mut far_scene(2_000_000, 30), [stayer, moved], |_, _| {});
+    assert!(moved.refused == 0 && moved.wait_max_ms <= 50, "{moved:?}");
+}
+
 /// The rate of results before the market opens says nothing of what the cluster would have done during the stall.
 #[test]
 fn a_failover_just_as_the_market_opens_causes_no_refusal() {

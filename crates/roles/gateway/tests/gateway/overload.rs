@@ -200,6 +200,31 @@ fn a_flood_that_meets_a_busy_market_gets_no_honest_broker_refused() {
     }
 }
 
+/// It has just doubled its traffic, which the cluster could bear.
+#[test]
+fn a_broker_that_sends_a_little_more_than_usual_is_not_blamed_with_those_who_send_far_more() {
+    let flood = Load { brokers: 1..6, asset: BOND, rule_us: 300, size: 1_600, is_spread: true, ..market(0) };
+    let flood = Load { rate: 128_000_000, during_ms: 2_000..2_001, ..flood };
+    let usual = Load { brokers: 6..7, during_ms: 0..4_000, ..market(100_000) };
+    let more = Load { during_ms: 2_000..4_000, ..usual.clone() };
+    let calls = Load { during_ms: 0..4_000, brokers: 10..BROKERS, asset: BOND, rule_us: 10, ..market(2_000) };
+    let [flood, usual, more, _] =
+        offer(&mut Scene::new(1, 1_000_000, Settings::default()), [flood, usual, more, calls], |_, _| {});
+    assert!(flood.refused > 0 && usual.refused + more.refused == 0, "{flood:?} {usual:?} {more:?}");
+}
+
+/// Each group takes 40 ms and cannot be split. They would otherwise start afresh twice a second.
+#[test]
+fn brokers_who_keep_sending_groups_that_are_too_slow_stay_restrained() {
+    let flood =
+        Load { brokers: 1..6, asset: BOND, rule_us: 2_500, size: 16, is_spread: true, ..market(16_000) };
+    let others = |during_ms| Load { brokers: 10..BROKERS, during_ms, ..market(2_000) };
+    let loads = [flood, others(0..2_500), others(2_500..SECONDS * 1_000)];
+    let [_, at_first, later] = offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, |_, _| {});
+    assert_eq!((at_first.refused, at_first.unknown), (0, 0), "{at_first:?}");
+    later.assert_unharmed();
+}
+
 /// The brokers' sizes fall off as in a real market.
 #[test]
 fn an_uneven_market_that_doubles_past_the_capacity_has_nine_tenths_of_it_in_time() {
