@@ -6,7 +6,7 @@
 //!
 //! The first thread works in *turns*: it looks at the sockets, and runs the steps that wait. It sleeps only when there
 //! are none, so the busier it is, the more each turn takes in, and a quiet port adds no wait. Each further thread is the
-//! *helper* of the one before, which calls it when more waits than a turn can do.
+//! *helper* of the one before, which calls it when it is [`BEHIND`].
 
 use std::{
     cell::RefCell,
@@ -30,7 +30,10 @@ use tokio::{runtime::Runtime, task::yield_now, time::timeout_at};
 use crate::fair_queue::{FairQueue, Share, Turn};
 
 /// A turn ends after this long, even if steps still wait.
-const TURN: Duration = Duration::from_micros(500);
+const TURN: Duration = Duration::from_micros(200);
+/// A thread calls its helper when more than this much work waits for each that is at work. That is several times what
+/// a wake-up costs.
+const BEHIND: Duration = Duration::from_micros(500);
 /// A helper also joins in if one step has kept the thread before it for this long.
 const STUCK: Duration = Duration::from_millis(4);
 /// How often cancelled tasks are taken out of the queue. In a share that is held back they would stay, with their memory.
@@ -318,7 +321,7 @@ impl Worker {
 
     fn take_turn(&self) -> Result<(), Option<Instant>> {
         let now = Instant::now();
-        let is_behind = lock(&self.scheduler.state).queue.backlog(now) > TURN * (self.rank + 1);
+        let is_behind = lock(&self.scheduler.state).queue.backlog(now) > BEHIND * (self.rank + 1);
         let activity = if is_behind { Activity::Behind } else { Activity::WorkingSince(now) };
         if replace(&mut *lock(&self.activity), activity).is_dormant() || is_behind {
             self.helper.iter().for_each(Thread::unpark);
