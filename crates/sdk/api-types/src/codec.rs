@@ -11,7 +11,7 @@ use prost::{
     encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
 };
 
-use crate::{Submissions, SubmitRequest};
+use crate::{Submission, Submissions, SubmitRequest, Transaction};
 
 /// The largest request has for each transaction a group and its 16 members. This leaves a little over.
 const PARTS_MAX: usize = 20 * REQUEST_TRANSACTIONS_MAX;
@@ -19,16 +19,21 @@ const PARTS_MAX: usize = 20 * REQUEST_TRANSACTIONS_MAX;
 /// `txs`, `atomic` and `txs`.
 const NESTING: [u32; 5] = [1, 3, 3, 7, 1];
 
-/// Decodes a request.
-pub fn decode<In: Message + Default + 'static>(bytes: bytes::Bytes) -> Result<In, Failure> {
+/// Decodes a request. Its parts can take a hundred times what they did on the wire, so `make_room` is asked first.
+pub fn decode<In: Message + Default + 'static>(
+    bytes: bytes::Bytes,
+    make_room: impl FnOnce(usize) -> Result<(), Failure>,
+) -> Result<In, Failure> {
     let nesting = match TypeId::of::<In>() {
         kind if kind == TypeId::of::<Submissions>() => &NESTING[..],
         kind if kind == TypeId::of::<SubmitRequest>() => &NESTING[2..],
         _ => &[],
     };
-    if parts(&bytes, nesting).map_err(|error| Code::Malformed.because(error))? > PARTS_MAX {
+    let count = parts(&bytes, nesting).map_err(|error| Code::Malformed.because(error))?;
+    if count > PARTS_MAX {
         return Err(Code::TooLarge.because("this message holds too many transactions"));
     }
+    make_room(count * size_of::<Submission>().max(size_of::<Transaction>()))?;
     In::decode(bytes).map_err(|error| Code::Malformed.because(error))
 }
 
@@ -51,7 +56,7 @@ fn parts(mut bytes: &[u8], nesting: &[u32]) -> Result<usize, DecodeError> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Atomic, Movement, Submission, Transaction, transaction::Operation};
+    use crate::{Atomic, Movement, transaction::Operation};
 
     fn request(groups: usize, members: usize) -> SubmitRequest {
         let operation = Some(Operation::Atomic(Atomic { txs: vec![Movement::default(); members] }));
@@ -59,7 +64,7 @@ mod tests {
     }
 
     fn refusal<In: Message + Default + 'static>(message: &In) -> Option<Code> {
-        decode::<In>(message.encode_to_vec().into()).err().map(|failure| failure.code)
+        decode::<In>(message.encode_to_vec().into(), |_| Ok(())).err().map(|failure| failure.code)
     }
 
     #[test]

@@ -46,19 +46,23 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         return Err(Code::Malformed.because("this call takes exactly one message"));
     }
     bytes.advance(HEAD_BYTES);
+    let make_room = |bytes| memory.add(bytes);
     // Boxing the others keeps small the future that every call needs.
     macro_rules! one {
         ($module:ident::$handler:ident) => {
-            encode(&handlers::$module::$handler(caller, rpc::decode(bytes)?).boxed().await?, memory)
+            encode(
+                &handlers::$module::$handler(caller, rpc::decode(bytes, make_room)?).boxed().await?,
+                memory,
+            )
         };
     }
     let reply = match method {
         "Feed" => {
-            let batches = handlers::feed::open(caller, rpc::decode(bytes)?).boxed().await?;
+            let batches = handlers::feed::open(caller, rpc::decode(bytes, make_room)?).boxed().await?;
             return Ok(respond_each(batches, caller.clone()));
         }
         "Submit" => {
-            let mut request: rpc::SubmitRequest = rpc::decode(bytes)?;
+            let mut request: rpc::SubmitRequest = rpc::decode(bytes, make_room)?;
             request.id = handlers::submit::id_of(request.id, &head.headers)?;
             drop(head);
             encode(&handlers::submit::submit_message(caller, request).boxed().await?, memory)

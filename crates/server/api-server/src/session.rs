@@ -103,11 +103,8 @@ impl Session {
     async fn take_all(&self, mut messages: Messages) -> Result<(), Failure> {
         while let Some(bytes) = messages.next(&self.caller.memory).await? {
             self.caller.service.ensure_running()?;
-            let Submissions { submissions, ping, ping_id } = rpc::decode(bytes)?;
-            let requests = submissions.iter().filter_map(|submission| submission.request.as_ref());
-            let decoded_bytes = submissions.capacity() * size_of::<Submission>()
-                + requests.map(submit::decoded_bytes).sum::<usize>();
-            let _decoded = self.caller.quota.memory.reserve(decoded_bytes)?;
+            let decoded = self.caller.quota.memory.reserve(0)?;
+            let Submissions { submissions, ping, ping_id } = rpc::decode(bytes, |bytes| decoded.add(bytes))?;
             if ping {
                 let place = self.caller.quota.place_in_queue().await;
                 self.caller.service.send(Ticket::Session(self.ticket(ping_id)?), Call::Ping, Some(place));

@@ -66,6 +66,9 @@ pub struct Trial<'a> {
 impl Trial<'_> {
     /// Offers the load, and returns once all of it has been answered or given up on.
     pub fn run(&self, progress: &ProgressBar) -> anyhow::Result<Record> {
+        // Each new huge page would stop a thread for milliseconds on a virtual machine, and that would count as a wait.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
         let before = self.status();
         let start = self.start()?;
         let log = |_| {

@@ -238,11 +238,6 @@ fn typed_parts(request: &SubmitRequest) -> usize {
     request.txs.len() + request.txs.iter().map(members).sum::<usize>()
 }
 
-/// What a request's typed transactions take once decoded, which can be a hundred times what they took on the wire.
-pub fn decoded_bytes(request: &SubmitRequest) -> usize {
-    typed_parts(request) * size_of::<rpc::Transaction>()
-}
-
 /// Sequences or only tries a request, and gives its answer.
 pub async fn answer(
     service: &Service,
@@ -266,8 +261,6 @@ pub async fn answer(
 
 /// A submission that came as one gRPC call.
 pub async fn submit_message(caller: &Caller, request: SubmitRequest) -> Result<SubmitReply, Failure> {
-    let decoded = caller.quota.memory.reserve(decoded_bytes(&request))?;
     let request = check_message(&caller.service, caller.write_access()?, request).await?;
-    drop(decoded);
     Ok(answer(&caller.service, &caller.memory, request).await?.0)
 }
