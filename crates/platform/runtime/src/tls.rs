@@ -8,7 +8,7 @@ use std::{
 
 use keelhaul_protocol::NodeId;
 use rustls::{
-    ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
+    CipherSuite, ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
     client::verify_server_name,
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
@@ -26,7 +26,10 @@ use crate::frame::invalid;
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
 pub fn cryptography() -> CryptoProvider {
     let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
-    CryptoProvider { kx_groups, ..ring::default_provider() }
+    let mut provider = CryptoProvider { kx_groups, ..ring::default_provider() };
+    // Processors have instructions for SHA-256, and none for SHA-384, which would be a fifth of a handshake.
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider
 }
 
 /// One node's side of every kind of TLS connection.
@@ -72,6 +75,8 @@ impl Tls {
         let mut accepting = server(verifier).map_err(invalid)?;
         let mut public = server(WebPkiClientVerifier::no_client_auth()).map_err(invalid)?;
         accepting.send_tls13_tickets = 0;
+        // A pool that grows resumes its sessions, which spares both ends the signatures.
+        (public.ticketer, public.ignore_client_order) = (ring::Ticketer::new().map_err(invalid)?, true);
         public.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         let dialing = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
