@@ -16,11 +16,11 @@ mod fair_queue;
 mod listener;
 mod metered;
 mod scheduler;
-mod stopping;
 
 pub use coalesced::Coalesced;
 pub use connections::{Budgets, Connection, Owner};
 pub use fair_queue::Share;
 pub use listener::{Routes, Unsent, serve};
 pub use scheduler::{is_shed, lock, spawn, waiting_since};
-pub use stopping::Stopping;
+/// Once cancelled, it tells a listener and its routes to take nothing new.
+pub use tokio_util::sync::CancellationToken as Stopping;

@@ -99,7 +99,7 @@ pub async fn serve(
     loop {
         let accepted = tokio::select! {
             biased;
-            () = stopping.begun() => break,
+            () = stopping.cancelled() => break,
             accepted = listener.accept() => accepted,
         };
         let Ok((socket, address)) = accepted else {

@@ -5,13 +5,13 @@
 //! the first answer to each request counts. It returns home after a while, if that is usable by then.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use keelhaul_api_types::Submission;
+use keelhaul_api_types::{Submission, SubmitRequest};
 use keelhaul_clearing::{Packed, Transaction};
 use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -21,8 +21,10 @@ use crate::{
     Code, Failure, Options, RequestId, Results, Shared,
     hedging::Hedging,
     link::{self, Event, Link},
+    pipeline::Pipeline,
     queue::Queue,
     split_request::Done,
+    unordered::Unordered,
 };
 
 /// How often timeouts and pauses are looked at, while anything is in flight.
@@ -42,7 +44,8 @@ pub enum Command {
 
 struct RoutedQueue {
     key: Arc<str>,
-    requests: Queue,
+    stream: Option<String>,
+    requests: Box<dyn Queue>,
     hedging: Hedging,
     home: usize,
     link: usize,
@@ -67,7 +70,8 @@ struct Driver {
     queues: FxHashMap<usize, RoutedQueue>,
     /// The queues that may have something to send.
     ready: FxHashSet<usize>,
-    attempts: FxHashMap<u64, Attempt>,
+    /// By number, and so from the oldest.
+    attempts: BTreeMap<u64, Attempt>,
     attempts_made: u64,
     tick_at: Option<Instant>,
     /// Until then, what is ready lingers.
@@ -134,7 +138,11 @@ impl Driver {
             Command::Open { queue, home, key, stream } => {
                 let routed = RoutedQueue {
                     key,
-                    requests: Queue::new(stream, options.on_refusal),
+                    requests: match stream {
+                        Some((_, next)) => Box::new(Pipeline::new(next, options.on_refusal)),
+                        None => Box::new(Unordered::new(options.on_refusal)),
+                    },
+                    stream: stream.map(|(name, _)| name),
                     hedging: Hedging::new(),
                     home,
                     link: home,
@@ -208,9 +216,9 @@ impl Driver {
     }
 
     fn tick(&mut self, now: Instant) {
-        let overdue =
-            self.attempts.iter().filter(|(_, attempt)| now > attempt.sent_at + CLIENT_ATTEMPT_TIMEOUT);
-        for attempt in overdue.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
+        while let Some((&attempt, oldest)) = self.attempts.first_key_value()
+            && now > oldest.sent_at + CLIENT_ATTEMPT_TIMEOUT
+        {
             self.answer(attempt, Err(Code::OutcomeUnknown.because("the gateway did not answer")), now);
         }
         self.tick_at = None;
@@ -234,7 +242,14 @@ impl Driver {
             linger = Some(routed.hedging.linger().min(linger.unwrap_or(Duration::MAX)));
             routed.choose_link(&usable, &mut self.links, now);
             let Some(link) = &mut self.links[routed.link] else { continue };
-            routed.requests.poll(now, |key, request| {
+            routed.requests.poll(now, &mut |key, id, transactions| {
+                let request = SubmitRequest {
+                    id: id.map(|id| id.to_string()),
+                    stream: routed.stream.clone(),
+                    first: id.is_none().then_some(key),
+                    packed: transactions.bytes().clone(),
+                    ..Default::default()
+                };
                 self.attempts_made += 1;
                 let (id, key_shown) = (self.attempts_made, routed.key.to_string());
                 self.attempts.insert(id, Attempt { queue, key, sent_at: now });

@@ -19,7 +19,8 @@ use std::{
 use keelhaul_clearing::{Packed, Transaction};
 
 use crate::{
-    Code, Failure, OnRefusal, Results,
+    Code, Failure, OnRefusal, RequestId, Results,
+    queue::{Queue, Transmit},
     split_request::{self, Done},
 };
 
@@ -91,78 +92,6 @@ impl Pipeline {
         Self { on_refusal, next, window: usize::MAX, ..Self::default() }
     }
 
-    pub fn push(&mut self, transactions: Packed<Transaction>, done: Done, deadline: Instant) {
-        match &self.broken {
-            Some(failure) => done(Err(failure.clone())),
-            None => {
-                self.waiting.push_back(Request { transactions, done: Some(done), deadline, is_piece: false })
-            }
-        }
-    }
-
-    /// Fails a request without sending it.
-    pub fn refuse(&mut self, failure: Failure, done: Done) {
-        if self.on_refusal == OnRefusal::Retry {
-            self.broken.get_or_insert_with(|| failure.clone());
-        }
-        done(Err(failure));
-    }
-
-    /// Whether the request numbered from `first` still lacks its results.
-    pub fn awaits(&self, first: u64) -> bool {
-        let place = self.numbered.binary_search_by_key(&first, |entry| entry.first);
-        place.is_ok_and(|place| !matches!(self.numbered[place].state, State::Applied))
-    }
-
-    /// Whether no attempt can be in flight.
-    pub fn is_drained(&self) -> bool {
-        self.numbered.is_empty()
-    }
-
-    /// Whether some caller still waits for an answer.
-    pub fn is_awaited(&self) -> bool {
-        !self.waiting.is_empty() || self.numbered.iter().any(|entry| entry.request.done.is_some())
-    }
-
-    /// Hands `send` all that should go out now, with its first number. `send` names the attempt.
-    pub fn poll(&mut self, now: Instant, mut send: impl FnMut(u64, &Packed<Transaction>) -> u64) {
-        if let Some(retry_at) = self.retry_at {
-            if self.in_flight > 0 {
-                return;
-            }
-            self.release_numbers();
-            if now < retry_at {
-                return;
-            }
-            (self.retry_at, self.resend_from) = (None, 0);
-        }
-        for place in
-            self.numbered.partition_point(|entry| entry.first < self.resend_from)..self.numbered.len()
-        {
-            let entry = &mut self.numbered[place];
-            if place >= self.window {
-                return;
-            }
-            if matches!(entry.state, State::Rejected(_)) {
-                let attempt = send(entry.first, &entry.request.transactions);
-                entry.state = State::Sent { attempt, leads: place == 0 };
-                self.in_flight += 1;
-            }
-            self.resend_from = entry.first.saturating_add(1);
-        }
-        self.resend_from = u64::MAX;
-        // Where refusals are reported, a waiting request goes only once, and adds no more than the caller offers.
-        while (self.on_refusal == OnRefusal::Report || self.numbered.len() < self.window)
-            && let Some(request) = self.waiting.pop_front()
-        {
-            let first = self.next;
-            self.next = first.saturating_add(request.transactions.len() as u64);
-            let state = State::Sent { attempt: send(first, &request.transactions), leads: self.is_drained() };
-            self.numbered.push_back(Numbered { request, first, state, in_doubt: false });
-            self.in_flight += 1;
-        }
-    }
-
     /// Takes back the numbers of the last requests, as far as they are certainly unused.
     fn release_numbers(&mut self) {
         let is_unused = |entry: &mut Numbered| matches!(entry.state, State::Rejected(_)) && !entry.in_doubt;
@@ -185,35 +114,6 @@ impl Pipeline {
             }
         }
         overload.inspect(|failure| self.refuse_waiting(failure));
-    }
-
-    /// Takes in the answer to an attempt at the request numbered from `first`.
-    pub fn answer(&mut self, first: u64, answered: u64, result: Result<Results, Failure>, now: Instant) {
-        let Ok(place) = self.numbered.binary_search_by_key(&first, |entry| entry.first) else { return };
-        let entry = &mut self.numbered[place];
-        match (result, &entry.state) {
-            (Err(failure), &State::Sent { attempt, leads }) if failure.code != Code::AlreadyApplied => {
-                if attempt == answered {
-                    self.reject(place, leads, failure, now);
-                }
-            }
-            (Err(failure), _) if failure.code != Code::AlreadyApplied => {}
-            // It answers the whole of a request that has since been split. Its pieces will get their own answers.
-            (Ok(results), _) if results.len() != entry.request.transactions.len() => {}
-            // Results are good whichever attempt brings them.
-            (result, _) => {
-                let own_doing = entry.in_doubt;
-                entry.request.finish(result.map(|it| Results {
-                    replayed: it.replayed && !own_doing,
-                    maybe_replayed: it.replayed && own_doing,
-                    ..it
-                }));
-                self.in_flight -= usize::from(matches!(entry.state, State::Sent { .. }));
-                entry.state = State::Applied;
-                self.window = self.window.saturating_add(1);
-                while self.numbered.pop_front_if(|entry| matches!(entry.state, State::Applied)).is_some() {}
-            }
-        }
     }
 
     /// Takes in a failure of the latest attempt at a request, and decides when the request may go again, if ever.
@@ -270,11 +170,6 @@ impl Pipeline {
         }
     }
 
-    /// Whether a result may have made room for a request that is held back.
-    pub fn is_holding_back(&self) -> bool {
-        self.retry_at.is_some() || self.resend_from < u64::MAX || !self.waiting.is_empty()
-    }
-
     /// Replaces a request by pieces of `size` transactions, which are all due to be sent.
     fn split(&mut self, place: usize, size: usize, now: Instant) {
         let Numbered { request, first, in_doubt, .. } =
@@ -298,9 +193,116 @@ impl Pipeline {
         self.numbered.append(&mut behind);
         self.retry_at = self.retry_at.max(Some(now));
     }
+}
 
-    /// Gives up on the attempts in flight, so that they are made again.
-    pub fn abandon(&mut self, now: Instant) {
+impl Queue for Pipeline {
+    fn push(
+        &mut self,
+        _: Option<RequestId>,
+        transactions: Packed<Transaction>,
+        done: Done,
+        deadline: Instant,
+    ) {
+        match &self.broken {
+            Some(failure) => done(Err(failure.clone())),
+            None => {
+                self.waiting.push_back(Request { transactions, done: Some(done), deadline, is_piece: false })
+            }
+        }
+    }
+
+    fn refuse(&mut self, failure: Failure, done: Done) {
+        if self.on_refusal == OnRefusal::Retry {
+            self.broken.get_or_insert_with(|| failure.clone());
+        }
+        done(Err(failure));
+    }
+
+    fn awaits(&self, first: u64) -> bool {
+        let place = self.numbered.binary_search_by_key(&first, |entry| entry.first);
+        place.is_ok_and(|place| !matches!(self.numbered[place].state, State::Applied))
+    }
+
+    fn is_drained(&self) -> bool {
+        self.numbered.is_empty()
+    }
+
+    fn is_awaited(&self) -> bool {
+        !self.waiting.is_empty() || self.numbered.iter().any(|entry| entry.request.done.is_some())
+    }
+
+    fn poll(&mut self, now: Instant, send: Transmit<'_>) {
+        if let Some(retry_at) = self.retry_at {
+            if self.in_flight > 0 {
+                return;
+            }
+            self.release_numbers();
+            if now < retry_at {
+                return;
+            }
+            (self.retry_at, self.resend_from) = (None, 0);
+        }
+        for place in
+            self.numbered.partition_point(|entry| entry.first < self.resend_from)..self.numbered.len()
+        {
+            let entry = &mut self.numbered[place];
+            if place >= self.window {
+                return;
+            }
+            if matches!(entry.state, State::Rejected(_)) {
+                let attempt = send(entry.first, None, &entry.request.transactions);
+                entry.state = State::Sent { attempt, leads: place == 0 };
+                self.in_flight += 1;
+            }
+            self.resend_from = entry.first.saturating_add(1);
+        }
+        self.resend_from = u64::MAX;
+        // Where refusals are reported, a waiting request goes only once, and adds no more than the caller offers.
+        while (self.on_refusal == OnRefusal::Report || self.numbered.len() < self.window)
+            && let Some(request) = self.waiting.pop_front()
+        {
+            let first = self.next;
+            self.next = first.saturating_add(request.transactions.len() as u64);
+            let state =
+                State::Sent { attempt: send(first, None, &request.transactions), leads: self.is_drained() };
+            self.numbered.push_back(Numbered { request, first, state, in_doubt: false });
+            self.in_flight += 1;
+        }
+    }
+
+    fn answer(&mut self, first: u64, answered: u64, result: Result<Results, Failure>, now: Instant) {
+        let Ok(place) = self.numbered.binary_search_by_key(&first, |entry| entry.first) else { return };
+        let entry = &mut self.numbered[place];
+        match (result, &entry.state) {
+            (Err(failure), &State::Sent { attempt, leads }) if failure.code != Code::AlreadyApplied => {
+                if attempt == answered {
+                    self.reject(place, leads, failure, now);
+                }
+            }
+            (Err(failure), _) if failure.code != Code::AlreadyApplied => {}
+            // It answers the whole of a request that has since been split. Its pieces will get their own answers.
+            (Ok(results), _) if results.len() != entry.request.transactions.len() => {}
+            // Results are good whichever attempt brings them.
+            (result, _) => {
+                let own_doing = entry.in_doubt;
+                entry.request.finish(result.map(|it| Results {
+                    replayed: it.replayed && !own_doing,
+                    maybe_replayed: it.replayed && own_doing,
+                    ..it
+                }));
+                self.in_flight -= usize::from(matches!(entry.state, State::Sent { .. }));
+                entry.state = State::Applied;
+                self.window = self.window.saturating_add(1);
+                while self.numbered.pop_front_if(|entry| matches!(entry.state, State::Applied)).is_some() {}
+            }
+        }
+    }
+
+    fn is_holding_back(&self) -> bool {
+        self.retry_at.is_some() || self.resend_from < u64::MAX || !self.waiting.is_empty()
+    }
+
+    fn abandon(&mut self, now: Instant) {
         for entry in &mut self.numbered {
             if matches!(entry.state, State::Sent { .. }) {
                 entry.in_doubt = true;
@@ -311,8 +313,7 @@ impl Pipeline {
         }
     }
 
-    /// Answers the callers whose time has run out.
-    pub fn expire(&mut self, now: Instant) {
+    fn expire(&mut self, now: Instant) {
         let numbered = self.numbered.iter().map(|entry| &entry.request);
         let oldest = numbered.chain(&self.waiting).find(|request| request.done.is_some());
         if oldest.is_none_or(|request| now < request.deadline) {
@@ -330,8 +331,7 @@ impl Pipeline {
         }
     }
 
-    /// Fails every request, and all that are yet to come.
-    pub fn fail_all(&mut self, failure: &Failure) {
+    fn fail_all(&mut self, failure: &Failure) {
         for mut entry in self.numbered.drain(..) {
             let is_certain = matches!(entry.state, State::Rejected(_)) && !entry.in_doubt;
             entry.request.finish(Err(if is_certain { failure.clone() } else { unknown(failure) }));

@@ -16,6 +16,7 @@ use keelhaul_clearing::{Packed, Transaction};
 use crate::{
     Code, Failure, OnRefusal, RequestId, Results, new_id,
     pipeline::retry_pause,
+    queue::{Queue, Transmit},
     split_request::{Done, failed_midway},
 };
 
@@ -81,7 +82,40 @@ impl Unordered {
         }
     }
 
-    pub fn push(
+    fn in_flight(&self) -> usize {
+        self.requests.len() - self.unsent.len() - self.held.len()
+    }
+
+    fn succeed(&mut self, key: u64, results: Results) {
+        self.window = self.window.saturating_add(1);
+        let request = self.requests.get_mut(&key).expect("it was just found");
+        request.results.append(results, request.copies == 1);
+        if let Some(piece) = request.later.pop() {
+            request.transactions = piece;
+            return self.renew(key);
+        }
+        let request = self.take(key);
+        (request.done)(Ok(request.results));
+    }
+
+    /// Gives a new id to a request whose old one is settled.
+    fn renew(&mut self, key: u64) {
+        let request = Request { id: new_id(), copies: 0, attempt: None, ..self.take(key) };
+        self.requests.insert(key + 1, request);
+        self.held.insert(key + 1);
+    }
+
+    fn take(&mut self, key: u64) -> Request {
+        let request = self.requests.remove(&key).expect("it was just found");
+        if request.attempt.is_none() && !self.held.remove(&key) {
+            self.unsent.retain(|&other| other != key);
+        }
+        request
+    }
+}
+
+impl Queue for Unordered {
+    fn push(
         &mut self,
         id: Option<RequestId>,
         transactions: Packed<Transaction>,
@@ -109,39 +143,33 @@ impl Unordered {
         }
     }
 
-    pub fn awaits(&self, key: u64) -> bool {
+    fn awaits(&self, key: u64) -> bool {
         self.requests.contains_key(&key)
     }
 
-    pub fn is_drained(&self) -> bool {
+    fn is_drained(&self) -> bool {
         self.in_flight() == 0
     }
 
-    pub fn is_awaited(&self) -> bool {
+    fn is_awaited(&self) -> bool {
         !self.requests.is_empty()
     }
 
-    pub fn is_holding_back(&self) -> bool {
+    fn is_holding_back(&self) -> bool {
         !self.held.is_empty()
     }
 
-    fn in_flight(&self) -> usize {
-        self.requests.len() - self.unsent.len() - self.held.len()
-    }
-
-    /// Hands `send` all that should go out now, with its key. `send` names the attempt.
-    pub fn poll(&mut self, now: Instant, mut send: impl FnMut(u64, RequestId, &Packed<Transaction>) -> u64) {
+    fn poll(&mut self, now: Instant, send: Transmit<'_>) {
         self.retry_at.take_if(|retry_at| *retry_at <= now);
         let room = if self.retry_at.is_some() { 0 } else { self.window.saturating_sub(self.in_flight()) };
         for key in std::iter::from_fn(|| self.held.pop_first()).take(room).chain(self.unsent.drain(..)) {
             let request = self.requests.get_mut(&key).expect("a request that ends leaves the queues");
             request.copies += 1;
-            request.attempt = Some(send(key, request.id, &request.transactions));
+            request.attempt = Some(send(key, Some(request.id), &request.transactions));
         }
     }
 
-    /// Takes in the answer to any attempt at a request.
-    pub fn answer(&mut self, key: u64, attempt: u64, result: Result<Results, Failure>, now: Instant) {
+    fn answer(&mut self, key: u64, attempt: u64, result: Result<Results, Failure>, now: Instant) {
         let Some(request) = self.requests.get_mut(&key) else { return };
         let failure = match result {
             Ok(results) => return self.succeed(key, results),
@@ -182,42 +210,13 @@ impl Unordered {
         }
     }
 
-    fn succeed(&mut self, key: u64, results: Results) {
-        self.window = self.window.saturating_add(1);
-        let request = self.requests.get_mut(&key).expect("it was just found");
-        request.results.append(results, request.copies == 1);
-        if let Some(piece) = request.later.pop() {
-            request.transactions = piece;
-            return self.renew(key);
-        }
-        let request = self.take(key);
-        (request.done)(Ok(request.results));
-    }
-
-    /// Gives a new id to a request whose old one is settled.
-    fn renew(&mut self, key: u64) {
-        let request = Request { id: new_id(), copies: 0, attempt: None, ..self.take(key) };
-        self.requests.insert(key + 1, request);
-        self.held.insert(key + 1);
-    }
-
-    fn take(&mut self, key: u64) -> Request {
-        let request = self.requests.remove(&key).expect("it was just found");
-        if request.attempt.is_none() && !self.held.remove(&key) {
-            self.unsent.retain(|&other| other != key);
-        }
-        request
-    }
-
-    /// Has the requests in flight sent again. Answers to the earlier copies still count.
-    pub fn abandon(&mut self) {
+    fn abandon(&mut self, _: Instant) {
         let in_flight =
             self.requests.iter_mut().filter_map(|(key, request)| request.attempt.take().and(Some(*key)));
         self.held.extend(in_flight);
     }
 
-    /// Answers the callers whose time has run out.
-    pub fn expire(&mut self, now: Instant) {
+    fn expire(&mut self, now: Instant) {
         while let Some((&key, _)) = self.requests.first_key_value().filter(|(_, it)| it.deadline <= now) {
             let failure =
                 self.refusal.clone().unwrap_or_else(|| Code::Unavailable.because("no gateway answers"));
@@ -225,7 +224,7 @@ impl Unordered {
         }
     }
 
-    pub fn fail_all(&mut self, failure: &Failure) {
+    fn fail_all(&mut self, failure: &Failure) {
         self.unsent.clear();
         self.held.clear();
         std::mem::take(&mut self.requests).into_values().for_each(|request| request.fail(failure));

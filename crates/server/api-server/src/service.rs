@@ -56,7 +56,7 @@ impl Service {
 
     /// Fails once this gateway has been told to stop.
     pub fn ensure_running(&self) -> Result<(), Failure> {
-        if self.shared.stopping.has_begun() {
+        if self.shared.stopping.is_cancelled() {
             return Err(Code::Unavailable.because("this gateway is stopping: use another"));
         }
         Ok(())

@@ -52,10 +52,10 @@ fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration) -> (Vec<Transaction>
             let (told, request) = (told.clone(), step / 4);
             let transactions = (0..rng.random_range(1..4)).map(|_| marked(request)).collect();
             let done = Box::new(move |result| told.lock().unwrap().push((request, result)));
-            pipeline.push(transactions, done, now + timeout);
+            pipeline.push(None, transactions, done, now + timeout);
         }
         pipeline.expire(now);
-        pipeline.poll(now, |first, transactions| {
+        pipeline.poll(now, &mut |first, _, transactions| {
             attempts += 1;
             network.push(Attempt { id: attempts, first, transactions: transactions.iter().collect() });
             attempts
@@ -136,10 +136,10 @@ fn what_an_overloaded_gateway_refuses_is_not_all_sent_again_at_every_retry() {
         let push = |pipeline: &mut Pipeline, request, now| {
             let told = told.clone();
             let done = Box::new(move |result| told.lock().unwrap().push((request, result)));
-            pipeline.push([marked(request)].iter().collect(), done, now + Duration::from_secs(10));
+            pipeline.push(None, [marked(request)].iter().collect(), done, now + Duration::from_secs(10));
         };
         (0..200).for_each(|request| push(&mut pipeline, request, now));
-        pipeline.poll(now, |_, _| 0);
+        pipeline.poll(now, &mut |_, _, _| 0);
         pipeline.abandon(now);
 
         let (mut log, mut attempts) = (Vec::new(), 0);
@@ -149,7 +149,7 @@ fn what_an_overloaded_gateway_refuses_is_not_all_sent_again_at_every_retry() {
                 push(&mut pipeline, 200, now);
             }
             let mut network = Vec::new();
-            pipeline.poll(now, |first, transactions| {
+            pipeline.poll(now, &mut |first, _, transactions| {
                 attempts += 1;
                 network.push(Attempt { id: attempts, first, transactions: transactions.iter().collect() });
                 attempts
@@ -182,10 +182,10 @@ fn what_is_behind_a_reported_overload_is_not_sent_round_and_round() {
         for request in round * 50..(round + 1) * 50 {
             let told = told.clone();
             let done = Box::new(move |result| told.lock().unwrap().push((request, result)));
-            pipeline.push([marked(request)].iter().collect(), done, now + Duration::from_secs(10));
+            pipeline.push(None, [marked(request)].iter().collect(), done, now + Duration::from_secs(10));
         }
         let mut sent = Vec::new();
-        pipeline.poll(now, |first, _| {
+        pipeline.poll(now, &mut |first, _, _| {
             attempts += 1;
             sent.push((first, attempts));
             attempts
@@ -194,7 +194,7 @@ fn what_is_behind_a_reported_overload_is_not_sent_round_and_round() {
             let code = if first == 1 { Code::Overloaded } else { Code::OutOfOrder };
             pipeline.answer(first, attempt, Err(code.because("")), now);
         }
-        pipeline.poll(now, |_, _| panic!("nothing is left to send"));
+        pipeline.poll(now, &mut |_, _, _| panic!("nothing is left to send"));
     }
     let told = told.lock().unwrap();
     assert_eq!((attempts, told.len()), (5_000, 5_000));

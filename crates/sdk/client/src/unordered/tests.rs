@@ -70,9 +70,9 @@ fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration) -> (Vec<Transaction>
             break;
         }
         requests.expire(now);
-        requests.poll(now, |key, id, transactions| {
+        requests.poll(now, &mut |key, id, transactions| {
             attempts += 1;
-            network.push((key, attempts, id, transactions.clone()));
+            network.push((key, attempts, id.unwrap(), transactions.clone()));
             attempts
         });
         for _ in 0..network.len().div_ceil(3) {
@@ -80,7 +80,7 @@ fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration) -> (Vec<Transaction>
             let answer = match rng.random_range(0..40) {
                 0..6 => Err(Code::Overloaded.because("")),
                 6..8 => {
-                    requests.abandon();
+                    requests.abandon(now);
                     network.push((key, attempt, id, transactions));
                     continue;
                 }

@@ -129,7 +129,7 @@ impl Process {
         tokio::spawn(async move {
             sigterm.recv().await;
             tracing::info!("stopping on SIGTERM: taking nothing new");
-            stopping.begin();
+            stopping.cancel();
         });
         Ok(())
     }
