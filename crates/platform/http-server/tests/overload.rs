@@ -86,6 +86,19 @@ async fn a_step_that_keeps_its_thread_does_not_keep_another_owner_waiting() {
 }
 
 #[tokio::test]
+async fn a_backlog_of_short_steps_is_shared_with_a_helper() {
+    let threads = Arc::new(std::sync::Mutex::new(std::collections::HashSet::new()));
+    let seen = threads.clone();
+    let short = async move || {
+        seen.lock().unwrap().insert(std::thread::current().id());
+        std::thread::sleep(Duration::from_micros(300));
+    };
+    let address = start(Router::new().route("/", get(short)), Budgets { threads: 2, ..Budgets::default() });
+    assert_eq!(ask_at_once(address, 400).await, ["200"; 400]);
+    assert_eq!(threads.lock().unwrap().len(), 2);
+}
+
+#[tokio::test]
 #[expect(deprecated, reason = "the nodes use ring too")]
 async fn first_requests_that_wait_among_handshakes_are_not_shed() {
     let made = rcgen::generate_simple_self_signed(["a".to_owned()]).unwrap();
