@@ -94,7 +94,8 @@ async fn a_backlog_of_short_steps_is_shared_with_a_helper() {
         std::thread::sleep(Duration::from_micros(300));
     };
     let address = start(Router::new().route("/", get(short)), Budgets { threads: 2, ..Budgets::default() });
-    assert_eq!(ask_at_once(address, 400).await, ["200"; 400]);
+    let statuses = tokio::time::timeout(Duration::from_secs(60), ask_at_once(address, 400)).await;
+    assert_eq!(statuses.unwrap(), ["200"; 400]);
     assert_eq!(threads.lock().unwrap().len(), 2);
 }
 
