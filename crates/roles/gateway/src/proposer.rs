@@ -28,6 +28,11 @@ use crate::{cluster_view::ClusterView, job::Job};
 const BUNDLE_BYTES: usize = 512 << 10;
 /// Or at this price. Its results come all at once, and a long wait for them would be taken for a stall.
 const BUNDLE_PRICE: Duration = Duration::from_millis(8);
+/// A busy gateway proposes so many bundles in the time of one commit, but within these bounds. More would hardly shorten
+/// the wait, and each costs the leader a packet and a wake-up.
+const BUNDLES_PER_COMMIT: u32 = 3;
+const BUNDLE_PERIOD_MIN: Duration = Duration::from_micros(500);
+const BUNDLE_PERIOD_MAX: Duration = Duration::from_millis(2);
 /// After this long the resolvers are asked again for an answer. It is many times what one takes after the commit.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(80);
 /// Both timeouts double with each try that fails, up to this.
@@ -82,9 +87,12 @@ impl RetryTimer {
     }
 }
 
+fn seconds(average: MovingAverage) -> Duration {
+    Duration::from_secs_f64(average.get().unwrap_or_default())
+}
+
 pub(crate) struct Proposer<Ticket> {
     gateway: NodeId,
-    period: Duration,
     channel: Option<Channel>,
     pub unsent: VecDeque<Job<Ticket>>,
     /// Consecutive bundles, from the first that is unanswered.
@@ -112,10 +120,9 @@ pub(crate) struct Proposer<Ticket> {
 }
 
 impl<Ticket> Proposer<Ticket> {
-    pub fn new(gateway: NodeId, period: Duration) -> Self {
+    pub fn new(gateway: NodeId) -> Self {
         Self {
             gateway,
-            period,
             channel: None,
             unsent: VecDeque::new(),
             sent: VecDeque::new(),
@@ -142,7 +149,9 @@ impl<Ticket> Proposer<Ticket> {
         if now < self.bundle_at {
             return (!self.unsent.is_empty()).then_some(self.bundle_at);
         }
-        let elapsed = self.period + (now - self.bundle_at).min(LATE_MARGIN_MIN);
+        let period =
+            (seconds(self.commit_time) / BUNDLES_PER_COMMIT).clamp(BUNDLE_PERIOD_MIN, BUNDLE_PERIOD_MAX);
+        let elapsed = period + (now - self.bundle_at).min(LATE_MARGIN_MIN);
         let horizon = self.unsent.front()?.admitted_at + elapsed * CATCH_UP_SPEED;
         while self.unsent.front().is_some_and(|job| job.arrived_at <= horizon) {
             let open = || Channel { gateway: self.gateway, nonce: io.random(), opened: committed };
@@ -162,7 +171,7 @@ impl<Ticket> Proposer<Ticket> {
             self.next_number += 1;
             self.bundles += 1;
         }
-        self.bundle_at = now + self.period;
+        self.bundle_at = now + period;
         (!self.unsent.is_empty()).then_some(self.bundle_at)
     }
 
@@ -207,7 +216,6 @@ impl<Ticket> Proposer<Ticket> {
 
     /// Begins the wait for the commit of a bundle that was sent at this time.
     fn restart_commit_timer(&mut self, sent_at: Time, now: Time) {
-        let seconds = |average: MovingAverage| Duration::from_secs_f64(average.get().unwrap_or_default());
         let usual = seconds(self.commit_time);
         let margin = seconds(self.commit_deviation).mul_f64(LATE_DEVIATIONS).max(LATE_MARGIN_MIN);
         let backoff = Backoff::new(usual + LOG_HEDGE_DELAY, RETRY_DELAY_MAX);

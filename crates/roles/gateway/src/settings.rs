@@ -23,9 +23,6 @@ pub struct Settings {
     /// of its transactions. Half of them are forgotten each hour.
     #[default(1_000_000)]
     pub broker_new_entries_max: u64,
-    /// A busy gateway proposes one bundle in this time.
-    #[default(500)]
-    pub bundle_period_us: u64,
     /// A request that waits longer than this counts as slow, in the metrics and the log.
     #[default(20)]
     pub slow_request_ms: u64,

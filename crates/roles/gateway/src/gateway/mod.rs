@@ -93,7 +93,7 @@ impl<Ticket> Gateway<Ticket> {
             cluster: ClusterView::new(id, topology, settings.backlog_budget_bytes),
             admission: Admission::new(&settings, topology),
             review_timer: Periodic::new(REVIEW_PERIOD),
-            proposer: Proposer::new(id, Duration::from_micros(settings.bundle_period_us)),
+            proposer: Proposer::new(id),
             requests: HedgedRequests::default(),
             keys: Keys::new(keys),
             replies: Vec::new(),

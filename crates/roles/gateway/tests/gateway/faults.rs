@@ -199,3 +199,20 @@ fn a_backlog_of_small_requests_is_proposed_in_messages_that_a_sequencer_will_dec
     let acknowledged = (0..1_000).flat_map(|_| scene.step()).filter(|(_, reply)| reply.is_ok()).count();
     assert!(acknowledged > 30_000, "{acknowledged}");
 }
+
+#[test]
+fn a_busy_gateway_proposes_fewer_bundles_where_commits_take_longer() {
+    let bundles_in_a_second = |delay_ms| {
+        let mut scene = Scene::new(1, 1_000_000, Settings::default());
+        scene.world.set_filter(move |from, _, _| {
+            if from.role == Role::Gateway { Delivery::Delay(ms(delay_ms)) } else { Delivery::Pass }
+        });
+        for ticket in 0..10_000 {
+            scene.call(0, ticket, submission(7, None, [ticket]));
+            scene.world.run_for(ms(1) / 10);
+        }
+        scene.world.report(gateway(0)).unwrap().metric("bundles_total")
+    };
+    let [near, far] = [0, 10].map(bundles_in_a_second);
+    assert!((800..=2_000).contains(&near) && (450..=550).contains(&far), "{near} and {far}");
+}
