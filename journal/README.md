@@ -73,7 +73,6 @@ If you read only a few, read these, in this order:
 - [An outsider's attacks](an-outsiders-attacks.md)
 - [Strangers: a budget for each kind of caller, enforced by closing connections](strangers.md)
 - [One queue at the front](one-queue-at-the-front.md)
-- [Turns at the front](turns-at-the-front.md)
 - [A port without timers](a-port-without-timers.md)
 - [What a stolen certificate is worth](stolen-certificates.md)
 - [One broker against the rest](one-broker-against-the-rest.md) (partly replaced)
@@ -155,6 +154,7 @@ If you read only a few, read these, in this order:
 - [Overload by Little's law](retired/overload-by-littles-law.md)
 - [Telling overload from a stall](retired/telling-overload-from-a-stall.md)
 - [The performance of version 0.2](retired/performance-of-0.2.md)
+- [Turns at the front](retired/turns-at-the-front.md)
 - [Which resolver works](retired/which-resolver-works.md)
 
 ## Reading an entry

@@ -68,3 +68,16 @@ The rule on silence came after a lost site had cost 532 ms with sites 20 ms apar
 
 **Lingering.** Three machines of four cores spent 1.6 cores in the gateways and as many in the network's tunnel, mostly on packets. So a client whose median wait is over 12 ms now gathers its requests for a third of the excess.
 In [one pair of runs](../benchmarks/results/real-machines/6-small-cluster.txt) the median fell from 72 to 47 ms, though the p99 rose from 184 to 260 in the run that had four elections. Without the I/O threads they were 34 and 120.
+
+## Asking all at once
+
+Neither the rule on silence nor lingering had a test. [The driver now runs on a test's clock](../crates/sdk/client/src/driver/tests.rs), and with runs on three sites that showed three faults.
+
+- **Gateways were asked in turn,** so a lost site cost a round for each dead one. All are now asked at once, and less often. A gateway is silent after one median, where it took two.
+- **An idle gateway has no long wait to show.** So in any stall of the venue the distant gateways looked quick, and queues moved there for 5 s. Only a silent or cut-off gateway is now left for a distant one.
+- **Lingering took distance for load.** With sites 20 ms apart, a median of 37 ms made it add up to 8. It now begins at twice the shortest wait that the queue has seen.
+
+We kept lingering after one more pair of runs for each workload, at 80,000 a second with all nodes on five cores. It cut the packets by a quarter. `close` had 9,296 refusals with it and 24,394 without.
+`market` had none against 3,223, though its median was 81 ms against 60.
+
+On one machine, a gateway's pause of a second cost the Rust client at most 27 ms under `market` at 80,000 a second, in one run. The Python client, with one request under way, waited at most 30 ms in ten pauses.

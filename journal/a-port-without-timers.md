@@ -1,1 +1,84 @@
 # A port without timers
+
+**The problem.** On one quiet machine, `close` at 80,000 a second with each broker's own connections had a median wait of 9 ms, where version 0.2 had 5.
+The port then worked in [turns of half a millisecond](retired/turns-at-the-front.md), slept between them, and got help only after 2 ms.
+
+Every figure here is from 16 cores of a shared virtual machine, with two gateways, 100,000 accounts, no TLS unless it says so, and builds without link-time optimization.
+Its speed varies by a third from minute to minute, so only runs that took turns can be compared. None was checked against `replay`. [The raw results](../benchmarks/results/front/without-timers.txt) have the last series.
+
+## Where the time went
+
+| `close` at 80,000 a second, one run each | median in ms |
+|---|---|
+| version 0.2 | 4.8 |
+| timed turns | 9.5 |
+| the same on streams, in place of ids | 10.0 |
+| the same with shared connections | 5.6 |
+| the same at 2,000 a second | 3.4 |
+
+So ids were innocent, and the load does not linger. The bundles' timer took 0.2 ms. About 3.5 ms came from the brokers' own connections: 33,000 messages a second need a whole thread of each gateway,
+and its queue grew for 2 to 4 ms before help came. The leader's batches explain most of the rest.
+
+## The design
+
+- **The port sleeps only when it has nothing to do.** The busier it is, the more each turn finds. We expected to pay for that in wake-ups, and on `market` at 80,000 a second we do not.
+- **The gateway has no thread of its own.** It [runs between the port's turns](../crates/server/api-server/src/gateway_node.rs), which spares each request two hand-overs.
+- **A thread calls its helper by the backlog,** which is the number of waiting steps times their mean time. A helper also looks every 4 ms whether one long step holds the thread before it.
+- **A share keeps its place for 100 µs.** Before, all answers of a batch were made first and only then written, since each step sent its share to the back of the queue.
+- **A gateway proposes three bundles in the time of a commit,** between 0.5 and 2 ms apart. On real machines 1.5 ms gave the same wait as 0.5, for 0.7 cores less. The setting is gone.
+
+To see past the noise, we switched between the variants each second within one run. Each row is four or five such seconds of `market` at 80,000.
+
+| | medians in ms | the gateways' cores | their switches a second |
+|---|---|---|---|
+| timed turns, and a thread for the gateway | 7.6-8.6 | 1.77 | 7,900 |
+| with the 100 µs | 6.8-8.0 | 1.76 | 8,600 |
+| and the gateway on the port's thread | 6.7-7.4 | 1.47 | 2,500 |
+| and no sleep between turns | 6.0-8.6 | 1.51 | 3,000 |
+| or turns of a whole millisecond | 7.3-9.7 | 1.31 | 2,000 |
+| a later run, with the leader's shorter batches: as it is now | 3.7-5.3 | 1.41 | 3,900 |
+| the same with timed turns | 4.5-5.4 | 1.47 | 2,600 |
+| the same with help after 0.2 ms of backlog, and not 0.5 | 3.7-4.8 | 1.67 | 4,800 |
+
+## The result
+
+These runs are of 4 s, with the programs taking turns. The machine was in a slow spell, which hurt version 0.2 more.
+
+| 80,000 a second | median in ms | p99 | the gateways' cores |
+|---|---|---|---|
+| `close`, now | 5.9, 6.6, 6.7 | 17, 18, 22 | 2.6-3.1 |
+| `close`, version 0.2 | 8.3, 7.3, 7.5 | 79, 77, 74 | 3.7-3.8 |
+| `close`, timed turns | 9.3 | 23 | 2.8 |
+| `market`, now | 4.5, 4.9 | 18, 16 | 1.6, 1.7 |
+| `market`, timed turns | 9.5 | 46 | 1.9 |
+
+In two earlier pairs the medians were level, at 6.5 and 6.7 ms against 0.2's 6.4 and 6.5. READS
+At 40,000 plain calls a second the p99 was 11 ms over HTTP and 20 over gRPC, against 19 and 28. A call costs the gateways 56 and 64 µs, where it cost 61 and 73.
+
+**T11a is still missed.** All nodes took 6.0 and 6.7 cores, against 7.1 before and a target of 5. A message on a session costs a gateway about 30 µs there and back, and the profile is flat: the kernel has under a third,
+the HTTP/2 library an eighth, and no function of ours 2%. Only fewer messages would help much. By our estimate, a broker's gathering for 4 ms would save two fifths of them, and double the median.
+
+## Wrong guesses, and a bug
+
+- **More threads are free on an idle machine.** Two threads on one queue cost up to a third more than one. Help after 12 waiting steps took 4.2 cores, and gave the longest wait of its series.
+- **The load was fair to older versions.** On streams it sent each transaction as a request of its own, by mistake, and that is how 0.1 and 0.2 are driven. That also explains the collapse of 1,600 streams at 600,000 a second.
+  With one request for each tick, that load had 124,576 refusals in its first second, and was then carried.
+- **The first thread could rely on a flag for whether steps wait.** A helper that may run none of them cleared it, and the first thread then slept until the next packet. A new test hung on that.
+
+## Plain calls in an overload
+
+**From an empty pool, with TLS,** each late call opens a connection, whose handshake makes more calls late. The server's cache held only 256 sessions, and the first choice of cipher needed SHA-384, which has no instructions.
+With tickets and SHA-256, a step to 30,000 a second had a p99 of 219 ms in its first second, against 444. A step to 40,000 lost nothing and was normal in its third second, where before 1,335 calls were lost. Those are single pairs.
+It is still no cure: in our load, 200 brokers share six threads, and those pay more for a handshake than the gateway does. [Pacing the handshakes](../experiments/paced-handshakes/README.md) was the other design.
+
+**At five times the capacity, with two retries,** the load must make 300,000 calls a second, each of which costs about 45 µs at either end. That is 27 cores, and the machine managed 80,000 to 90,000 calls.
+The rest queued in the load, which spent half of its time on first touches of memory for them. Over HTTP its pools also passed the limit of 12,288 connections, and half of the outcomes were unknown.
+So T8 is missed for plain calls whenever the refusals alone exceed the processors. With one executor and 20,000 a second, which is about three times its capacity, nothing was unknown and refusals took at most 146 ms at the p99.
+
+**A session that brings more than its gateway can read** queues in its own connection, where no deadline sees it. It took 300,000 single requests a second at each gateway to show that, with waits of 3 s and no refusal. That is not mended.
+
+## Memory under attack
+
+Five attackers took a gateway to 1.4 GiB, as each had 256 MiB. Each broker now has 32 MiB of its own, and borrows the rest from [one pool](../crates/server/api-server/src/memory.rs). That alone left 1,172 MiB,
+half of it freed memory that the allocator kept, because a message of 160,000 empty parts was decoded before it was refused. Its room is now reserved first.
+The peaks were then 780 MiB with `empty-parts`, and 788 and 969 with `empty-submissions`. Overloads of plain calls reached 317.

@@ -6,7 +6,7 @@ Both must give the same answers, and count against the same limits: a broker tha
 **The choice.** A gateway has one listener, and one router behind it.
 
 - The [listener](../crates/platform/http-server/src/listener.rs) speaks HTTP/1.1 and HTTP/2, with or without TLS. gRPC is HTTP/2 with paths of its
-  own. [Its framing is ours](turns-at-the-front.md), and tonic serves only health and reflection.
+  own. [Its framing is ours](retired/turns-at-the-front.md), and tonic serves only health and reflection.
 - Calls of both kinds pass one [check](../crates/server/api-server/src/api.rs), which looks at the key, counts the call against its broker, and ends it within 5 s.
 - The two transports only translate. What a call does is written once, in the [service](../crates/server/api-server/src/handlers/mod.rs).
 - The messages are [described once](../crates/sdk/api-types/src/lib.rs), in protobuf. The JSON and the OpenAPI document are derived from that.

@@ -1,6 +1,6 @@
 # One queue at the front
 
-*The queue stands. [A later entry](turns-at-the-front.md) changed how its threads are woken, and has newer figures.*
+*The queue stands. [A later entry](a-port-without-timers.md) changed how its threads are woken, and has newer figures.*
 
 **The problem.** With one transaction to a call, an overload formed where admission could not see it: in the sockets, and in tokio's queue. A gateway then had waits of seconds and refused nothing.
 A pause of 300 ms made ordinary pools grow past the limit on connections, which closed busy ones and broke their requests. And the front had gathered five overlapping ways to ration its threads:

@@ -1,17 +1,19 @@
 # Turns at the front
 
-**The problem.** With [one queue at the front](one-queue-at-the-front.md), a plain call still cost a gateway 90 to 130 µs, and a transaction on a broker's own session over 40.
+*The port [no longer sleeps between its turns](../a-port-without-timers.md), and the gateway has no thread of its own. The rest stands.*
+
+**The problem.** With [one queue at the front](../one-queue-at-the-front.md), a plain call still cost a gateway 90 to 130 µs, and a transaction on a broker's own session over 40.
 The profile was flat but for one thing. Two gateways made 30,000 to 40,000 switches of thread a second, and on a virtual machine each costs about 20 µs, and then cold caches.
 Up to eight threads passed each request around, and each call woke the gateway's own thread.
 
 ## The design
 
-- **One thread works in turns.** It [looks at the sockets, runs every step that waits, and sleeps](../crates/platform/http-server/src/scheduler.rs) until half a millisecond has passed since it began.
+- **One thread works in turns.** It [looks at the sockets, runs every step that waits, and sleeps](../../crates/platform/http-server/src/scheduler.rs) until half a millisecond has passed since it began.
   Nothing can wake it meanwhile. Tokio has no thread of its own, as an idle one would take over the sockets and be woken by every packet.
 - **Helpers join only when they are needed.** Each further thread looks every 2 ms whether the one before it has been busy for that long. That covers both a high rate and one long step, and nobody has to wake anybody.
-- **Calls cross to the gateway's thread [once in each turn](../crates/server/api-server/src/gateway_node.rs),** and its replies come back together. That thread's queue therefore never fills, which is what had given `/metrics` a 429 under load.
-- **A call passes one function, and no layers.** [gRPC's framing](../crates/server/api-server/src/grpc.rs) is ours, so that a body is read, counted and encoded in one way for both transports.
-  [One table](../crates/server/api-server/src/http/table.rs) makes the HTTP routes and their description.
+- **Calls cross to the gateway's thread [once in each turn](../../crates/server/api-server/src/gateway_node.rs),** and its replies come back together. That thread's queue therefore never fills, which is what had given `/metrics` a 429 under load.
+- **A call passes one function, and no layers.** [gRPC's framing](../../crates/server/api-server/src/grpc.rs) is ours, so that a body is read, counted and encoded in one way for both transports.
+  [One table](../../crates/server/api-server/src/http/table.rs) makes the HTTP routes and their description.
 
 ## Half the cost, and a longer median
 
@@ -62,7 +64,7 @@ An HTTP/1.1 client opens a connection for each call that finds none idle. Three 
 - **Idle connections were closed after 0.4 s,** just as a pool came back to them. We believe that this caused the few unknown outcomes at twice the capacity. It is now 5 s.
 
 **One step from an empty pool to a high rate still collapses,** if the client has little time to spare. A new connection costs it as much as several calls, and each late call opens one more. On the reference cluster, 80,000 a second
-from idle left 32,632 unknown. On one machine the load's threads were full and the gateways' were not. [Pacing the handshakes](../experiments/paced-handshakes/README.md) did not cure it. HTTP/2, or a pool that is bounded or warm, avoids it.
+from idle left 32,632 unknown. On one machine the load's threads were full and the gateways' were not. [Pacing the handshakes](../../experiments/paced-handshakes/README.md) did not cure it. HTTP/2, or a pool that is bounded or warm, avoids it.
 
 ## A leak that strangers could cause
 
@@ -79,5 +81,5 @@ Each broker's 256 MiB are its own, so five attackers took a gateway to 1.4 or 1.
 
 ## Help that comes sooner
 
-We took the longer median for the helpers' 2 ms, and tried 0.5 ms. On [a quiet machine](../benchmarks/results/front/against-0.2.txt) that took 0.4 to 0.9 ms off the median of `close` and nothing off `market`'s, for about 0.2 cores more.
+We took the longer median for the helpers' 2 ms, and tried 0.5 ms. On [a quiet machine](../../benchmarks/results/front/against-0.2.txt) that took 0.4 to 0.9 ms off the median of `close` and nothing off `market`'s, for about 0.2 cores more.
 Version 0.2 was still 3 ms quicker on `close`. So that guess explains little, and the constant stays.
