@@ -81,3 +81,4 @@ We kept lingering after one more pair of runs for each workload, at 80,000 a sec
 `market` had none against 3,223, though its median was 81 ms against 60.
 
 On one machine, a gateway's pause of a second cost the Rust client at most 27 ms under `market` at 80,000 a second, in one run. The Python client, with one request under way, waited at most 30 ms in ten pauses.
+A read goes to a second gateway after 40 ms, where it took 80. That took the reads' p99 in such a run from 85 ms to 44.

@@ -52,10 +52,11 @@ These runs are of 4 s, with the programs taking turns. The machine was in a slow
 | `market`, now | 4.5, 4.9 | 18, 16 | 1.6, 1.7 |
 | `market`, timed turns | 9.5 | 46 | 1.9 |
 
-In two earlier pairs the medians were level, at 6.5 and 6.7 ms against 0.2's 6.4 and 6.5. READS
+In two earlier pairs the medians were level, at 6.5 and 6.7 ms against 0.2's 6.4 and 6.5. After one more small change, in a quicker spell, two runs had 5.0 and 5.3 ms with a p99 of 10 and 14, beside 0.2's 6.0 and 39.
+**Reads on `close` are still slower than in 0.2 at the median:** 2.9 and 3.4 ms against 2.5, and 4 to 5 against 3.6 in the slow spell. Their p99 is half of 0.2's. A read passes the port's queue twice, and 0.2 kept that shorter with a core more.
 At 40,000 plain calls a second the p99 was 11 ms over HTTP and 20 over gRPC, against 19 and 28. A call costs the gateways 56 and 64 µs, where it cost 61 and 73.
 
-**T11a is still missed.** All nodes took 6.0 and 6.7 cores, against 7.1 before and a target of 5. A message on a session costs a gateway about 30 µs there and back, and the profile is flat: the kernel has under a third,
+**T11a is still missed.** All nodes took 6.0 and 6.7 cores, against 7.1 before and a target of 5. A message on a session costs a gateway 30 to 40 µs there and back, and the profile is flat: the kernel has under a third,
 the HTTP/2 library an eighth, and no function of ours 2%. Only fewer messages would help much. By our estimate, a broker's gathering for 4 ms would save two fifths of them, and double the median.
 
 ## Wrong guesses, and a bug
@@ -82,3 +83,4 @@ So T8 is missed for plain calls whenever the refusals alone exceed the processor
 Five attackers took a gateway to 1.4 GiB, as each had 256 MiB. Each broker now has 32 MiB of its own, and borrows the rest from [one pool](../crates/server/api-server/src/memory.rs). That alone left 1,172 MiB,
 half of it freed memory that the allocator kept, because a message of 160,000 empty parts was decoded before it was refused. Its room is now reserved first.
 The peaks were then 780 MiB with `empty-parts`, and 788 and 969 with `empty-submissions`. Overloads of plain calls reached 317.
+An earlier run had 1,181 MiB under an overload of gRPC calls, which this machine's load is too weak to repeat. Calls that wait unread are bounded only for each connection and each broker, so that may still happen.

@@ -23,7 +23,7 @@ use crate::Owner;
 const BURST: Duration = Duration::from_millis(100);
 /// No share is held back for longer than this at once, so that its calls can still be answered in time.
 const HOLD_MAX: Duration = Duration::from_secs(1);
-/// A share keeps its place for this long while it has work under way. So an answer is written as soon as it is made,
+/// A share keeps its place for this long while it has steps waiting. So an answer is written as soon as it is made,
 /// and not after all the others have been made too.
 const QUANTUM: Duration = Duration::from_micros(100);
 /// Each step moves the mean time of a step by one part in so many.
@@ -167,7 +167,7 @@ impl<Step> FairQueue<Step> {
         self.limited_threads += usize::from(is_limited);
         account.running -= 1;
         account.uncharged += time;
-        if account.uncharged < QUANTUM && !account.under_way.is_empty() {
+        if account.uncharged < QUANTUM && !account.is_empty() {
             return;
         }
         let served = account.served.max(self.virtual_clock) + std::mem::take(&mut account.uncharged);

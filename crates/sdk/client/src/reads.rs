@@ -22,8 +22,8 @@ use crate::{
     link::{Rpc, with_key},
 };
 
-/// A small read takes a few milliseconds.
-pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(80);
+/// A small read takes a few milliseconds. With this, a paused gateway costs it under 60.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(40);
 /// A large page, or a change of keys, takes longer and costs more to do twice.
 pub(crate) const SLOW_CALL_HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);

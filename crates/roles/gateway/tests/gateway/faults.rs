@@ -207,11 +207,15 @@ fn a_busy_gateway_proposes_fewer_bundles_where_commits_take_longer() {
         scene.world.set_filter(move |from, _, _| {
             if from.role == Role::Gateway { Delivery::Delay(ms(delay_ms)) } else { Delivery::Pass }
         });
-        for ticket in 0..10_000 {
-            scene.call(0, ticket, submission(7, None, [ticket]));
-            scene.world.run_for(ms(1) / 10);
-        }
-        scene.world.report(gateway(0)).unwrap().metric("bundles_total")
+        // In the first second it learns what a commit takes, and what a transaction costs.
+        let [first, both] = [0..10_000, 10_000..20_000].map(|tickets| {
+            for ticket in tickets {
+                scene.call(0, ticket, submission(7, None, [ticket]));
+                scene.world.run_for(ms(1) / 10);
+            }
+            scene.world.report(gateway(0)).unwrap().metric("bundles_total")
+        });
+        both - first
     };
     let [near, far] = [0, 10].map(bundles_in_a_second);
     assert!((800..=2_000).contains(&near) && (450..=550).contains(&far), "{near} and {far}");
