@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_gateway::{Call, Reply, Settings, Submission};
+use keelhaul_gateway::{Call, Gateway, Reply, Settings, Submission};
 use keelhaul_protocol::{Message, Role, api::Code, log::LogMessage};
 use keelhaul_sim_world::{Delivery, NetworkConditions};
 use rand::Rng;
@@ -207,15 +207,14 @@ fn a_busy_gateway_proposes_fewer_bundles_where_commits_take_longer() {
         scene.world.set_filter(move |from, _, _| {
             if from.role == Role::Gateway { Delivery::Delay(ms(delay_ms)) } else { Delivery::Pass }
         });
-        // In the first second it learns what a commit takes, and what a transaction costs.
-        let [first, both] = [0..10_000, 10_000..20_000].map(|tickets| {
-            for ticket in tickets {
-                scene.call(0, ticket, submission(7, None, [ticket]));
-                scene.world.run_for(ms(1) / 10);
-            }
-            scene.world.report(gateway(0)).unwrap().metric("bundles_total")
-        });
-        both - first
+        let clock = |scene: &mut Scene| scene.world.call(gateway(0), |_: &mut Gateway, io| io.now()).unwrap();
+        // A node's own clock gains on the world's with every look at it.
+        let end = clock(&mut scene) + ms(1_000);
+        while clock(&mut scene) < end {
+            scene.call(0, 0, submission(7, None, [1]));
+            scene.world.run_for(ms(1) / 10);
+        }
+        scene.world.report(gateway(0)).unwrap().metric("bundles_total")
     };
     let [near, far] = [0, 10].map(bundles_in_a_second);
     assert!((800..=2_000).contains(&near) && (450..=550).contains(&far), "{near} and {far}");
