@@ -56,6 +56,9 @@ In two earlier pairs the medians were level, at 6.5 and 6.7 ms against 0.2's 6.4
 **Reads on `close` are still slower than in 0.2 at the median:** 2.9 and 3.4 ms against 2.5, and 4 to 5 against 3.6 in the slow spell. Their p99 is half of 0.2's. A read passes the port's queue twice, and 0.2 kept that shorter with a core more.
 At 40,000 plain calls a second the p99 was 11 ms over HTTP and 20 over gRPC, against 19 and 28. A call costs the gateways 56 and 64 µs, where it cost 61 and 73.
 
+High rates did not clearly suffer from the shared thread. With admission off, `plain` at 1,200,000 a second had a p99 of 87 and 45 ms, against 96 and 57 with timed turns, for a seventh more of the gateways' time.
+At 1,800,000 on shared connections it was 158, 119 and 90, against 81, 158 and 166. But the clients there sent 7,000 to 23,000 needless copies in a run, where they had sent about 1,000.
+
 **T11a is still missed.** All nodes took 6.0 and 6.7 cores, against 7.1 before and a target of 5. A message on a session costs a gateway 30 to 40 µs there and back, and the profile is flat: the kernel has under a third,
 the HTTP/2 library an eighth, and no function of ours 2%. Only fewer messages would help much. By our estimate, a broker's gathering for 4 ms would save two fifths of them, and double the median.
 
