@@ -38,7 +38,8 @@ def main():
         wait_until(lambda: all(map(is_healthy, archives)), period=0.5)
         print(f"emptied at transaction {executed:,}, and healthy again after {time.monotonic() - began:.0f} s")
         for node in venue.of("resolver"):
-            loaded = re.findall(r"loaded a checkpoint.*?seq=(\d+)", (venue.dir / f"logs/{node['name']}.log").read_text())
+            log = (venue.dir / f"logs/{node['name']}.log").read_text()
+            loaded = re.findall(r"loaded a checkpoint.*?seq=(\d+)", log)
             print(node["name"], "went back to", loaded[1:] or "nothing")
         report = report_of(load)
         print(summary(report))
