@@ -48,6 +48,7 @@ In the other direction, `time` is late for 30 s after a true correction, or afte
 ## Tests
 
 Half of the simulation's seeds now set all sequencers' clocks a month ahead for up to 5 s at a time, beside their other faults. With 0.2's rule, 113 of 200 seeds failed.
+The seed that failed passes, but it proves nothing, as a seed takes another course when the messages change. Scripted tests restart all sequencers but one during a jump, and take the registry through a jump and back.
 
 On real processes we moved the sequencers' clocks with a preloaded library, and killed and restarted the leader during the jump. `time` stayed right, and fresh ids and a key of one hour went on working. A jump that we left in place had been taken 33 s later.
 [A scenario](../tests/careless-operator/README.md) also loses every disk in the midst of a jump, and `time` is right after `recover`.

@@ -66,3 +66,8 @@ An archive now says so only if it has caught up with the log, and neither it nor
 A test that spoils three pieces of the backup had rarely counted only two as damage. We had guessed that two archives upload at once when the first is starved, so that one piece is spare.
 That is confirmed. We ran the old test's set-up with a log of where each piece begins. In 90 runs with enough cores, no pieces overlapped. With eight venues on two cores they overlapped in 6 of 24 runs.
 One of those failed as before, and there the piece after the spoilt one covered it. So the product was right, and so is the test's present set-up.
+
+## A backlog of batches
+
+One simulated seed in the first thousand kept the archives away for most of 35 s, with a batch every 50 ms. The executors were then still behind a minute later. Each hash waited for the next poll of its task,
+so they made 28 roots a second while 20 batches came. They now look every millisecond while they are behind, and the same seed made 140 a second and passed.

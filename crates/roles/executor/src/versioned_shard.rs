@@ -24,6 +24,8 @@ const VERSION_RETENTION: Duration = Duration::from_millis(150);
 const QUEUE_MAX: usize = 200_000;
 /// Balances folded in one turn, which take a tenth of a millisecond.
 const FOLD_BALANCES: usize = 800;
+/// How soon the end of a hash is noticed while other batches wait. A small one takes far less than a task's usual poll.
+const BEHIND_POLL_PERIOD: Duration = Duration::from_millis(1);
 /// Their heads stay in the cache, and even a full queue has only six versions in each.
 const CHAINS: usize = 1 << 15;
 
@@ -190,8 +192,9 @@ impl VersionedShard {
             });
         }
         self.commitment = self.hasher.poll(now);
-        self.phase =
-            if self.hasher.is_busy() { Phase::Hashing { due: self.hasher.due(now) } } else { Phase::Hashed };
+        let is_behind = self.head.batch.0 > self.seal.batch.0 + 1;
+        let due = if is_behind { now + BEHIND_POLL_PERIOD } else { self.hasher.due(now) };
+        self.phase = if self.hasher.is_busy() { Phase::Hashing { due } } else { Phase::Hashed };
         let (commitment, Position { batch, hash, .. }) = (self.commitment.as_ref()?, self.seal);
         let (partitions, catalog) = (commitment.partition_roots(), commitment.catalog_root());
         Some(ShardRoots { batch, log_hash: hash, shard: self.shard, partitions, catalog })
@@ -289,6 +292,17 @@ mod tests {
         let versions = shard_after(&[delta(10, 0, 100), delta(20, 0, 200)]);
         let seen = [10, 11, 20, 21].map(|before| versions.read(KEY, Seq(before)).unwrap().1.0);
         assert_eq!(seen, [0, 100, 100, 200]);
+    }
+
+    /// A simulated hash takes seven polls on average, so at the usual period these would take over 7 s.
+    #[test]
+    fn a_backlog_of_small_batches_is_not_hashed_at_the_pace_of_the_usual_poll() {
+        let deltas: Vec<_> = (1..=200).map(|batch| delta(batch, batch, batch)).collect();
+        let (mut versions, mut now) = (shard_after(&deltas), Time::ZERO);
+        while versions.work(now).is_none_or(|roots| roots.batch.0 < 200) {
+            now = now.max(versions.next_work().unwrap());
+        }
+        assert!(now < Duration::from_secs(3), "{now:?}");
     }
 
     #[test]

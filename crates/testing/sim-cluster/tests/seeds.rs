@@ -54,9 +54,3 @@ fn settlement_resumes_on_the_seeds_where_it_once_stalled() {
         assert_eq!(simulate(seed).failure.map(|failure| failure.to_string()), None, "seed {seed}");
     }
 }
-
-/// Full disks make two of three sequencers restart while all clocks are a month ahead.
-#[test]
-fn fresh_ids_are_taken_on_the_seed_where_they_once_expired() {
-    assert_eq!(simulate(6_001_656).failure.map(|failure| failure.to_string()), None);
-}
