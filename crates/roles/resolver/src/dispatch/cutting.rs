@@ -8,7 +8,9 @@ use keelhaul_engine::STEP_MAX;
 use keelhaul_protocol::Time;
 use keelhaul_state::State;
 
-use super::{Dispatcher, executor_pool::Urgency, open_chunk::OpenChunk, upcoming::Upcoming};
+use super::{
+    Dispatcher, PATIENCE, executor_pool::Urgency, flights::Flight, open_chunk::OpenChunk, upcoming::Upcoming,
+};
 use crate::{
     pipeline::Pipeline,
     validator::{CostEstimator, Validator},
@@ -51,11 +53,14 @@ impl Dispatcher {
             };
             let due = *self.open.deferred_since.get_or_insert(now) + self.lead.deferral();
             let due = if self.lead.is_held() { due } else { self.put_off(due) };
+            // A gap has been waiting since a later chunk was claimed. Otherwise many gaps would each wait in turn.
+            let later = self.flights.next_covered(*range.end());
+            let due = later.map_or(due, |later| due.min(later.known_since + PATIENCE));
             if now < due {
                 return wake.min(due);
             }
             self.sender.counters.leads_taken += u64::from(self.lead.on_send(*range.end(), now));
-            let mut flight = self.sender.launch(std::mem::take(&mut self.open), self.lead.is_held());
+            let mut flight = self.sender.launch(std::mem::take(&mut self.open), self.lead.is_held(), now);
             self.sender.send(&mut flight, &executors, pipeline, now);
             wake = wake.min(flight.deadline);
             self.flights.insert(flight);
@@ -81,8 +86,10 @@ impl Dispatcher {
     ) -> bool {
         let reach = if self.sender.read_predictor.is_some() { PREDICTED_MAX } else { LOOKAHEAD_MAX };
         let end = self.sender.uncommitted.last().min(Seq(pipeline.executed().0 + reach));
-        let mut covered =
-            self.flights.next_covered(self.open.range().map_or(Seq(self.cursor.0 + 1), |it| *it.start()));
+        let mut covered = self
+            .flights
+            .next_covered(self.open.range().map_or(Seq(self.cursor.0 + 1), |it| *it.start()))
+            .map(Flight::range);
         while self.open.cost < full_cost && *budget > 0 && self.cursor < end {
             let seq = Seq(self.cursor.0 + 1);
             // A chunk stops short of one that the other resolver has sent.
@@ -90,7 +97,7 @@ impl Dispatcher {
                 return true;
             }
             if covered.as_ref().is_some_and(|range| seq > *range.end()) {
-                covered = self.flights.next_covered(seq);
+                covered = self.flights.next_covered(seq).map(Flight::range);
             }
             let is_covered =
                 seq <= self.released || covered.as_ref().is_some_and(|range| range.contains(&seq));

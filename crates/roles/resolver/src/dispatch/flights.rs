@@ -26,6 +26,7 @@ pub(super) struct Flight {
     /// The chunk's transactions. Of another resolver's chunk, only the range is known.
     pub seqs: Vec<Seq>,
     pub attempts: Vec<Attempt>,
+    pub known_since: Time,
     pub deadline: Time,
     pub is_hedged: bool,
     /// Traces that a second executor has yet to confirm, and who made them.
@@ -35,12 +36,13 @@ pub(super) struct Flight {
 }
 
 impl Flight {
-    pub fn new(header: ChunkHeader, seqs: Vec<Seq>) -> Self {
+    pub fn new(header: ChunkHeader, seqs: Vec<Seq>, now: Time) -> Self {
         Self {
             header,
             first: header.first,
             seqs,
             attempts: Vec::new(),
+            known_since: now,
             deadline: Time::ZERO,
             is_hedged: false,
             unconfirmed: None,
@@ -89,9 +91,9 @@ impl Flights {
         &mut self.0[place]
     }
 
-    /// The range of the first flight that ends at or after a transaction.
-    pub fn next_covered(&self, seq: Seq) -> Option<RangeInclusive<Seq>> {
-        self.0.get(self.0.partition_point(|flight| flight.header.last < seq)).map(Flight::range)
+    /// The first flight that ends at or after a transaction.
+    pub fn next_covered(&self, seq: Seq) -> Option<&Flight> {
+        self.0.get(self.0.partition_point(|flight| flight.header.last < seq))
     }
 
     /// The first transaction of `range` from which no flight covers any, if there is one.

@@ -255,7 +255,7 @@ impl Dispatcher {
             return;
         };
         self.sender.counters.peer_chunks += 1;
-        let flight = self.flights.insert(Flight { first, ..Flight::new(header, Vec::new()) });
+        let flight = self.flights.insert(Flight { first, ..Flight::new(header, Vec::new(), now) });
         self.sender.watch(flight, executor, deferral, now);
         // The open chunk must lie wholly before the flight or wholly after it. What it loses is looked at again.
         if let Some(open) = self.open.range().filter(|open| first <= *open.end()) {

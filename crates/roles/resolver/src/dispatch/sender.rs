@@ -77,7 +77,7 @@ impl Sender {
     }
 
     /// Names a chunk, which must not be empty.
-    pub fn launch(&mut self, chunk: OpenChunk, is_leading: bool) -> Flight {
+    pub fn launch(&mut self, chunk: OpenChunk, is_leading: bool, now: Time) -> Flight {
         let (first, last) = chunk.range().expect("an empty chunk is never sent").into_inner();
         self.counters.dispatched += chunk.seqs.len() as u64;
         self.last_number += 1;
@@ -85,6 +85,7 @@ impl Sender {
         Flight::new(
             ChunkHeader { resolver, number, first, last, count: chunk.seqs.len() as u32, cost, is_leading },
             chunk.seqs,
+            now,
         )
     }
 

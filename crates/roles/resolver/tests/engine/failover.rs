@@ -349,3 +349,31 @@ fn nobody_waits_long_when_the_site_that_sends_the_chunks_is_lost_one_link_after_
         Vec::from_iter(waits.iter().map(Duration::as_millis))
     );
 }
+
+/// It hears the claims of only some executors, so the chunks that it must send lie between those that it need not.
+#[test]
+fn a_resolver_that_is_left_with_many_gaps_fills_them_all_at_once() {
+    let mut market = Market::open(2);
+    let (leader, other) = resolvers(&mut market.rig);
+    for executor in (0..EXECUTORS / 2).map(|index| node(Role::Executor, index)) {
+        market.rig.world.cut(executor, other);
+        market.rig.world.cut(other, executor);
+    }
+    // The leader's own answers and blocks never arrive, as if its site were being cut off.
+    for role in [Role::Gateway, Role::Resolver, Role::Archive] {
+        market.cut(leader, role, (true, false));
+    }
+    let mut topology = market.rig.topology.clone();
+    let is_lost = |id: NodeId| id.role == Role::Executor && id.index < EXECUTORS / 2;
+    // No executor is in the leader's site, so it uses them all alike.
+    let site = |id| Site(if id == leader { 2 } else { is_lost(id).into() });
+    topology.sites = topology.nodes.iter().map(|&id| (id, site(id))).collect();
+    market.rig.world.reconfigure(&topology);
+    for _ in 0..50 {
+        market.rig.send(market.workload.traffic().take(200), 200);
+        market.rig.world.run_for(Duration::from_millis(4));
+    }
+    let wait = market.rig.take_longest_wait();
+    assert!(wait <= WAIT_MAX, "{wait:?}");
+    market.rig.check();
+}
