@@ -26,7 +26,8 @@ If you read only a few, read these, in this order:
 - [One forecast for rules that conflict](one-forecast.md)
 - [Re-running conflicts: one at a time, or side by side](rerunning-conflicts.md) (partly replaced)
 - [One core executes](one-core-executes.md)
-- [Running a rule for both answers, and what else the resolver's thread lost time to](both-answers.md)
+- [Running a rule for both answers](both-answers.md)
+- [What stopped the resolver, and what it spent](what-stopped-the-resolver.md)
 
 **Rules**
 

@@ -31,3 +31,17 @@ That leaves the stale answers as they are, but makes each re-run cheap, so only 
 
 - **That doubts should be sent only while an executor is idle.** A resolver that is behind cuts chunks in bursts that book them all, so the re-runs fell by only a tenth. Where the executors are the limit
   the resolver is seldom behind, so the one condition does for both.
+
+## On the reference cluster
+
+With doubts, and with admission off, `market` was confirmed in full at 1,200,000 a second for 3 s, in one run. The p99 was 216 ms, and so just missed: 222 in the first second, then 167 and 119.
+That build also had [quicker rules](what-stopped-the-resolver.md#the-rules). Before both, the capacity was 901,000.
+
+## Keeping prediction steady
+
+Three faults in [the policy](../crates/roles/resolver/src/dispatch/speculation_policy.rs) made it start and stop needlessly.
+
+- While only a sample went out, only that sample's stale reads counted as a reason to predict. With cheap rules the reason then ran out, and everything was speculated on again. The sample now stands for the rest.
+- Two costly re-runs could start a forecast, which must first go through all that is in flight. The re-runs must now have cost that much. This one has no test of its own.
+- One resolver could begin to predict before the one that sends the chunks, and then judge speculation futile by chunks that had no predictions. It now takes two stale samples.
+  In the simulator, 5 of 16 seeds had run half of their first 2,000 transactions' rules in place, and now none runs over 40%.

@@ -27,7 +27,7 @@ and nearly the same program then peaked at 4,000,000 and at 1,500,000. So we tru
 
 - **No huge pages in the resolver.** Clearing them is two fifths of its I/O thread in the first second of a burst, so it looked promising, and on the noisy machines it seemed free.
   On one quiet machine of 32 cores, three runs each in turn, it lost: `chain` 3,710,000 to 3,990,000 a second against 4,520,000 to 4,790,000, and `plain` 2,540,000 to 2,760,000 against 2,730,000 to 4,100,000.
-  Huge pages for the state alone would be best, and need an allocation of its own.
+  Huge pages for the state alone would be best, and need an allocation of its own. Version 0.3 [comes close without one](what-stopped-the-resolver.md).
 - **Bundles every 2 ms, not 0.5.** A quarter fewer messages, a tenth less processor time in the gateways, and longer waits in both runs.
 - **No I/O threads, and fewer threads in a gateway,** on four cores. It saved about 0.15 of a core in all, and the waits were better in one run and worse in the other.
 - **`SCHED_IDLE` for background work** has the same fault as niceness, and a thread cannot leave it again to catch up.

@@ -58,7 +58,8 @@ Two of its rules ask `holds` about a client. The busiest clients cross those thr
 Each used to start a round of looking ahead, which walked through 512 transactions to find four calls. With 48 [stand-in executors](../experiments/stand-in-executors/README.md), on the busy machine, that gave 332,000 a second.
 Running each in its turn gave 469,000, in one run each. Stand-ins sleep where a rule would run, so those rates are too low, and the change has not been run on the reference cluster.
 
-What is left is about 0.8 µs a transaction for executing and dispatching, and 0.4 µs for those re-runs. The target of 1,200,000 a second allows 0.83 in all, so we expect it to be missed.
+What is left is about 0.8 µs a transaction for executing and dispatching, and 0.4 µs for those re-runs. The target of 1,200,000 a second allows 0.83 in all, so we expected it to be missed. The executors have since
+[taken over most of those re-runs](both-answers.md).
 
 ## At the close
 
