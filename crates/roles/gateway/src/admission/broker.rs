@@ -96,6 +96,8 @@ pub(super) struct Broker<Ticket> {
     /// For each stream whose waiting requests were last refused, the number after them.
     pub gaps: BTreeMap<StreamId, u64>,
     pub call_times: CallTimes,
+    /// When the last of those was taken.
+    pub measured_at: Time,
     /// The movements and the calls that it had answered in the calm that the window remembers.
     pub usual: [f64; 2],
     pub holding: Holding,
@@ -117,6 +119,7 @@ impl<Ticket> Broker<Ticket> {
             limited_until: Time::ZERO,
             gaps: BTreeMap::new(),
             call_times,
+            measured_at: Time::ZERO,
             holding: Holding::default(),
             refusals: 0.0,
             execution: 0.0,

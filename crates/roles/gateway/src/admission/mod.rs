@@ -204,7 +204,9 @@ impl<Ticket> Admission<Ticket> {
                 ));
             }
             if is_too_slow && is_restrained {
-                broker.restrained_until = broker.restrained_until.max(now + RESTRAINT);
+                // Only a result can lower its price, so the renewals must come to an end.
+                let end = broker.measured_at + self.request_time_max * PENALTY_FACTOR;
+                broker.restrained_until = broker.restrained_until.max(end.min(now + RESTRAINT));
                 return Err(too_slow(
                     "this broker's calls to rules have been slow",
                     broker.restrained_until - now,
@@ -377,6 +379,9 @@ impl<Ticket> Admission<Ticket> {
         if let Some(RequestUsage { rule_time, new_entries }) = usage {
             broker.call_times.add(size.calls, rule_time, broker.held.calls);
             self.call_times.add(size.calls, rule_time, 0);
+            if size.calls > 0 {
+                broker.measured_at = now;
+            }
             broker.execution += (price::fixed(size) + rule_time).as_secs_f64();
             broker.holding.add_sequenced(count, bytes, new_entries);
             self.shares.add_backlog(bytes);

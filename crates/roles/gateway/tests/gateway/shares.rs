@@ -235,3 +235,15 @@ fn a_freeze_and_a_transfer_that_end_a_stall_after_a_quiet_minute_are_both_answer
     assert_eq!(scene.step().iter().filter(|(_, reply)| reply.is_ok()).count(), 2);
     scene.ask(0, submit(1, transfers(CASH, 1, 1))).unwrap();
 }
+
+#[test]
+fn a_broker_that_goes_on_trading_gets_its_calls_back_when_it_was_told_that_it_would() {
+    let mut scene = scene();
+    scene.ask(0, submit(1, transfers(BOND, 120_000, 30))).unwrap();
+    let promised = scene.ask(0, submit(1, transfers(BOND, 1, 1))).unwrap_err().retry_after.unwrap();
+    let is_served = (0..3 * promised.as_millis() / 100).any(|_| {
+        scene.world.run_for(ms(100));
+        scene.ask(0, submit(1, transfers(BOND, 1, 1))).is_ok()
+    });
+    assert!(is_served, "still refused after three times {promised:?}");
+}
