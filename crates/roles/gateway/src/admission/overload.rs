@@ -25,7 +25,7 @@ impl<Ticket> Admission<Ticket> {
     pub(super) fn find_culprits(&mut self, oldest_in_flight: Option<Time>, now: Time) -> Vec<BrokerId> {
         let unrestrained = self.turns.iter().filter(|turn| turn.class != Class::Restrained);
         let oldest = unrestrained.map(|turn| turn.since).min().unwrap_or(now);
-        self.overdue_before = Some(now.saturating_sub(self.margin / 2));
+        self.overdue_before = Some(now.saturating_sub(self.margin * 3 / 4));
         if Some(oldest) >= self.overdue_before {
             return Vec::new();
         }

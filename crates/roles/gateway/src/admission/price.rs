@@ -121,10 +121,12 @@ impl CallTimes {
 
     /// Takes in what a request's calls were said to take, while `under_way` more are to be priced. A machine may have paused
     /// in one of them, so a surprise counts in full only if the next request bears it out, or no pause explains it.
+    /// A first result is believed, since a guess is no better.
     pub fn add(&mut self, calls: u32, time: Duration, under_way: u32) {
         let Some(each) = time.checked_div(calls) else { return };
         let credible = Duration::from_secs_f64(SURPRISE_FACTOR * self.mean()).max(self.latest);
-        let believed = time.min(credible * calls).max(time.saturating_sub(STALL_MIN));
+        let doubted = if self.is_measured() { STALL_MIN } else { Duration::ZERO };
+        let believed = time.min(credible * calls).max(time.saturating_sub(doubted));
         let remembered = f64::from(CALLS_REMEMBERED.max(under_way));
         let kept = (-f64::from(calls) / remembered).exp();
         let weight = (1.0 - kept) * remembered;

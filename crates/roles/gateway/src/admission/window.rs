@@ -206,6 +206,8 @@ impl Window {
         let factor = elapsed.div_duration_f64(TRUST_HALF_LIFE).exp2();
         let is_late = wait > self.span() / 2;
         if is_late {
+            // Otherwise its noise would keep a full window wider than the span.
+            self.latest_rate = 0.0;
             self.trust = (self.trust / factor).max(TRUST_MIN);
         } else if is_calm {
             self.calm_seconds += elapsed.as_secs_f64();
