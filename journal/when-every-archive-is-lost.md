@@ -69,5 +69,5 @@ One of those failed as before, and there the piece after the spoilt one covered 
 
 ## A backlog of batches
 
-One simulated seed in the first thousand kept the archives away for most of 35 s, with a batch every 50 ms. The executors were then still behind a minute later. Each hash waited for the next poll of its task,
+One simulated seed in 2,500 kept the archives away for most of 35 s, with a batch every 50 ms. The executors were then still behind a minute later. Each hash waited for the next poll of its task,
 so they made 28 roots a second while 20 batches came. They now look every millisecond while they are behind, and the same seed made 140 a second and passed.
