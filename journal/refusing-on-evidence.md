@@ -7,7 +7,7 @@ We gave the gateway's model of the cluster a base wait of 25 ms, a speed that sw
 Reading the code showed three causes. The window followed the last result alone, so it shrank at each pause. The fair queue leaves all waiting to the largest broker, so one with a quarter of the traffic passed its deadline
 when the cluster was only 35 ms beyond the window. And a refused broker was restrained, which got it refused again.
 
-**The design** is in [Brokers' shares](../docs/shares.md). A full window now only decides the order. A request that passes the deadline goes past the window, unless the gateway holds 200 ms more work than the window,
+**The design** below [was later changed](late-rather-than-refused.md) in whom it blames. A full window now only decides the order. A request that passes the deadline goes past the window, unless the gateway holds 200 ms more work than the window,
 at the best rate that it has reason to believe. The window is the mean rate times 80 ms plus twice the usual wait. That replaced the separate allowances for commits and for elections, but it is not less code.
 
 ## What we tried on the way
