@@ -39,6 +39,10 @@ so the registry keeps, for each broker, the latest time at which such an id was 
 
 The price is that an expired key works again while most sequencers' clocks are set far back. The gateways check it by their own clocks too.
 
+A reviewer then saw that this opened a way to pay twice. A recovery that bridges a gap from the base ledger knows no ids for it, and went by the log's time to say which ids might be in it.
+If that time stood in the future, an id that was applied in the gap looked older than the gap, and would have been called `expired`. Each sign of such a standstill that we thought of had a case that it missed.
+So such a recovery now doubts every earlier id that the store lacks. The price is that a broker gets `unavailable` for an old id that truly was never applied.
+
 ## What is left
 
 A jump is believed if it lasts 30 s, or if all the sequencers start during it. Nothing can tell those from a correction and an outage. Fresh ids are `expired` while it lasts, and `time` then stands still.

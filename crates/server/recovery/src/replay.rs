@@ -10,8 +10,7 @@ use anyhow::{Context, bail, ensure};
 use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
-    RequestId, Timestamp, archive::Position, chain::Link, log::Command, results::Disposition,
-    settlement::BatchNumber,
+    Timestamp, archive::Position, chain::Link, log::Command, results::Disposition, settlement::BatchNumber,
 };
 use keelhaul_sequencing::{Admitted, Registry, Submitter};
 use keelhaul_state::{Serial, State};
@@ -79,9 +78,9 @@ struct Replay<'a, 'b> {
     /// The last entry of the old log that was reached.
     reached: Position,
     bodies: Bodies,
-    /// Since when the times and ids of transactions have been unknown, and each earlier stretch of which that was so.
-    unknown_since: Option<Timestamp>,
-    unknown: Vec<(Timestamp, Timestamp)>,
+    /// Whether the last transactions came without their times and ids, and the latest time at which any such may have come.
+    is_in_gap: bool,
+    unknown_until: Option<Timestamp>,
     checkpoint: Option<(State, Registry)>,
     kept: Kept,
 }
@@ -101,7 +100,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let sealed: Vec<_> = earlier.take_while(|batch| batch.header.last <= needed_after).collect();
         let output = store.map(|store| NewBackup::begin(store, &sealed)).transpose()?;
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
-        let (bodies, unknown_since, unknown) = Default::default();
+        let (bodies, is_in_gap, unknown_until) = Default::default();
         Ok(Self {
             survey,
             output,
@@ -113,8 +112,8 @@ impl<'a, 'b> Replay<'a, 'b> {
             is_exact: true,
             reached,
             bodies,
-            unknown_since,
-            unknown,
+            is_in_gap,
+            unknown_until,
             checkpoint: None,
             kept,
         })
@@ -319,11 +318,12 @@ impl<'a, 'b> Replay<'a, 'b> {
         if record.outcomes.is_empty() {
             return Ok(());
         }
-        if self.is_lost(&record) {
-            self.unknown_since.get_or_insert(record.time);
+        let is_lost = self.is_lost(&record);
+        if is_lost {
             self.registry.lose_streams(record.transactions_without_reference());
-        } else {
-            self.unknown.extend(self.unknown_since.take().map(|since| (since, record.time)));
+        }
+        if std::mem::replace(&mut self.is_in_gap, is_lost) || is_lost {
+            self.unknown_until = self.unknown_until.max(Some(record.time));
         }
         self.open.add(&record);
         self.last_seq.0 += record.outcomes.len() as u64;
@@ -373,18 +373,16 @@ impl<'a, 'b> Replay<'a, 'b> {
         let last = self.last_seq;
         assert!(last >= self.survey.last_shown().1, "the pass ends only when no source shows more");
 
-        let Self { survey, mut registry, mut serial, sealed, mut unknown, .. } = self;
+        let Self { survey, mut registry, mut serial, sealed, .. } = self;
         let keys = keelhaul_archive::stored_keys(&survey.store).context("cannot read the store")?;
         registry.merge_keys(keys.into_iter().flatten().collect());
         ensure!(
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"
         );
-        unknown.extend(self.unknown_since.map(|since| (since, survey.stopped_by.max(since))));
-        for (from, until) in unknown {
-            // A log whose time has run into the future does not say when its ids were made.
-            let is_ahead = from.0 > survey.stopped_by.0 + RequestId::LEAD_MAX.as_millis() as u64;
-            registry.lose_ids(if is_ahead { Timestamp(0) } else { from }, until);
+        if let Some(until) = self.unknown_until.max(self.is_in_gap.then_some(survey.stopped_by)) {
+            // The log's time does not say when a gap began, since a jump of the clocks may have put it ahead.
+            registry.lose_ids(Timestamp(0), until);
         }
         let start = match self.output {
             Some(output) => output.finish(serial.state(), registry).context("cannot write to the store")?,

@@ -106,6 +106,31 @@ fn an_id_is_replayed_from_the_tables_and_is_never_new_or_expired_if_only_the_led
     }
 }
 
+/// After a jump of the clocks the log's time stands still in the future, and ids that seem far too old are applied.
+#[test]
+fn an_id_from_before_the_logs_time_at_a_gap_is_not_called_expired_either() {
+    let venue = Venue::new();
+    let cluster = venue.start();
+    let connection = Connection::new(&cluster.manifest());
+    venue.submit(&connection, 3_000);
+    await_settlement(&connection, 3_000);
+    drop(cluster);
+    copy(&venue.path("store"), &venue.path("earlier"));
+    let cluster = venue.start();
+    assert_eq!(send_with_id(&cluster, RequestId::new(Timestamp::now().0, 1))["results"][0]["seq"], "3001");
+    await_settlement(&Connection::new(&cluster.manifest()), 3_001);
+    drop(cluster);
+    venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    fs::remove_dir_all(venue.path("store")).unwrap();
+    copy(&venue.path("earlier"), &venue.path("store"));
+
+    assert_eq!(venue.recover()["bridged"], json!([{"first": 3_001, "last": 3_001, "from_ledger": true}]));
+    let cluster = venue.start();
+    await_settlement(&Connection::new(&cluster.manifest()), 3_001);
+    let answer = send_with_id(&cluster, RequestId::new(Timestamp::now().0 - 900_000, 2));
+    assert_eq!(answer["error"]["code"], "unavailable");
+}
+
 /// Leaves the base ledger as the only source.
 fn lose_all_but_the_ledger(venue: &Venue) {
     venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
