@@ -39,6 +39,27 @@ The audit covered the 5,211,602 transactions that had been published.
 [An earlier try](../benchmarks/results/independent-check/e945017-customer-machines.txt) at `e945017` had 7,680,069 transactions and 5 faults, and only four executors. It also failed: when the machine with two of them lost power, 133 requests were refused within 6 s.
 The wait for executors grew steadily meanwhile, so we take that for a true overload. All else was kept.
 
+### The same run again, after those repairs
+
+[The run was repeated](../benchmarks/results/independent-check/8248875-customer-machines.txt) at `8248875`, on 24 machines, with the same load and seed. This time it lasted its 1,380 s, and **every claim was kept.**
+
+| part | losses of power | partitions | pauses | kills | emptied disks | lossy links, slow disk |
+|---|---|---|---|---|---|---|
+| until 610 s, one at a time | 11 | 11 | 9 | 5 | 5 | |
+| from then on, overlapping, and on whole roles | 14 | 10 | 12 | 15 | 10 | 3 |
+
+Some faults that were aimed at the leader struck its successor too, and count once here. Two of those fell in the first part.
+All 9,908,944 acknowledgements and 2,325,692 reads matched a log of 111,921,001 transactions, whose 44 segments replayed to the ledger's roots. All 143,257 requests in doubt ended in their results or `expired`.
+When the three archives lost their disks at 891 s, trading went on. For 17 s, under 1,000 transactions a second got `unavailable`, as the repeat of an old id does while no archive can answer.
+
+The judge allows any documented error once several machines are down, so we read the load's report as well. It shows three things that a broker would not like.
+
+1. **After each loss of power on every node, honest requests were refused as `overloaded` for four to seven seconds, and 288 copies as `too_large`.** [The rules for admission](../docs/shares.md#will-my-request-be-taken) allow both.
+   The resends of the outage were several times the usual rate, and a gateway that has just started knows no broker's usual rate. A refusal restrains a broker, and a restrained broker's request may take only 12 ms.
+   So the promise that nobody is refused holds only while the venue keeps up, and not in the first seconds after an outage.
+2. **When the majority was lost at 632 s, the first refusals said `overloaded`,** and only later ones `unavailable`. That is allowed for a request that has waited 1.3 s, and it is explicit and true to its guarantee, but it names the wrong cause.
+3. **For up to 12 s after the power came back, most copies got no answer at all.** A running gateway must answer within 5 s. The record does not say whether those calls ever reached one, so it neither shows nor refutes that claim.
+
 ## On one machine
 
 The machine was shared, and mostly had two or three times as much work as cores. [The last runs](../benchmarks/results/independent-check/150f8d0.txt) and [the earlier ones](../benchmarks/results/independent-check/before-150f8d0.txt) are kept.
