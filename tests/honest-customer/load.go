@@ -193,6 +193,8 @@ func (b *brokers) send(r *request, gateway int) (Copy, int) {
 		b.highest.Store(max(b.highest.Load(), c.First+c.Count-1))
 	} else if reply.Error.Message != "" {
 		b.messages[c.Code] = fmt.Sprintf(" (gateway %d: %.90s)", gateway, reply.Error.Message)
+	} else if err != nil {
+		b.messages[c.Code] = fmt.Sprintf(" (after %d ms: %.160v)", (c.Ended - c.Sent).Milliseconds(), err)
 	}
 	b.copies[len(b.copies)-1] = append(b.copies[len(b.copies)-1], c)
 	return c, reply.Error.Fits
