@@ -24,15 +24,28 @@ struct Version {
     amount: Amount,
     /// Whether it lacks a charge that is not known yet.
     is_estimate: bool,
-    /// Where the same balance's version before this one is.
-    previous: Option<usize>,
+    /// Where the same balance's version before this one is, or [`NOWHERE`].
+    previous: u32,
+}
+
+impl Version {
+    fn exact(state: &State, (account, asset): Key) -> Self {
+        Self { amount: state.balance(account, asset), is_estimate: false, previous: NOWHERE }
+    }
+}
+
+const NOWHERE: u32 = u32::MAX;
+
+/// One word hashes and compares in a fraction of the time that a pair does.
+fn word((account, asset): Key) -> u64 {
+    u64::from(account.0) << u32::BITS | u64::from(asset.0)
 }
 
 /// Every value that balances are expected to take, in the order in which they will. Records are taken not to change.
 #[derive(Clone, Default)]
 pub struct Forecast {
     versions: Vec<Version>,
-    latest: HashMap<Key, usize, foldhash::fast::RandomState>,
+    latest: HashMap<u64, u32, foldhash::fast::RandomState>,
 }
 
 /// A point in a [`Forecast`].
@@ -43,6 +56,12 @@ impl Forecast {
     /// Its end, after all the transactions that it has been through.
     pub fn now(&self) -> Moment {
         Moment(self.versions.len())
+    }
+
+    /// Starts again from the exact state, and keeps its memory.
+    pub fn clear(&mut self) {
+        self.versions.clear();
+        self.latest.clear();
     }
 
     /// Goes through the next transaction, and guesses that its rules allow it.
@@ -86,22 +105,30 @@ impl<'a> Expected<'a> {
 
     /// Notes that a balance has been charged an amount that is not known yet.
     pub(crate) fn mark_estimate(&mut self, key: Key) {
-        self.push(key, Version { is_estimate: true, ..self.version(key) });
+        self.revise(key, |version| Some(Version { is_estimate: true, ..version }));
     }
 
     fn version(&self, key: Key) -> Version {
         let Forecast { versions, latest } = &*self.forecast;
-        let mut places = std::iter::successors(latest.get(&key).copied(), |&it| versions[it].previous);
-        match places.find(|&place| place < self.moment.0) {
-            Some(place) => versions[place],
-            None => Version { amount: self.state.balance(key.0, key.1), is_estimate: false, previous: None },
+        let mut place = latest.get(&word(key)).copied().unwrap_or(NOWHERE);
+        while let Some(&version) = versions.get(place as usize) {
+            if (place as usize) < self.moment.0 {
+                return version;
+            }
+            place = version.previous;
         }
+        Version::exact(self.state, key)
     }
 
-    fn push(&mut self, key: Key, version: Version) {
+    /// Adds the version that `change` makes of a balance's latest, if it makes one.
+    fn revise(&mut self, key: Key, change: impl FnOnce(Version) -> Option<Version>) -> bool {
         let Forecast { versions, latest } = self.forecast.to_mut();
-        let previous = latest.insert(key, versions.len());
+        let place = latest.entry(word(key)).or_insert(NOWHERE);
+        let last = versions.get(*place as usize).copied().unwrap_or_else(|| Version::exact(self.state, key));
+        let Some(version) = change(last) else { return false };
+        let previous = std::mem::replace(place, versions.len() as u32);
         versions.push(Version { previous, ..version });
+        true
     }
 }
 
@@ -120,14 +147,12 @@ impl View for Expected<'_> {
     }
 
     fn try_leg(&mut self, leg: Leg) -> bool {
-        let payer = self.version((leg.from, leg.asset));
-        let Some(left) = payer.amount.0.checked_sub(leg.amount.0) else { return false };
-        self.push((leg.from, leg.asset), Version { amount: Amount(left), ..payer });
-        let payee = self.version((leg.to, leg.asset));
+        let pay =
+            |it: Version| Some(Version { amount: Amount(it.amount.0.checked_sub(leg.amount.0)?), ..it });
         // The exact state moves on underneath, so the two together may hold more than the supply.
-        let amount = Amount(payee.amount.0 + leg.amount.0).min(Amount::MAX);
-        self.push((leg.to, leg.asset), Version { amount, ..payee });
-        true
+        let receive =
+            |it: Version| Some(Version { amount: Amount(it.amount.0 + leg.amount.0).min(Amount::MAX), ..it });
+        self.revise((leg.from, leg.asset), pay) && self.revise((leg.to, leg.asset), receive)
     }
 
     fn undo_leg(&mut self, leg: Leg) {
