@@ -106,7 +106,8 @@ pub struct Chunk {
     /// Which chunk it is.
     pub header: ChunkHeader,
     /// The transactions, in order. Among and before them are the latest changes of prices, dates and
-    /// rules, which the executor's own state may not show yet.
+    /// rules, which the executor's own state may not show yet. An `install_rule` comes first, and only if it is
+    /// committed and certain to succeed.
     pub transactions: Packed<(Seq, Transaction)>,
     /// What the resolver expects keys to hold just before a transaction, in order. These need no fetch.
     /// Values that are merely the present ones bear a number from before the chunk.

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_clearing::{Packed, RuleId, Seq, Transaction, execute};
+use keelhaul_clearing::{Operation, Packed, RuleId, Seq, Transaction, execute};
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
     speculation::{Cell, Chunk, ChunkHeader, Key, SpeculationMessage, Trace, Traces},
@@ -72,7 +72,7 @@ impl ChunkRun {
     pub fn start(
         chunk: Chunk,
         audience: Vec<NodeId>,
-        held: &VersionedShard,
+        held: &mut VersionedShard,
         context: &mut RunContext,
         io: &mut dyn Io,
     ) -> Self {
@@ -95,6 +95,11 @@ impl ChunkRun {
             busy: Duration::ZERO,
             repeated: 0,
         };
+        for (_, transaction) in &run.again {
+            if let Operation::InstallRule { rule, module } = &transaction.operation {
+                held.install_early(*rule, module);
+            }
+        }
         for movement in run.again.iter().flat_map(|(_, transaction)| transaction.movements()) {
             let rule = held.catalog().asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
             context.access_patterns.predict(rule, movement, |key| _ = run.wanted.insert(key));

@@ -83,7 +83,8 @@ impl Executor {
     }
 
     fn on_speculation(&mut self, from: NodeId, message: SpeculationMessage, io: &mut dyn Io) {
-        match (message, self.shard_follower.loaded()) {
+        let own = self.shard_follower.shard();
+        match (message, self.shard_follower.loaded_mut()) {
             (SpeculationMessage::Chunk(chunk), Some(held)) => {
                 // After a pause, the oldest are those that the resolver has given up on.
                 if self.runs.len() == RUNS_MAX {
@@ -107,9 +108,7 @@ impl Executor {
             (SpeculationMessage::Fetched { id, cells }, _) => {
                 self.runs.iter_mut().for_each(|run| run.on_fetched(id, &cells));
             }
-            (SpeculationMessage::Adopt(shard), _) if shard != self.shard_follower.shard() => {
-                self.reload(shard)
-            }
+            (SpeculationMessage::Adopt(shard), _) if shard != own => self.reload(shard),
             _ => {}
         }
     }

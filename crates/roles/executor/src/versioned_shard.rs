@@ -7,7 +7,7 @@
 
 use std::{collections::VecDeque, hash::BuildHasher, sync::Arc, time::Duration};
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, Seq, Write};
+use keelhaul_clearing::{AccountId, Amount, AssetId, RuleId, Seq, Write};
 use keelhaul_disk::Task;
 use keelhaul_protocol::{
     Shard, Time,
@@ -15,6 +15,7 @@ use keelhaul_protocol::{
     settlement::BatchNumber,
     speculation::{Cell, Key},
 };
+use keelhaul_rules::Module;
 use keelhaul_state::{Catalog, Commitment, PartitionPath, State};
 use rustc_hash::FxBuildHasher;
 
@@ -65,7 +66,7 @@ pub(crate) struct VersionedShard {
     /// The head of each chain.
     newest: Vec<Slot>,
     marks: VecDeque<Mark>,
-    /// The date, assets and rules as of `head`.
+    /// The date, assets and rules as of `head`, and any later rules that a resolver has sent. It is never hashed.
     catalog: Catalog,
 }
 
@@ -121,6 +122,15 @@ impl VersionedShard {
         }
         self.marks.push_back(Mark { slot: self.end(), position: delta.end, fold_at });
         self.head = delta.end;
+    }
+
+    /// Takes a rule that the log is certain to install, before the delta that has it.
+    pub fn install_early(&mut self, rule: RuleId, module: &Module) {
+        if self.catalog.rule(rule).is_none() {
+            // The copy lets the rest of the message be freed.
+            let module = Box::new(Module(module.0.to_vec().into()));
+            self.catalog.apply(&Write::Rule { rule, module });
+        }
     }
 
     fn end(&self) -> Slot {

@@ -8,7 +8,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use keelhaul_clearing::{Date, Seq, Transaction, View};
+use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction, View};
 use keelhaul_engine::{Engine, Executed, Job};
 use keelhaul_protocol::{
     Io,
@@ -128,6 +128,18 @@ impl Pipeline {
     /// A transaction that is sequenced and not yet executed.
     pub fn transaction(&self, seq: Seq) -> &Transaction {
         &self.transactions[(seq.0 - self.executed.0 - 1) as usize]
+    }
+
+    /// Whether such a transaction is an `install_rule` that will succeed.
+    pub fn will_install(&self, seq: Seq) -> bool {
+        let installs = |transaction: &Transaction| match transaction.operation {
+            Operation::InstallRule { rule, .. } if transaction.by == BrokerId::VENUE => Some(rule),
+            _ => None,
+        };
+        let earlier = self.transactions.range(..(seq.0 - self.executed.0 - 1) as usize);
+        installs(self.transaction(seq)).is_some_and(|rule| {
+            self.state.rule(rule).is_none() && earlier.filter_map(installs).all(|other| other != rule)
+        })
     }
 
     /// Executes transactions for a few milliseconds at most, and none after `through`. The workers meanwhile pack

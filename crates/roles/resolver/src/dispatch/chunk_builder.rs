@@ -6,38 +6,59 @@ use keelhaul_clearing::{Packed, Packer, RuleId, Seq, Transaction, View};
 use keelhaul_engine::{FORECAST_COST, Forecast, Moment};
 use keelhaul_protocol::speculation::{Cell, Key};
 use keelhaul_speculation::{AccessPatterns, read_cell};
+use keelhaul_state::PREFETCH_BATCH;
 
-use super::upcoming::Upcoming;
+use super::{executor_pool::Seen, upcoming::Upcoming};
 use crate::validator::Validator;
 
 /// Changes to the catalog that are remembered for executors that have not seen them.
 const CATALOG_CHANGES_MAX: usize = 4096;
+/// And installations, of which each may be 64 KiB. An executor that misses one gets it with its shard, a little later.
+const INSTALLS_MAX: usize = 32;
+/// A forecast starts again once this many times as much of it is past as is ahead, which it must go through again.
+const PAST_RATIO_MAX: u64 = 4;
 
 /// The latest transactions that change a price, the date or an asset's rule. They are in the log before anyone has
 /// executed them, so an executor can be shown them ahead of its own shard.
 #[derive(Default)]
-pub(super) struct CatalogChanges(VecDeque<(Seq, Transaction)>);
+pub(super) struct CatalogChanges {
+    changes: VecDeque<(Seq, Transaction)>,
+    /// Those that install a rule. They are committed and will succeed, so an executor keeps them.
+    installs: VecDeque<(Seq, Transaction)>,
+}
 
 impl CatalogChanges {
     pub fn push(&mut self, seq: Seq, transaction: &Transaction) {
-        if self.0.len() == CATALOG_CHANGES_MAX {
-            self.0.pop_front();
+        if self.changes.len() == CATALOG_CHANGES_MAX {
+            self.changes.pop_front();
         }
-        self.0.push_back((seq, transaction.clone()));
+        self.changes.push_back((seq, transaction.clone()));
+    }
+
+    pub fn push_install(&mut self, seq: Seq, transaction: &Transaction) {
+        if seq > self.last_install() {
+            self.installs.push_back((seq, transaction.clone()));
+            self.installs.drain(..self.installs.len().saturating_sub(INSTALLS_MAX));
+        }
+    }
+
+    pub fn last_install(&self) -> Seq {
+        self.installs.back().map_or(Seq(0), |&(seq, _)| seq)
     }
 
     pub fn forget_after(&mut self, seq: Seq) {
-        self.0.truncate(self.count_through(seq));
+        self.changes.truncate(self.count_through(seq));
     }
 
     fn count_through(&self, seq: Seq) -> usize {
-        self.0.partition_point(|(changed_at, _)| *changed_at <= seq)
+        self.changes.partition_point(|(changed_at, _)| *changed_at <= seq)
     }
 
-    /// A chunk's transactions, among the changes after `seen`.
-    pub fn interleave(&self, seqs: &[Seq], seen: Seq, upcoming: Upcoming) -> Packed<(Seq, Transaction)> {
-        let mut changes = self.0.range(self.count_through(seen)..).peekable();
+    /// A chunk's transactions, among the changes that its executor has not seen.
+    pub fn interleave(&self, seqs: &[Seq], seen: Seen, upcoming: Upcoming) -> Packed<(Seq, Transaction)> {
+        let mut changes = self.changes.range(self.count_through(seen.changes)..).peekable();
         let mut transactions = Packer::default();
+        self.installs.iter().filter(|(seq, _)| *seq > seen.installs).for_each(|it| transactions.push(it));
         for &seq in seqs {
             while let Some(earlier) = changes.next_if(|(changed_at, _)| *changed_at < seq) {
                 transactions.push(earlier);
@@ -51,11 +72,15 @@ impl CatalogChanges {
 /// Every key that some transactions are expected to read.
 pub(super) fn expected_keys(seqs: &[Seq], upcoming: Upcoming, patterns: &AccessPatterns) -> Vec<Key> {
     let mut keys = Vec::with_capacity(2 * seqs.len());
-    for movement in seqs.iter().flat_map(|&seq| upcoming.get(seq).movements()) {
-        let rule = upcoming.pipeline.state.asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
-        patterns.predict(rule, movement, |key| keys.push(key));
-    }
+    seqs.iter().for_each(|&seq| expect_keys(seq, upcoming, patterns, |key| keys.push(key)));
     keys
+}
+
+fn expect_keys(seq: Seq, upcoming: Upcoming, patterns: &AccessPatterns, mut want: impl FnMut(Key)) {
+    for movement in upcoming.get(seq).movements() {
+        let rule = upcoming.pipeline.state.asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
+        patterns.predict(rule, movement, &mut want);
+    }
 }
 
 /// Keeps a forecast of the balances ahead of the chunks, so that rules which conflict can still run on the executors.
@@ -79,22 +104,29 @@ impl ReadPredictor {
     ) -> Packed<(Seq, Key, Cell)> {
         let (state, executed) = (&upcoming.pipeline.state, upcoming.pipeline.executed());
         // A wrong guess at one verdict spoils every later version of its balances. So the forecast starts again from
-        // the exact state once re-runs have cost as much as that will, or when half of it is past.
+        // the exact state once re-runs have cost as much as that will, or when most of it is past.
         let ahead = (self.after.0 + self.turns.len() as u64).saturating_sub(executed.0);
         if validator.costs.stale - self.stale_cost > ahead * FORECAST_COST
-            || executed.0 - self.after.0 >= ahead
+            || executed.0 - self.after.0 >= PAST_RATIO_MAX * ahead
         {
-            *self = Self { after: executed, stale_cost: validator.costs.stale, ..Self::default() };
+            (self.after, self.stale_cost) = (executed, validator.costs.stale);
+            self.forecast.clear();
+            self.turns.clear();
         }
+        let mut prefetched = 0;
         let mut reads = Packer::default();
         for &seq in seqs {
             for next in self.after.0 + self.turns.len() as u64 + 1..=seq.0 {
+                if next > prefetched {
+                    prefetched = (next + PREFETCH_BATCH as u64 - 1).min(seqs[seqs.len() - 1].0);
+                    state.prefetch_for((next..=prefetched).map(|it| upcoming.get(Seq(it))));
+                }
                 self.turns.push(self.forecast.now());
                 self.forecast.assume(state, upcoming.get(Seq(next)));
             }
             let view = self.forecast.at(state, self.turns[(seq.0 - self.after.0 - 1) as usize]);
-            let keys = expected_keys(&[seq], upcoming, &validator.access_patterns);
-            keys.into_iter().for_each(|key| reads.push(&(seq, key, read_cell(&view, key))));
+            let read = |key| reads.push(&(seq, key, read_cell(&view, key)));
+            expect_keys(seq, upcoming, &validator.access_patterns, read);
         }
         reads.take()
     }

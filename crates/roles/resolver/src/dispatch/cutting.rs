@@ -101,9 +101,18 @@ impl Dispatcher {
             }
             let is_covered =
                 seq <= self.released || covered.as_ref().is_some_and(|range| range.contains(&seq));
+            let transaction = Upcoming { pipeline, uncommitted: &self.sender.uncommitted }.get(seq);
+            // A trace names its rule by id alone, so executors are told of a module only once it is certain.
+            if matches!(transaction.operation, Operation::InstallRule { .. }) {
+                if seq > pipeline.sequenced() {
+                    break;
+                }
+                if pipeline.will_install(seq) {
+                    self.sender.catalog_changes.push_install(seq, transaction);
+                }
+            }
             *budget -= 1;
             self.cursor = seq;
-            let transaction = Upcoming { pipeline, uncommitted: &self.sender.uncommitted }.get(seq);
             if changes_catalog(transaction) {
                 if let Operation::SetRule { asset, rule, .. } = transaction.operation {
                     validator.cost_estimator.expect_rule(seq, asset, rule);

@@ -42,6 +42,13 @@ pub(super) enum Urgency {
     Urgent,
 }
 
+/// The last transactions through which an executor knows the catalog.
+#[derive(Clone, Copy)]
+pub(super) struct Seen {
+    pub changes: Seq,
+    pub installs: Seq,
+}
+
 struct Member {
     status: ExecutorStatus,
     heard_at: Time,
@@ -55,6 +62,8 @@ struct Member {
     free_at: Time,
     /// It let a chunk go overdue, and gets no more until it is heard from.
     is_suspended: bool,
+    /// The last `install_rule` that it was sent.
+    last_install: Seq,
 }
 
 impl Member {
@@ -115,6 +124,7 @@ impl ExecutorPool {
             chunks: 0,
             free_at: Time::ZERO,
             is_suspended: false,
+            last_install: Seq(0),
         });
         member.status = status;
         self.hear(executor, now);
@@ -300,9 +310,11 @@ impl ExecutorPool {
         self.copies.iter().map(source).collect()
     }
 
-    /// The last transaction whose writes an executor has.
-    pub(super) fn head(&self, executor: NodeId) -> Seq {
-        self.members[&executor].status.head.unwrap_or_default()
+    /// What an executor knows, before a chunk tells it of the rules that are installed through `last_install`.
+    pub(super) fn brief(&mut self, executor: NodeId, last_install: Seq) -> Seen {
+        let member = self.members.get_mut(&executor).expect("it was picked from the pool");
+        let head = member.status.head.unwrap_or_default();
+        Seen { changes: head, installs: std::mem::replace(&mut member.last_install, last_install).max(head) }
     }
 }
 

@@ -11,7 +11,7 @@ use keelhaul_protocol::{
 use super::{
     chunk_builder::{self, CatalogChanges, ReadPredictor},
     counters::Counters,
-    executor_pool::{ExecutorPool, Urgency},
+    executor_pool::{ExecutorPool, Seen, Urgency},
     flights::Flight,
     open_chunk::OpenChunk,
     upcoming::{Uncommitted, Upcoming},
@@ -35,8 +35,7 @@ pub(super) struct Sender {
 /// A chunk that is booked with an executor, and still lacks its transactions and their reads.
 struct Unsent {
     executor: NodeId,
-    /// The last transaction whose writes that executor has.
-    head: Seq,
+    seen: Seen,
     seqs: Vec<Seq>,
     /// Those of its reads that are in doubt.
     doubted: Vec<Key>,
@@ -100,7 +99,7 @@ impl Sender {
             let chunk = Chunk { header, transactions, predictions, doubts, sources };
             self.outbox.push(Unsent {
                 executor,
-                head: self.pool.head(executor),
+                seen: self.pool.brief(executor, self.catalog_changes.last_install()),
                 seqs: seqs.clone(),
                 doubted,
                 chunk,
@@ -122,8 +121,8 @@ impl Sender {
                 chunk.predictions = predictor.reads(seqs, upcoming, validator);
             }
         }
-        let fill = |Unsent { head, seqs, doubted, chunk, .. }: &mut Unsent| {
-            chunk.transactions = self.catalog_changes.interleave(seqs, *head, upcoming);
+        let fill = |Unsent { seen, seqs, doubted, chunk, .. }: &mut Unsent| {
+            chunk.transactions = self.catalog_changes.interleave(seqs, *seen, upcoming);
             if self.read_predictor.is_none() && self.settings.reads == Reads::Inlined {
                 let keys = chunk_builder::expected_keys(seqs, upcoming, &validator.access_patterns);
                 let cells = read_cells(&pipeline.state, &keys);

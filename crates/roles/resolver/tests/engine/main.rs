@@ -8,6 +8,7 @@ mod feature_levels;
 mod forks;
 mod health;
 mod lying_executor;
+mod new_rules;
 mod reruns;
 mod rig;
 
