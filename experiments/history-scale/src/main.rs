@@ -14,7 +14,7 @@ use std::{
 
 use clap::Parser;
 use keelhaul_clearing::{AccountId, BrokerId, Packer, Seq, View};
-use keelhaul_history::{Destination, Historian, Sizes, Tables};
+use keelhaul_history::{Historian, Tables};
 use keelhaul_protocol::{
     NodeId, Report, Role, Timestamp,
     archive::{Lookup, LookupResult},
@@ -94,7 +94,7 @@ impl Driver {
         let due = self
             .historian
             .advance(Seq(u64::MAX), |seq| Some(self.last).filter(|&last| seq <= last), self.began.elapsed())
-            .expect("threads can be started");
+;
         // It keeps no history of its own against which to confirm the store's.
         if let Some(wanted) = self.historian.wanted().filter(|&wanted| wanted <= self.fed) {
             self.historian.set_held(Seq(wanted.0 + 1)..Seq(u64::MAX));
@@ -158,8 +158,7 @@ fn main() -> std::io::Result<()> {
     let owner = Owner { venue: "scale".to_owned(), generation: 0, key: [0; 32] };
     let store = VenueStore::new(keelhaul_store::make(&store)?, owner);
     store.found()?;
-    let destination = Destination { store: store.clone(), sizes: Sizes::default() };
-    let historian = Historian::new(destination, 0, Duration::from_secs(12));
+    let historian = Historian::new(store.clone(), 0, Duration::from_secs(12));
     let mut driver = Driver {
         historian,
         last: Seq(transactions),

@@ -79,10 +79,15 @@ pub struct Fork {
 impl Fork {
     /// The error with which a node stops, when it has met the other history in `source`.
     pub fn met_in(self, source: impl fmt::Display) -> Fatal {
-        Fatal::other(format!(
-            "{source} is of another history: {self}. Stop the venue, and run `keelhaul recover`"
-        ))
+        another_history(source, self)
     }
+}
+
+/// The error with which a node stops, when some `evidence` shows that `source` is of another history.
+pub fn another_history(source: impl fmt::Display, evidence: impl fmt::Display) -> Fatal {
+    Fatal::other(format!(
+        "{source} is of another history: {evidence}. Stop the venue, and run `keelhaul recover`"
+    ))
 }
 
 #[test]

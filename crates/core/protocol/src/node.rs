@@ -21,6 +21,14 @@ pub trait Io {
     fn random(&mut self) -> u64;
 }
 
+impl dyn Io + '_ {
+    /// Sends the same message to each of some nodes.
+    pub fn send_each(&mut self, nodes: impl IntoIterator<Item = NodeId>, message: impl Into<Message>) {
+        let message = message.into();
+        nodes.into_iter().for_each(|node| self.send(node, message.clone()));
+    }
+}
+
 /// One role's logic.
 pub trait Node {
     /// Takes in one message.

@@ -11,7 +11,7 @@
 
 use std::{collections::BTreeMap, io};
 
-use keelhaul_disk::{Disk, record};
+use keelhaul_disk::{Disk, or_missing, record};
 use keelhaul_protocol::{
     ledger::{Height, LedgerEntry, Note},
     log::LogIndex,
@@ -80,10 +80,7 @@ impl CheckpointFiles {
 
     pub fn save(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
         for name in [FINAL_ENTRIES, NOTES] {
-            match self.0.sync(name) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                other => other?,
-            }
+            or_missing(self.0.sync(name))?;
         }
         record::replace(&mut *self.0, CHECKPOINT, &encode(checkpoint))
     }
@@ -118,10 +115,7 @@ impl CheckpointFiles {
 
     /// The value of an intact record, and that record's size.
     fn read<T: DeserializeOwned>(&mut self, name: &str, offset: u64) -> io::Result<Option<(T, u64)>> {
-        let payload = match record::read(&mut *self.0, name, offset) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            other => other?.ok(),
-        };
+        let payload = or_missing(record::read(&mut *self.0, name, offset).map(Result::ok))?;
         Ok(payload.and_then(|payload| {
             Some((postcard::from_bytes(&payload).ok()?, (record::HEADER_BYTES + payload.len()) as u64))
         }))

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_protocol::{Io, Message, NodeId, Time, ledger::LedgerMessage};
+use keelhaul_protocol::{Io, NodeId, Time, ledger::LedgerMessage};
 
 /// A round that gets no majority in this time is sent again, as its messages may have been lost.
 const RETRY_PERIOD: Duration = Duration::from_millis(20);
@@ -54,9 +54,7 @@ impl<Read> ReadIndex<Read> {
         if needed > self.round || io.now() >= self.sent_at + RETRY_PERIOD {
             self.round += 1;
             self.sent_at = io.now();
-            for &peer in self.confirmed.keys() {
-                io.send(peer, Message::Ledger(LedgerMessage::ConfirmLeader { round: self.round }));
-            }
+            io.send_each(self.confirmed.keys().copied(), LedgerMessage::ConfirmLeader { round: self.round });
         }
         self.sent_at + RETRY_PERIOD
     }

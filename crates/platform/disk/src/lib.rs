@@ -59,3 +59,11 @@ pub trait Disk: Send {
     /// Whether it belongs to a simulation, in which nothing may happen on another thread.
     fn is_simulated(&self) -> bool;
 }
+
+/// Treats a missing file as an empty one.
+pub fn or_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        other => other,
+    }
+}

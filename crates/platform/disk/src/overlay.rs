@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use parking_lot::Mutex;
 
-use crate::{Disk, SimulatedDisk};
+use crate::{Disk, SimulatedDisk, or_missing};
 
 /// A copy-on-write view of a disk, by whole files.
 #[derive(Clone)]
@@ -26,12 +26,10 @@ impl Layers {
     }
 
     fn for_changing(&mut self, name: &str) -> io::Result<&mut SimulatedDisk> {
-        if self.changed.insert(name.to_owned()) {
-            match self.lower.read(name, 0, usize::MAX) {
-                Ok(bytes) => self.upper.write(name, 0, &bytes)?,
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => return Err(error),
-            }
+        if self.changed.insert(name.to_owned())
+            && let Some(bytes) = or_missing(self.lower.read(name, 0, usize::MAX).map(Some))?
+        {
+            self.upper.write(name, 0, &bytes)?;
         }
         Ok(&mut self.upper)
     }

@@ -40,7 +40,6 @@ enum Step<T> {
 /// Does one job at a time in the background, each with a result of type `T`.
 pub struct Task<T> {
     worker: Worker<Step<T>>,
-    is_simulated: bool,
     /// The job between two steps, and when it goes on.
     paused: Option<(Job<T>, Time)>,
 }
@@ -48,7 +47,7 @@ pub struct Task<T> {
 impl<T: Send + 'static> Task<T> {
     /// An idle task. Its thread will show under this name, and in a simulation it has none.
     pub fn new(name: &'static str, is_simulated: bool) -> Self {
-        Self { worker: Worker::new(name), is_simulated, paused: None }
+        Self { worker: Worker::new(name, is_simulated), paused: None }
     }
 
     /// Whether a job's result is yet to be taken.
@@ -91,8 +90,8 @@ impl<T: Send + 'static> Task<T> {
     }
 
     fn take_step(&mut self, mut job: Job<T>) {
-        let is_simulated = self.is_simulated;
-        let step = move || {
+        let is_simulated = self.worker.is_simulated;
+        self.worker.start(move || {
             if !is_simulated && !IS_YIELDING.replace(true) {
                 yield_to_main_job();
             }
@@ -100,8 +99,7 @@ impl<T: Send + 'static> Task<T> {
                 Poll::Ready(result) => Step::Done(result),
                 Poll::Pending => Step::Paused(job, REST.take()),
             }
-        };
-        self.worker.start_job(is_simulated, step).expect("a process can start a thread");
+        });
     }
 }
 

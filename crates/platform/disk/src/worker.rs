@@ -5,12 +5,9 @@
 //! some polls and then done at once, which lets the node get ahead of it, or die before it.
 
 use std::{
-    io,
     sync::mpsc::{self, Receiver, Sender, TryRecvError},
     thread,
 };
-
-use crate::Disk;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -20,6 +17,7 @@ const DELAY_POLLS: [u32; 7] = [0, 0, 3, 1, 40, 0, 8];
 /// Does one job at a time, each with a result of type `T`. Dropping it waits for a job that has begun.
 pub struct Worker<T> {
     name: &'static str,
+    pub(crate) is_simulated: bool,
     /// The way to its thread, which is started with the first job on a real disk.
     thread: Option<Sender<Job>>,
     pub(crate) result: Option<Receiver<T>>,
@@ -29,9 +27,9 @@ pub struct Worker<T> {
 }
 
 impl<T: Send + 'static> Worker<T> {
-    /// An idle worker. Its thread will show under this name.
-    pub fn new(name: &'static str) -> Self {
-        Self { name, thread: None, result: None, delayed: None, jobs_started: 0 }
+    /// An idle worker. Its thread will show under this name, and in a simulation it has none.
+    pub fn new(name: &'static str, is_simulated: bool) -> Self {
+        Self { name, is_simulated, thread: None, result: None, delayed: None, jobs_started: 0 }
     }
 
     /// Whether a job's result is yet to be taken.
@@ -43,33 +41,21 @@ impl<T: Send + 'static> Worker<T> {
     ///
     /// # Panics
     /// If it is busy.
-    pub fn start(
-        &mut self,
-        disk: &dyn Disk,
-        work: impl FnOnce(Box<dyn Disk>) -> T + Send + 'static,
-    ) -> io::Result<()> {
-        let handle = disk.share();
-        self.start_job(disk.is_simulated(), move || work(handle))
-    }
-
-    /// As [`Self::start`], for a job that needs no disk, such as one on the object store.
-    pub fn start_job(
-        &mut self,
-        is_simulated: bool,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> io::Result<()> {
+    pub fn start(&mut self, work: impl FnOnce() -> T + Send + 'static) {
         assert!(!self.is_busy(), "a worker has one job at a time");
         let (sender, receiver) = mpsc::sync_channel(1);
         let job: Job = Box::new(move || drop(sender.send(work())));
-        if is_simulated {
+        if self.is_simulated {
             self.delayed = Some((job, DELAY_POLLS[self.jobs_started % DELAY_POLLS.len()]));
             self.jobs_started += 1;
             self.pass_polls(0);
         } else {
-            self.thread()?.send(job).expect("the thread outlives its worker");
+            self.thread
+                .get_or_insert_with(|| spawn(self.name))
+                .send(job)
+                .expect("the thread outlives its worker");
         }
         self.result = Some(receiver);
-        Ok(())
     }
 
     /// The job's result, if it has finished.
@@ -94,15 +80,6 @@ impl<T: Send + 'static> Worker<T> {
             None => {}
         }
     }
-
-    fn thread(&mut self) -> io::Result<&Sender<Job>> {
-        if let Some(ref sender) = self.thread {
-            return Ok(sender);
-        }
-        let (sender, jobs) = mpsc::channel::<Job>();
-        thread::Builder::new().name(self.name.to_owned()).spawn(|| jobs.into_iter().for_each(|job| job()))?;
-        Ok(self.thread.insert(sender))
-    }
 }
 
 impl<T> Drop for Worker<T> {
@@ -110,4 +87,11 @@ impl<T> Drop for Worker<T> {
         self.delayed = None;
         self.result.take().and_then(|result| result.recv().ok());
     }
+}
+
+fn spawn(name: &str) -> Sender<Job> {
+    let (sender, jobs) = mpsc::channel::<Job>();
+    let thread = thread::Builder::new().name(name.to_owned());
+    thread.spawn(|| jobs.into_iter().for_each(|job| job())).expect("a process can start a thread");
+    sender
 }

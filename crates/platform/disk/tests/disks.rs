@@ -92,11 +92,12 @@ fn a_worker_shares_the_files_and_is_waited_for_when_dropped() -> std::io::Result
     let folder = tempfile::tempdir()?;
     let disks: [Box<dyn Disk>; 2] = [Box::new(FileDisk::open(&folder)?), Box::new(SimulatedDisk::new())];
     for mut disk in disks {
-        let mut worker = Worker::new("test");
-        worker.start(&*disk, |mut disk| disk.sync("missing"))?;
+        let mut worker = Worker::new("test", disk.is_simulated());
+        let [mut first, mut second] = [disk.share(), disk.share()];
+        worker.start(move || first.sync("missing"));
         assert_eq!(worker.wait().unwrap().unwrap_err().kind(), ErrorKind::NotFound);
         assert!(!worker.is_busy() && worker.poll().is_none());
-        worker.start(&*disk, |mut disk| disk.write("file", 0, b"behind"))?;
+        worker.start(move || second.write("file", 0, b"behind"));
         drop(worker);
         assert_eq!(disk.read("file", 0, usize::MAX)?, b"behind");
     }
@@ -105,10 +106,10 @@ fn a_worker_shares_the_files_and_is_waited_for_when_dropped() -> std::io::Result
 
 #[test]
 fn on_a_simulated_disk_some_jobs_are_late_and_die_with_their_worker() -> std::io::Result<()> {
-    let (disk, mut worker) = (SimulatedDisk::new(), Worker::new("test"));
+    let (disk, mut worker) = (SimulatedDisk::new(), Worker::new("test", true));
     let is_late = |worker: &mut Worker<_>, name: String| {
-        let written = name.clone();
-        worker.start(&disk, move |mut disk| disk.write(&written, 0, b"behind").unwrap()).unwrap();
+        let (written, mut disk) = (name.clone(), disk.share());
+        worker.start(move || disk.write(&written, 0, b"behind").unwrap());
         worker.poll().is_none().then_some(name)
     };
     let waited_for = (0..10).find_map(|job| is_late(&mut worker, format!("first {job}"))).unwrap();

@@ -32,8 +32,13 @@ pub(crate) struct BlockWriter {
 }
 
 impl BlockWriter {
-    pub fn new() -> Self {
-        Self { worker: Worker::new("block-writer"), queued: Vec::new(), queued_bytes: 0, writing: Vec::new() }
+    pub fn new(disk: &dyn Disk) -> Self {
+        Self {
+            worker: Worker::new("block-writer", disk.is_simulated()),
+            queued: Vec::new(),
+            queued_bytes: 0,
+            writing: Vec::new(),
+        }
     }
 
     /// Queues bytes that follow all that was queued for their file before.
@@ -69,17 +74,17 @@ impl BlockWriter {
     }
 
     /// Has all that is queued written, and then some files synced. It must be idle. False if that is nothing.
-    pub fn start(&mut self, disk: &dyn Disk, to_sync: Vec<ArchiveFile>) -> io::Result<bool> {
+    pub fn start(&mut self, disk: &dyn Disk, to_sync: Vec<ArchiveFile>) -> bool {
         if self.queued.is_empty() && to_sync.is_empty() {
-            return Ok(false);
+            return false;
         }
         self.writing = self.queued_places().collect();
-        let writes = self.take_queued();
-        self.worker.start(disk, move |mut disk| {
+        let (writes, mut disk) = (self.take_queued(), disk.share());
+        self.worker.start(move || {
             write(disk.as_mut(), writes)?;
             to_sync.into_iter().try_for_each(|file| records::sync(disk.as_mut(), file))
-        })?;
-        Ok(true)
+        });
+        true
     }
 
     /// Waits for the worker, and writes the rest itself.

@@ -2,13 +2,13 @@
 
 use std::io;
 
-use keelhaul_disk::{Disk, record};
+use keelhaul_disk::{Disk, or_missing, record};
 use keelhaul_protocol::archive::ArchiveFile;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     block_writer::BlockWriter,
-    records::{Extent, ReadError, decode, encode, intact_bytes, name, or_missing, sync, tag},
+    records::{Extent, ReadError, decode, encode, intact_bytes, name, sync, tag},
 };
 
 /// How much of a file is checked at a time.
@@ -24,7 +24,7 @@ pub(crate) struct Files {
 
 impl Files {
     pub fn new(disk: Box<dyn Disk>) -> Self {
-        Self { disk, block_writer: BlockWriter::new(), read_bytes: 0 }
+        Self { block_writer: BlockWriter::new(&*disk), disk, read_bytes: 0 }
     }
 
     /// Another handle, for a job on another thread.
@@ -124,7 +124,7 @@ fn a_read_finds_what_is_still_queued() -> io::Result<()> {
     let size_bytes = records.len() as u64;
     files.block_writer.append(files.disk.as_mut(), file, 0, records.clone())?;
     crate::records::append(&mut records, file, 0, &"block");
-    files.block_writer.start(files.disk.as_ref(), Vec::new())?;
+    files.block_writer.start(files.disk.as_ref(), Vec::new());
     files.block_writer.append(
         files.disk.as_mut(),
         file,

@@ -40,7 +40,6 @@ mod storage;
 
 pub use archive::Archive;
 pub use backup::{NewBackup, check_snapshots, stored_keys};
-pub use keelhaul_history::Destination;
 pub use salvage::Remains;
 pub use settings::Settings;
 pub use storage::{

@@ -8,7 +8,7 @@
 
 use std::io;
 
-use keelhaul_disk::{Disk, record};
+use keelhaul_disk::{Disk, or_missing, record};
 use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -143,12 +143,4 @@ pub(crate) fn values(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 pub(crate) fn sync(disk: &mut dyn Disk, file: ArchiveFile) -> io::Result<()> {
     or_missing(disk.sync(&name(file)))
-}
-
-/// Treats a missing file as an empty one.
-pub(crate) fn or_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
-        other => other,
-    }
 }

@@ -193,7 +193,7 @@ pub(crate) fn span_of(records: &[HistoryRecord]) -> Option<(Seq, Position)> {
 }
 
 fn read_whole(files: &mut Files, file: ArchiveFile) -> io::Result<Vec<u8>> {
-    records::or_missing(files.disk.read(&records::name(file), 0, usize::MAX))
+    keelhaul_disk::or_missing(files.disk.read(&records::name(file), 0, usize::MAX))
 }
 
 fn read_checkpoint(manifest: &Manifest, files: &mut Files) -> Result<(State, Registry), ReadError> {

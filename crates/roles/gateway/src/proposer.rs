@@ -302,9 +302,7 @@ impl<Ticket> Proposer<Ticket> {
         let (channel, from) = (self.channel?, self.sent.front()?.number);
         let now = io.now();
         if self.answer_timer.fires(now) && from < self.first_uncommitted {
-            for resolver in cluster.topology.of(Role::Resolver) {
-                io.send(resolver, ResultMessage::Resend { channel, from }.into());
-            }
+            io.send_each(cluster.topology.of(Role::Resolver), ResultMessage::Resend { channel, from });
         }
         if self.first_uncommitted == self.next_number {
             return Some(self.answer_timer.due);

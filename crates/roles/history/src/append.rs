@@ -14,7 +14,6 @@ use keelhaul_clearing::Seq;
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
 
 use crate::{
-    Sizes,
     index::{
         Manifest, Span,
         brokers::{Brokers, Gatherer, Opening},
@@ -25,6 +24,7 @@ use crate::{
         sorted::encode_table,
     },
     parquet_file::ParquetFiles,
+    settings::Sizes,
     tables::{legs, transactions},
     tail::Tail,
 };
@@ -71,9 +71,9 @@ pub(crate) fn append(
     catalog: &Catalog,
     tail: &Tail,
     ends: &Ends,
-    sizes: Sizes,
 ) -> io::Result<Vec<Manifest>> {
     let (mut plans, mut planned, mut weight) = (Vec::new(), catalog.clone(), 0);
+    let sizes = Sizes::of(store);
     let legs_max = sizes.file_transactions * Sizes::LEGS_PER_TRANSACTION;
     while plans.len() < PARALLEL_CALLS
         && weight <= (FULL_FILES_MAX - 1) * legs_max
@@ -84,16 +84,16 @@ pub(crate) fn append(
         planned = next.clone();
         plans.push((next, leg_count));
     }
-    let mut drafts: Vec<_> = in_parallel(store, &plans, |plan| encode(store, plan, tail, sizes)).collect();
+    let mut drafts: Vec<_> = in_parallel(store, &plans, |plan| encode(store, plan, tail)).collect();
     drafts.truncate(store.create_in_order(drafts.iter().map(|draft| draft.transactions.clone()).collect())?);
     complete(store, drafts)
 }
 
 /// Finishes a range that was begun. It needs nothing but the store, so it also rebuilds an index that was lost.
-pub(crate) fn finish(files: &ParquetFiles, catalog: &Catalog, sizes: Sizes) -> io::Result<Vec<Manifest>> {
+pub(crate) fn finish(files: &ParquetFiles, catalog: &Catalog) -> io::Result<Vec<Manifest>> {
     let tail = transactions::read_all(files, Seq(catalog.stored().0 + 1))?;
     let planned = plan(catalog, &tail, tail.end(), u64::MAX);
-    complete(&files.store, vec![encode(&files.store, &planned, &tail, sizes)])
+    complete(&files.store, vec![encode(&files.store, &planned, &tail)])
 }
 
 /// The catalog with one more run, which has no parts yet, and how many legs that has. It goes up to `end`, or until it has
@@ -121,7 +121,7 @@ fn plan(catalog: &Catalog, tail: &Tail, end: Seq, legs_max: u64) -> (Catalog, u6
 }
 
 /// Encodes the last run of a catalog.
-fn encode(store: &VenueStore, (catalog, leg_count): &(Catalog, u64), tail: &Tail, sizes: Sizes) -> Draft {
+fn encode(store: &VenueStore, (catalog, leg_count): &(Catalog, u64), tail: &Tail) -> Draft {
     let mut run = Manifest::clone(catalog.runs.last().expect("a run was planned"));
     let (span, mut references, mut lines) = (run.span, Vec::new(), UnsortedLines::with_capacity(*leg_count));
     let (mut transactions, mut legs) = (transactions::Writer::new(), legs::Writer::new());
@@ -142,9 +142,9 @@ fn encode(store: &VenueStore, (catalog, leg_count): &(Catalog, u64), tail: &Tail
         (transactions.finish(store, span.first), vec![legs.finish(store, span.first)]);
     references.sort_unstable();
     run.parts = [
-        encode_table::<Lines, _>(store, span, sizes, lines.into_sorted(), &mut others),
-        encode_table::<References, _>(store, span, sizes, references, &mut others),
-        encode_table::<Brokers, _>(store, span, sizes, brokers.finish(), &mut others),
+        encode_table::<Lines, _>(store, span, lines.into_sorted(), &mut others),
+        encode_table::<References, _>(store, span, references, &mut others),
+        encode_table::<Brokers, _>(store, span, brokers.finish(), &mut others),
     ];
     Draft { run, transactions, others }
 }

@@ -38,46 +38,24 @@ use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Hash, Report, Time,
     archive::{Lookup, LookupResult},
+    chain::another_history,
     history::{ExecutedBundle, StatementQuery},
 };
-use keelhaul_store::{MemoryStore, PARALLEL_CALLS, VenueStore};
+use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore};
 pub use readers::Asker;
 pub use salvage::Tables;
-pub use settings::Sizes;
 
 use crate::{
     append::Ends, checker::TableChecker, index::fingerprint, merger::Merger, parquet_file::ParquetFiles,
-    readers::Readers, tail::Tail, view::HistoryView, writer::StoreWriter,
+    readers::Readers, settings::Sizes, tail::Tail, view::HistoryView, writer::StoreWriter,
 };
 
 /// How soon an answer is noticed. A broker is waiting for it.
 const READER_POLL_PERIOD: Duration = Duration::from_millis(1);
 
-/// The store that a historian uses, and how.
-#[derive(Clone)]
-pub struct Destination {
-    /// The store.
-    pub store: VenueStore,
-    /// The sizes of files.
-    pub sizes: Sizes,
-}
-
-impl Destination {
-    /// A store with tiny files, for simulations.
-    pub fn small(store: &MemoryStore) -> Self {
-        Self { store: VenueStore::simulated(store), sizes: Sizes::small() }
-    }
-
-    /// An empty store in memory, for tests that do not look at it.
-    pub fn in_memory() -> Self {
-        Self::small(&MemoryStore::default())
-    }
-}
-
 /// Stores history, and answers questions about it.
 pub struct Historian {
     files: ParquetFiles,
-    sizes: Sizes,
     tail: Tail,
     writer: StoreWriter,
     merger: Merger,
@@ -91,18 +69,17 @@ pub struct Historian {
 
 impl Historian {
     /// A historian that has yet to look at the store. Of several, the one of the lowest `rank` writes first.
-    pub fn new(Destination { store, sizes }: Destination, rank: u16, slot: Duration) -> Self {
+    pub fn new(store: VenueStore, rank: u16, slot: Duration) -> Self {
         let files = ParquetFiles::new(store);
         Self {
-            writer: StoreWriter::new(files.clone(), rank, slot, sizes),
-            merger: Merger::new(files.clone(), slot, sizes),
+            writer: StoreWriter::new(files.clone(), rank, slot),
+            merger: Merger::new(files.clone(), slot),
             checker: TableChecker::new(files.clone()),
-            readers: Readers::default(),
+            readers: Readers::new(files.store.is_simulated()),
             held: Seq(1)..Seq(u64::MAX),
             confirmed: None,
             tail: Tail::default(),
             files,
-            sizes,
         }
     }
 
@@ -122,7 +99,7 @@ impl Historian {
     }
 
     fn has_room(&self) -> bool {
-        self.writer.catalog().is_some() && self.tail.size_bytes() < self.sizes.tail_bytes
+        self.writer.catalog().is_some() && self.tail.size_bytes() < Sizes::of(&self.files.store).tail_bytes
     }
 
     /// The transaction to be fed next, if the archive holds one that is wanted.
@@ -145,10 +122,8 @@ impl Historian {
             && let Some(bundle) = bundles.iter().find(|bundle| (bundle.first..=bundle.last()).contains(&seq))
         {
             if !bundle.entries().any(|entry| entry.seq == seq && fingerprint(&entry) == stored) {
-                return Err(io::Error::other(format!(
-                    "the tables in the store are of another history: their transaction {seq} is not this archive's. \
-                     Stop the venue, and run `keelhaul recover`"
-                )));
+                let evidence = format!("its transaction {seq} is not this archive's");
+                return Err(another_history("a table in the store", evidence));
             }
             self.confirmed = Some((seq, stored));
         }
@@ -194,14 +169,8 @@ impl Historian {
 
     /// Keeps the workers busy, and says when to be called again. Nothing after `limit` is stored. `range_end` says
     /// where the log ends the range that a transaction is in, if it has done so.
-    ///
-    /// It fails only if a thread cannot be started. Failures of the store are waited out.
-    pub fn advance(
-        &mut self,
-        limit: Seq,
-        range_end: impl Fn(Seq) -> Option<Seq>,
-        now: Time,
-    ) -> io::Result<Time> {
+    /// Failures of the store are waited out.
+    pub fn advance(&mut self, limit: Seq, range_end: impl Fn(Seq) -> Option<Seq>, now: Time) -> Time {
         // A read may have failed because its run was merged away.
         if self.merger.poll(now) | self.readers.poll() {
             self.writer.refresh_soon();
@@ -225,9 +194,9 @@ impl Historian {
                 catalog: catalog.clone(),
                 tail: self.tail.through(last),
             };
-            self.readers.advance(self.tail.end(), view, now)?;
+            self.readers.advance(self.tail.end(), view, now);
         }
-        Ok(due.min(if self.readers.is_busy() { now + READER_POLL_PERIOD } else { self.merger.due(now) }))
+        due.min(if self.readers.is_busy() { now + READER_POLL_PERIOD } else { self.merger.due(now) })
     }
 
     /// Panics unless its parts agree with each other.

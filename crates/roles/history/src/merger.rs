@@ -7,13 +7,13 @@ use keelhaul_protocol::{Time, timing::log_limited};
 use keelhaul_store::Store;
 
 use crate::{
-    Sizes,
     index::{
         Span,
         catalog::Catalog,
         merge::{merge, span_of},
     },
     parquet_file::ParquetFiles,
+    settings::Sizes,
 };
 
 /// A question to the store is answered or given up within this time.
@@ -28,7 +28,6 @@ struct Level {
 
 pub(crate) struct Merger {
     files: ParquetFiles,
-    sizes: Sizes,
     levels: BTreeMap<u8, Level>,
     sweeper: Task<io::Result<()>>,
     /// A replaced run stays this long, for the nodes that have yet to learn of its replacement.
@@ -39,11 +38,10 @@ pub(crate) struct Merger {
 }
 
 impl Merger {
-    pub fn new(files: ParquetFiles, slot: Duration, sizes: Sizes) -> Self {
+    pub fn new(files: ParquetFiles, slot: Duration) -> Self {
         let is_simulated = files.store.is_simulated();
         Self {
             files,
-            sizes,
             levels: BTreeMap::new(),
             sweeper: Task::new("history-sweeper", is_simulated),
             // Simulations last seconds, and have no reader that takes any time.
@@ -84,8 +82,10 @@ impl Merger {
             });
         }
         // The oldest runs of each level that has enough in a row.
-        for runs in
-            catalog.runs.chunk_by(|a, b| a.level == b.level).filter_map(|it| it.get(..self.sizes.fanout))
+        for runs in catalog
+            .runs
+            .chunk_by(|a, b| a.level == b.level)
+            .filter_map(|it| it.get(..Sizes::of(&self.files.store).fanout))
         {
             let task = || Task::new("history-merger", self.files.store.is_simulated());
             let level = self
@@ -95,7 +95,7 @@ impl Merger {
             if !level.task.is_busy() && (level.last.0 != span_of(runs) || now >= level.last.1) {
                 level.last.0 = span_of(runs);
                 // A merge reads everything once, and would only push out of the caches what statements need.
-                level.task.start(merge(self.files.uncached(), runs.to_vec(), self.sizes));
+                level.task.start(merge(self.files.uncached(), runs.to_vec()));
             }
         }
     }

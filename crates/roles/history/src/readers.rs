@@ -13,7 +13,6 @@ use keelhaul_protocol::{
     log::Reference,
     timing::{GATEWAY_CALL_TIMEOUT, log_limited},
 };
-use keelhaul_store::Store;
 
 use crate::{statement::statement, view::HistoryView};
 
@@ -31,10 +30,8 @@ pub type Asker = (NodeId, u64);
 
 type Reader = Worker<io::Result<Vec<LookupResult>>>;
 
-#[derive(smart_default::SmartDefault)]
 pub(crate) struct Readers {
     /// Each with those whose questions it is working on.
-    #[default(std::array::from_fn(|_| (Worker::new("history-reader"), Vec::new())))]
     workers: [(Reader, Vec<Asker>); WORKERS],
     waiting: VecDeque<(Asker, Lookup, Time)>,
     pub answers: Vec<(Asker, LookupResult)>,
@@ -81,6 +78,11 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
 }
 
 impl Readers {
+    pub fn new(is_simulated: bool) -> Self {
+        let workers = std::array::from_fn(|_| (Worker::new("history-reader", is_simulated), Vec::new()));
+        Self { workers, waiting: VecDeque::new(), answers: Vec::new(), answer_count: 0 }
+    }
+
     pub fn is_busy(&self) -> bool {
         self.workers.iter().any(|(worker, _)| worker.is_busy())
     }
@@ -115,7 +117,7 @@ impl Readers {
     }
 
     /// Gives each idle worker the oldest question that history up to `end` can answer.
-    pub fn advance(&mut self, end: Seq, view: impl Fn(Seq) -> HistoryView, now: Time) -> io::Result<()> {
+    pub fn advance(&mut self, end: Seq, view: impl Fn(Seq) -> HistoryView, now: Time) {
         while self.waiting.pop_front_if(|&mut (.., until)| now >= until).is_some() {}
         for (worker, current) in self.workers.iter_mut().filter(|(worker, _)| !worker.is_busy()) {
             let ready = self.waiting.iter().position(|(_, lookup, _)| reach(lookup) <= Some(end));
@@ -132,8 +134,7 @@ impl Readers {
                 !is_taken
             });
             let view = view(lookups.iter().filter_map(reach).max().expect("each question has a reach"));
-            worker.start_job(view.files.store.is_simulated(), move || answer(&view, &lookups))?;
+            worker.start(move || answer(&view, &lookups));
         }
-        Ok(())
     }
 }

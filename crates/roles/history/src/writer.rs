@@ -12,10 +12,10 @@ use keelhaul_store::Store;
 use tracing::{info, warn};
 
 use crate::{
-    Sizes,
     append::{Ends, append, finish, is_begun},
     index::catalog::Catalog,
     parquet_file::ParquetFiles,
+    settings::Sizes,
     tail::Tail,
 };
 
@@ -36,7 +36,6 @@ struct Visit {
 
 pub(crate) struct StoreWriter {
     files: ParquetFiles,
-    sizes: Sizes,
     /// The log ends a range within this time, and that must be stored within five times as long.
     slot: Duration,
     /// How long a range waits while this node stands by: half a slot to two slots.
@@ -59,11 +58,10 @@ pub(crate) struct StoreWriter {
 }
 
 impl StoreWriter {
-    pub fn new(files: ParquetFiles, rank: u16, slot: Duration, sizes: Sizes) -> Self {
+    pub fn new(files: ParquetFiles, rank: u16, slot: Duration) -> Self {
         Self {
             task: Task::new("history-writer", files.store.is_simulated()),
             files,
-            sizes,
             slot,
             standby_delay: slot / 2 * (u32::from(rank) % RANKS + 1),
             catalog: None,
@@ -114,7 +112,8 @@ impl StoreWriter {
         if self.task.is_busy() {
             return self.task.due(now);
         }
-        let next_end = ends.as_ref().and_then(|ends| ends.of_file(self.stored(), tail, self.sizes));
+        let next_end =
+            ends.as_ref().and_then(|ends| ends.of_file(self.stored(), tail, Sizes::of(&self.files.store)));
         self.ready_since = next_end.map(|_| self.ready_since.unwrap_or(now));
         let append_due = match self.begun_since.or(self.ready_since).filter(|_| ends.is_some()) {
             None => Time::MAX,
@@ -133,7 +132,7 @@ impl StoreWriter {
     }
 
     fn start_visit(&mut self, work: Option<(Tail, Ends)>) {
-        let (files, sizes, was_begun) = (self.files.clone(), self.sizes, self.begun_since.is_some());
+        let (files, was_begun) = (self.files.clone(), self.begun_since.is_some());
         let (before, known) = (self.catalog().map(Catalog::stored), self.catalog.clone().unwrap_or_default());
         self.task.start(async move {
             let look = |known: Catalog| {
@@ -149,8 +148,8 @@ impl StoreWriter {
                 return Ok(Visit { catalog, has_rival, appended_count: 0, is_begun });
             };
             let runs = match is_begun {
-                true => finish(&files, &catalog, sizes)?,
-                false => append(&files.store, &catalog, &tail, &ends, sizes)?,
+                true => finish(&files, &catalog)?,
+                false => append(&files.store, &catalog, &tail, &ends)?,
             };
             // A run that was made again may have joined the catalog to those after it, which are no rival's work.
             let appended_count = runs.len();

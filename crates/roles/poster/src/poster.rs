@@ -131,7 +131,7 @@ impl Poster {
             if !self.is_halt_in_log
                 && let Some(order) = self.watcher.halt_order
             {
-                self.broadcast(Role::Sequencer, &Message::Log(LogMessage::ProposeHalt(order)), io);
+                io.send_each(self.topology.of(Role::Sequencer), LogMessage::ProposeHalt(order));
             }
         }
         // These two change all the time, and can wait for the timer.
@@ -146,11 +146,11 @@ impl Poster {
             return;
         }
         if let Some(check) = self.fork_checker.result() {
-            self.broadcast(Role::Gateway, &Message::ForkCheck(check), io);
+            io.send_each(self.topology.of(Role::Gateway), Message::ForkCheck(check));
         }
         if let Some(message) = self.progress.clone().map(Message::Settlement) {
-            self.broadcast(Role::Gateway, &message, io);
-            self.broadcast(Role::Archive, &message, io);
+            io.send_each(self.topology.of(Role::Gateway), message.clone());
+            io.send_each(self.topology.of(Role::Archive), message);
         }
     }
 
@@ -164,10 +164,6 @@ impl Poster {
             tracing::error!(offset = tip.cursor.offset, "{DIVERGED}");
         }
         self.has_diverged = has_diverged;
-    }
-
-    fn broadcast(&self, role: Role, message: &Message, io: &mut dyn Io) {
-        self.topology.of(role).for_each(|node| io.send(node, message.clone()));
     }
 }
 

@@ -48,6 +48,7 @@ pub use keelhaul_engine::Workers;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology,
     archive::{ArchiveMessage, CheckpointPage},
+    chain::another_history,
     keys::Keyring,
     log::{LogIndex, LogMessage},
     results::ResultMessage,
@@ -283,10 +284,11 @@ impl Node for Resolver {
                 );
             }
             Message::Log(LogMessage::NotInLog { have, last }) if have <= self.received() => {
-                return Err(Fatal::other(format!(
-                    "this node holds entry {}, but the sequencers' log went on from entry {}, so one of them is of another history. Stop the venue, and run `keelhaul recover`",
+                let evidence = format!(
+                    "this node holds entry {}, but the sequencers' log went on from entry {}",
                     have.0, last.0
-                )));
+                );
+                return Err(another_history("either this node or the log", evidence));
             }
             Message::Log(message) => self.on_log(from, message, io.now()),
             Message::Archive(message) => self.on_archive(from, message, io.now())?,

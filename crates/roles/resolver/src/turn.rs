@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_clearing::{FeatureLevel, Seq, TooOld, View};
 use keelhaul_protocol::{
-    Io, Message, Role, Time,
+    Io, Role, Time,
     log::LogIndex,
     results::{Progress, ResultMessage},
     speculation::{Heartbeat, SpeculationMessage},
@@ -156,9 +156,8 @@ impl Resolver {
     }
 
     fn send_heartbeat(&self, heartbeat: Heartbeat, io: &mut dyn Io) {
-        for other in self.topology.of(Role::Resolver).filter(|&other| other != self.id) {
-            io.send(other, SpeculationMessage::Heartbeat(heartbeat).into());
-        }
+        let others = self.topology.of(Role::Resolver).filter(|&other| other != self.id);
+        io.send_each(others, SpeculationMessage::Heartbeat(heartbeat));
     }
 
     fn announce_progress(&self, io: &mut dyn Io) {
@@ -174,19 +173,15 @@ impl Resolver {
         };
         let halted = progress.halted.is_some();
         let is_raised = progress.feature_level > FeatureLevel::FIRST;
-        let progress = ResultMessage::Progress(progress).into();
-        self.tell(Role::Gateway, &progress, io);
+        let progress = ResultMessage::Progress(progress);
+        io.send_each(self.topology.of(Role::Gateway), progress.clone());
         // The others need to hear of it only if they may have to stop.
         if halted || is_raised {
-            self.tell(Role::Poster, &progress, io);
+            io.send_each(self.topology.of(Role::Poster), progress.clone());
         }
         if is_raised {
-            self.tell(Role::Archive, &progress, io);
+            io.send_each(self.topology.of(Role::Archive), progress);
         }
-    }
-
-    fn tell(&self, role: Role, message: &Message, io: &mut dyn Io) {
-        self.topology.of(role).for_each(|node| io.send(node, message.clone()));
     }
 
     fn review_readiness(&mut self, now: Time) {

@@ -210,9 +210,7 @@ impl Sequencer {
             (false, false) => return,
         };
         let status = self.status();
-        for listener in listeners.iter().flat_map(|&role| self.topology.of(role)) {
-            io.send(listener, LogMessage::Status(status.clone()).into());
-        }
+        io.send_each(listeners.iter().flat_map(|&role| self.topology.of(role)), LogMessage::Status(status));
     }
 
     /// Tells subscribers and gateways what is new.

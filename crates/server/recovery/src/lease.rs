@@ -37,8 +37,8 @@ impl<N> Leaseholder<N> {
             node,
             id,
             sequencers: topology.of(Role::Sequencer).filter(|&other| other != id).collect(),
+            worker: Worker::new("lease", store.is_simulated()),
             store,
-            worker: Worker::new("lease"),
             timer: Periodic::new(LEASE_RENEWAL_PERIOD),
             standing: None,
         }
@@ -71,16 +71,16 @@ impl<N> Leaseholder<N> {
         self.standing = Some(standing);
     }
 
-    fn start_renewal(&mut self, nonce: u64) -> io::Result<()> {
+    fn start_renewal(&mut self, nonce: u64) {
         let (store, id) = (self.store.clone(), self.id);
-        self.worker.start_job(store.is_simulated(), move || {
+        self.worker.start(move || {
             let key = format!("{FOLDER}/{}/{id}", store.generation());
             match store.put(&key, nonce.to_le_bytes().to_vec().into()) {
                 Ok(()) => Ok(Standing::Ours),
                 // A store that is full still says whose it is.
                 Err(_) => store.standing(),
             }
-        })
+        });
     }
 }
 
@@ -100,13 +100,11 @@ impl<N: Node> Node for Leaseholder<N> {
         }
         let is_due = self.timer.due(io.now());
         if let Some(generation) = self.successor() {
-            for &sequencer in self.sequencers.iter().filter(|_| is_due) {
-                io.send(sequencer, Message::Superseded(generation));
-            }
+            io.send_each(self.sequencers.iter().copied().filter(|_| is_due), Message::Superseded(generation));
             return Ok(self.timer.next());
         }
         if is_due && !self.worker.is_busy() {
-            self.start_renewal(io.random())?;
+            self.start_renewal(io.random());
         }
         let due = if self.worker.is_busy() { io.now() + POLL_PERIOD } else { self.timer.next() };
         Ok(self.node.advance(io)?.min(due))

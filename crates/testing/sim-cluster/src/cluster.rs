@@ -9,7 +9,7 @@ use std::{
     sync::mpsc::{self, Receiver},
 };
 
-use keelhaul_archive::{Archive, Destination};
+use keelhaul_archive::Archive;
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
 use keelhaul_executor::Executor;
@@ -166,10 +166,10 @@ impl Cluster {
             ),
             Role::Executor => world.start(id, Executor::new(id, topology)),
             Role::Archive => {
-                let mut destination = Destination { store, ..Destination::small(&self.store) };
+                let mut destination = store;
                 if self.unmounted == Some(id) {
                     let owner = Owner { venue: "simulated".to_owned(), generation: 0, key: [0; 32] };
-                    destination.store = VenueStore::new(Arc::new(self.empty_folder.clone()), owner);
+                    destination = VenueStore::new(Arc::new(self.empty_folder.clone()), owner);
                 }
                 world.start(id, Archive::new(id, topology, scenario.archive, disk, destination)?);
             }

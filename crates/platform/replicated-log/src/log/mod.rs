@@ -99,6 +99,7 @@ impl Log {
         let names = disk.list()?;
         let names = names.iter().filter_map(|name| Name::parse(name));
         Ok(Self {
+            scrubber: Worker::new("log-scrubber", disk.is_simulated()),
             disk: WriteBehind::new(disk),
             handed_over: None,
             segment_bytes: settings.segment_bytes,
@@ -112,7 +113,6 @@ impl Log {
             loaded: VecDeque::new(),
             holes: BTreeSet::new(),
             scrubbed: 0,
-            scrubber: Worker::new("log-scrubber"),
         })
     }
 
@@ -327,11 +327,12 @@ impl Log {
             return self.metadata.save(&mut self.disk);
         };
         self.scrubbed = index;
-        let end = self.end_of(name).min(durable + 1);
-        self.scrubber.start(&self.disk, move |mut disk| {
+        let (end, mut disk) = (self.end_of(name).min(durable + 1), self.disk.share());
+        self.scrubber.start(move || {
             (!Segment::read(&mut *disk, name).is_ok_and(|segment| segment.is_sound_before(end)))
                 .then_some(name)
-        })
+        });
+        Ok(())
     }
 
     /// Looks again at a file in which that thread saw something amiss, since it may only have been changing.

@@ -39,12 +39,12 @@ pub struct WriteBehind {
 impl WriteBehind {
     pub fn new(disk: Box<dyn Disk>) -> Self {
         Self {
+            worker: Worker::new("log-writer", disk.is_simulated()),
             disk,
             is_queueing: false,
             queued: Vec::new(),
             queued_bytes: 0,
             changing: BTreeSet::new(),
-            worker: Worker::new("log-writer"),
         }
     }
 
@@ -83,10 +83,10 @@ impl WriteBehind {
             // All changes go through the one handle, so it never holds a file open that another has removed.
             let reader = self.disk.share();
             let mut disk = mem::replace(&mut self.disk, reader);
-            self.worker.start_job(disk.is_simulated(), move || {
+            self.worker.start(move || {
                 let result = make_all(&changes, &mut *disk);
                 (disk, result)
-            })?;
+            });
         }
         Ok(true)
     }

@@ -6,7 +6,7 @@ use std::{io, time::Duration};
 
 use keelhaul_clearing::Seq;
 use keelhaul_disk::{Disk, DiskWatch};
-use keelhaul_history::{Destination, Historian};
+use keelhaul_history::Historian;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, ArchiveStatus, Block, Limits, Lookup, LookupResult},
@@ -17,6 +17,7 @@ use keelhaul_protocol::{
         ARCHIVE_HEARTBEAT_PERIOD, ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS, CatchUp, Periodic, log_limited,
     },
 };
+use keelhaul_store::VenueStore;
 
 use crate::{
     backup::{Backup, Refill},
@@ -77,7 +78,7 @@ impl Archive {
         topology: &Topology,
         settings: Settings,
         disk: Box<dyn Disk>,
-        destination: Destination,
+        store: VenueStore,
     ) -> io::Result<Self> {
         let disk_watch = DiskWatch::new(&*disk, Some(topology));
         let mut files = Files::new(disk);
@@ -95,13 +96,13 @@ impl Archive {
             root_collector: RootCollector::new(topology),
             server: Server::default(),
             delta_cache: DeltaCache::default(),
-            backup: Backup::new(id, &destination.store, topology.slot),
+            backup: Backup::new(id, &store, topology.slot),
             scrub: Scrub::default(),
-            refill: Refill::new(destination.store.clone()),
+            refill: Refill::new(store.clone()),
             damaged_file: None,
             log_pruned: None,
             log_head: None,
-            historian: Historian::new(destination, id.index, topology.slot),
+            historian: Historian::new(store, id.index, topology.slot),
             settlement: None,
             catch_up: CatchUp::default(),
             executors_heartbeat: Periodic::new(ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS),
@@ -141,13 +142,6 @@ impl Archive {
         let by_roots = beyond(self.storage.batches.rooted_seq(), 1);
         let by_restart = checkpoint.map_or(by_roots, |checkpoint| by_roots.min(beyond(checkpoint, 3)));
         Limits { by_restart, by_store: beyond(self.historian.stored(), 6) }
-    }
-
-    fn broadcast(&self, roles: &[Role], message: &ArchiveMessage, io: &mut dyn Io) {
-        for &node in self.topology.nodes.iter().filter(|&&node| node != self.id && roles.contains(&node.role))
-        {
-            io.send(node, message.clone().into());
-        }
     }
 
     fn handle_message(
@@ -219,12 +213,14 @@ impl Archive {
             }
         }
         if self.executors_heartbeat.due(now) || has_changed {
-            self.broadcast(&[Role::Executor], &ArchiveMessage::Status(self.status().into()), io);
+            io.send_each(self.topology.of(Role::Executor), ArchiveMessage::Status(self.status().into()));
         }
         if self.heartbeat.due(now) {
             self.peers.forget_silent(now);
             let audience = [Role::Gateway, Role::Resolver, Role::Archive];
-            self.broadcast(&audience, &ArchiveMessage::Status(self.status().into()), io);
+            let audience =
+                self.topology.nodes.iter().filter(|&&node| node != self.id && audience.contains(&node.role));
+            io.send_each(audience.copied(), ArchiveMessage::Status(self.status().into()));
         }
         // A refill may be about to use a file that would be deleted.
         if !self.refill.is_busy() {
@@ -258,9 +254,7 @@ impl Archive {
         if let Some(index) = retention::releasable(&self.storage, &settlement, &self.backup)
             && self.is_whole()
         {
-            for sequencer in self.topology.of(Role::Sequencer) {
-                io.send(sequencer, Message::Log(LogMessage::Release(index)));
-            }
+            io.send_each(self.topology.of(Role::Sequencer), LogMessage::Release(index));
         }
         Ok(())
     }
@@ -319,7 +313,7 @@ impl Archive {
             .is_some();
         // It stores nothing that a recovery could lose.
         let backed_up = self.backup.confirmed.position.seq;
-        let due = self.historian.advance(backed_up, |first| self.storage.range_end(first), io.now())?;
+        let due = self.historian.advance(backed_up, |first| self.storage.range_end(first), io.now());
         for ((asker, id), result) in self.historian.take_answers() {
             io.send(asker, ArchiveMessage::LookupResult { id, result }.into());
         }

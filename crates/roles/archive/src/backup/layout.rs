@@ -14,6 +14,7 @@ use std::io;
 use bytes::Bytes;
 use keelhaul_protocol::{
     archive::{ArchiveFile, BackupEnd},
+    chain::another_history,
     log::LogIndex,
     settlement::BatchNumber,
 };
@@ -125,11 +126,9 @@ impl<'a> Stretch<'a> {
         if bytes.starts_with(&own) {
             return Ok(own.len() == bytes.len());
         }
-        Err(JobError::Fatal(io::Error::other(format!(
-            "the backup in the store is of another history: it has other records than the file {} has from offset \
-             {offset} on. Stop the venue, and run `keelhaul recover`",
-            records::name(file)
-        ))))
+        let evidence =
+            format!("it has other records than the file {} has from offset {offset} on", records::name(file));
+        Err(JobError::Fatal(another_history("the backup in the store", evidence)))
     }
 }
 

@@ -172,7 +172,7 @@ impl Backup {
         let due = [
             writes_due,
             self.snapshots.advance(may_upload, rank, storage, files, now),
-            self.uploader.advance(self.confirmed, storage, files, peers, now)?,
+            self.uploader.advance(self.confirmed, storage, files, peers, now),
             self.checker.advance((self.confirmed, self.snapshot.index), storage, files, now)?,
             self.keys_task.due(now),
         ];

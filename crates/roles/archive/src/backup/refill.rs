@@ -4,7 +4,7 @@ use std::{io, time::Duration};
 
 use keelhaul_disk::Worker;
 use keelhaul_protocol::{Time, log::LogIndex, timing::Backoff};
-use keelhaul_store::VenueStore;
+use keelhaul_store::{Store, VenueStore};
 
 use super::{JobError, download::download, layout, snapshot::Snapshot};
 use crate::{
@@ -33,7 +33,13 @@ pub(crate) struct Refill {
 impl Refill {
     pub fn new(store: VenueStore) -> Self {
         let backoff = Backoff::new(STEP_PERIOD, PAUSE);
-        Self { store, worker: Worker::new("refill"), started_at: Time::ZERO, backoff, retry_at: Time::ZERO }
+        Self {
+            worker: Worker::new("refill", store.is_simulated()),
+            store,
+            started_at: Time::ZERO,
+            backoff,
+            retry_at: Time::ZERO,
+        }
     }
 
     /// While it is, the archive must delete no file.
@@ -57,13 +63,15 @@ impl Refill {
         self.started_at = now;
         files.block_writer.catch_up(files.disk.as_mut())?;
         let (store, own) = (self.store.clone(), storage.finished.iter().cloned().collect());
-        self.worker.start(files.disk.as_ref(), move |disk| {
+        let mut files = files.share();
+        self.worker.start(move || {
             if beyond.is_some() && Snapshot::list(&*store.backup())?.first().copied() <= beyond {
                 return Ok(None);
             }
             tracing::warn!("refilling from the store");
-            refill(&store, &mut Files::new(disk), own).map(Some)
-        })
+            refill(&store, &mut files, own).map(Some)
+        });
+        Ok(())
     }
 
     /// What has come, if the job has ended well.

@@ -52,9 +52,9 @@ impl Uploader {
         let period = (slot / PIECES_PER_SLOT).max(PERIOD_MIN);
         Self {
             id,
+            worker: Worker::new("backup", backup.is_simulated()),
             backup,
             period,
-            worker: Worker::new("backup"),
             end: None,
             furthest: None,
             advanced_at: Time::ZERO,
@@ -123,12 +123,12 @@ impl Uploader {
         files: &Files,
         peers: &Peers,
         now: Time,
-    ) -> io::Result<Time> {
+    ) -> Time {
         if self.worker.is_busy() {
-            return Ok(now + POLL_PERIOD);
+            return now + POLL_PERIOD;
         }
         if now < self.retry_at {
-            return Ok(self.retry_at);
+            return self.retry_at;
         }
         let announced =
             peers.statuses().filter_map(|(_, status)| status.backup).chain(self.end).max_by_key(Place::of);
@@ -137,13 +137,13 @@ impl Uploader {
         let has_news = self.end.is_none() || announced != self.announced_end();
         if addition.is_none() && !has_news && now < self.started_at + self.period * STALL_PERIODS {
             // An archive's heartbeat wakes it more often than a piece is due, except in tests.
-            return Ok(now + self.period);
+            return now + self.period;
         }
         // The first job asks the store itself, since the peers may know as little as this archive does.
         let (backup, believed) = (self.backup.clone(), self.end.and(announced).unwrap_or_default());
         self.started_at = now;
-        self.worker.start_job(backup.is_simulated(), move || upload(&*backup, believed, addition))?;
-        Ok(now + POLL_PERIOD)
+        self.worker.start(move || upload(&*backup, believed, addition));
+        now + POLL_PERIOD
     }
 
     /// What this archive should upload now, if anything.

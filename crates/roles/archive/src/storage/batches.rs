@@ -14,6 +14,7 @@ use keelhaul_protocol::{
     Hash, NodeId, Time,
     archive::{ArchiveFile, ShardRoots},
     chain::ChainHash,
+    chain::another_history,
     settlement::{BatchNumber, Header},
 };
 use serde::{Deserialize, Serialize};
@@ -209,11 +210,8 @@ impl Batches {
         if batch.header == *header {
             return Ok(batch);
         }
-        Err(io::Error::other(format!(
-            "{source} is of another history: its header of batch {} does not fit this archive's blocks. Stop the venue, \
-             and run `keelhaul recover`",
-            header.number.0
-        )))
+        let evidence = format!("its header of batch {} does not fit this archive's blocks", header.number.0);
+        Err(another_history(source, evidence))
     }
 
     fn finish(&mut self, root: Hash) -> Batch {

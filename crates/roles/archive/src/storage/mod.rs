@@ -371,7 +371,7 @@ impl Storage {
             _ => now,
         };
         let to_sync = if now >= sync_due { self.begin_sync(now) } else { Vec::new() };
-        Ok(if files.block_writer.start(files.disk.as_ref(), to_sync)? { now + POLL_PERIOD } else { sync_due })
+        Ok(if files.block_writer.start(files.disk.as_ref(), to_sync) { now + POLL_PERIOD } else { sync_due })
     }
 
     /// The files that must be synced for all blocks so far to be durable.

@@ -84,7 +84,7 @@ fn any_one_archive_keeps_the_backup_up_and_it_gives_the_same_files_again() {
     rig.settle();
     assert_eq!(rig.metric(1, "refills_total"), 1);
     let mut restored = rig.disks[1].clone();
-    let remains = Remains::of_backup(&rig.destination.store).unwrap();
+    let remains = Remains::of_backup(&rig.destination).unwrap();
     assert_eq!((remains.end, remains.flaws), (rig.position(), Vec::new()));
     let original = &mut rig.disks[0];
     for name in original.list().unwrap().iter().filter(|name| name.starts_with('h')) {
@@ -196,7 +196,7 @@ fn pieces_overlap_if_archives_that_cannot_hear_each_other_upload_at_once() {
     let is_spare = |key: &str| {
         let piece = rig.store.get(key).unwrap();
         rig.store.delete(key).unwrap();
-        let remains = Remains::of_backup(&rig.destination.store).unwrap();
+        let remains = Remains::of_backup(&rig.destination).unwrap();
         rig.store.put(key, piece).unwrap();
         remains.flaws.is_empty() && remains.end == rig.position()
     };

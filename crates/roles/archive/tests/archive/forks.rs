@@ -36,7 +36,7 @@ fn an_archive_writes_nothing_to_an_empty_or_foreign_store_and_is_not_healthy() {
             VenueStore::new(Arc::new(wrong.clone()), owner("another")).found().unwrap();
         }
         let before = wrong.list("").unwrap();
-        rig.destination.store = VenueStore::new(Arc::new(wrong.clone()), owner("simulated"));
+        rig.destination = VenueStore::new(Arc::new(wrong.clone()), owner("simulated"));
         rig.start(archive(0));
         rig.play(600);
         rig.world.run_for(A_WHILE);

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc, time::Duration};
 
-use keelhaul_archive::{Archive, Destination, Settings};
+use keelhaul_archive::{Archive, Settings};
 use keelhaul_clearing::{Packed, Shard};
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     timing::SEQUENCER_STATUS_PERIOD,
 };
 use keelhaul_sim_world::World;
-use keelhaul_store::MemoryStore;
+use keelhaul_store::{MemoryStore, VenueStore};
 
 use crate::script::Script;
 
@@ -134,7 +134,7 @@ pub struct Rig {
     pub lookups: u64,
     pub store: MemoryStore,
     /// What the archives that are started from now on take for the store.
-    pub destination: Destination,
+    pub destination: VenueStore,
     pub topology: Topology,
     settings: Settings,
 }
@@ -155,7 +155,7 @@ impl Rig {
             stage: Rc::default(),
             disks: ARCHIVES.map(|_| SimulatedDisk::new()),
             lookups: 0,
-            destination: Destination::small(&store),
+            destination: VenueStore::simulated(&store),
             store,
             topology: Topology {
                 nodes: nodes.collect(),

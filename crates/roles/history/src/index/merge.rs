@@ -21,10 +21,7 @@ use super::{
     references::References,
     sorted::{Cursor, SortedWriter, Table, key_of},
 };
-use crate::{
-    Sizes,
-    parquet_file::{Key, ParquetFiles, Rows},
-};
+use crate::parquet_file::{Key, ParquetFiles, Rows};
 
 const KEY_MIN: Key = (i64::MIN, i64::MIN);
 const KEY_MAX: Key = (i64::MAX, i64::MAX);
@@ -34,7 +31,7 @@ pub(crate) fn span_of(runs: &[Arc<Manifest>]) -> Span {
 }
 
 /// Merges consecutive runs, and commits the result.
-pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>, sizes: Sizes) -> io::Result<()> {
+pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::Result<()> {
     let mut merged = Manifest { span: span_of(&runs), level: runs[0].level + 1, ..Manifest::default() };
     for run in &runs {
         merged.last_entry = run.last_entry;
@@ -44,9 +41,9 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>, sizes: 
         merged.dates.extend(&run.dates);
     }
     merged.parts = [
-        merge_table::<Lines, _>(&files, &runs, sizes).await?,
-        merge_table::<References, _>(&files, &runs, sizes).await?,
-        merge_table::<Brokers, _>(&files, &runs, sizes).await?,
+        merge_table::<Lines, _>(&files, &runs).await?,
+        merge_table::<References, _>(&files, &runs).await?,
+        merge_table::<Brokers, _>(&files, &runs).await?,
     ];
     commit(&files.store, &[merged])
 }
@@ -56,9 +53,8 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>, sizes: 
 async fn merge_table<T: Table<WIDTH>, const WIDTH: usize>(
     files: &ParquetFiles,
     runs: &[Arc<Manifest>],
-    sizes: Sizes,
 ) -> io::Result<Vec<Key>> {
-    let mut output = SortedWriter::<T, WIDTH>::new(&files.store, span_of(runs), sizes);
+    let mut output = SortedWriter::<T, WIDTH>::new(&files.store, span_of(runs));
     // Each input has its present row group, and the place of its next row in that.
     let open = |run: &Arc<_>| Ok((Cursor::seek::<T>(files, run, KEY_MIN)?, Rows::default(), 0));
     let mut inputs = runs.iter().map(open).collect::<io::Result<Vec<_>>>()?;

@@ -7,8 +7,8 @@ use keelhaul_store::VenueStore;
 
 use super::{Manifest, Span};
 use crate::{
-    Sizes,
     parquet_file::{Column, FileReader, FileWriter, Key, ParquetFiles, Rows},
+    settings::Sizes,
 };
 
 /// One of the index's tables. A value of the type follows the rows as they are written.
@@ -40,11 +40,10 @@ pub(crate) fn key_of<const WIDTH: usize>(row: &[i64; WIDTH]) -> Key {
 pub(crate) fn encode_table<T: Table<WIDTH>, const WIDTH: usize>(
     store: &VenueStore,
     span: Span,
-    sizes: Sizes,
     rows: impl IntoIterator<Item = [i64; WIDTH]>,
     objects: &mut Vec<(String, Bytes)>,
 ) -> Vec<Key> {
-    let mut writer = SortedWriter::<T, WIDTH>::new(store, span, sizes);
+    let mut writer = SortedWriter::<T, WIDTH>::new(store, span);
     rows.into_iter().for_each(|row| writer.push(row));
     let parts = writer.finish();
     objects.append(&mut writer.unstored);
@@ -54,7 +53,6 @@ pub(crate) fn encode_table<T: Table<WIDTH>, const WIDTH: usize>(
 pub(crate) struct SortedWriter<T, const WIDTH: usize> {
     store: VenueStore,
     span: Span,
-    sizes: Sizes,
     table: T,
     file: FileWriter<WIDTH, 0>,
     /// How many rows the row group may have.
@@ -67,15 +65,14 @@ pub(crate) struct SortedWriter<T, const WIDTH: usize> {
 }
 
 impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
-    pub fn new(store: &VenueStore, span: Span, sizes: Sizes) -> Self {
+    pub fn new(store: &VenueStore, span: Span) -> Self {
         Self {
             store: store.clone(),
             span,
-            sizes,
             table: T::default(),
             file: FileWriter::new(T::COLUMNS),
 
-            rows_max: sizes.group_rows,
+            rows_max: 0,
             last_key: None,
             parts: Vec::new(),
             unstored: Vec::new(),
@@ -96,8 +93,9 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
     }
 
     fn begin_group(&mut self, next: &[i64; WIDTH]) {
+        let sizes = Sizes::of(&self.store);
         self.file.end_group();
-        if self.file.group_count() == self.sizes.part_groups {
+        if self.file.group_count() == sizes.part_groups {
             self.end_part();
         }
         if self.file.group_count() == 0 {
@@ -105,7 +103,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
         }
         let preamble = self.table.preamble(next);
         // However long the preamble, it is at most a quarter of the row group.
-        self.rows_max = self.sizes.group_rows.max(4 * preamble.len());
+        self.rows_max = sizes.group_rows.max(4 * preamble.len());
         preamble.into_iter().for_each(|row| self.file.rows.push(row, []));
     }
 

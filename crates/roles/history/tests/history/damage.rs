@@ -158,7 +158,7 @@ fn a_store_of_another_history_stops_the_historian_before_it_answers_or_writes() 
     let question = Lookup::Statement(whole(AccountId(1), rig.book.end()));
     let failure = (1..1000).map(Duration::from_millis).find_map(|now| {
         historian.ask((crate::rig::GATEWAY, 1), question.clone(), now);
-        historian.advance(rig.book.end(), Some, now).unwrap();
+        historian.advance(rig.book.end(), Some, now);
         historian.feed(rig.book.bundles_from(historian.wanted()?).to_vec()).err()
     });
     assert!(failure.unwrap().to_string().contains("of another history"));

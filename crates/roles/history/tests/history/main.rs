@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use book::Book;
 use keelhaul_clearing::{AccountId, BrokerId, Date, Operation, Seq, Transaction, json};
-use keelhaul_history::{Destination, Historian, Sizes};
+use keelhaul_history::Historian;
 use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     history::{Statement, StatementQuery},
@@ -326,9 +326,8 @@ fn another_venues_store_is_neither_read_nor_written() {
     rig.run_for(5 * SLOT);
     let before = rig.store.list("").unwrap();
     let owner = Owner { venue: "another".into(), generation: 0, key: [1; 32] };
-    let destination =
-        Destination { store: VenueStore::new(Arc::new(rig.store.clone()), owner), sizes: Sizes::small() };
-    rig.historians[0] = Historian::new(destination, 0, SLOT);
+    let store = VenueStore::new(Arc::new(rig.store.clone()), owner);
+    rig.historians[0] = Historian::new(store, 0, SLOT);
     rig.execute(500);
     let stream = StreamId { broker: BrokerId(0), name: "desk/0".into() };
     assert!(

@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use keelhaul_clearing::Seq;
-use keelhaul_history::{Destination, Historian};
+use keelhaul_history::Historian;
 use keelhaul_protocol::{
     NodeId, Role, Time,
     archive::{Lookup, LookupResult},
 };
-use keelhaul_store::{MemoryStore, Store};
+use keelhaul_store::{MemoryStore, Store, VenueStore};
 use parquet::{
     file::reader::{FileReader, SerializedFileReader},
     record::RowAccessor,
@@ -56,7 +56,7 @@ impl Rig {
     }
 
     pub fn start(&self, rank: usize) -> Historian {
-        Historian::new(Destination::small(&self.store), rank as u16, SLOT)
+        Historian::new(VenueStore::simulated(&self.store), rank as u16, SLOT)
     }
 
     /// Executes this many more transactions, and whatever else their bundles hold.
@@ -82,7 +82,7 @@ impl Rig {
                     self.book.bundles_from(wanted).iter().take_while(|it| it.last() <= self.executed);
                 historian.feed(bundles.take(4).cloned().collect()).unwrap();
             }
-            historian.advance(Seq(u64::MAX), range_end, self.now).unwrap();
+            historian.advance(Seq(u64::MAX), range_end, self.now);
         }
     }
 

@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Transaction};
 use keelhaul_protocol::{
-    NodeId, Topology,
+    Message, NodeId, Topology,
     archive::Block,
     keys::{KeyGrant, KeyProof},
     log::{Bundle, Channel, Command, KeyChange, LogEntry, Request},

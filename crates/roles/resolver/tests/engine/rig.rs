@@ -168,7 +168,7 @@ impl Rig {
                         topology,
                         keelhaul_archive::Settings::small(),
                         disk,
-                        keelhaul_archive::Destination::in_memory(),
+                        keelhaul_store::VenueStore::simulated(&Default::default()),
                     )
                     .unwrap(),
                 );

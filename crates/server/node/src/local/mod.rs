@@ -10,7 +10,6 @@ mod shape;
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
@@ -23,6 +22,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use keelhaul_disk::or_missing;
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::{NodeId, Role, Topology};
 use keelhaul_replicated_log::operator::Refusal;
@@ -66,7 +66,7 @@ impl LocalCluster {
         let mut plan = Plan::open(&dir)?;
         let is_local = plan.endpoints().values().all(|place| is_loopback(&place.host));
         ensure!(is_local, "{} holds a cluster for other machines; use another folder", dir.display());
-        ignore_missing(fs::remove_file(plan.manifest_path()))?;
+        or_missing(fs::remove_file(plan.manifest_path()))?;
         reaper::kill_all(&dir);
         let mut ports = Ports::new(options.base_port);
         options.apply(&mut plan, &mut ports)?;
@@ -193,7 +193,7 @@ impl LocalCluster {
     /// Kills a node if it is running, and deletes its files.
     pub fn wipe(&mut self, id: NodeId) -> anyhow::Result<()> {
         self.kill(id)?;
-        Ok(ignore_missing(fs::remove_dir_all(self.data_dir(id)))?)
+        Ok(or_missing(fs::remove_dir_all(self.data_dir(id)))?)
     }
 
     /// Kills every node and lets go of the folder, calls `work` with the program and the folder, and starts the
@@ -344,8 +344,4 @@ impl Drop for LocalCluster {
         self.children.values_mut().for_each(|child| _ = child.kill());
         self.children.values_mut().for_each(|child| _ = child.wait());
     }
-}
-
-fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

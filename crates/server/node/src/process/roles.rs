@@ -2,7 +2,7 @@
 
 use axum::Router;
 use keelhaul_api_server::Api;
-use keelhaul_archive::{Archive, Destination};
+use keelhaul_archive::Archive;
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
 use keelhaul_executor::Executor;
@@ -54,8 +54,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Archive => {
             let (settings, disk) = (config.settings()?, data.patient_disk()?);
-            let destination = Destination { store: config.open_store()?, sizes: Default::default() };
-            process.host_with_lease(move || Archive::new(id, &topology, settings, disk, destination), no_api)
+            let store = config.open_store()?;
+            process.host_with_lease(move || Archive::new(id, &topology, settings, disk, store), no_api)
         }
         Role::Ledger => {
             let (settings, disk, venue) =
