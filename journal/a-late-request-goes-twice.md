@@ -82,3 +82,23 @@ We kept lingering after one more pair of runs for each workload, at 80,000 a sec
 
 On one machine, a gateway's pause of a second cost the Rust client at most 27 ms under `market` at 80,000 a second, in one run. The Python client, with one request under way, waited at most 30 ms in ten pauses.
 A read goes to a second gateway after 40 ms, where it took 80. That took the reads' p99 in such a run from 85 ms to 44.
+
+## Coming back from a distant gateway
+
+With sites 20 ms apart, the p99 was 67 ms for the first five seconds of a run, and under 40 afterwards. We had put that down to a leader in the wrong site. But [the logs](../benchmarks/results/real-machines/18-a-site-is-lost.txt) showed it in the right one all along.
+Five seconds is how long a queue stays where it has moved to, and a new client moves before it knows which gateways are distant. A queue now leaves a distant gateway as soon as a near one has answered a ping.
+
+## Where a lost site's time goes
+
+The same run lost the brokers' own site twice, and the longest waits were 326 and 346 ms, against a target of 200. The times below are from the machines' own clocks, which agree only roughly.
+
+| step | ms |
+|---|---|
+| The first survivor finds the leader silent. Meanwhile the clients move to the far gateways. | 90 |
+| It is not elected, and another stands. We take it that its log was shorter, as a site's links do not fail at one instant. | 45 |
+| the pre-vote and the vote | 40 |
+| The far gateway knows none of these brokers' prices, so it lets their backlog in over two or three round trips. | about 100 |
+| the last commit, its execution, and the way back | 60 to 70 |
+
+The gateway's model agrees on the fourth step: there the longest wait is 50 to 90 ms shorter with admission off. So even with neither that step nor the second, the wait would only just meet the target.
+We tried [standing sooner after a refused pre-vote](stalls-of-our-own.md#what-the-timeline-showed), which was slower. To trust unknown brokers after a stall would give an attacker the same trust, so we left it.

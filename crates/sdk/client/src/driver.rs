@@ -3,6 +3,7 @@
 //! Each queue has a *home* among the gateways, so that the queues are spread evenly. When its oldest request is late and
 //! another gateway is far quicker, it *moves*: all that it has in flight is sent through that gateway too, in order, and
 //! the first answer to each request counts. It returns home after a while, if that is usable by then.
+//! A distant gateway is left sooner, once a near one answers.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -51,6 +52,8 @@ struct RoutedQueue {
     link: usize,
     /// Until then it stays where it is, unless a request is late.
     stays_until: Instant,
+    /// When it came there, unless it has been refused since.
+    moved_at: Option<Instant>,
     /// When it may next ask the gateways about a late request.
     ask_at: Instant,
     /// The attempts that went by `link`, from the oldest that is unanswered, and when each did.
@@ -147,6 +150,7 @@ impl Driver {
                     home,
                     link: home,
                     stays_until: now,
+                    moved_at: None,
                     ask_at: now,
                     sent: VecDeque::new(),
                     is_closed: false,
@@ -203,7 +207,9 @@ impl Driver {
         match &result {
             Ok(_) if routed.requests.awaits(key) => routed.hedging.on_result(now - sent_at),
             // Copies would add to the overload, and pings are late everywhere.
-            Err(failure) if failure.code == Code::Overloaded => routed.stays_until = now + ABSENCE,
+            Err(failure) if failure.code == Code::Overloaded => {
+                (routed.stays_until, routed.moved_at) = (now + ABSENCE, None);
+            }
             _ => {}
         }
         routed.requests.answer(key, attempt, result, now);
@@ -280,7 +286,7 @@ impl RoutedQueue {
         let is_open = links[self.link].is_some();
         let chosen = if is_open && self.is_late(now) {
             self.quicker_link(usable, links, now)
-        } else if now >= self.stays_until {
+        } else if now >= self.stays_until || self.may_leave_refuge(usable, links) {
             first_from(self.home, usable)
         } else if !is_open || self.sent.is_empty() {
             first_from(self.link, usable)
@@ -292,8 +298,15 @@ impl RoutedQueue {
         if !self.sent.is_empty() {
             self.stays_until = now + ABSENCE;
         }
-        self.link = chosen;
+        (self.link, self.moved_at) = (chosen, Some(now));
         self.send_again(now);
+    }
+
+    /// Whether it has moved to a distant gateway, and a nearer one has answered since.
+    fn may_leave_refuge(&self, usable: &[usize], links: &[Option<Link>]) -> bool {
+        let nearer = first_from(self.home, usable).and_then(|link| links[link].as_ref());
+        !usable.contains(&self.link)
+            && self.moved_at.zip(nearer).is_some_and(|(moved_at, link)| link.has_answered(moved_at))
     }
 
     /// A gateway that has outrun the oldest request, or that answers while this queue's own is silent. Until there is

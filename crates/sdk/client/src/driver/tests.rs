@@ -127,6 +127,19 @@ fn the_loss_of_the_nearer_gateways_with_the_leader_costs_only_the_election() {
 }
 
 #[test]
+fn a_distant_gateway_is_left_as_soon_as_a_near_one_answers_again() {
+    let mut scene = Scene::new(&[NEAR, Gateway { round_trip: 20, ..NEAR }]);
+    scene.gateways[0].round_trip = 200;
+    scene.run_a_second();
+    assert_eq!(scene.driver.queues[&0].link, 1);
+    scene.gateways[0] = NEAR;
+    scene.run_a_second();
+    scene.run_a_second();
+    let tally = scene.run_a_second();
+    assert!(tally.longest_wait <= 11, "{tally:?}");
+}
+
+#[test]
 fn requests_share_messages_while_the_venue_is_slower_than_it_can_be_and_not_when_it_is_only_far() {
     let mut scene = Scene::new(&[Gateway { wait: 40, ..NEAR }]);
     assert_eq!(scene.run_a_second().messages, 1_000);
