@@ -94,11 +94,6 @@ impl Decoder {
         }
     }
 
-    /// An encoder that carries on where the blocks decoded so far end.
-    pub fn to_encoder(&self) -> Encoder {
-        Encoder { model: self.model.clone() }
-    }
-
     fn read(&mut self, mut reader: BitReader) -> Option<Vec<Transaction>> {
         let placeholder = Transaction { by: BrokerId::VENUE, operation: Operation::Atomic(Vec::new()) };
         let count = self.model.count(&mut reader, 0) as usize;

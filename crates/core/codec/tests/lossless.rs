@@ -108,13 +108,6 @@ proptest! {
     }
 
     #[test]
-    fn an_encoder_made_from_a_decoder_writes_the_same_bytes(first in vec(transaction(), 0..40), second in vec(transaction(), 0..40)) {
-        let (mut encoder, mut decoder) = (Encoder::new(), Decoder::new());
-        decoder.decode(&encoder.encode(&first))?;
-        prop_assert_eq!(decoder.to_encoder().encode(&second), encoder.encode(&second));
-    }
-
-    #[test]
     fn a_damaged_block_never_gives_the_original(block in vec(transaction(), 1..40), place: Index, flip in 1..=255_u8, cut: bool) {
         let mut bytes = Encoder::new().encode(&block);
         let place = place.index(bytes.len());

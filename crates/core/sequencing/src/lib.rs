@@ -48,6 +48,12 @@ pub enum Admitted {
 }
 
 impl Admitted {
+    /// Says for each of the entry's requests whether it got sequence numbers.
+    pub fn are_sequenced(&self) -> impl Iterator<Item = bool> {
+        let dispositions = if let Self::Bundle(dispositions) = self { &dispositions[..] } else { &[] };
+        dispositions.iter().map(|it| matches!(it, Disposition::Sequenced { .. }))
+    }
+
     /// The transactions of `command` that got sequence numbers: each request's, with its first number.
     pub fn sequenced<'a>(
         &'a self,

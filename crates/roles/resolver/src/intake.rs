@@ -13,10 +13,9 @@ use keelhaul_protocol::{
     chain::{Fork, Link},
     keys::Keyring,
     log::{Command, LogEntry, LogIndex, Request},
-    results::Disposition,
     timing::log_limited,
 };
-use keelhaul_sequencing::{Admitted, Authorizer, Registry, Submitter};
+use keelhaul_sequencing::{Authorizer, Registry, Submitter};
 
 use crate::entry::NumberedEntry;
 
@@ -138,11 +137,9 @@ impl Intake {
 
 impl Taken {
     fn push(&mut self, entry: NumberedEntry, decoded: Vec<Vec<Transaction>>) {
-        if let Admitted::Bundle(dispositions) = &entry.admitted {
-            let is_sequenced = |(_, it): &(_, &Disposition)| matches!(it, Disposition::Sequenced { .. });
-            self.transactions
-                .extend(decoded.into_iter().zip(dispositions).filter(is_sequenced).map(|it| it.0));
-        }
+        let requests = decoded.into_iter().zip(entry.admitted.are_sequenced());
+        self.transactions
+            .extend(requests.filter_map(|(request, is_sequenced)| is_sequenced.then_some(request)));
         self.entries.push(entry);
     }
 }

@@ -9,10 +9,8 @@
 use anyhow::{Context, bail, ensure};
 use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::{
-    Timestamp, archive::Position, chain::Link, log::Command, results::Disposition, settlement::BatchNumber,
-};
-use keelhaul_sequencing::{Admitted, Registry, Submitter};
+use keelhaul_protocol::{Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber};
+use keelhaul_sequencing::{Registry, Submitter};
 use keelhaul_state::{Serial, State};
 use keelhaul_store::VenueStore;
 
@@ -214,11 +212,7 @@ impl<'a, 'b> Replay<'a, 'b> {
 
     /// Says for each of an entry's requests whether it got sequence numbers.
     fn admit(&mut self, link: Link, command: &Command) -> anyhow::Result<Vec<bool>> {
-        let Admitted::Bundle(dispositions) = self.registry.admit(self.reached.index.next(), link, command)?
-        else {
-            return Ok(Vec::new());
-        };
-        Ok(dispositions.iter().map(|it| matches!(it, Disposition::Sequenced { .. })).collect())
+        Ok(self.registry.admit(self.reached.index.next(), link, command)?.are_sequenced().collect())
     }
 
     fn check_results(&mut self, record: &mut HistoryRecord) -> anyhow::Result<()> {

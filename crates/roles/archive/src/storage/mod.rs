@@ -22,9 +22,8 @@ use keelhaul_protocol::{
     chain::Fork,
     history::ExecutedBundle,
     log::{Command, LogIndex},
-    results::Disposition,
 };
-use keelhaul_sequencing::{Admitted, Registry};
+use keelhaul_sequencing::Registry;
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -316,9 +315,7 @@ impl Storage {
         let admitted = self.registry.admit(index, link, &command)?;
         let end = self.position();
         assert_eq!(end.seq.0 - before.seq.0, outcomes.len() as u64, "each transaction has one outcome");
-        let dispositions =
-            if let Admitted::Bundle(dispositions) = &admitted { &dispositions[..] } else { &[] };
-        let sequenced = dispositions.iter().map(|one| matches!(one, Disposition::Sequenced { .. })).collect();
+        let sequenced = admitted.are_sequenced().collect();
         let entry = HistoryRecord {
             end,
             previous: link.previous,
