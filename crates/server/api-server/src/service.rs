@@ -15,7 +15,7 @@ use keelhaul_protocol::{
     timing::log_limited,
 };
 use tokio::{
-    sync::{OwnedSemaphorePermit, mpsc::UnboundedSender, oneshot},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot},
     time::timeout,
 };
 
@@ -28,6 +28,8 @@ use crate::{
 
 /// A gateway that has just started learns the keys within this time, if it can reach a resolver.
 const KEYS_WAIT_MAX: Duration = Duration::from_millis(1_500);
+/// Calls that wait for the keys count as strangers', whose connections are closed when they are too many.
+const KEYS_WAITERS_MAX: usize = 256;
 
 #[derive(Clone)]
 pub struct Service {
@@ -40,6 +42,7 @@ pub struct Service {
 struct Shared {
     gateway: UnboundedSender<QueuedCall>,
     keys: KeyWatch,
+    keys_waiters: Semaphore,
     stopping: Stopping,
     quotas: BrokerQuotas,
 
@@ -50,7 +53,8 @@ struct Shared {
 impl Service {
     pub fn new(gateway: UnboundedSender<QueuedCall>, keys: KeyWatch, stopping: Stopping) -> Self {
         let (quotas, directory, live_log) = Default::default();
-        let shared = Shared { gateway, keys, stopping, quotas, directory, live_log };
+        let keys_waiters = Semaphore::new(KEYS_WAITERS_MAX);
+        let shared = Shared { gateway, keys, keys_waiters, stopping, quotas, directory, live_log };
         Self { shared: Arc::new(shared), permit: None, reader: BrokerId::VENUE }
     }
 
@@ -80,7 +84,9 @@ impl Service {
     }
 
     pub async fn await_keys(&self) {
-        if self.shared.keys.borrow().is_none() {
+        if self.shared.keys.borrow().is_none()
+            && let Ok(_place) = self.shared.keys_waiters.try_acquire()
+        {
             _ = timeout(KEYS_WAIT_MAX, self.shared.keys.clone().wait_for(Option::is_some)).await;
         }
     }
@@ -142,4 +148,14 @@ pub fn stream_id(broker: BrokerId, name: String) -> Result<StreamId, Failure> {
         return Err(Code::Malformed.because("field `stream` must be 1 to 128 bytes of printable text"));
     }
     Ok(StreamId { broker, name })
+}
+
+#[tokio::test]
+async fn only_a_few_calls_wait_for_the_keys_and_the_rest_are_refused_at_once() {
+    use futures_util::FutureExt;
+    let (_resolver, keys) = tokio::sync::watch::channel(None);
+    let service = Service::new(tokio::sync::mpsc::unbounded_channel().0, keys, Stopping::new());
+    let mut waiting: Vec<_> = (0..1_000).map(|_| Box::pin(service.await_keys())).collect();
+    waiting.retain_mut(|call| call.now_or_never().is_none());
+    assert_eq!(waiting.len(), KEYS_WAITERS_MAX);
 }
