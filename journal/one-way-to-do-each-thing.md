@@ -3,7 +3,7 @@
 **The problem.** Version 0.2 had nearly twice the code of 0.1, and much of the growth was second ways to do something that had a first. "Ask, wait, try the next peer" was written about a dozen times.
 Version 0.3 was to end smaller than 0.2, with all its new work in it, and without packing lines or dropping promises.
 
-**It did not.** It has 64,786 lines, where 0.2 had 62,435. Without tests, examples and benchmarks it has 62,732, where 0.2 had 59,962. The numeric constants went from 757 to 738, and the assertions from 75 to 132. [The table](#before-and-after) gives each crate.
+**It did not.** It has 64,573 lines, where 0.2 had 62,435. Without tests, examples and benchmarks it has 62,735, where 0.2 had 59,962. The numeric constants went from 757 to 749, and the assertions from 75 to 133. [The table](#before-and-after) gives each crate.
 
 This entry is about the search across crates. The roles' own redesigns have entries of their own, such as [Admission by measurement](admission-by-measurement.md) and [One way to mend](one-way-to-mend.md).
 
@@ -20,6 +20,7 @@ This entry is about the search across crates. The roles' own redesigns have entr
 | constructors that spelled out every default, and a `match` to unwrap each kind of reply | `smart-default` and `derive_more` | −228 |
 | a limiter of the log in each of 15 types, and settings whose defaults stood apart from their fields | [`log_limited!`](../crates/core/timing/src/log_limiter.rs), and a default beside each field | −243 |
 | three copies of taking a leg back, and a list of flights that forwarded every call | one of each | −52 |
+| two ways to start a job, three broadcasts, four ways to pass over a missing file, five wordings of a fork, and the historian's sizes handed through eight files | one of each, and sizes that follow from the store | −69 |
 | six pieces of script that started a cluster, and two that dealt faults | `benchmarks/venue.py` and `benchmarks/faults.py` | not product |
 
 The table of operations has a price. Reading a transaction of `plain` from JSON takes about 300 ns, where it took 245 ns. Each figure is the best of eight runs on a busy machine, in a build without link-time optimization.
@@ -41,10 +42,12 @@ Its groups also seldom moved an asset before they had to wait for a rule. Each s
 ## What was looked for, and was not there
 
 We expected to find 2,500 lines this way, and the first search found a third of that. A second search read most of the product, and took out 987 more. That is under 2% of what it read.
-The fixes that were made meanwhile put most of that back.
+The fixes that were made meanwhile put most of that back. A third search, by a reader who was new to the code, covered most of it again and took out only 69 lines.
 
 - **Dead code.** A scan for public items that no product code names found about a dozen, most of them there for the simulation.
-- **Copied code.** A search for similar functions found only pairs that share a shape, such as two commands' `run`.
+  We also compared the functions of each library with those that the linker keeps in an unoptimized program, which shows every unused one that is neither generic nor inlined.
+  Apart from derived and generated code it found about twenty: the simulated disk's faults and counters, the Rust client's calls for brokers, and handles for tests. Only one served nothing but its own test, and it went.
+- **Copied code.** A search for similar functions found only pairs that share a shape, such as two commands' `run`. The longest run of tokens that occurs twice covers 18 lines, which forward a trait's methods.
 - **Code for old formats.** There was none to delete, as 0.3 refuses the folders of 0.2.
 - **Harnesses that repeat each other.** The simulation, `keelhaul chaos` and the black-box check deal similar faults. But the first replays from a seed, the second runs real processes, and the third shares no code with the product.
   The first two already share their checker. The rigs of the roles' tests that need a network all run on the simulation's one `World`.
@@ -52,6 +55,8 @@ The fixes that were made meanwhile put most of that back.
 - **Commands and endpoints that nobody asked for.** Nearly every one is in the interface or was asked for by name.
 - **Mechanisms that only look alike.** The log and the archive each write on another thread. But the log keeps every kind of change in order on one handle, while the archive queues only appends, and reads around them.
   To share one queue would save about 45 lines, at a risk to both paths that make data durable.
+  Ten maps hold what each node last said, and when. A type for them would be about as long as what it saved.
+- **Metrics that nothing reads.** Nearly forty are named by no alert, document, test or benchmark. They were left, since they are how a slow or failing node is understood.
 
 So what is left is mostly features, each written once. The product will shrink further only by dropping one, or by a new design for it.
 
@@ -82,43 +87,43 @@ The thread costs processor time at an ordinary rate, and the waits did not diffe
 
 ## Before and after
 
-This is the output of `tools/code-size 403672b d2baf92`. The first commit is version 0.2.
+This is the output of `tools/code-size 403672b f9c1e93`. The first commit is version 0.2.
 
 | crate | lines before | after | change | constants before | after | assertions before | after |
 |---|---:|---:|---:|---:|---:|---:|---:|
 | cli | 2,868 | 3,170 | +302 | 23 | 24 | 0 | 0 |
 | core/clearing | 2,945 | 2,743 | -202 | 20 | 19 | 2 | 3 |
-| core/codec | 1,287 | 1,281 | -6 | 39 | 39 | 2 | 2 |
-| core/engine | 2,313 | 1,347 | -966 | 16 | 10 | 2 | 2 |
+| core/codec | 1,287 | 1,276 | -11 | 39 | 39 | 2 | 2 |
+| core/engine | 2,313 | 1,372 | -941 | 16 | 11 | 2 | 2 |
 | core/ledger-format | 640 | 623 | -17 | 9 | 9 | 4 | 4 |
-| core/protocol | 2,494 | 2,795 | +301 | 11 | 14 | 1 | 1 |
+| core/protocol | 2,494 | 2,809 | +315 | 11 | 14 | 1 | 1 |
 | core/public-types | 253 | 321 | +68 | 4 | 6 | 0 | 0 |
 | core/rule-engine | 2,648 | 2,442 | -206 | 25 | 17 | 1 | 1 |
 | core/rules | 512 | 512 | +0 | 14 | 14 | 0 | 0 |
-| core/sequencing | 712 | 1,026 | +314 | 8 | 12 | 4 | 4 |
+| core/sequencing | 712 | 1,032 | +320 | 8 | 12 | 4 | 4 |
 | core/speculation | 182 | 136 | -46 | 3 | 4 | 0 | 0 |
-| core/state | 1,872 | 1,752 | -120 | 18 | 15 | 7 | 5 |
+| core/state | 1,872 | 1,735 | -137 | 18 | 15 | 7 | 5 |
 | core/timing | 321 | 341 | +20 | 24 | 28 | 11 | 11 |
 | ledger/audit | 2,014 | 1,821 | -193 | 8 | 8 | 1 | 5 |
-| ledger/base-ledger | 1,436 | 1,444 | +8 | 24 | 24 | 3 | 9 |
-| platform/disk | 787 | 1,060 | +273 | 3 | 7 | 1 | 2 |
-| platform/http-server | 1,164 | 1,436 | +272 | 17 | 25 | 2 | 1 |
-| platform/replicated-log | 3,002 | 3,589 | +587 | 24 | 24 | 9 | 9 |
-| platform/runtime | 2,076 | 1,987 | -89 | 27 | 28 | 1 | 1 |
+| ledger/base-ledger | 1,436 | 1,436 | +0 | 24 | 24 | 3 | 9 |
+| platform/disk | 787 | 1,048 | +261 | 3 | 7 | 1 | 2 |
+| platform/http-server | 1,164 | 1,415 | +251 | 17 | 26 | 2 | 1 |
+| platform/replicated-log | 3,002 | 3,590 | +588 | 24 | 24 | 9 | 9 |
+| platform/runtime | 2,076 | 1,992 | -84 | 27 | 28 | 1 | 1 |
 | platform/snapshot | 328 | 314 | -14 | 6 | 6 | 2 | 1 |
 | platform/store | 565 | 956 | +391 | 2 | 7 | 0 | 1 |
-| roles/archive | 6,448 | 6,016 | -432 | 75 | 63 | 7 | 13 |
-| roles/executor | 1,339 | 1,272 | -67 | 22 | 20 | 0 | 8 |
-| roles/gateway | 4,789 | 4,405 | -384 | 90 | 68 | 0 | 12 |
-| roles/history | 3,381 | 3,700 | +319 | 33 | 33 | 7 | 8 |
-| roles/poster | 829 | 830 | +1 | 8 | 8 | 0 | 4 |
-| roles/resolver | 4,938 | 4,998 | +60 | 76 | 76 | 3 | 15 |
-| roles/sequencer | 583 | 998 | +415 | 3 | 9 | 1 | 6 |
-| sdk/api-types | 344 | 460 | +116 | 2 | 2 | 0 | 0 |
-| sdk/client | 1,796 | 2,239 | +443 | 33 | 28 | 0 | 0 |
+| roles/archive | 6,448 | 6,029 | -419 | 75 | 63 | 7 | 13 |
+| roles/executor | 1,339 | 1,300 | -39 | 22 | 21 | 0 | 8 |
+| roles/gateway | 4,789 | 4,449 | -340 | 90 | 72 | 0 | 12 |
+| roles/history | 3,381 | 3,444 | +63 | 33 | 33 | 7 | 8 |
+| roles/poster | 829 | 826 | -3 | 8 | 8 | 0 | 4 |
+| roles/resolver | 4,938 | 5,046 | +108 | 76 | 77 | 3 | 15 |
+| roles/sequencer | 583 | 996 | +413 | 3 | 9 | 1 | 6 |
+| sdk/api-types | 344 | 465 | +121 | 2 | 2 | 0 | 0 |
+| sdk/client | 1,796 | 2,198 | +402 | 33 | 28 | 0 | 0 |
 | sdk/manifest | 72 | 69 | -3 | 0 | 0 | 0 | 0 |
-| server/api-server | 4,393 | 3,991 | -402 | 61 | 57 | 3 | 2 |
-| server/node | 3,104 | 3,063 | -41 | 29 | 30 | 1 | 0 |
-| server/recovery | 0 | 1,649 | +1,649 | 0 | 4 | 0 | 2 |
-| **all** | 62,435 | 64,786 | +2,351 | 757 | 738 | 75 | 132 |
-| without tests, examples and benchmarks | 59,962 | 62,732 | +2,770 | 757 | 738 | 75 | 132 |
+| server/api-server | 4,393 | 4,001 | -392 | 61 | 58 | 3 | 3 |
+| server/node | 3,104 | 3,078 | -26 | 29 | 32 | 1 | 0 |
+| server/recovery | 0 | 1,588 | +1,588 | 0 | 4 | 0 | 2 |
+| **all** | 62,435 | 64,573 | +2,138 | 757 | 749 | 75 | 133 |
+| without tests, examples and benchmarks | 59,962 | 62,735 | +2,773 | 757 | 749 | 75 | 133 |
