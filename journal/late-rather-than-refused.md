@@ -43,6 +43,23 @@ Brokers who move to another gateway have no history there either.
 
 **Overload.** At 2 and at 10 times the capacity of `market-heavy`, in sessions and with retries, the worst second had 0.98 and 1.11 of the capacity in time, in the worse of two runs. The p99 of refusals was at most 184 ms.
 
+## Patience when the market opens
+
+The seeds above ran with the load and every node on one machine. [On separate machines](../benchmarks/results/real-machines/17-random-seeds.txt), 22 of 23 met the target.
+The other had 46,185 refused in its first second, and version 0.1 refused 37,954 of the same market. So we tried two ways of being more patient for two seconds after a quiet spell, in the gateway's model.
+
+| | as it is | wait 500 ms, in a fair queue | [wait 500 ms, in order of arrival](../experiments/patient-opening/README.md) |
+|---|---|---|---|
+| an opening at a twentieth of the speed | refuses if it lasts 200 ms | refuses if it lasts 240 ms | bears 300 ms |
+| an opening at three to four tenths of it | refuses if it lasts 360 ms | refuses if it lasts 640 ms | bears 600 ms |
+| twice the capacity: the part of it that is in time, in the first second | at least 0.9 | 0.57 | 0.41, and 0.88 in the second |
+| the slowest refusal then | at most 200 ms | 442 ms | 400 ms |
+| a flood in those two seconds: the others' longest wait | at most 300 ms | 161 ms | 635 ms |
+
+We had expected the fair queue to give both. But it leaves all the waiting to the largest broker, whose requests then reach any limit almost as soon as before.
+The last column works, at the cost of every overload and every flood that begins with the market. It would only turn a refusal into a late result, in an opening that is slow.
+So we looked for [why openings are slow](../benchmarks/results/real-machines/19-first-second.txt) instead. A cluster that runs far below its speed for the first 200 ms still refuses.
+
 ## Attackers
 
 Five attackers met `market` at 40,000 a second for 5 s. The target is no refusal, a p99 of 100 ms and no wait over 300.
