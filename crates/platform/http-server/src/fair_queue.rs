@@ -26,6 +26,9 @@ const HOLD_MAX: Duration = Duration::from_secs(1);
 /// A share keeps its place for this long while it has steps waiting. So an answer is written as soon as it is made,
 /// and not after all the others have been made too.
 const QUANTUM: Duration = Duration::from_micros(100);
+/// A share that is hurried queues as if it had had this much less time. That puts it before those that have had about as
+/// much, and gains it nothing in the long run.
+const HEAD_START: Duration = Duration::from_micros(200);
 /// Each step moves the mean time of a step by one part in so many.
 const STEP_TIME_SAMPLES: u32 = 64;
 /// A shorter backlog is old only because the process was stalled, and is served about as soon as it could be refused.
@@ -72,6 +75,8 @@ struct Account<Step> {
     served: Duration,
     /// What it has had besides, within its quantum.
     uncharged: Duration,
+    /// Whether it has a head start, until it is next charged.
+    is_hurried: bool,
     /// When its bucket will be full again.
     paid_up_at: Instant,
     running: usize,
@@ -80,7 +85,7 @@ struct Account<Step> {
 
 pub(crate) struct FairQueue<Step> {
     accounts: FxHashMap<Share, Account<Step>>,
-    /// The shares that have a step waiting, each after the time that it has had.
+    /// The shares that have a step waiting, each after its [`Account::rank`].
     waiting: BTreeSet<(Duration, Share)>,
     /// A share that was idle goes on from here, and so saves nothing up.
     virtual_clock: Duration,
@@ -108,9 +113,17 @@ impl<Step> FairQueue<Step> {
         let account = self.accounts.entry(share).or_insert_with(|| Account::new(since));
         if account.is_empty() {
             account.served = account.served.max(self.virtual_clock);
-            self.waiting.insert((account.served, share));
+            self.waiting.insert((account.rank(), share));
         }
         (if is_new { &mut account.new } else { &mut account.under_way }).push_back((since, step));
+    }
+
+    /// Gives a share that has a step waiting a head start.
+    pub fn hurry(&mut self, share: Share) {
+        let account = self.accounts.get_mut(&share).expect("a share with a step has an account");
+        self.waiting.remove(&(account.rank(), share));
+        account.is_hurried = true;
+        self.waiting.insert((account.rank(), share));
     }
 
     /// The next step. If none may run, the error says when the first share that is held back may go on.
@@ -171,12 +184,12 @@ impl<Step> FairQueue<Step> {
             return;
         }
         let served = account.served.max(self.virtual_clock) + std::mem::take(&mut account.uncharged);
-        if self.waiting.remove(&(account.served, share)) {
+        if self.waiting.remove(&(account.rank(), share)) {
             self.waiting.insert((served, share));
         } else if self.waiting.is_empty() {
             self.virtual_clock = served;
         }
-        account.served = served;
+        (account.served, account.is_hurried) = (served, false);
     }
 
     /// Takes from a share's bucket. The shares that are held back divide one bucket's refill among them.
@@ -195,8 +208,13 @@ impl<Step> FairQueue<Step> {
 
 impl<Step> Account<Step> {
     fn new(now: Instant) -> Self {
-        let (under_way, new, served, uncharged) = Default::default();
-        Self { under_way, new, served, uncharged, paid_up_at: now, running: 0, shed_in_a_row: 0 }
+        let (under_way, new, served, uncharged, is_hurried) = Default::default();
+        Self { under_way, new, served, uncharged, is_hurried, paid_up_at: now, running: 0, shed_in_a_row: 0 }
+    }
+
+    /// The lower this is, the sooner it is served.
+    fn rank(&self) -> Duration {
+        if self.is_hurried { self.served.saturating_sub(HEAD_START) } else { self.served }
     }
 
     fn is_empty(&self) -> bool {

@@ -21,6 +21,6 @@ pub use coalesced::Coalesced;
 pub use connections::{Budgets, Connection, Owner};
 pub use fair_queue::Share;
 pub use listener::{Routes, Unsent, serve};
-pub use scheduler::{is_shed, lock, spawn, waiting_since};
+pub use scheduler::{hurry_next_step, is_shed, lock, spawn, waiting_since};
 /// Once cancelled, it tells a listener and its routes to take nothing new.
 pub use tokio_util::sync::CancellationToken as Stopping;

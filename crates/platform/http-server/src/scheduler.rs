@@ -80,6 +80,12 @@ pub fn is_shed() -> bool {
     with_current(|step| step.is_shed).unwrap_or(false)
 }
 
+/// Gives the running task's next step a head start. It is for an answer that is ready so soon that a second wait in
+/// the queue would be much of its time.
+pub fn hurry_next_step() {
+    with_current(|step| step.task.is_hurried.store(true, Relaxed));
+}
+
 /// Has the running step's request served, however long it has waited.
 pub(crate) fn spare_current() {
     with_current(|step| step.is_shed = false);
@@ -101,6 +107,8 @@ pub(crate) struct Task {
     place: Mutex<Place>,
     /// A connection shares this with its streams.
     is_cancelled: Arc<AtomicBool>,
+    /// Whether its next step gets a head start.
+    is_hurried: AtomicBool,
 }
 
 /// Where a task queues when it is next woken.
@@ -119,7 +127,12 @@ impl Task {
     /// A task for a new request, which begins in this one's share, and is cancelled with it.
     pub fn child(&self) -> Arc<Self> {
         let (scheduler, place) = (self.scheduler.clone(), Place { is_new: true, ..*self.place() });
-        Arc::new(Self { scheduler, place: place.into(), is_cancelled: self.is_cancelled.clone() })
+        Arc::new(Self {
+            scheduler,
+            place: place.into(),
+            is_cancelled: self.is_cancelled.clone(),
+            is_hurried: false.into(),
+        })
     }
 
     /// Has it dropped, in place of its next step.
@@ -143,6 +156,9 @@ impl Task {
         let Place { share, is_new } = *self.place();
         let mut state = lock(&self.scheduler.state);
         state.queue.push(share, is_new, since, (runnable, self.clone()));
+        if self.is_hurried.swap(false, Relaxed) {
+            state.queue.hurry(share);
+        }
         state.announce();
     }
 }
@@ -186,11 +202,18 @@ impl Scheduler {
 
     pub fn task(self: &Arc<Self>, share: Share, is_new: bool) -> Arc<Task> {
         let place = Place { share, is_new }.into();
-        Arc::new(Task { scheduler: self.clone(), place, is_cancelled: Arc::default() })
+        Arc::new(Task {
+            scheduler: self.clone(),
+            place,
+            is_cancelled: Arc::default(),
+            is_hurried: false.into(),
+        })
     }
 
     /// Looks at the sockets and timers, and goes on doing so until a step waits.
     async fn news(&self) {
+        yield_now().await;
+        // Tokio's own tasks run only before it looks. What that look woke must not wait for another whole turn.
         yield_now().await;
         let has_news = poll_fn(|context| {
             let mut state = lock(&self.state);
@@ -356,4 +379,27 @@ fn steps_that_a_helper_had_to_leave_are_run_though_nothing_more_comes() {
         });
     }
     (0..2).for_each(|_| finished.recv_timeout(Duration::from_secs(10)).expect("the port is asleep"));
+}
+
+#[test]
+fn a_task_of_tokios_hears_its_socket_before_the_next_turn() {
+    use std::io::Write;
+
+    let (scheduler, (done, finished)) = (Scheduler::start(1).unwrap(), std::sync::mpsc::channel());
+    let (mut near, far) = std::os::unix::net::UnixStream::pair().unwrap();
+    let (heard, listening) = (done.clone(), done.clone());
+    scheduler.runtime.spawn(async move {
+        far.set_nonblocking(true).unwrap();
+        let far = tokio::net::UnixStream::from_std(far).unwrap();
+        listening.send("listening").unwrap();
+        far.readable().await.unwrap();
+        heard.send("heard").unwrap();
+    });
+    assert_eq!(finished.recv(), Ok("listening"));
+    scheduler.task(Share::Calls(1), false).start(Instant::now(), async move {
+        near.write_all(b"!").unwrap();
+        spawn(async move { done.send("the next turn").unwrap() });
+        thread::sleep(TURN);
+    });
+    assert_eq!([finished.recv(), finished.recv()], [Ok("heard"), Ok("the next turn")]);
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
-use keelhaul_http_server::{Stopping, waiting_since};
+use keelhaul_http_server::{Stopping, hurry_next_step, waiting_since};
 use keelhaul_protocol::{
     Timestamp,
     api::{Code, Failure},
@@ -124,6 +124,7 @@ impl Service {
     }
 
     pub async fn read(&self, read: Read, min_seq: Option<Seq>) -> Result<(Seq, ReadResult), Failure> {
+        hurry_next_step();
         Ok(self.call(Call::Read { reader: self.reader, read, min_seq }).await?.unwrap_found())
     }
 

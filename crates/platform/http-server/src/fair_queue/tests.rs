@@ -58,6 +58,25 @@ fn a_flood_delays_another_share_by_one_step_however_long_either_was_idle() {
 }
 
 #[test]
+fn a_hurried_share_passes_a_crowd_but_gets_no_more_time_than_another() {
+    let (mut port, reader) = (Port::new(1), Share::Calls(99));
+    port.ask(Share::Calls(0), 20);
+    (0..20).for_each(|_| _ = port.run(STEP));
+    port.ask(reader, 1);
+    (1..=9).for_each(|broker| port.ask(Share::Calls(broker), 1000));
+    port.queue.hurry(reader);
+    assert_eq!(port.run(STEP).claim.share, reader);
+
+    port.ask(reader, 1000);
+    let is_readers = |_: &u32| {
+        port.queue.hurry(reader);
+        port.run(STEP).claim.share == reader
+    };
+    let steps = (0..1000).filter(is_readers).count();
+    assert!((100..=106).contains(&steps), "{steps}");
+}
+
+#[test]
 fn shares_get_equal_time_and_not_equal_steps() {
     let (mut port, mut long_steps) = (Port::new(1), 0);
     port.ask(Share::Feeds(1), 60);
