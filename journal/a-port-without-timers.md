@@ -53,7 +53,7 @@ These runs are of 4 s, with the programs taking turns. The machine was in a slow
 | `market`, timed turns | 9.5 | 46 | 1.9 |
 
 In two earlier pairs the medians were level, at 6.5 and 6.7 ms against 0.2's 6.4 and 6.5. After one more small change, in a quicker spell, two runs had 5.0 and 5.3 ms with a p99 of 10 and 14, beside 0.2's 6.0 and 39.
-**Reads on `close` are still slower than in 0.2 at the median:** 2.9 and 3.4 ms against 2.5, and 4 to 5 against 3.6 in the slow spell. Their p99 is half of 0.2's. A read passes the port's queue twice, and 0.2 kept that shorter with a core more.
+**Reads on `close` were [at first](#reads) slower than in 0.2 at the median:** 2.9 and 3.4 ms against 2.5, and 4 to 5 against 3.6 in the slow spell. Their p99 is half of 0.2's. A read passes the port's queue twice, and 0.2 kept that shorter with a core more.
 At 40,000 plain calls a second the p99 was 11 ms over HTTP and 20 over gRPC, against 19 and 28. A call costs the gateways 56 and 64 µs, where it cost 61 and 73.
 
 High rates did not clearly suffer from the shared thread. With admission off, `plain` at 1,200,000 a second had a p99 of 87 and 45 ms, against 96 and 57 with timed turns, for a seventh more of the gateways' time.
@@ -61,6 +61,26 @@ At 1,800,000 on shared connections it was 158, 119 and 90, against 81, 158 and 1
 
 **T11a is still missed.** All nodes took 6.0 and 6.7 cores, against 7.1 before and a target of 5. A message on a session costs a gateway 30 to 40 µs there and back, and the profile is flat: the kernel has under a third,
 the HTTP/2 library an eighth, and no function of ours 2%. Only fewer messages would help much. By our estimate, a broker's gathering for 4 ms would save two fifths of them, and double the median.
+
+## Reads
+
+A read passes the port's queue twice, and little else, so its median was three quarters of a write's. Two changes shorten the way back.
+
+- **A read's answer has [a head start](../crates/platform/http-server/src/fair_queue.rs)** of 200 µs of its broker's time, which puts it before the answers to a batch of writes. The broker is charged as usual, so a flood of reads gains nothing.
+- **The gateway hears the other nodes a turn sooner.** Tokio runs its tasks before it looks at the sockets, so what it found there waited for the port's next turn to end. It now looks twice.
+
+These are from `plain` at 80,000 a second with each broker's own connections, on eight cores that the load shared, with link-time optimization. The clusters ran side by side, and took turns at the load seven times for 2 s.
+
+| medians of the seven runs | reads' median, ms | writes' | the gateways' cores |
+|---|---|---|---|
+| version 0.2 | 2.35 | 4.4 | 2.3 |
+| before | 3.17 | 4.2 | 1.9 |
+| with the head start | 2.62 | 4.1 | 1.8 |
+| that, and turns of 100 µs | 2.24 | 3.8 | 1.8 |
+| the head start, and help after 250 µs of backlog | 3.06 | 4.6 | 2.1 |
+
+The second look came later, when the machine was so slow that only 50,000 a second could be offered. In six turns each, reads then took 8.0 ms before, 8.2 in version 0.2, and **6.2 with both changes**. Shorter turns in place of the second look gave 9.7, and beside it 6.6, so they stay at 200 µs.
+A head start for every socket that has something to read gained nothing more, in two runs. [The raw results](../benchmarks/results/front/reads-and-short-cores.txt) show how much the runs differ.
 
 ## Wrong guesses, and a bug
 
@@ -86,4 +106,10 @@ So T8 is missed for plain calls whenever the refusals alone exceed the processor
 Five attackers took a gateway to 1.4 GiB, as each had 256 MiB. Each broker now has 32 MiB of its own, and borrows the rest from [one pool](../crates/server/api-server/src/memory.rs). That alone left 1,172 MiB,
 half of it freed memory that the allocator kept, because a message of 160,000 empty parts was decoded before it was refused. Its room is now reserved first.
 The peaks were then 780 MiB with `empty-parts`, and 788 and 969 with `empty-submissions`. Overloads of plain calls reached 317.
+
+**One broker could empty that pool,** as it was no larger than one budget. Beside 127 idle sessions of one broker, another was refused its 17th. A broker must now leave half as much as it borrows, and the pool has 336 MiB, so that one alone still gets its 256.
+The other then has room for 53 sessions. Five attackers still leave it little more than its own 32 MiB. A fixed limit for each would have cut what an honest broker may hold when nobody attacks, and closing the largest holder's connections would make an honest one's outcomes unknown.
+The larger pool took the peak under `empty-submissions` from about 1,000 MiB to 1,132. So a gateway now gives freed memory back above 640 MiB, as an archive does. Five runs then peaked at 761 to 843 MiB, and one of `empty-parts` at 754.
+Those runs had eight cores for the cluster, the attackers and the honest load together, where honest waits reached seconds with the old build and the new, so they say nothing about T12.
+
 An earlier run had 1,181 MiB under an overload of gRPC calls, which this machine's load is too weak to repeat. Calls that wait unread are bounded only for each connection and each broker, so that may still happen.

@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, future::join_all, stream};
 use keelhaul_client::rpc::{
-    FeedRequest, LogRequest, Submission, Submissions, failure_of, keelhaul_client::KeelhaulClient,
+    Answers, FeedRequest, LogRequest, Submission, Submissions, failure_of, keelhaul_client::KeelhaulClient,
 };
 use keelhaul_protocol::api::Code;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::timeout;
-use tonic::transport::{Channel, Endpoint};
+use tonic::{
+    Streaming,
+    transport::{Channel, Endpoint},
+};
 
 use crate::{Caller, Refused, TIMEOUT, Venue, transfer, until};
 
@@ -95,6 +98,28 @@ async fn pages_of_the_log_that_are_never_read_stay_within_the_budget() {
     };
     until(is_full).await;
     assert_bounded_and_freed_by_revocation(&venue, &key_id).await;
+}
+
+/// Opens idle sessions until one is refused, and keeps them open.
+async fn all_the_sessions(caller: &Caller) -> Vec<Streaming<Answers>> {
+    let (mut client, mut open) = (KeelhaulClient::connect(caller.url.clone()).await.unwrap(), Vec::new());
+    loop {
+        match client.session(caller.grpc(stream::pending())).await {
+            Ok(session) => open.push(session.into_inner()),
+            Err(refusal) => {
+                assert_eq!(failure_of(&refusal).unwrap().code, Code::Overloaded);
+                return open;
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_broker_that_holds_all_that_it_may_leaves_another_room_for_fifty_sessions() {
+    let venue = Venue::funded().await;
+    let hoard = all_the_sessions(&venue.broker(1, 0)).await;
+    let others = all_the_sessions(&venue.broker(2, 0)).await;
+    assert!(hoard.len() == 127 && others.len() >= 50, "{} and {}", hoard.len(), others.len());
 }
 
 #[tokio::test]

@@ -5,7 +5,8 @@
 //! finds no room is refused, so a client that reads nothing soon gets nothing.
 //!
 //! Only a small part of a broker's budget is its own. The rest is one pool for all, so that a few who fill their
-//! budgets cannot fill the gateway, nor take what another needs in ordinary times.
+//! budgets cannot fill the gateway, nor take what another needs in ordinary times. Nobody can empty the pool, as a broker
+//! must leave in it half as much as it borrows.
 
 use std::sync::{
     Arc,
@@ -17,7 +18,8 @@ use keelhaul_protocol::api::{Code, Failure};
 /// Enough for 0.8 s of half the peak with each transaction in a plain call of its own, and for 8 s in sessions.
 const BUDGET_BYTES: usize = 256 << 20;
 const OWN_BYTES: usize = BUDGET_BYTES / 8;
-const POOL_BYTES: usize = BUDGET_BYTES - OWN_BYTES;
+/// With this, a broker that is alone can borrow all the rest of its budget.
+const POOL_BYTES: usize = (BUDGET_BYTES - OWN_BYTES) * 3 / 2;
 /// What one item of an answer takes, as a message and then encoded: a result, a leg, a line or an asset.
 pub const ITEM_BYTES: usize = 256;
 
@@ -42,9 +44,10 @@ impl Memory {
 
     /// Counts more, and says whether there was room for it.
     fn take(&self, bytes: usize) -> bool {
-        let held = self.held.fetch_add(bytes, Relaxed) + bytes;
-        let borrowed = held.saturating_sub(OWN_BYTES).min(bytes) as isize;
-        held <= OWN_BYTES || self.pool.fetch_add(borrowed, Relaxed) + borrowed <= POOL_BYTES as isize
+        let borrowed = (self.held.fetch_add(bytes, Relaxed) + bytes).saturating_sub(OWN_BYTES);
+        let more = borrowed.min(bytes) as isize;
+        let left = || POOL_BYTES as isize - (self.pool.fetch_add(more, Relaxed) + more);
+        borrowed == 0 || borrowed as isize <= 2 * left()
     }
 
     fn give_back(&self, bytes: usize) {

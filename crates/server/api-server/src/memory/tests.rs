@@ -20,8 +20,8 @@ fn five_hoarders_share_one_pool_and_leave_another_broker_its_own_part() {
         std::iter::from_fn(|| memory.reserve(1 << 20).ok()).collect::<Vec<_>>()
     };
     let hoards = [(); 5].map(|()| hoard());
-    assert_eq!(hoards.each_ref().map(Vec::len), [256, 32, 32, 32, 32]);
-    assert_eq!(hoard().len(), 32);
+    assert_eq!(hoards.each_ref().map(Vec::len), [256, 106, 57, 40, 35]);
+    assert_eq!(hoard().len(), 33);
     drop(hoards);
     assert_eq!(hoard().len(), 256);
 }

@@ -1,4 +1,4 @@
-//! What a node asks of Linux, so that a transaction seldom waits for the kernel, and what an archive gives back to it.
+//! What a node asks of Linux, so that a transaction seldom waits for the kernel, and what it gives back.
 //!
 //! No request needs a privilege, and a node works without them. Threads inherit them, so they are made before any
 //! thread is started. The journal has the measurements.
@@ -18,7 +18,7 @@ pub fn tune_for(role: Role) {
     if matches!(role, Role::Resolver | Role::Executor) {
         _ = std::thread::Builder::new().name("huge-pages".into()).spawn(allow_huge_pages_while_growing);
     }
-    if role == Role::Archive {
+    if matches!(role, Role::Archive | Role::Gateway) {
         _ = std::thread::Builder::new().name("free-memory".into()).spawn(return_freed_memory_when_large);
     }
     // These work briefly and often, and every transaction waits for them several times.
@@ -45,8 +45,9 @@ fn allow_huge_pages_while_growing() {
     }
 }
 
-/// The allocator keeps freed memory for a long time, and an archive's jobs need buffers of such different sizes that it
-/// would keep as much again as is in use. To clear pages anew is costly, so that is put off until memory is short.
+/// The allocator keeps freed memory for a long time, and an archive's jobs or a gateway's attackers need buffers of such
+/// different sizes that it would keep as much again as is in use. To clear pages anew is costly, so that is put off
+/// until memory is short.
 #[expect(unsafe_code, reason = "the allocator has only a C interface for this")]
 fn return_freed_memory_when_large() {
     const PERIOD: Duration = Duration::from_millis(100);
