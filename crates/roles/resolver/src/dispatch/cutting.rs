@@ -9,7 +9,11 @@ use keelhaul_protocol::Time;
 use keelhaul_state::State;
 
 use super::{
-    Dispatcher, PATIENCE, executor_pool::Urgency, flights::Flight, open_chunk::OpenChunk, upcoming::Upcoming,
+    Dispatcher, PATIENCE,
+    executor_pool::{CHUNKS_PER_EXECUTOR, Urgency},
+    flights::Flight,
+    open_chunk::OpenChunk,
+    upcoming::Upcoming,
 };
 use crate::{
     pipeline::Pipeline,
@@ -67,13 +71,15 @@ impl Dispatcher {
         }
     }
 
-    /// Small chunks are done soonest, and large ones cost the fewest messages, so they grow once no executor is idle.
+    /// Small chunks are done soonest, and large ones cost the fewest messages, so they grow as the executors fill up.
     /// But they stay small while the other resolver may be sending the same ones.
     fn chunk_cost(&self, now: Time) -> u64 {
         let (least, most) = (self.settings.chunk_cost_min, self.settings.chunk_cost_max);
         let usable = self.sender.pool.usable().max(1) as u64;
-        let queued = u64::from(self.sender.pool.booked()).saturating_sub(usable / 2).min(usable);
-        if self.lead.is_settled(now) { least + most.saturating_sub(least) * queued / usable } else { least }
+        // Growth begins when half of them are busy, and ends with the last chunk that they have room for.
+        let steps = u64::from(CHUNKS_PER_EXECUTOR) * usable - 1 - usable / 2;
+        let step = u64::from(self.sender.pool.booked()).saturating_sub(usable / 2).min(steps);
+        if self.lead.is_settled(now) { least + most.saturating_sub(least) * step / steps } else { least }
     }
 
     /// Adds to the open chunk, and says whether it can take no more.

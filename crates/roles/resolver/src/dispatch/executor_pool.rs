@@ -16,7 +16,7 @@ const LAG_PERIOD: Duration = Duration::from_secs(1);
 /// Long enough for an executor to be restarted before another gives up its shard.
 const ORPHAN_TIMEOUT: Duration = Duration::from_secs(3);
 /// One to run, and one on its way in the meantime.
-const CHUNKS_PER_EXECUTOR: u32 = 2;
+pub(super) const CHUNKS_PER_EXECUTOR: u32 = 2;
 /// Instructions a microsecond, until measured.
 const FIRST_SPEED: f64 = 3000.0;
 /// Two round trips, for a chunk and its fetch, until measured.

@@ -197,7 +197,9 @@ impl Dispatcher {
         let mut next = Time::MAX;
         let mut flights = std::mem::take(&mut self.flights);
         for flight in flights.iter_mut().filter(|flight| flight.traces.is_none()) {
-            let due = self.put_off(flight.deadline);
+            // Every later result waits for a late chunk, so its sender puts it off only for work that lacks an executor.
+            let is_urgent = flight.header.resolver == self.id && self.open.seqs.is_empty();
+            let due = if is_urgent { flight.deadline } else { self.put_off(flight.deadline) };
             if now < due {
                 next = next.min(due);
                 continue;

@@ -1,5 +1,6 @@
 //! The parallel engine against the serial one.
 
+mod busy_executors;
 mod cross_check;
 mod decoys;
 mod early_dispatch;

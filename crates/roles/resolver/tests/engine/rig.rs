@@ -22,21 +22,22 @@ use keelhaul_state::Serial;
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 const GATEWAY: NodeId = node(Role::Gateway, 0);
 const CHANNEL: Channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
-const BUNDLES_IN_FLIGHT: u64 = 16;
 
 pub const fn node(role: Role, index: u16) -> NodeId {
     NodeId { role, index }
 }
 
 /// Proposes bundles until they are answered, and asks for the root of the last transaction's batch.
-#[derive(Default)]
+#[derive(smart_default::SmartDefault)]
 struct Feeder {
+    #[default(16)]
+    in_flight_max: u64,
     topology: Topology,
     bundles: Vec<Packed<Transaction>>,
     answers: BTreeMap<u64, Packed<Outcome>>,
-    /// When each bundle was queued, and the longest that any has waited for its first answer.
+    /// When each bundle was queued, and how long those that are answered waited for it.
     queued_at: Vec<Time>,
-    longest_wait: Duration,
+    waits: Vec<Duration>,
     answered: u64,
     sent: u64,
     retry_at: Time,
@@ -56,8 +57,7 @@ impl Node for Feeder {
             Message::Results(ResultMessage::Results(answers)) => {
                 for answer in answers {
                     if !self.answers.contains_key(&answer.number) {
-                        self.longest_wait =
-                            self.longest_wait.max(io.now() - self.queued_at[answer.number as usize]);
+                        self.waits.push(io.now() - self.queued_at[answer.number as usize]);
                     }
                     let first = self.answers.entry(answer.number).or_insert_with(|| answer.outcomes.clone());
                     assert_eq!(*first, answer.outcomes, "resolvers agree");
@@ -84,7 +84,7 @@ impl Node for Feeder {
             let last = Seq(self.bundles.iter().map(|bundle| bundle.len() as u64).sum());
             self.tell(Role::Archive, ArchiveMessage::Lookup { id: 0, lookup: Lookup::HeaderOf(last) }, io);
         }
-        while self.sent < self.answered + BUNDLES_IN_FLIGHT
+        while self.sent < self.answered + self.in_flight_max
             && let Some(transactions) = self.bundles.get(self.sent as usize).cloned()
         {
             let request = Request::Submit { reference: None, transactions };
@@ -211,8 +211,21 @@ impl Rig {
 
     /// The longest that a bundle has waited since this was last asked, on the simulated clock.
     pub fn take_longest_wait(&mut self) -> Duration {
+        self.take_waits().pop().unwrap_or_default()
+    }
+
+    /// The same for every bundle, shortest first.
+    pub fn take_waits(&mut self) -> Vec<Duration> {
         self.wait_for_answers();
-        self.world.call(GATEWAY, |feeder: &mut Feeder, _| std::mem::take(&mut feeder.longest_wait)).unwrap()
+        let take = |feeder: &mut Feeder, _: &mut dyn Io| std::mem::take(&mut feeder.waits);
+        let mut waits = self.world.call(GATEWAY, take).unwrap();
+        waits.sort_unstable();
+        waits
+    }
+
+    /// From now on, each bundle is proposed at once, however many are unanswered.
+    pub fn open_loop(&mut self) {
+        self.world.call(GATEWAY, |feeder: &mut Feeder, _| feeder.in_flight_max = u32::MAX.into());
     }
 
     pub fn wait_for_answers(&mut self) {
