@@ -28,6 +28,7 @@ If you read only a few, read these, in this order:
 - [One core executes](one-core-executes.md)
 - [Running a rule for both answers](both-answers.md)
 - [What stopped the resolver, and what it spent](what-stopped-the-resolver.md)
+- [What was slow in the first second](the-first-second.md)
 
 **Rules**
 

@@ -1,6 +1,6 @@
 # Sending chunks out, and hedging them
 
-*Since version 0.3 a hedge [waits longer while no executor is idle](sending-work-twice.md), and there are no repairs.*
+*Since version 0.3 a hedge [waits longer while the executors are saturated](sending-work-twice.md), and there are no repairs.*
 
 *A chunk is a group of transactions that a resolver sends to one executor. The design is that of version 0.1, and the table has today's figures. In version 0.2 [either resolver may send a chunk](two-active-resolvers.md), and does so [before its entry is committed](the-everyday-wait.md).*
 

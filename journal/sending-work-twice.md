@@ -38,6 +38,7 @@ Each resolver was stopped for 2 to 40 ms about every 0.4 s, to provoke the fault
 ## The choice
 
 The first is built in, as [`put_off`](../crates/roles/resolver/src/dispatch/mod.rs). It covers hedges, the gaps between the other resolver's chunks, and taking the lead.
+The sender of a chunk now puts its hedge off [only while other work waits](the-first-second.md#near-the-executors-capacity).
 
 We left the small chunks out at first, since they did not raise the rate there. But with `market-heavy` and only 15,000 in flight the executors are often idle, so nothing is put off. On a very busy machine the lead then changed
 over ten times a second. In three alternating pairs of runs the waste was 24 to 34% without small chunks, and 4 to 7% with them. The useful cores rose from between 33 and 38 to between 37 and 44, though one pair went the other way.
