@@ -63,12 +63,14 @@ Their capacity is about 215,000 a second without stalls. Each figure is the p99 
 | both, with growth by the square | 49 | 44 | 319 | 14,100 |
 | growth by the square, and the sender never puts a hedge off | 47 | 44 | 401 | not counted |
 
-The last loses about 5% of the capacity. The one before costs the resolver's thread two thirds more chunks, and that thread is what limits `market`. The price of our choice is more hedges: up to 1% more executions here, and up to 3% on a machine that was short of cores.
-**It has not been measured on separate machines.**
+The last loses about 5% of the capacity. The one before costs the resolver's thread two thirds more chunks, and that thread is what limits `market`. The price of our choice is more hedges, which were up to 1% more executions here.
+
+With four executors on a machine that was short of cores, the earlier hedges made up to 6% more executions, and the p99 was worse in six of eight pairs of runs. So they apply only from 16 executors on, a number that we did not tune.
+**None of this has been measured on separate machines.**
 
 ## What it costs
 
-These are capacities in thousands a second, with LTO and shared connections, before and after all three changes. The versions took turns, while others kept the machine's remaining cores very busy.
+These are capacities in thousands a second, with LTO and shared connections, before and after all three changes, but with the earlier hedges still applying to four executors. The versions took turns, while others kept the machine's remaining cores very busy.
 
 | | before | after |
 |---|---|---|
@@ -80,7 +82,7 @@ These are capacities in thousands a second, with LTO and shared connections, bef
 | `storm` | 10.9, 11.2, 12.6, 12.0, 13.0 | 3.9, 12.0, 12.2, 11.7, 12.6 |
 | `storm-groups` | 21.4, 20.9, 19.8 | 23.1, 20.8, 20.4 |
 
-We could not repeat the one low figure for `storm`, and do not know its cause. In 18 pairs of steps from idle on that busy machine, the two versions' waits could not be told apart: the old one missed 200 ms four times, and the new one twice.
+We could not repeat the one low figure for `storm`, and do not know its cause. In 18 pairs of steps from idle on that busy machine, the two versions' waits could not be told apart: the old one missed 200 ms four times, and the new one three times.
 
 ## What remains
 

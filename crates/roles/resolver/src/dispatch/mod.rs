@@ -45,6 +45,8 @@ use crate::{Reruns, Settings, pipeline::Pipeline, validator::Validator};
 const FLIGHTS_MAX: usize = 4096;
 /// The longest that work is put off because it may be running already. It is a little more than the largest chunk takes.
 const PATIENCE: Duration = Duration::from_millis(30);
+/// Among fewer busy executors, a chunk that runs twice takes too large a part of their time to be hedged early.
+const URGENT_HEDGE_POOL_MIN: usize = 16;
 
 pub(crate) struct Dispatcher {
     id: NodeId,
@@ -198,7 +200,9 @@ impl Dispatcher {
         let mut flights = std::mem::take(&mut self.flights);
         for flight in flights.iter_mut().filter(|flight| flight.traces.is_none()) {
             // Every later result waits for a late chunk, so its sender puts it off only for work that lacks an executor.
-            let is_urgent = flight.header.resolver == self.id && self.open.seqs.is_empty();
+            let is_urgent = flight.header.resolver == self.id
+                && self.open.seqs.is_empty()
+                && self.sender.pool.usable() >= URGENT_HEDGE_POOL_MIN;
             let due = if is_urgent { flight.deadline } else { self.put_off(flight.deadline) };
             if now < due {
                 next = next.min(due);

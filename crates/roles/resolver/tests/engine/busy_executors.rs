@@ -92,10 +92,10 @@ impl Node for Timed {
     }
 }
 
-/// Offers `count` transactions in each millisecond, and gives the 99th percentile of the waits. Each executor stalls
-/// about twice a second, for 20 ms on average.
-fn p99_with_stalls(seed: u64, count: usize) -> Duration {
-    let mut rig = Rig::with(2 * seed, 64, |settings| {
+/// Offers `count` transactions in each millisecond, and gives the 99th percentile of the waits and the number of
+/// executions that were repeated. Each executor stalls about twice a second, for 20 ms on average.
+fn offer_with_stalls(seed: u64, executors: u16, count: usize) -> (Duration, u64) {
+    let mut rig = Rig::with(2 * seed, executors, |settings| {
         let usual = Settings::default();
         settings.chunk_cost_min = usual.chunk_cost_min / SCALE;
         settings.chunk_cost_max = usual.chunk_cost_max / SCALE;
@@ -115,6 +115,8 @@ fn p99_with_stalls(seed: u64, count: usize) -> Duration {
     }
     rig.take_waits();
     rig.open_loop();
+    let repeated = |rig: &Rig| rig.total("executions_total") - rig.total("transactions_total");
+    let before = repeated(&rig);
     let (mut stalled_until, mut random) = (vec![Time::ZERO; ids.len()], SmallRng::seed_from_u64(seed));
     for _ in 0..1500 {
         let now = rig.world.now();
@@ -129,12 +131,19 @@ fn p99_with_stalls(seed: u64, count: usize) -> Duration {
     }
     ids.iter().for_each(|&id| rig.world.set_paused(id, false));
     let waits = rig.take_waits();
-    waits[waits.len() * 99 / 100]
+    (waits[waits.len() * 99 / 100], repeated(&rig) - before)
 }
 
 #[test]
 fn a_stalled_executor_holds_up_the_rest_only_briefly_at_nine_tenths_of_the_capacity() {
     // It is 63 ms if chunks grow to their full size sooner, and 79 if the sender puts off every hedge.
-    let p99 = p99_with_stalls(2, 195);
+    let (p99, _) = offer_with_stalls(2, 64, 195);
     assert!(p99 < Duration::from_millis(60), "{p99:?}");
+}
+
+#[test]
+fn a_few_busy_executors_seldom_run_a_chunk_twice() {
+    // It is 118 if they are hedged as early as many are.
+    let (_, repeated) = offer_with_stalls(1, 4, 10);
+    assert!(repeated < 75, "{repeated}");
 }
