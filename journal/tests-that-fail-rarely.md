@@ -31,6 +31,24 @@ On two cores all passed. On one, six of `recover` gave up waiting for the log to
 We watched the runs of `chaos` fail a second time. Each thread of the load got a hundredth of the core, a commit took 0.35 s, and the load went on offering 500 transactions a second, so its queue only grew.
 When one such run was given the other cores, it sequenced 80,000 waiting transactions within seconds and kept every promise. So it was slow and not stuck, and the tests keep their limits.
 
+## Two fault tests at a load of 250
+
+One run of the `operations` tests, with twelve clusters on twelve busy cores, failed two assertions that later runs passed. It kept no node's log, so we looked for
+every cause that gives the same message. We found three, all in the tests, and cannot say which of the first two struck that run.
+
+| failure | cause | how we know | now |
+|---|---|---|---|
+| The archives counted fewer than the three pieces of the backup that the test had harmed. | A piece may hold only a header. After 256 batches a page holds that header too, so to lose the piece is no damage. The test trades until four files are stored, which on a starved machine takes that long. | It made about 60 batches under a moderate load, and over 256 in 12 of 15 starved runs. When made to trade until there was a page, it failed in one run of eight, the only one that had harmed such a piece. | It harms only pieces that are needed, and passed eight of eight such runs. |
+| The same. | Any archive may mend a piece, and counts it only afterwards. The test waited for one archive and added up the counts of all three. | Under load, another archive sometimes came first. With a stall injected between mending and counting, both of two runs failed. | At the same moment as before it requires no hole, and now also that each piece is stored again. Then it waits for the count. |
+| `recover` found a lease renewed after the store's folder had been moved away. | A `rename` that has looked up its folders takes effect wherever they have gone. So the lease had changed, and `recover` was right to refuse. | In a small program that writes as the store does, 12 of 690 moves on busy cores were followed by such a write, the latest after at least 99 ms. With that call held for 1.5 s, both of two runs failed. | The archives are halted for the instant of the move, and the test passes with the call held. |
+
+Our first guesses were wrong or not borne out. Unfinished writes lie in a folder of their own, the harmed pieces overlapped in no run that we examined, and no metric went unanswered.
+The old test could also pass with a piece unmended, since two archives that mend the same piece both count it. We tried to require the very same bytes again, and that failed three runs of eight:
+a piece that is made again rightly leaves out the headers that a page holds.
+
+Five other tests gave up after 120 s in that run, each waiting for history to be stored or for disks to be freed. That is background work, which runs at a niceness of 10 and so gets a tenth of the share of any other thread.
+Three of our 15 starved runs gave up in the same way. We did not examine the five one by one, and they keep their limits.
+
 ## Tests that were changed
 
 Someone who wrote none of them read the changes to existing tests from `dd212bd` to `581fc9f`, and planted bugs in the archives' vote, the engine and the gateway's shares to try the new ones.

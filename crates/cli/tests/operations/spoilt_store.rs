@@ -20,6 +20,7 @@ use crate::{
 };
 
 const ARCHIVES: [&str; 3] = ["archive-0", "archive-1", "archive-2"];
+const PIECES: &str = "backup/0/pieces";
 
 /// A venue that has traded until its tables have several files, and has stored all of that.
 fn stored_venue() -> (TempDir, LocalCluster, Broker) {
@@ -56,6 +57,16 @@ fn files_in_use(dir: &TempDir, folder: &str) -> Vec<PathBuf> {
     finished(folder).filter(|path| !span(path).is_some_and(is_replaced)).collect()
 }
 
+/// The pieces after one, except for those that hold only headers if the backup has a page, which holds them too.
+fn needed_pieces(dir: &TempDir, after: &Path) -> Vec<PathBuf> {
+    let has_page = dir.path().join("store/backup/0/headers").exists();
+    let history_end = |piece: &Path| piece.to_str().unwrap().rsplit_once('-').unwrap().0.to_owned();
+    let mut pieces = files(dir, PIECES);
+    pieces.dedup_by(|piece, before| has_page && history_end(piece) == history_end(before));
+    pieces.retain(|piece| piece > after);
+    pieces
+}
+
 fn total(cluster: &LocalCluster, metric: &str) -> f64 {
     ARCHIVES.iter().filter_map(|name| cluster.metric(node(name), metric)).sum()
 }
@@ -81,20 +92,26 @@ fn pieces_that_are_deleted_flipped_or_copied_over_are_mended_and_then_refill_eve
     // Pieces from several archives can overlap, and to lose one that is not needed is no damage.
     let others = [node("archive-1"), node("archive-2")];
     others.iter().for_each(|&id| cluster.kill(id).unwrap());
+    until("a piece is stored", || dir.path().join("store").join(PIECES).exists());
+    let last_shared = files(&dir, PIECES).pop().unwrap_or_default();
     let mut broker = Broker::new(&cluster.manifest());
     trade_and_store(&cluster, &mut broker);
     others.iter().for_each(|&id| cluster.restart(id).unwrap());
     cluster.wait_until_ready(&others).unwrap();
-    let (pieces, intact) = (files(&dir, "backup/0/pieces"), statement(&cluster).unwrap());
+    let (pieces, intact) = (needed_pieces(&dir, &last_shared), statement(&cluster).unwrap());
     fs::remove_file(&pieces[2]).unwrap();
     let mut flipped = fs::read(&pieces[5]).unwrap();
     flipped[20] ^= 1;
-    fs::write(&pieces[5], flipped).unwrap();
+    fs::write(&pieces[5], &flipped).unwrap();
     fs::copy(&pieces[7], &pieces[8]).unwrap();
     let checks = || cluster.metric(node("archive-0"), "backup_checks_total").unwrap();
     let before = checks();
     until("the backup is checked", || checks() >= before + 2.0);
-    assert!(total(&cluster, "backup_damage_total") >= 3.0 && total(&cluster, "backup_holes") == 0.0);
+    let read = |index: usize| fs::read(&pieces[index]).unwrap();
+    assert!(pieces[2].exists() && read(5) != flipped && read(8) != read(7), "each piece is stored again");
+    assert_eq!(total(&cluster, "backup_holes"), 0.0);
+    // Another archive may have been the first, and it counts a piece only after it has stored it.
+    until("the damage is counted", || total(&cluster, "backup_damage_total") >= 3.0);
 
     // With the resolvers go the last blocks, and a hole would leave the archives unhealthy.
     let lost = ARCHIVES.into_iter().chain(["resolver-0", "resolver-1"]).map(node);
@@ -196,7 +213,7 @@ fn old_disks_give_no_statement_from_a_later_store_and_stop_if_they_have_gone_the
         assert!(fs::read_to_string(cluster.log_path(id)).unwrap().contains("of another history"));
     }
     let history = |store: &str| {
-        let folders = ["backup/0/pieces", "transactions", "index"].map(|it| dir.path().join(store).join(it));
+        let folders = [PIECES, "transactions", "index"].map(|it| dir.path().join(store).join(it));
         folders.map(|folder| contents(&folder).into_values().collect::<Vec<_>>())
     };
     assert!(history("store") == history("true-store"), "they wrote to the store");

@@ -1,6 +1,7 @@
 //! A recovery beside a venue that lives, and one that is interrupted.
 
 use keelhaul_client::Code;
+use rustix::process::{Pid, WaitOptions, waitpid};
 
 use super::*;
 use crate::{node, process::Running, stores::health};
@@ -12,6 +13,17 @@ fn spare(venue: &Venue, store: &Path) -> TempDir {
     plan["store"] = format!("file://{}", store.display()).into();
     fs::write(dir.path().join("plan.json"), plan.to_string()).unwrap();
     dir
+}
+
+/// A write that is inside the kernel would follow the folder to its new place, so the archives first come to a halt.
+fn take_store_away(venue: &Venue, cluster: &LocalCluster, to: &Path) {
+    for archive in cluster.manifest().nodes.iter().filter(|it| ARCHIVES.contains(&&*it.name)) {
+        cluster.pause(node(&archive.name)).unwrap();
+        let pid = Pid::from_raw(archive.pid.unwrap().cast_signed());
+        assert!(waitpid(pid, WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());
+    }
+    fs::rename(venue.path("store"), to).unwrap();
+    ARCHIVES.into_iter().for_each(|name| cluster.resume(node(name)).unwrap());
 }
 
 fn assert_stops_acknowledging(venue: &Venue, cluster: &LocalCluster) {
@@ -83,7 +95,7 @@ fn a_second_recovery_does_not_discard_what_a_venue_acknowledged_while_it_could_n
     }
     let connection = Connection::new(&cluster.manifest());
     await_settlement(&connection, venue.submit(&connection, 1_000));
-    fs::rename(venue.path("store"), &store).unwrap();
+    take_store_away(&venue, &cluster, &store);
     assert_eq!(kept(&recover(&spare(&venue, &store), " --confirm")), 1_000);
     (0..5).for_each(|_| _ = venue.submit(&connection, 1_000));
 
