@@ -90,6 +90,7 @@ If you read only a few, read these, in this order:
 - [When every archive is lost](when-every-archive-is-lost.md)
 - [A day's backlog](a-days-backlog.md)
 - [Background work yields, and a brake bounds it](background-work.md)
+- [Background work in the idle class](the-idle-class.md)
 
 **History**
 
