@@ -80,6 +80,7 @@ These are from `plain` at 80,000 a second with each broker's own connections, on
 | the head start, and help after 250 µs of backlog | 3.06 | 4.6 | 2.1 |
 
 The second look came later, when the machine was so slow that only 50,000 a second could be offered. In six turns each, reads then took 8.0 ms before, 8.2 in version 0.2, and **6.2 with both changes**. Shorter turns in place of the second look gave 9.7, and beside it 6.6, so they stay at 200 µs.
+With the final build, on cores that were full, reads took 5.6 ms on `plain` against 9.3 in version 0.2, and 7.9 on `close` against 7.3. It has not been measured on a quiet machine.
 A head start for every socket that has something to read gained nothing more, in two runs. [The raw results](../benchmarks/results/front/reads-and-short-cores.txt) show how much the runs differ.
 
 ## Wrong guesses, and a bug
