@@ -25,9 +25,6 @@ pub fn tune_for(role: Role) {
     if matches!(role, Role::Gateway | Role::Sequencer | Role::Resolver) {
         ask_for_slice(SHORT_SLICE);
     }
-    if matches!(role, Role::Archive | Role::Executor | Role::Poster | Role::Referee) {
-        _ = std::thread::Builder::new().name("idle-class".into()).spawn(super::idle_class::supervise);
-    }
     // No transaction waits for these, which work in bursts of seconds.
     if matches!(role, Role::Poster | Role::Referee) {
         keelhaul_disk::yield_to_main_job();

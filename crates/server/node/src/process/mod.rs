@@ -5,8 +5,6 @@
 mod config_watcher;
 pub(crate) mod data_dir;
 #[cfg(target_os = "linux")]
-mod idle_class;
-#[cfg(target_os = "linux")]
 mod kernel;
 mod logging;
 mod monitor;
