@@ -22,7 +22,7 @@ We ran every role on four cores, with the load on others, at 25,000 a second of 
 
 The two low priorities differ by less than the runs do. `SCHED_IDLE` gives a thread 0.3% of a busy core, and a thread without privileges cannot take its priority back. An executor of one core that is
 full of rules would then never finish a hash, and one that has not hashed takes no more deltas. Niceness 10 gives a tenth, which is about what hashing needs beside the rules of `close`.
-The threads now [move between the two](the-idle-class.md).
+We later tried [moving between the two](the-idle-class.md).
 
 [We had tried niceness before](cheaper-transactions.md), and found that it did nothing. That was because Linux compares priorities only within a group, and makes a group for each service or session.
 So the unit now comes with [a slice](../deploy/system-keelhaul.slice) that makes one group of a machine's nodes. The runs above were in one session. We have not run the slice under systemd.

@@ -19,17 +19,17 @@ We first set the policies from outside, at 80,000 a second, with the files in me
 | niceness 10, `SCHED_BATCH` and slices of 20 ms | 59, 84 |
 | **`SCHED_IDLE`** | 18, 28 |
 
-We had turned that class down before, because it starves on full cores and a thread cannot leave it. But it can, if the process is root's or its `RLIMIT_NICE` allows the niceness, and the unit now says `LimitNICE=+10`. Without that right a node keeps to niceness, and logs so.
+We had turned that class down before, because it starves on full cores and a thread cannot leave it. But it can, if the process is root's or its `RLIMIT_NICE` allows the niceness, as with `LimitNICE=+10` in the unit.
 
 | when a thread leaves the class | beside 24 busy loops, the time that six killed nodes took to die |
 |---|---|
 | It is never in it. | 0.1 to 0.3 s |
-| [It has starved for 100 ms.](../experiments/relief-by-thread/README.md) | 0.3 to **29 s** |
+| [It has starved for 100 ms.](../experiments/idle-class/README.md) | 0.3 to **29 s** |
 | **The main job has left under an eighth of the cores for 250 ms.** | 0.1 to 1.4 s |
 
-A killed thread must run to exit, and nothing is left then to take it out of the class. So [the rule that we kept](../crates/server/node/src/process/idle_class.rs) looks at the cores, and not at each thread. It is also the shorter one.
+A killed thread must run to exit, and nothing is left then to take it out of the class. So [the better rule](../experiments/idle-class/by-spare-cores.patch) looks at the cores, and not at each thread. It is also the shorter one.
 
-**The class lowers a thread's priority at the disk too,** which we saw only when tests beside a busy disk had dozens of such threads waiting for it. That priority is now set apart.
+**The class lowers a thread's priority at the disk too,** which we saw only when tests beside a busy disk had dozens of such threads waiting for it. The patch sets that priority apart.
 
 ## The result
 
@@ -44,6 +44,18 @@ The medians stayed between 5 and 7 ms. The nodes took up to 0.2 of a core more, 
 
 **It does nothing for cores that are full,** by design. At 50,000 to 80,000 a second on that slow machine both builds had a p99 of hundreds of milliseconds, and either could have refusals. Runs on four cores with a busy disk were too noisy to tell the builds apart.
 Another program that runs at a low priority in the nodes' own group of the scheduler counts as spare time, and could starve them. [The brake](background-work.md#the-brake) still bounds that.
+
+## Why it is not in the product
+
+On [two clusters of three separate machines](../benchmarks/results/real-machines/21-idle-class.txt), with four cores each, it gained nothing. That build still had the lower priority at the disk, and in one run its storing fell 12 s behind.
+
+| p99 at 80,000 a second, in ms | niceness | the idle class |
+|---|---|---|
+| `close`, on shared connections | 59, 59 | 73, 48 |
+| `market` | 76, 57 | 108, 49 |
+
+We take it that those machines' hosts stop them for using their share, whichever thread has used it. The class also makes a killed node slower to die, and needs a privilege.
+So we kept niceness. A venue on few cores of its own may find the patch worth trying.
 
 ## Where the rest of the time goes
 
