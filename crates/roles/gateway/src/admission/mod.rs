@@ -319,16 +319,28 @@ impl<Ticket> Admission<Ticket> {
                 _ => QUEUE_TIMEOUT,
             };
             if now >= since + patience {
-                self.restrain(id, RESTRAINT, now);
+                if class != Class::Restrained && self.window.stall(now) > patience / 2 {
+                    self.refuse_queue(
+                        id,
+                        Code::Unavailable.because("this gateway or the cluster has stood still"),
+                    );
+                } else {
+                    self.restrain(id, RESTRAINT, now);
+                }
             }
             self.schedule(id, now);
         }
     }
 
-    /// Restrains a broker, and refuses all its requests that wait: what follows a refusal in a stream is of no use.
     fn restrain(&mut self, id: BrokerId, time: Duration, now: Time) {
-        let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
+        let broker = self.broker(id);
         broker.restrained_until = broker.restrained_until.max(now + time);
+        self.refuse_queue(id, Code::Overloaded.because("more is offered than the cluster can take"));
+    }
+
+    /// Refuses all of a broker's requests that wait: what follows a refusal in a stream is of no use.
+    fn refuse_queue(&mut self, id: BrokerId, failure: Failure) {
+        let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         broker.gaps.clear();
         let queue = std::mem::take(&mut broker.queue);
         for (job, reservation) in &queue {
@@ -338,7 +350,7 @@ impl<Ticket> Admission<Ticket> {
             self.memory_bytes -= reservation.memory_bytes();
         }
         for (job, _) in queue {
-            self.refuse(job, Code::Overloaded.because("more is offered than the cluster can take"));
+            self.refuse(job, failure.clone());
         }
     }
 

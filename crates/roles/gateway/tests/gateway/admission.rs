@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use keelhaul_gateway::Settings;
-use keelhaul_protocol::{Message, Role, results::ResultMessage};
+use keelhaul_protocol::{Message, Role, api::Code, results::ResultMessage};
 use keelhaul_sim_world::Delivery;
 use rand::Rng;
 
@@ -129,6 +129,16 @@ fn a_cluster_that_stays_slow_ends_by_refusing_and_leaves_nothing_in_doubt() {
         println!("{lost_ms}: {summaries:?}");
         assert!(summaries[0].refused > 0 && summaries.iter().all(|it| it.unknown == 0), "{summaries:?}");
     }
+}
+
+#[test]
+fn what_times_out_in_the_queue_during_a_long_stall_is_not_called_overload() {
+    let mut scene = Scene::new(1, 1_000_000, Settings::default());
+    scene.model.borrow_mut().pause(ms(2_000));
+    (0..8).for_each(|ticket| scene.call(0, ticket, submit(1, transfers(BOND, 1, 300))));
+    let refusals: Vec<_> =
+        (0..2_500).flat_map(|_| scene.step()).filter_map(|(_, reply)| reply.err()).collect();
+    assert!(!refusals.is_empty() && refusals.iter().all(|it| it.code == Code::Unavailable), "{refusals:?}");
 }
 
 /// A rule is interpreted until it is compiled.
