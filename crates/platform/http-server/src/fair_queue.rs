@@ -4,13 +4,15 @@
 //! that has had the least time goes first. So no client can delay another by asking for more, and no time goes unused.
 //!
 //! Within a share, work that is under way goes before new requests, so a backlog stands in one place, where its age is
-//! known. New requests that have missed the deadline are marked to be shed.
+//! known. New requests that have missed the deadline are marked to be shed. A stall of the process does not count
+//! towards it, as no client is to blame for that.
 //!
 //! Two things cannot be shared by taking turns: the network, and a thread during one long step. Those are counted in a
 //! token bucket for each share, and a share that has emptied its bucket is held back.
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    mem::{replace, take},
     time::{Duration, Instant},
 };
 
@@ -31,7 +33,9 @@ const QUANTUM: Duration = Duration::from_micros(100);
 const HEAD_START: Duration = Duration::from_micros(200);
 /// Each step moves the mean time of a step by one part in so many.
 const STEP_TIME_SAMPLES: u32 = 64;
-/// A shorter backlog is old only because the process was stalled, and is served about as soon as it could be refused.
+/// If no thread has asked for a step for this long, the process has stood still, or nothing was waiting.
+const STALL_MIN: Duration = Duration::from_millis(50);
+/// A shorter backlog is served about as soon as it could be refused.
 const SHED_BACKLOG_MIN: usize = 64;
 /// However many requests are late, a share gets to serve one step after shedding this many.
 const SHED_IN_A_ROW_MAX: u32 = 4;
@@ -90,6 +94,8 @@ pub(crate) struct FairQueue<Step> {
     /// A share that was idle goes on from here, and so saves nothing up.
     virtual_clock: Duration,
     mean_step_time: Duration,
+    /// When a thread last asked for a step, or the time at which it was told to come back.
+    attended_until: Instant,
     threads: usize,
     /// Half of the threads are kept for shares that are not heavy, and run on less than a quarter. This is what is free
     /// of the other half.
@@ -104,6 +110,7 @@ impl<Step> FairQueue<Step> {
             waiting,
             virtual_clock,
             mean_step_time,
+            attended_until: Instant::now(),
             threads,
             limited_threads: threads.div_ceil(2),
         }
@@ -128,6 +135,7 @@ impl<Step> FairQueue<Step> {
 
     /// The next step. If none may run, the error says when the first share that is held back may go on.
     pub fn next(&mut self, now: Instant) -> Result<Turn<Step>, Option<Instant>> {
+        self.discount_stall(now);
         let mut released_at = None::<Instant>;
         let found = self.waiting.iter().find_map(|&(served, share)| {
             let account = &self.accounts[&share];
@@ -139,7 +147,10 @@ impl<Step> FairQueue<Step> {
             let is_limited = is_heavy || account.running >= self.threads.div_ceil(4);
             (!is_limited || self.limited_threads > 0).then_some((served, Claim { share, is_limited }))
         });
-        let (served, claim) = found.ok_or(released_at)?;
+        let Some((served, claim)) = found else {
+            self.attended_until = released_at.unwrap_or(now);
+            return Err(released_at);
+        };
         let account = self.accounts.get_mut(&claim.share).expect("it was just found");
         let ((since, step), is_shed) = account.pop(now);
         account.running += 1;
@@ -149,6 +160,18 @@ impl<Step> FairQueue<Step> {
         self.limited_threads -= usize::from(claim.is_limited);
         self.virtual_clock = self.virtual_clock.max(served);
         Ok(Turn { step, since, is_shed, claim })
+    }
+
+    /// If the process has stood still, takes that time off the waits of the new requests.
+    fn discount_stall(&mut self, now: Instant) {
+        let stall = now.saturating_duration_since(replace(&mut self.attended_until, now));
+        if stall < STALL_MIN {
+            return;
+        }
+        for (_, share) in &self.waiting {
+            let account = self.accounts.get_mut(share).expect("a share with a step has an account");
+            account.new.iter_mut().for_each(|(since, _)| *since = now.min(*since + stall));
+        }
     }
 
     /// How long one thread would take for the steps that wait and are not held back.
@@ -183,7 +206,7 @@ impl<Step> FairQueue<Step> {
         if account.uncharged < QUANTUM && !account.is_empty() {
             return;
         }
-        let served = account.served.max(self.virtual_clock) + std::mem::take(&mut account.uncharged);
+        let served = account.served.max(self.virtual_clock) + take(&mut account.uncharged);
         if self.waiting.remove(&(account.rank(), share)) {
             self.waiting.insert((served, share));
         } else if self.waiting.is_empty() {

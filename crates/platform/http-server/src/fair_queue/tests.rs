@@ -155,6 +155,38 @@ fn a_stall_sheds_nothing_from_a_short_backlog() {
     );
 }
 
+/// Its client's other requests pile up in the sockets, and join it when the process wakes.
+#[test]
+fn a_request_that_lay_through_a_stall_keeps_the_rest_of_its_deadline() {
+    let mut port = Port::new(1);
+    port.ask(Share::Calls(1), 2);
+    port.run(STEP);
+    port.now += Duration::from_secs(4);
+    port.ask(Share::Calls(1), 10_000);
+    let woke_at = port.now;
+    let first_shed = (0..10_000).find_map(|_| port.run(STEP).is_shed.then_some(port.now - woke_at));
+    assert!(first_shed.is_some_and(|time| (QUEUE_DEADLINE..QUEUE_DEADLINE + 3 * STEP).contains(&time)));
+}
+
+#[test]
+fn a_process_that_stalls_again_and_again_still_sheds() {
+    let mut port = Port::new(1);
+    port.ask(Share::Calls(1), 10_000);
+    assert!((0..10).any(|_| {
+        port.now += 2 * STALL_MIN;
+        (0..500).any(|_| port.run(STEP).is_shed)
+    }));
+}
+
+#[test]
+fn the_time_for_which_a_share_is_held_back_is_no_stall() {
+    let mut port = Port::new(1);
+    port.ask(Share::Calls(1), 100);
+    port.queue.spend(Share::Calls(1), BURST + HOLD_MAX, port.now);
+    port.now = port.queue.next(port.now).err().flatten().expect("it is held back");
+    assert!(port.run(STEP).is_shed);
+}
+
 /// Offers requests for two seconds, so many times as fast as they can be served, when refusing one takes `refusal_time`.
 /// Returns the percentage of the capacity that was served in time in the worse second, and the longest wait for a refusal.
 fn overload(factor: u32, refusal_time: Duration) -> (u32, Duration) {
