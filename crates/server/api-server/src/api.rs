@@ -1,7 +1,10 @@
 //! What every call passes on its way to a transport: whose key it shows, whether it has waited too long already,
 //! whether that broker has too many calls open, and the timeout that ends it within 5 s.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Instant,
+};
 
 use axum::{
     Router,
@@ -37,6 +40,7 @@ use crate::{
     follower,
     gateway_node::Ticket,
     grpc, grpc_health, http,
+    pulse::Pulse,
     service::Service,
 };
 
@@ -46,6 +50,7 @@ const CALL_BYTES: usize = 8 << 10;
 /// Everything that a gateway serves.
 pub struct Api {
     service: Service,
+    pulse: Arc<Pulse>,
     /// All but the calls of gRPC that need a key.
     router: Router,
     gateway: Mutex<Option<BoxFuture<'static, ()>>>,
@@ -73,7 +78,8 @@ impl Api {
         more_routes: Router,
     ) -> Self {
         let (calls, queue) = mpsc::unbounded_channel();
-        let (node, keys) = GatewayNode::new(gateway, queue);
+        let pulse = Arc::new(Pulse::default());
+        let (node, keys) = GatewayNode::new(gateway, queue, pulse.clone());
         let service = Service::new(calls, keys, stopping);
         tokio::spawn(follower::run(service.clone()));
         let router = http::routes(service.clone())
@@ -83,7 +89,7 @@ impl Api {
             .merge(console::routes())
             .merge(more_routes);
         let gateway = node.run(runtime).map(|ending| drop(stopped.send(ending))).boxed();
-        Self { service, router: router.with_state(()), gateway: Some(gateway).into() }
+        Self { service, pulse, router: router.with_state(()), gateway: Some(gateway).into() }
     }
 
     async fn identify(
@@ -99,7 +105,7 @@ impl Api {
         let grant = self.service.authenticate(&key)?;
         connection.identify(grant.broker.0, share_of(request.uri().path()));
         if is_shed() {
-            return Err(Code::Overloaded.because("this broker sends more than this gateway can read in time"));
+            return Err(self.pulse.refusal(Instant::now()));
         }
         let quota = self.service.quota(grant.broker);
         let (service, connection, memory) =

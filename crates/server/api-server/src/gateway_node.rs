@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 use keelhaul_runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, mpsc::UnboundedReceiver, oneshot, watch};
 
-use crate::{broker_quota::Permit, session::SessionTicket};
+use crate::{broker_quota::Permit, pulse::Pulse, session::SessionTicket};
 
 /// The most calls that are taken at once, so that the gateway's turn stays short.
 const CALLS_PER_TURN_MAX: usize = 2_048;
@@ -43,12 +43,17 @@ pub struct GatewayNode {
     keys: watch::Sender<Option<Arc<Keyring>>>,
     queue: UnboundedReceiver<QueuedCall>,
     calls: Vec<QueuedCall>,
+    pulse: Arc<Pulse>,
 }
 
 impl GatewayNode {
-    pub(crate) fn new(gateway: Gateway<Ticket>, queue: UnboundedReceiver<QueuedCall>) -> (Self, KeyWatch) {
+    pub(crate) fn new(
+        gateway: Gateway<Ticket>,
+        queue: UnboundedReceiver<QueuedCall>,
+        pulse: Arc<Pulse>,
+    ) -> (Self, KeyWatch) {
         let (keys, key_watch) = watch::channel(None);
-        (Self { gateway, keys, queue, calls: Vec::new() }, key_watch)
+        (Self { gateway, keys, queue, calls: Vec::new(), pulse }, key_watch)
     }
 
     pub(crate) async fn run(self, runtime: Runtime<Self>) -> Result<(), Fatal> {
@@ -66,6 +71,7 @@ impl Node for GatewayNode {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = Instant::now();
+        self.pulse.beat(now);
         for QueuedCall { ticket, call, since, place: _held } in self.calls.drain(..) {
             self.gateway.call_late(ticket, call, now - since, io);
         }

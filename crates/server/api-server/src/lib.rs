@@ -26,6 +26,7 @@ mod http;
 mod live_log;
 mod memory;
 mod metrics;
+mod pulse;
 mod service;
 mod session;
 mod skipper;

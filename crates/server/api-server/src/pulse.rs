@@ -1,0 +1,64 @@
+//! Tells a gateway that is behind because it stood still from one that is sent too much.
+//!
+//! What piles up in the sockets while a process is paused can be more than it can read in time. It is shed like any
+//! late request, but its broker must be told to use another gateway, and not to send less.
+
+use std::time::{Duration, Instant};
+
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    timing::REQUEST_DEADLINE,
+};
+use parking_lot::Mutex;
+
+/// A gateway's timers give it a turn several times in this time, even when it is idle.
+const STANDSTILL_MIN: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Pulse(Mutex<Times>);
+
+#[derive(Default)]
+struct Times {
+    last_turn: Option<Instant>,
+    /// When the last standstill ended.
+    woke_at: Option<Instant>,
+}
+
+impl Times {
+    fn is_silent(&self, now: Instant) -> bool {
+        self.last_turn.is_some_and(|turn| now >= turn + STANDSTILL_MIN)
+    }
+}
+
+impl Pulse {
+    /// Notes a turn of the gateway.
+    pub fn beat(&self, now: Instant) {
+        let mut times = self.0.lock();
+        if times.is_silent(now) {
+            times.woke_at = Some(now);
+        }
+        times.last_turn = Some(now);
+    }
+
+    /// The answer to a request that is shed. The port may shed some before the gateway has had its first turn again.
+    pub fn refusal(&self, now: Instant) -> Failure {
+        let times = self.0.lock();
+        if times.is_silent(now) || times.woke_at.is_some_and(|time| now < time + REQUEST_DEADLINE) {
+            Code::Unavailable.because("this gateway has stood still: use another")
+        } else {
+            Code::Overloaded.because("this broker sends more than this gateway can read in time")
+        }
+    }
+}
+
+#[test]
+fn only_what_is_shed_soon_after_a_standstill_is_not_called_overload() {
+    let (pulse, start) = (Pulse::default(), Instant::now());
+    let at = |tenths: u32| start + Duration::from_millis(100) * tenths;
+    (0..=10).for_each(|tenths| pulse.beat(at(tenths)));
+    assert_eq!(pulse.refusal(at(14)).code, Code::Overloaded);
+    assert_eq!(pulse.refusal(at(50)).code, Code::Unavailable);
+    (50..100).for_each(|tenths| pulse.beat(at(tenths)));
+    assert_eq!(pulse.refusal(at(99)).code, Code::Unavailable);
+    assert_eq!(pulse.refusal(at(100)).code, Code::Overloaded);
+}
