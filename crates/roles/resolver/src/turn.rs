@@ -17,6 +17,10 @@ use super::{Resolver, state_loader::StateLoader};
 const WORK_SLICE: Duration = Duration::from_millis(2);
 /// A resolver is current once it needs no longer than this to reach the end that the log had when it set out.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_millis(500);
+/// A longer gap between two turns is a pause, since no call to a rule takes as long.
+const PAUSE_MIN: Duration = Duration::from_millis(200);
+/// After a pause it asks for no entries and sends no chunks for this long, in which it hears how far the other has got.
+const LISTEN_TIME: Duration = timing::RESOLVER_HEARTBEAT_PERIOD.saturating_mul(2);
 /// No more entries are asked for while this much waits.
 const WAITING_TRANSACTIONS_MAX: u64 = 1_000_000;
 const WAITING_ENTRIES_MAX: u64 = 50_000;
@@ -34,12 +38,17 @@ pub(crate) struct Timers {
     heartbeat: Periodic,
     #[default(Periodic::new(timing::RESOLVER_PROGRESS_PERIOD))]
     progress: Periodic,
+    last_turn: Option<Time>,
+    listening_until: Time,
 }
 
 impl Resolver {
     pub(crate) fn turn(&mut self, io: &mut dyn Io) -> Result<Time, TooOld> {
         self.pipeline.state.feature_level().ensure_supported()?;
         let now = io.now();
+        if self.timers.last_turn.replace(now).is_some_and(|last| now > last + PAUSE_MIN) {
+            self.timers.listening_until = now + LISTEN_TIME;
+        }
         let ready =
             self.dispatcher.release(&self.pipeline, &mut self.validator).min(self.pipeline.sequenced());
         self.validator.engine.workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
@@ -49,8 +58,10 @@ impl Resolver {
         self.subscription.poll(self.received(), self.wants_entries(now), io);
         self.dispatcher.look_ahead(self.subscription.tentative(self.pipeline.taken()), &self.pipeline, now);
         let mut wake = Time::MAX;
-        // While fetched blocks wait to be applied, they would overtake any chunk, so none is sent.
-        if self.pipeline.fetched_through().0 == self.pipeline.finished() {
+        if now < self.timers.listening_until {
+            wake = self.timers.listening_until;
+        } else if self.pipeline.fetched_through().0 == self.pipeline.finished() {
+            // Otherwise fetched blocks wait to be applied, and would overtake any chunk.
             let made_elsewhere = self.block_fetcher.made_elsewhere(&self.pipeline, now);
             wake = self.dispatcher.poll(made_elsewhere, &self.pipeline, &mut self.validator, io);
             io.flush();
@@ -77,7 +88,8 @@ impl Resolver {
     fn wants_entries(&self, now: Time) -> bool {
         let waiting = self.pipeline.sequenced().0 - self.pipeline.executed().0;
         // For a resolver that is far behind, the leader would read old entries from its disk while every commit waited.
-        !self.block_fetcher.is_far_behind(self.received(), now)
+        now >= self.timers.listening_until
+            && !self.block_fetcher.is_far_behind(self.received(), now)
             && waiting + self.intake.weight() as u64 <= WAITING_TRANSACTIONS_MAX
             && self.received().0 - self.pipeline.finished().0 <= WAITING_ENTRIES_MAX
     }
@@ -98,7 +110,9 @@ impl Resolver {
                 self.block_buffer.push(block);
                 if let Some(mut result) = result {
                     result.timing = self.entry_timer.timing(result.index, io.now());
-                    self.gateway_service.push_result(result, self.is_current());
+                    // A flood of results that the other resolver gave long ago would hold up its new ones.
+                    let is_stale = self.block_fetcher.is_far_behind(result.index, io.now());
+                    self.gateway_service.push_result(result, self.is_current() && !is_stale);
                 }
             } else if is_late {
                 break;

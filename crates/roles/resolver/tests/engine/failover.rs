@@ -1,9 +1,11 @@
 //! Faults of a resolver or an executor, and what a gateway sees of them. Waits are on the simulated clock.
 
-use std::time::Duration;
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Transaction};
-use keelhaul_protocol::{NodeId, Role, Site};
+use keelhaul_protocol::{
+    Message, NodeId, Role, Site, log::LogMessage, results::ResultMessage, speculation::SpeculationMessage,
+};
 use keelhaul_sim_world::Delivery;
 use keelhaul_workload::{Params, Workload};
 use rand::seq::SliceRandom;
@@ -375,5 +377,47 @@ fn a_resolver_that_is_left_with_many_gaps_fills_them_all_at_once() {
     }
     let wait = market.rig.take_longest_wait();
     assert!(wait <= WAIT_MAX, "{wait:?}");
+    market.rig.check();
+}
+
+/// What its peers said during the pause is lost, as if it lay behind the entries in its sockets.
+#[test]
+fn one_that_wakes_far_behind_floods_nobody_with_what_the_other_has_done() {
+    let mut market = Market::open(2);
+    let (victim, _) = resolvers(&mut market.rig);
+    let mut traffic = market.workload.traffic();
+    let mut trade = |rig: &mut Rig, period_ms| {
+        for _ in 0..period_ms {
+            rig.send(traffic.by_ref().take(2), 1);
+            rig.world.run_for(Duration::from_millis(1));
+        }
+    };
+    market.rig.world.set_paused(victim, true);
+    market.rig.world.set_filter(move |from, to, _| match to == victim && from.role != Role::Sequencer {
+        true => Delivery::Drop,
+        false => Delivery::Pass,
+    });
+    trade(&mut market.rig, 3_000);
+
+    let counts = Rc::new(RefCell::new([0; 3]));
+    let counted = counts.clone();
+    market.rig.world.set_filter(move |from, _, message| {
+        let [results, chunks, requests] = &mut *counted.borrow_mut();
+        match message {
+            _ if from != victim => {}
+            Message::Results(ResultMessage::Results(sent)) => *results += sent.len(),
+            Message::Speculation(SpeculationMessage::Chunk(_)) => *chunks += 1,
+            Message::Log(LogMessage::Subscribe { have, limit, .. }) if limit > have => *requests += 1,
+            _ => {}
+        }
+        Delivery::Pass
+    });
+    market.rig.world.set_paused(victim, false);
+    trade(&mut market.rig, 20);
+    let [_, chunks, requests] = *counts.borrow();
+    trade(&mut market.rig, 200);
+    let [results, ..] = *counts.borrow();
+    // It missed 6,000 entries.
+    assert!((chunks, requests) == (0, 0) && results < 2_000, "{chunks} {requests} {results}");
     market.rig.check();
 }
