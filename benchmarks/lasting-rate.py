@@ -36,11 +36,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("program")
     parser.add_argument("--workload", default="market")
+    parser.add_argument("--seed", default="1")
     parser.add_argument("--up", default="", metavar="FLAGS", help="for `keelhaul up`")
     parser.add_argument("--pause-executors", action="store_true")
     flags, bench_flags = parser.parse_known_args()
-    with Venue(flags.program, flags.program, shlex.split(flags.up), ["--workload", flags.workload]) as venue:
-        venue.set_up(["--workload", flags.workload])
+    workload = ["--workload", flags.workload, "--seed", flags.seed]
+    with Venue(flags.program, flags.program, shlex.split(flags.up), workload) as venue:
+        venue.set_up(workload)
         wait_until(lambda: (status := venue.status())["anchored"] == status["executed"], period=0.5)
         paused = venue.pids("executor") if flags.pause_executors else []
         for pid in paused:

@@ -23,6 +23,7 @@ If you read only a few, read these, in this order:
 - [Sending chunks out, and hedging them](dispatching-chunks.md)
 - [How many shards, and who reads](shards-and-reads.md)
 - [When to send work twice](sending-work-twice.md)
+- [Waking from a pause](waking-from-a-pause.md)
 - [One forecast for rules that conflict](one-forecast.md)
 - [Re-running conflicts: one at a time, or side by side](rerunning-conflicts.md) (partly replaced)
 - [One core executes](one-core-executes.md)

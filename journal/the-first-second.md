@@ -66,7 +66,8 @@ Their capacity is about 215,000 a second without stalls. Each figure is the p99 
 The last loses about 5% of the capacity. The one before costs the resolver's thread two thirds more chunks, and that thread is what limits `market`. The price of our choice is more hedges, which were up to 1% more executions here.
 
 With four executors on a machine that was short of cores, the earlier hedges made up to 6% more executions, and the p99 was worse in six of eight pairs of runs. So they apply only from 16 executors on, a number that we did not tune.
-**None of this has been measured on separate machines.**
+[On the reference cluster](../benchmarks/results/real-machines/22-reference.txt) the p99 at 320,000 a second was then 113, 158 and 127 ms, against version 0.1's 132 and 129, and the executors took the same processor time.
+**A gap of about 5% remains at the very top:** in one pair of runs, 0.1 kept up with 360,000 and this version did not. We have not divided it between hedges, the executors' hashing and the machines' noise.
 
 ## What it costs
 
