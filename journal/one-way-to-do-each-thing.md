@@ -3,7 +3,7 @@
 **The problem.** Version 0.2 had nearly twice the code of 0.1, and much of the growth was second ways to do something that had a first. "Ask, wait, try the next peer" was written about a dozen times.
 Version 0.3 was to end smaller than 0.2, with all its new work in it, and without packing lines or dropping promises.
 
-**It did not.** It has 64,573 lines, where 0.2 had 62,435. Without tests, examples and benchmarks it has 62,735, where 0.2 had 59,962. The numeric constants went from 757 to 749, and the assertions from 75 to 133. [The table](#before-and-after) gives each crate.
+**It did not.** It has 64,780 lines, where 0.2 had 62,435. Without tests, examples and benchmarks it has 62,908, where 0.2 had 59,962. The numeric constants went from 757 to 755, and the assertions from 75 to 133. [The table](#before-and-after) gives each crate.
 
 This entry is about the search across crates. The roles' own redesigns have entries of their own, such as [Admission by measurement](admission-by-measurement.md) and [One way to mend](one-way-to-mend.md).
 
@@ -87,7 +87,7 @@ The thread costs processor time at an ordinary rate, and the waits did not diffe
 
 ## Before and after
 
-This is the output of `tools/code-size 403672b f9c1e93`. The first commit is version 0.2.
+This is the output of `tools/code-size 403672b 822b0ff5`. The first commit is version 0.2.
 
 | crate | lines before | after | change | constants before | after | assertions before | after |
 |---|---:|---:|---:|---:|---:|---:|---:|
@@ -107,23 +107,23 @@ This is the output of `tools/code-size 403672b f9c1e93`. The first commit is ver
 | ledger/audit | 2,014 | 1,821 | -193 | 8 | 8 | 1 | 5 |
 | ledger/base-ledger | 1,436 | 1,436 | +0 | 24 | 24 | 3 | 9 |
 | platform/disk | 787 | 1,048 | +261 | 3 | 7 | 1 | 2 |
-| platform/http-server | 1,164 | 1,415 | +251 | 17 | 26 | 2 | 1 |
+| platform/http-server | 1,164 | 1,502 | +338 | 17 | 28 | 2 | 1 |
 | platform/replicated-log | 3,002 | 3,590 | +588 | 24 | 24 | 9 | 9 |
 | platform/runtime | 2,076 | 1,992 | -84 | 27 | 28 | 1 | 1 |
 | platform/snapshot | 328 | 314 | -14 | 6 | 6 | 2 | 1 |
 | platform/store | 565 | 956 | +391 | 2 | 7 | 0 | 1 |
 | roles/archive | 6,448 | 6,029 | -419 | 75 | 63 | 7 | 13 |
 | roles/executor | 1,339 | 1,300 | -39 | 22 | 21 | 0 | 8 |
-| roles/gateway | 4,789 | 4,449 | -340 | 90 | 72 | 0 | 12 |
+| roles/gateway | 4,789 | 4,461 | -328 | 90 | 72 | 0 | 12 |
 | roles/history | 3,381 | 3,444 | +63 | 33 | 33 | 7 | 8 |
 | roles/poster | 829 | 826 | -3 | 8 | 8 | 0 | 4 |
-| roles/resolver | 4,938 | 5,046 | +108 | 76 | 77 | 3 | 15 |
+| roles/resolver | 4,938 | 5,072 | +134 | 76 | 80 | 3 | 15 |
 | roles/sequencer | 583 | 996 | +413 | 3 | 9 | 1 | 6 |
 | sdk/api-types | 344 | 465 | +121 | 2 | 2 | 0 | 0 |
 | sdk/client | 1,796 | 2,198 | +402 | 33 | 28 | 0 | 0 |
 | sdk/manifest | 72 | 69 | -3 | 0 | 0 | 0 | 0 |
-| server/api-server | 4,393 | 4,001 | -392 | 61 | 58 | 3 | 3 |
-| server/node | 3,104 | 3,078 | -26 | 29 | 32 | 1 | 0 |
+| server/api-server | 4,393 | 4,082 | -311 | 61 | 59 | 3 | 3 |
+| server/node | 3,104 | 3,079 | -25 | 29 | 32 | 1 | 0 |
 | server/recovery | 0 | 1,588 | +1,588 | 0 | 4 | 0 | 2 |
-| **all** | 62,435 | 64,573 | +2,138 | 757 | 749 | 75 | 133 |
-| without tests, examples and benchmarks | 59,962 | 62,735 | +2,773 | 757 | 749 | 75 | 133 |
+| **all** | 62,435 | 64,780 | +2,345 | 757 | 755 | 75 | 133 |
+| without tests, examples and benchmarks | 59,962 | 62,908 | +2,946 | 757 | 755 | 75 | 133 |
