@@ -141,6 +141,16 @@ fn what_times_out_in_the_queue_during_a_long_stall_is_not_called_overload() {
     assert!(!refusals.is_empty() && refusals.iter().all(|it| it.code == Code::Unavailable), "{refusals:?}");
 }
 
+/// The venue's set-up is never suspected of overload, so only its wait can end it.
+#[test]
+fn what_times_out_in_the_queue_with_no_stall_is_called_overload() {
+    let mut scene = Scene::new(1, 200_000, Settings::default());
+    (0..800).for_each(|ticket| scene.call(0, ticket, submission(0, None, 0..1_000)));
+    let refusals: Vec<_> =
+        (0..2_500).flat_map(|_| scene.step()).filter_map(|(_, reply)| reply.err()).collect();
+    assert!(!refusals.is_empty() && refusals.iter().all(|it| it.code == Code::Overloaded), "{refusals:?}");
+}
+
 /// A rule is interpreted until it is compiled.
 #[test]
 fn calls_that_were_slow_for_a_moment_do_not_make_a_basket_too_large() {
