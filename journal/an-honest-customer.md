@@ -60,7 +60,62 @@ The judge allows any documented error once several machines are down, so we read
 2. **When the majority was lost at 632 s, the first refusals said `overloaded`,** and only later ones `unavailable`. That is allowed for a request that has waited 1.3 s, and it is explicit and true to its guarantee, but it names the wrong cause.
 3. **For up to 12 s after the power came back, most copies got no answer at all.** A running gateway must answer within 5 s. The record does not say whether those calls ever reached one, so it neither shows nor refutes that claim.
 
+### After a gateway's pause
+
+The run was made a third time at `d09e477e`, on 24 machines. **Its record was lost, and only these figures from the checker's notes survive.** It had 110,286,068 transactions, 105 faults and 184 changes of rules.
+The five promises were kept, but **the run failed: one copy of 4,553,193 was refused as `overloaded`** after a gateway's pause. On one machine, the notes say, the black box kept 20 scenarios of 20, and the operator 58 of 58.
+
+Commit `1a5e01e4` [mended](waking-from-a-pause.md#a-gateway) one way to that refusal, in the gateway's queue. Before the run was repeated, another checker paused one gateway after another on one machine, 45 times a run, and [found a second way](../benchmarks/results/independent-check/paused-gateways.txt).
+The gateway's port sheds requests that have waited too long, and it blamed the broker for those that had piled up during the pause. We cannot say which of the two struck the lost run.
+
+| commit | change | `market` a second | copies refused as `overloaded` |
+|---|---|---|---|
+| `1a5e01e4` | The queue says `unavailable` after a stall. | 40,000 | **4** of 1,298,051 |
+| `5f9acf92` | The port takes a stall off each request's wait. | 40,000 | **8** of 1,298,166 |
+| `5f9acf92` | | 80,000 | **1,184** of 1,718,355 |
+| `b25ccfa9` | The port says `unavailable` for 5 s after a stall. | 80,000 | none |
+
+The machine's other load differed between these runs, so they do not show that `5f9acf92` made things worse. The last repair changes what a broker is told, and not whether it is refused: 14 copies got `unavailable` in that run, and another gateway took each request.
+
+### At the last commit
+
+[The fourth run](../benchmarks/results/independent-check/822b0ff5-customer-machines.txt) was of `822b0ff5`, built as a release. It had the load, the seed and the timetable of faults of the run at `8248875`, to within a few seconds, and 24 virtual machines with 76 cores.
+One thing differed on purpose: a fault that is aimed at the leader could no longer strike its successor too. **Every claim was kept,** and the judge found all 22 lies that were then put into this record.
+
+| part | losses of power | partitions | pauses | kills | emptied disks | lossy links, slow disk |
+|---|---|---|---|---|---|---|
+| until 610 s, one at a time | 11 | 11 | 9 | 5 | 5 | |
+| from then on, overlapping, and on whole roles | 14 | 10 | 12 | 15 | 10 | 3 |
+
+All 9,828,989 acknowledgements and 2,310,805 reads matched a log of 111,141,718 transactions, whose 43 segments replayed to the ledger's roots. No node ended by itself, and none logged an error.
+With one fault at a time, no copy that was acknowledged as new waited over 161 ms, except in the two seconds in which a paused gateway woke and answered what it held. That is the wait of one copy: a request whose first gateway is silent has waited 250 ms more.
+
+The load's report shows what the judge allows, and a broker would still notice.
+
+1. **An emptied sequencer is slow to return.** Two of the five lost their disks at about 1,055 s, and voted again only 50 s and 104 s after they had started. Three faults that five whole sequencers would have borne fell in that time, and stopped the venue for about 6, 2 and 5 s.
+   It said `unavailable`, and lost nothing. This is why an operator must wait for `/health` before touching the next node.
+2. **After each loss of power on every node, service returned 6 to 8 s after the power did.** It took about 6 s when only the two resolvers had lost it. Calls got `unavailable` meanwhile. Unlike at `8248875`, none was then refused as `overloaded` or `too_large`.
+3. **1,210 copies were refused as `overloaded`,** in two spells of 2 s. One followed a loss of power on all executors. The other was the brake, 25 s after all three archives had lost their disks.
+
+The two files that the judge reads held 2.2 GB, and were not kept. The record has its verdict, the faults, every replayed root and the load's report.
+
 ## On one machine
+
+### At the last commit, and just before
+
+[At `822b0ff5`](../benchmarks/results/independent-check/822b0ff5.txt) all was kept: the black box's 20 scenarios and its upgrade, the operator's 58 scenarios, and the customer's run. The black box's two long scenarios were not run.
+The operator also kept all 58 at `5f9acf92`. [At `1a5e01e4`](../benchmarks/results/independent-check/before-the-last-fixes.txt), **two of the black box's 20 scenarios failed.** Neither the product nor the check was changed for them.
+
+- **`wide`** had 21 calls of 232,668 that were not answered within 5 s. The four that the check lists took 5.01 to 5.06 s. Six clusters shared 16 cores with other work, at a load average of over 80. We take that for the cause, but did not prove it. The run at the last commit had two clusters at a time.
+- **`surges`** lost a resolver while that was paused. The shell that had started the check in the background ended in the same second. When we repeated that with `sleep`, the stopped process alone got SIGHUP. So start these checks in the foreground, or with `setsid`.
+
+The same checker, who had written none of them, read the last four repairs of the product and three changes to tests.
+
+- The repairs refuse only what was never sent to the log, and the resolver keeps the results that it no longer sends unasked. The test of `1a5e01e4` fails without its repair. No test noticed if every wait that timed out was called a stall, so one was added.
+- The two fault tests whose set-up `a8798c93` changed are as strict as before. One keeps its assertions. The other failed for each of three planted bugs: a piece that is counted but not mended, damage that is overlooked, and damage that is not counted.
+- The test of the pool of memory still demands exact figures after `8f1ef4d1`, and they follow from the documented rule. The test that `fcb70d80` removed covered only a method that went with it.
+
+### At `150f8d0`, and before
 
 The machine was shared, and mostly had two or three times as much work as cores. [The last runs](../benchmarks/results/independent-check/150f8d0.txt) and [the earlier ones](../benchmarks/results/independent-check/before-150f8d0.txt) are kept.
 
