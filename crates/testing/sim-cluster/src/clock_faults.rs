@@ -1,7 +1,6 @@
 //! Sets the sequencers' clocks a month ahead for some seconds at a time, whatever else goes wrong meanwhile.
 //!
-//! A sequencer that starts during a jump cannot tell it from a long outage, so only one of them may, unless another
-//! that saw the jump is still running.
+//! A sequencer that starts during a jump cannot tell it from a long outage, so only one of them may.
 
 use std::time::Duration;
 
@@ -15,7 +14,6 @@ const MONTH_MS: i64 = 30 * 86_400_000;
 
 pub(crate) struct ClockFaults {
     rng: SeededRng,
-    last_change: Time,
     next_change: Time,
     ahead: Vec<NodeId>,
     pub jumps: u64,
@@ -25,7 +23,6 @@ impl ClockFaults {
     pub fn new(seed: u64) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed.rotate_left(32));
         Self {
-            last_change: Time::ZERO,
             next_change: if rng.random() { Time::ZERO } else { Time::MAX },
             rng,
             ahead: Vec::new(),
@@ -36,7 +33,6 @@ impl ClockFaults {
     pub fn step(&mut self, cluster: &mut Cluster, incidents: &[Incident]) {
         let (now, before) = (cluster.world.now(), self.ahead.clone());
         if now >= self.next_change {
-            self.last_change = now;
             self.next_change = now + Duration::from_millis(self.rng.random_range(200..5_000));
             self.ahead = if before.is_empty() { cluster.of(Role::Sequencer) } else { Vec::new() };
             self.ahead.retain(|&id| cluster.report(id).is_ready());
@@ -45,11 +41,6 @@ impl ClockFaults {
         // A node whose own clock has jumped as well has nothing left to go by.
         let has_jumped = |id| incidents.iter().any(|it| it.kind == FaultKind::ClockJump && it.nodes == [id]);
         self.ahead.retain(|&id| id.index == 0 || (cluster.world.is_up(id) && !has_jumped(id)));
-        // One whose disk fails may start again between two steps, without ever being seen down.
-        let saw_it = |id| cluster.world.started_at(id).is_some_and(|time| time <= self.last_change);
-        if !self.ahead.iter().copied().any(saw_it) {
-            self.ahead.retain(|id| id.index == 0);
-        }
         before.into_iter().for_each(|id| cluster.world.set_wall_clock_error(id, 0));
         self.ahead.iter().for_each(|&id| cluster.world.set_wall_clock_error(id, MONTH_MS));
     }

@@ -175,11 +175,6 @@ impl World {
         self.processes.contains_key(&id)
     }
 
-    /// When a node that is up was started.
-    pub fn started_at(&self, id: NodeId) -> Option<Time> {
-        self.processes.get(&id).map(|process| process.born)
-    }
-
     /// Freezes or wakes a node. Its clock runs on and its messages wait.
     pub fn set_paused(&mut self, id: NodeId, paused: bool) {
         self.adjust(id, |process| process.paused = paused);
