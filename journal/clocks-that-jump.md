@@ -43,7 +43,18 @@ A reviewer then saw that this opened a way to pay twice. A recovery that bridges
 If that time stood in the future, an id that was applied in the gap looked older than the gap, and would have been called `expired`. Each sign of such a standstill that we thought of had a case that it missed.
 So such a recovery now doubts every earlier id that the store lacks. The price is that a broker gets `unavailable` for an old id that truly was never applied.
 
+## A witness whose own clock is right
+
+Seed 10742 at `822b0ff5`, one of 16,000, called an id `expired` that was 57 s old and never applied. Two of three clocks had jumped, and both of those sequencers had restarted. The third had a right clock, and so had seen no jump. It gave way to the majority.
+
+**A wrong turn.** The simulation says that it restarts only one sequencer during a jump, so we first took this for its fault, and mended that. A reviewer rejected the change: the third sequencer had heard both peers give the right time seconds before, so it could have known.
+
+The simulation is as it was. A sequencer now also counts as a witness when a peer's time leaps ahead of what that peer last said. A scripted test fails without that. Messages that were long delayed can look like such a leap,
+but a false witness only holds newly started sequencers to its own time, for at most 30 s.
+
 ## What is left
+
+A sequencer that started during one jump does not see a second to the same time within 30 s as a jump, and nothing holds it back then. The majority's rule covers one such sequencer.
 
 A jump is believed if it lasts 30 s, or if all the sequencers start during it. Nothing can tell those from a correction and an outage. Fresh ids are `expired` while it lasts, and `time` then stands still.
 A broker whose own clock took part in such a jump for over a minute has closed its ids until that time, and must use streams.

@@ -468,3 +468,25 @@ fn one_sequencer_that_saw_a_jump_outweighs_all_that_started_during_it() {
     }
     assert_eq!(scene.seconds_ahead(9), 0);
 }
+
+#[test]
+fn a_sequencer_whose_own_clock_is_right_is_a_witness_of_its_peers_jump() {
+    let mut scene = Scene::new();
+    let witness = scene.leader().unwrap();
+    scene.wait(500);
+    for (id, number) in scene.topology.clone().of(Role::Sequencer).filter(|&id| id != witness).zip(0..) {
+        scene.world.set_wall_clock_error(id, MONTH_MS);
+        let disk = Box::new(SimulatedDisk::new());
+        let fresh = Sequencer::new(id, &scene.topology, Settings::default(), "venue", HALT_KEY, disk);
+        scene.world.start(id, fresh.unwrap());
+        scene.wait(1_000);
+        assert!((0..=1).contains(&scene.seconds_ahead(number)));
+    }
+    while scene.leader() == Some(witness) {
+        scene.depose(witness);
+    }
+    assert!((0..=1).contains(&scene.seconds_ahead(2)));
+    // If it lasts, it is the witness whose clock is wrong.
+    scene.wait(31_000);
+    assert_eq!(scene.seconds_ahead(3), MONTH_MS / 1_000);
+}
