@@ -77,7 +77,7 @@ The gateway's port sheds requests that have waited too long, and it blamed the b
 
 The machine's other load differed between these runs, so they do not show that `5f9acf92` made things worse. The last repair changes what a broker is told, and not whether it is refused: 14 copies got `unavailable` in that run, and another gateway took each request.
 
-### At the last commit
+### At `822b0ff5`
 
 [The fourth run](../benchmarks/results/independent-check/822b0ff5-customer-machines.txt) was of `822b0ff5`, built as a release. It had the load, the seed and the timetable of faults of the run at `8248875`, to within a few seconds, and 24 virtual machines with 76 cores.
 One thing differed on purpose: a fault that is aimed at the leader could no longer strike its successor too. **Every claim was kept,** and the judge found all 22 lies that were then put into this record.
@@ -101,12 +101,14 @@ The two files that the judge reads held 2.2 GB, and were not kept. The record ha
 
 ## On one machine
 
-### At the last commit, and just before
+### At `822b0ff5`, and just before
+
+The product changed once more after these runs. [The promises](../docs/promises.md#where-it-stands) say what was repeated then, and what failed.
 
 [At `822b0ff5`](../benchmarks/results/independent-check/822b0ff5.txt) all was kept: the black box's 20 scenarios and its upgrade, the operator's 58 scenarios, and the customer's run. The black box's two long scenarios were not run.
 The operator also kept all 58 at `5f9acf92`. [At `1a5e01e4`](../benchmarks/results/independent-check/before-the-last-fixes.txt), **two of the black box's 20 scenarios failed.** Neither the product nor the check was changed for them.
 
-- **`wide`** had 21 calls of 232,668 that were not answered within 5 s. The four that the check lists took 5.01 to 5.06 s. Six clusters shared 16 cores with other work, at a load average of over 80. We take that for the cause, but did not prove it. The run at the last commit had two clusters at a time.
+- **`wide`** had 21 calls of 232,668 that were not answered within 5 s. The four that the check lists took 5.01 to 5.06 s. Six clusters shared 16 cores with other work, at a load average of over 80. We take that for the cause, but did not prove it. The run at `822b0ff5` had two clusters at a time.
 - **`surges`** lost a resolver while that was paused. The shell that had started the check in the background ended in the same second. When we repeated that with `sleep`, the stopped process alone got SIGHUP. So start these checks in the foreground, or with `setsid`.
 
 The same checker, who had written none of them, read the last four repairs of the product and three changes to tests.

@@ -54,6 +54,10 @@ but a false witness only holds newly started sequencers to its own time, for at 
 
 ## What is left
 
+[An independent review](../benchmarks/results/independent-check/de010014.txt) found that a false witness is harmless only if its clock is right. Of three sequencers, it and one that has just started are a majority.
+With a witness that was an hour slow, bundles were stamped an hour back for 27 s, and fresh ids would have been `malformed` meanwhile. A witness also keeps only its oldest leap, and forgets it after 30 s.
+So a jump that came 22 s after a false leap, and during which two sequencers restarted, was believed after some 8 s. Neither is repaired.
+
 A sequencer that started during one jump does not see a second to the same time within 30 s as a jump, and nothing holds it back then. The majority's rule covers one such sequencer.
 
 A jump is believed if it lasts 30 s, or if all the sequencers start during it. Nothing can tell those from a correction and an outage. Fresh ids are `expired` while it lasts, and `time` then stands still.
