@@ -42,6 +42,8 @@ pub struct Remains {
     pub end: Position,
     /// What is wrong with it, in words.
     pub flaws: Vec<String>,
+    /// The last transaction that a piece of the backup says had been backed up. The piece itself may hold only headers.
+    pub(crate) once_held: Seq,
     pub(crate) checkpoints: Vec<Position>,
     /// Its history in parts that are read at once, each with its last entry.
     pub(crate) parts: Vec<(Position, Part)>,
@@ -62,8 +64,8 @@ pub(crate) enum Part {
 
 impl Remains {
     pub(crate) fn new(origin: Origin) -> Self {
-        let (batches, start, end, flaws, checkpoints, parts, cursor) = Default::default();
-        Self { batches, start, end, flaws, checkpoints, parts, origin, cursor }
+        let (batches, start, end, flaws, once_held, checkpoints, parts, cursor) = Default::default();
+        Self { batches, start, end, flaws, once_held, checkpoints, parts, origin, cursor }
     }
 
     /// Reads through the folder of an archive that is not running.
@@ -132,10 +134,10 @@ impl Remains {
         (!is_empty).then_some(holds)
     }
 
-    /// The last transaction in its history or its checkpoints. A header counts for nothing, since it holds no transaction,
+    /// The last transaction that it holds or once held. A header counts for nothing, since it holds no transaction,
     /// and one that was written just before a crash may be ahead of those.
     pub fn last_shown(&self) -> Seq {
-        self.checkpoints.iter().map(|position| position.seq).fold(self.end.seq, Seq::max)
+        self.checkpoints.iter().map(|position| position.seq).fold(self.end.seq.max(self.once_held), Seq::max)
     }
 
     /// Where it has checkpoints or snapshots.

@@ -91,10 +91,12 @@ impl Clocks {
 
     /// A peer that has started since a jump must hear of that before it can be elected.
     pub fn hear(&mut self, peer: NodeId, reading: ClockReading, io: &mut dyn Io) {
-        let now = io.now();
+        let (now, ahead) = (io.now(), self.own.read(io).time.0 + TOLERANCE_MS);
+        // Judged against this clock, a late message is no leap, and a slow clock sees none.
         if let Some((last, heard_at)) = self.readings.insert(peer, (reading, now))
             && now < heard_at + JUMP_TIME_MAX
-            && reading.time.0.saturating_sub(last.time.0) > (now - heard_at).as_millis() as u64 + TOLERANCE_MS
+            && last.time.0.saturating_add((now - heard_at).as_millis() as u64) <= ahead
+            && reading.time.0 > ahead
         {
             self.peer_leapt_after = self.peer_leapt_after.into_iter().chain([heard_at]).min();
         }

@@ -490,3 +490,21 @@ fn a_sequencer_whose_own_clock_is_right_is_a_witness_of_its_peers_jump() {
     scene.wait(31_000);
     assert_eq!(scene.seconds_ahead(3), MONTH_MS / 1_000);
 }
+
+#[test]
+fn a_sequencer_whose_own_clock_is_slow_is_no_witness_of_a_peers_leap() {
+    let mut scene = Scene::new();
+    let restarted = scene.leader().unwrap();
+    let others = Vec::from_iter(scene.topology.of(Role::Sequencer).filter(|&id| id != restarted));
+    scene.world.set_wall_clock_error(others[0], -MONTH_MS);
+    scene.wait(31_000);
+    scene.world.set_wall_clock_error(others[1], -5_000);
+    scene.wait(1_000);
+    scene.world.set_wall_clock_error(others[1], 0);
+    scene.wait(1_000);
+    let disk = Box::new(SimulatedDisk::new());
+    let fresh = Sequencer::new(restarted, &scene.topology, Settings::default(), "venue", HALT_KEY, disk);
+    scene.world.start(restarted, fresh.unwrap());
+    scene.wait(1_000);
+    assert!((-1..=1).contains(&scene.seconds_ahead(0)));
+}

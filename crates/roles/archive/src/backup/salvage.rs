@@ -60,6 +60,7 @@ pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
                 remains.flaws.push(format!("a piece is missing before {}", place.key()));
             }
             covered = covered.max(place.history);
+            remains.once_held = remains.once_held.max(piece.end.position.seq);
             remains.take_history(span);
             remains.take_headers(piece.stretches()[1].offset, &piece.headers);
         }
