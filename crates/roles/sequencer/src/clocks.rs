@@ -2,8 +2,8 @@
 //!
 //! The log's time never decreases, so one stamp from the far future would be the time of every later entry. Three rules
 //! guard against that. A sequencer believes a jump ahead of its own clock only once the jump has lasted. One that
-//! started during a jump is held to the time of any that saw it, on its own clock or in what a peer said. And a stamp is
-//! within about a second of a time that a majority of the sequencers believe, which covers a clock that stays wrong.
+//! started during a jump is held to the time of any that saw it. And a stamp is within about a second of a time that a
+//! majority of the sequencers believe, which covers a clock that stays wrong.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -63,8 +63,6 @@ pub struct Clocks {
     peers: Vec<NodeId>,
     /// What each peer last said, and when.
     readings: BTreeMap<NodeId, (ClockReading, Time)>,
-    /// If a peer's time has leapt ahead: when it was last heard before that.
-    peer_leapt_after: Option<Time>,
     #[default(Periodic::new(PERIOD))]
     timer: Periodic,
 }
@@ -74,33 +72,18 @@ impl Clocks {
         Self { peers: topology.of(Role::Sequencer).filter(|&peer| peer != id).collect(), ..Self::default() }
     }
 
-    /// What this sequencer believes, and the age of the oldest jump that it has seen anywhere.
-    fn read(&mut self, io: &dyn Io) -> ClockReading {
-        let (own, now) = (self.own.read(io), io.now());
-        self.peer_leapt_after.take_if(|since| now >= *since + JUMP_TIME_MAX);
-        ClockReading { jump_age: own.jump_age.max(self.peer_leapt_after.map(|since| now - since)), ..own }
-    }
-
     /// Tells the peers the time if that is due. A new leader may have just started, and must not be kept waiting.
     pub fn announce(&mut self, is_new_leader: bool, io: &mut dyn Io) {
         if self.timer.due(io.now()) || is_new_leader {
-            let reading = self.read(io);
+            let reading = self.own.read(io);
             self.peers.iter().for_each(|&peer| io.send(peer, LogMessage::Clock(reading).into()));
         }
     }
 
     /// A peer that has started since a jump must hear of that before it can be elected.
     pub fn hear(&mut self, peer: NodeId, reading: ClockReading, io: &mut dyn Io) {
-        let (now, ahead) = (io.now(), self.own.read(io).time.0 + TOLERANCE_MS);
-        // Judged against this clock, a late message is no leap, and a slow clock sees none.
-        if let Some((last, heard_at)) = self.readings.insert(peer, (reading, now))
-            && now < heard_at + JUMP_TIME_MAX
-            && last.time.0.saturating_add((now - heard_at).as_millis() as u64) <= ahead
-            && reading.time.0 > ahead
-        {
-            self.peer_leapt_after = self.peer_leapt_after.into_iter().chain([heard_at]).min();
-        }
-        let own = self.read(io);
+        self.readings.insert(peer, (reading, io.now()));
+        let own = self.own.read(io);
         if own.jump_age.is_some() && reading.jump_age.is_none() {
             io.send(peer, LogMessage::Clock(own).into());
         }
@@ -108,7 +91,7 @@ impl Clocks {
 
     /// The time for a bundle, once enough peers have been heard.
     pub fn stamp(&mut self, io: &dyn Io) -> Option<Timestamp> {
-        let (own, now) = (self.read(io), io.now());
+        let (own, now) = (self.own.read(io), io.now());
         let all =
             || self.readings.values().map(|&(it, heard_at)| (it, now - heard_at)).chain([(own, Time::ZERO)]);
         let believe = |(reading, age): (ClockReading, Duration)| {
