@@ -49,14 +49,22 @@ Seed 10742 at `822b0ff5`, one of 16,000, called an id `expired` that was 57 s ol
 
 **A wrong turn.** The simulation says that it restarts only one sequencer during a jump, so we first took this for its fault, and mended that. A reviewer rejected the change: the third sequencer had heard both peers give the right time seconds before, so it could have known.
 
-The simulation is as it was. A sequencer now also counts as a witness when a peer's time leaps ahead of what that peer last said. A scripted test fails without that. Messages that were long delayed can look like such a leap,
-but a false witness only holds newly started sequencers to its own time, for at most 30 s.
+The simulation is as it was. We then tried twice to let a sequencer count as a witness when a peer's time leaps ahead.
+
+At `de010014`, a leap was measured against what that peer last said, so messages that were long delayed could look like one. [An independent review](../benchmarks/results/independent-check/de010014.txt)
+found that a false witness is harmless only if its clock is right. Of three sequencers, it and one that has just started are a majority. With a witness that was an hour slow, bundles were stamped an hour back for 27 s.
+A witness also kept only its oldest leap, and forgot it after 30 s, so a false leap could hide a true one that came 22 s later.
+
+At `ed97bddd`, a leap was measured against the witness's own clock. [A second review](../benchmarks/results/independent-check/ed97bddd.txt) found both of those cases gone, and two new ones.
+A clock that was 15 s slow became a false witness after a pause of 20 s, and a clock that was 2 s slow saw no true leap. One true leap could still hide another.
+
+Two other tests also failed with that change, so `4b4f79d4` took the witness out of the product. It is kept as [an experiment](../experiments/clock-witness/README.md).
 
 ## What is left
 
-[An independent review](../benchmarks/results/independent-check/de010014.txt) found that a false witness is harmless only if its clock is right. Of three sequencers, it and one that has just started are a majority.
-With a witness that was an hour slow, bundles were stamped an hour back for 27 s, and fresh ids would have been `malformed` meanwhile. A witness also keeps only its oldest leap, and forgets it after 30 s.
-So a jump that came 22 s after a false leap, and during which two sequencers restarted, was believed after some 8 s. Neither is repaired.
+The fault of seed 10742 is not repaired. A short jump is believed if most sequencers make it and restart during it, and no other's own clock has jumped.
+
+A slow clock that is corrected counts as a jump, and its sequencer is a witness for the old time. If another restarts within 30 s, bundles are stamped with the slow time for the rest of those 30 s.
 
 A sequencer that started during one jump does not see a second to the same time within 30 s as a jump, and nothing holds it back then. The majority's rule covers one such sequencer.
 
