@@ -86,6 +86,13 @@ But it may have been given *other* transactions under the gap's numbers, and a t
 so that a new file would not stop at a request that happened to begin with a daily sweep. But a resend that had gained new transactions at its end passed, and paid twice.
 So the first transaction is compared again, until the stream has passed every number that the gap can have used. After a very large gap that makes streams hard to use, and brokers should turn to ids.
 
+## A last piece that holds only headers
+
+[An independent check](../benchmarks/results/independent-check/de010014.txt) deleted every disk, the tables, and all pieces of the backup but the first and the last. `recover` called the backup damaged,
+but offered 3,190 of 6,253 acknowledged transactions, where it should have refused. We had taken the backup's reach from the entries in its pieces, and that last piece happened to hold none.
+
+Every piece also says where the backup ended when it was written, and that now counts too. `recover` refuses those same files. No test fails for certain without this, as the check's scenario meets such a piece only by chance.
+
 ## Where its time goes
 
 With a backlog of 400,000,000, `recover` took 180 s where version 0.2 had taken 45. We traced that on 60,000,000 transactions of `plain` at 3,000,000 accounts, with only the store and the ledger left.

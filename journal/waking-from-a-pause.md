@@ -46,3 +46,8 @@ We kept the three together, and not the smaller replies, which would slow the ca
 
 **What is left.** None of this has been measured on separate machines. The sequencers still hold an election at about every second waking on one machine, and we have not found why. A resolver that was cut off, and not paused,
 does not listen first, and one such return cost 153 ms. If both resolvers were paused, the wait is 30 ms longer.
+
+## What it cost in code
+
+None of these changes replaced anything. The port, the gateway's API and the resolver now each notice a pause for themselves, from 50, 500 and 200 ms on, beside admission's own measure of a stall. We tuned none of those times.
+A simpler design would have the runtime notice a pause once, and tell them all. We have not tried it.
