@@ -44,10 +44,10 @@ pub fn run() {
         };
         let mut host = |question: HostCall| Some(answer(question.import()));
         let mut runner = Runner::new();
-        assert!(runner.compile(1, &module));
+        assert!(runner.compile(&module));
         let cost = runner.run(1, &module, &arguments, &mut host).cost;
         let ours = best_us(|| runner.run(1, &module, &arguments, &mut host));
-        let interpreted = best_us(|| explain(&module.0, &arguments, &mut host));
+        let interpreted = best_us(|| explain(module.wasm(), &arguments, &mut host));
         let [plain, fuel, fresh] = [Way::Unmetered, Way::OwnFuel, Way::NewInstance]
             .map(|way| wasmtime_us(&module, &arguments, way).expect("the module runs"));
         println!("{name:<20}{cost:>8}{plain:>12.2}{fuel:>10.2}{fresh:>14.2}{ours:>10.2}{interpreted:>13.2}");
@@ -83,7 +83,7 @@ fn wasmtime_us(module: &Module, arguments: &Arguments, way: Way) -> wasmtime::Re
     for import in ["class", "coupon_bps", "frequency", "coupons_left"] {
         linker.func_wrap("keelhaul", import, move |_: i64| answer(import))?;
     }
-    let linked = linker.instantiate_pre(&wasmtime::Module::new(&engine, &module.0)?)?;
+    let linked = linker.instantiate_pre(&wasmtime::Module::new(&engine, module.wasm())?)?;
     let instantiate = || {
         let mut store = Store::new(&engine, ());
         if way == Way::OwnFuel {

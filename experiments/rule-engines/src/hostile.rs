@@ -77,19 +77,19 @@ pub fn run() {
         let mut slowest_ms = 0;
         for size in [16, 64, 256, 512, 1024, 2048, 4096, 8192, 12_000] {
             let module = shape(name, size);
-            let (valid, validate_ms) = timed(|| validate(&module.0));
+            let (valid, validate_ms) = timed(|| validate(module.wasm()));
             if valid.is_err() {
                 break;
             }
-            let (compiled, ours_ms) = timed(|| Runner::new().compile(1, &module));
+            let (compiled, ours_ms) = timed(|| Runner::new().compile(&module));
             let as_written = if slowest_ms < PATIENCE_MS {
-                slowest_ms = timed(|| wasmtime::Module::new(&engine, &module.0)).1;
+                slowest_ms = timed(|| wasmtime::Module::new(&engine, module.wasm())).1;
                 slowest_ms.to_string()
             } else {
                 "not tried".to_owned()
             };
             let tier = if compiled { "compiled" } else { "interpreted" };
-            println!("{name:<15}{:>7}{validate_ms:>10}{as_written:>20}{ours_ms:>10} {tier}", module.0.len());
+            println!("{name:<15}{:>7}{validate_ms:>10}{as_written:>20}{ours_ms:>10} {tier}", module.wasm().len());
         }
     }
 }

@@ -17,7 +17,7 @@ fn main() {
 }
 
 fn assemble(text: &str) -> Module {
-    Module(wat::parse_str(text).expect("the experiment's modules assemble").into())
+    Module::new(wat::parse_str(text).expect("the experiment's modules assemble").into())
 }
 
 /// A module with these fields, and a `check` with this body, in which `$n` is the param.

@@ -74,7 +74,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     keelhaul_rules::validate(&wasm).with_context(|| format!("{name} is not a valid rule"))?;
 
     if let Some(id) = args.install {
-        let operation = Operation::InstallRule { rule: RuleId(id), module: Box::new(Module(wasm.into())) };
+        let operation =
+            Operation::InstallRule { rule: RuleId(id), module: Box::new(Module::new(wasm.into())) };
         let mut line = Vec::new();
         files::write_transaction(&mut line, &Transaction { by: BrokerId::VENUE, operation })?;
         crate::output::print(str::from_utf8(&line)?);

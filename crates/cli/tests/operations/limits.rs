@@ -24,7 +24,7 @@ pub fn ballast() -> Transaction {
     let padding = "x".repeat(BALLAST_BYTES);
     let rule = include_str!("../../../../rules/holding-limit.wat").trim_end().strip_suffix(')').unwrap();
     let module = wat::parse_str(format!("{rule} (@custom \"padding\" \"{padding}\"))")).unwrap();
-    let operation = Operation::InstallRule { rule: RuleId(99), module: Box::new(Module(module.into())) };
+    let operation = Operation::InstallRule { rule: RuleId(99), module: Box::new(Module::new(module.into())) };
     Transaction { by: BrokerId::VENUE, operation }
 }
 

@@ -67,7 +67,7 @@ impl Transaction {
             Operation::SetDate { date } => require(*date <= Date::MAX, "date", DATE_FORM),
             Operation::InstallRule { rule, module } => {
                 require(*rule != RuleId::NONE, "rule", "must be above 0")?;
-                keelhaul_rules::validate(&module.0)
+                keelhaul_rules::validate(module.wasm())
                     .map_err(|error| Malformed::new("wasm", format_args!("must be a valid rule: {error}")))
             }
             Operation::SetRule { param, cost_max, charge_max, .. } => {

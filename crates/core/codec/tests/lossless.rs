@@ -75,7 +75,7 @@ fn other_operation() -> impl Strategy<Value = Operation> {
             5 => Operation::SetPrice { asset, price: Price(amount) },
             6 => Operation::SetDate { date: Date(count) },
             7 => Operation::SetFrozen { account, frozen: flag },
-            8 => Operation::InstallRule { rule, module: Box::new(Module(wasm.into())) },
+            8 => Operation::InstallRule { rule, module: Box::new(Module::new(wasm.into())) },
             9 => Operation::SetDateLimit { days: count as u16 },
             _ => Operation::SetRule {
                 asset,
@@ -134,7 +134,7 @@ fn another_version_is_named() {
 #[test]
 fn a_short_block_cannot_hold_large_modules() {
     let operation =
-        Operation::InstallRule { rule: RuleId(1), module: Box::new(Module(vec![0; 65_536].into())) };
+        Operation::InstallRule { rule: RuleId(1), module: Box::new(Module::new(vec![0; 65_536].into())) };
     let block = vec![Transaction { by: BrokerId::VENUE, operation }; 4];
     let bytes = Encoder::new().encode(&block);
     assert!(bytes.len() > 4 * 65_000);

@@ -10,7 +10,7 @@ use keelhaul_rules::{Arguments, HostCall};
 /// Why a trace cannot stand in for running its rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conflict {
-    /// The rule, its parameter or the mark is not the one that was traced.
+    /// The rule, its module, its parameter or the mark is not the one that was traced.
     Arguments,
     /// An exact read of this balance is stale, whether the rule made it or a sweep did.
     Balance(Key),
@@ -41,6 +41,9 @@ pub fn find_conflict(
     let key = |account: i64, asset: i64| (AccountId(account as u32), AssetId(asset as u32));
     let traced = Arguments { quantity: arguments.quantity, ..trace.arguments };
     if trace.rule != rule || traced != *arguments {
+        return Some(Conflict::Arguments);
+    }
+    if view.rule(rule).is_none_or(|module| module.hash() != trace.module) {
         return Some(Conflict::Arguments);
     }
     // The quantity is told apart because a sweep takes it from the giver's balance.

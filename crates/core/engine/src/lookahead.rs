@@ -13,7 +13,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::speculation::{Key, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, HostCall, Verdict};
+use keelhaul_rules::{Arguments, HostCall, Run, Verdict};
 use keelhaul_state::State;
 
 use crate::{
@@ -135,7 +135,8 @@ impl Call {
         exact_reads.dedup();
         self.exact_reads = Some(exact_reads);
         if !view.has_read_estimate.get() {
-            self.trace = Some(Trace { seq, rule, arguments, read_set, verdict: run.verdict, cost: run.cost });
+            let (module, Run { verdict, cost }) = (module.hash(), run);
+            self.trace = Some(Trace { seq, rule, module, arguments, read_set, verdict, cost });
         }
         run.cost
     }

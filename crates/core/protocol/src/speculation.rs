@@ -1,11 +1,11 @@
 //! Between resolvers and executors: chunks out, traces back, and the reads in between.
 //!
-//! Nothing here can make a result wrong. A [`Trace`] is a fact about a rule, true whatever state it was
-//! found on, and the resolver uses it only where the exact state gives the same answers.
+//! Nothing here can make a result wrong. A [`Trace`] is a fact about a module, true whatever state it was
+//! found on, and the resolver uses it only where the exact state has the same module and gives the same answers.
 
 use bytes::{Buf, BufMut, Bytes};
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, RuleId, Seq, Transaction};
-use keelhaul_rules::{Arguments, HostCall, Verdict};
+use keelhaul_rules::{Arguments, HostCall, ModuleHash, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -21,6 +21,8 @@ pub struct Trace {
     pub seq: Seq,
     /// The rule.
     pub rule: RuleId,
+    /// The module that was run, which is what the trace is a fact about.
+    pub module: ModuleHash,
     /// What it was called with.
     pub arguments: Arguments,
     /// Its questions and their answers, in order.

@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, LazyLock, OnceLock, mpsc},
 };
 
-use keelhaul_rules::Module;
+use keelhaul_rules::{Module, ModuleHash};
 
 use crate::{
     meter,
@@ -51,16 +51,16 @@ pub(crate) fn request(module: &Module, program: &Arc<Program>) -> Option<Ticket>
 }
 
 fn serve(compilations: mpsc::Receiver<Compilation>) {
-    let mut remembered = VecDeque::<(Module, Option<Code>)>::new();
+    let mut remembered = VecDeque::<(ModuleHash, Option<Code>)>::new();
     for Compilation { module, program, ticket } in compilations {
-        let known = remembered.iter().position(|(known, _)| *known == module);
-        let (module, code) = known.and_then(|index| remembered.remove(index)).unwrap_or_else(|| {
-            let metered = meter::rewrite(&module.0, &program).expect("the module was parsed before");
-            (module, Code::compile(&metered, watchdog::must_watch(&program)).ok())
+        let known = remembered.iter().position(|(known, _)| *known == module.hash());
+        let (hash, code) = known.and_then(|index| remembered.remove(index)).unwrap_or_else(|| {
+            let metered = meter::rewrite(module.wasm(), &program).expect("the module was parsed before");
+            (module.hash(), Code::compile(&metered, watchdog::must_watch(&program)).ok())
         });
         ticket.get_or_init(|| code.clone());
         remembered.truncate(REMEMBERED_MAX - 1);
-        remembered.push_front((module, code));
+        remembered.push_front((hash, code));
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keelhaul_clearing::{RuleId, Rules, View, answer};
-use keelhaul_rules::{Arguments, Host, Module, Run, Verdict};
+use keelhaul_rules::{Arguments, Host, Module, ModuleHash, Run, Verdict};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -24,7 +24,7 @@ const PREPARED_AT_ONCE: usize = 2;
 /// Runs rules. Every call starts from the module's initial state.
 #[derive(Default)]
 pub struct Runner {
-    rules: FxHashMap<u32, Rule>,
+    rules: FxHashMap<ModuleHash, Rule>,
     cached_bytes: usize,
     calls: u64,
 }
@@ -50,33 +50,33 @@ impl Runner {
         Self::default()
     }
 
-    /// Calls a rule. An `id` must always name the same module.
+    /// Calls a rule. The `id` is only for the log.
     ///
     /// # Panics
     /// If the module has not passed [`validate`](keelhaul_rules::validate).
     pub fn run(&mut self, id: u32, module: &Module, arguments: &Arguments, host: &mut dyn Host) -> Run {
-        self.rule(id, module).run(id, module, arguments, host)
+        self.rule(module).run(id, module, arguments, host)
     }
 
     /// Has the first few of these rules compiled that it does not know yet, so that their first calls are quick. An
     /// interpreted call takes ten times as long, which a busy cluster cannot afford even for a moment.
     pub fn prepare<'a>(&mut self, installed: impl Iterator<Item = (RuleId, &'a Module)>) {
         let mut prepared = 0;
-        for (RuleId(id), module) in installed {
+        for (_, module) in installed {
             // A rule that may never be called must not push one out of the cache.
             if prepared == PREPARED_AT_ONCE || self.cached_bytes > CACHE_BYTES_MAX / 4 {
                 return;
             }
-            if !self.rules.contains_key(&id) {
-                self.rule(id, module).promote(module, u64::MAX);
+            if !self.rules.contains_key(&module.hash()) {
+                self.rule(module).promote(module, u64::MAX);
                 prepared += 1;
             }
         }
     }
 
     /// Waits until a rule is compiled, and says whether it could be. Only measurements and tests need this.
-    pub fn compile(&mut self, id: u32, module: &Module) -> bool {
-        let rule = self.rule(id, module);
+    pub fn compile(&mut self, module: &Module) -> bool {
+        let rule = self.rule(module);
         loop {
             match &rule.tier {
                 Tier::Warming { .. } => std::thread::yield_now(),
@@ -88,11 +88,11 @@ impl Runner {
         }
     }
 
-    fn rule(&mut self, id: u32, module: &Module) -> &mut Rule {
+    fn rule(&mut self, module: &Module) -> &mut Rule {
         if self.cached_bytes > CACHE_BYTES_MAX {
             self.forget_idle_half();
         }
-        let rule = self.rules.entry(id).or_insert_with(|| {
+        let rule = self.rules.entry(module.hash()).or_insert_with(|| {
             let rule = Rule::new(module);
             self.cached_bytes += rule.bytes;
             rule
@@ -121,7 +121,7 @@ impl Rule {
     fn new(module: &Module) -> Self {
         /// An instance, and the least that its code takes.
         const INSTANCE_BYTES: usize = 32 << 10;
-        let program = lower::module(&module.0);
+        let program = lower::module(module.wasm());
         let weight = compiler::weight(&program);
         let tier = match weight {
             ..=compiler::WEIGHT_MAX => Tier::Warming { cost_left: weight * COST_PER_WEIGHT },

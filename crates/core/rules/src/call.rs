@@ -2,14 +2,9 @@
 //!
 //! A rule is a pure function of its [`Arguments`] and of the answers to its [`HostCall`]s.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FRAMES_MAX, HOST_CALLS_MAX};
-
-/// A rule's WebAssembly, exactly as its issuer wrote it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Module(pub Bytes);
 
 /// What `check` is called with, and how much the call may cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -7,10 +7,12 @@
 mod call;
 pub mod imports;
 pub mod limits;
+mod module;
 mod timing;
 pub mod validation;
 
-pub use call::{Arguments, Failure, Host, HostCall, Module, Returned, Run, Trap, Verdict};
+pub use call::{Arguments, Failure, Host, HostCall, Returned, Run, Trap, Verdict};
 pub use imports::import_names;
+pub use module::{Module, ModuleHash};
 pub use timing::worst_case_time;
 pub use validation::{InvalidRule, validate};

@@ -15,7 +15,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::speculation::{Cell, Key, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, HostCall, Module, Verdict};
+use keelhaul_rules::{Arguments, HostCall, Module, Run, Verdict};
 use keelhaul_state::Catalog;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -48,7 +48,6 @@ impl KnownState {
 }
 
 pub(crate) struct SpeculativeView<'a> {
-    /// Rules come only from here, where nothing is speculative, so a rule's id always means one module.
     catalog: &'a Catalog,
     known: &'a mut KnownState,
     /// Missed accounts, with the asset if it was a balance that was wanted.
@@ -155,18 +154,18 @@ impl<V: View> Rules<V> for Tracer<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
         // The view is only a guess at the state, so it need not be consistent. Without a trace, the resolver
         // runs the rule itself.
-        let Some(module) = view.rule(rule) else { return keelhaul_rules::Run::ABANDONED.verdict };
+        let Some(module) = view.rule(rule) else { return Run::ABANDONED.verdict };
         let mut run = |negated: Option<HostCall>| {
             let mut read_set = ReadSet::new();
-            let run = self.runner.run(rule.0, module, arguments, &mut |question| {
+            let Run { verdict, cost } = self.runner.run(rule.0, module, arguments, &mut |question| {
                 let answer = keelhaul_clearing::answer(view, question) ^ i64::from(negated == Some(question));
                 read_set.push((question, answer));
                 Some(answer)
             });
             let doubt = read_set.iter().map(|asked| asked.0).find(|question| self.doubts.contains(question));
-            let (seq, arguments) = (self.seq, *arguments);
-            self.traces.push(Trace { seq, rule, arguments, read_set, verdict: run.verdict, cost: run.cost });
-            (run.verdict, doubt)
+            let (seq, module, arguments) = (self.seq, module.hash(), *arguments);
+            self.traces.push(Trace { seq, rule, module, arguments, read_set, verdict, cost });
+            (verdict, doubt)
         };
         let (verdict, doubt) = run(None);
         if doubt.is_some() {

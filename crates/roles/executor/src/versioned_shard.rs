@@ -128,7 +128,7 @@ impl VersionedShard {
     pub fn install_early(&mut self, rule: RuleId, module: &Module) {
         if self.catalog.rule(rule).is_none() {
             // The copy lets the rest of the message be freed.
-            let module = Box::new(Module(module.0.to_vec().into()));
+            let module = Box::new(Module::new(module.wasm().to_vec().into()));
             self.catalog.apply(&Write::Rule { rule, module });
         }
     }

@@ -23,7 +23,7 @@ const MODULE_BYTE_WORK: u64 = 50;
 
 struct MeteredRules<'a> {
     runner: &'a mut Runner,
-    /// For rules that only this dry run has installed. A runner takes an id to name one module for ever.
+    /// For rules that only this dry run has installed. They must not crowd out those in use.
     passing_runner: Runner,
     io: &'a dyn Io,
     deadline: Time,
@@ -104,7 +104,7 @@ pub(crate) fn rehearse(
 
 fn work_besides_rules(transaction: &Transaction) -> u64 {
     match &transaction.operation {
-        Operation::InstallRule { module, .. } => MODULE_BYTE_WORK * module.0.len() as u64,
+        Operation::InstallRule { module, .. } => MODULE_BYTE_WORK * module.wasm().len() as u64,
         _ => {
             ACCOUNT_WORK * transaction.named_accounts().map(|(_, count)| u64::from(count)).sum::<u64>().max(1)
         }

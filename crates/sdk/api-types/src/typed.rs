@@ -52,7 +52,7 @@ pub fn transaction(transaction: &Transaction) -> rpc::Transaction {
             Typed::SetFrozen(rpc::SetFrozen { account: account.0, frozen })
         }
         Operation::InstallRule { rule, ref module } => {
-            Typed::InstallRule(rpc::InstallRule { rule: rule.0, wasm: module.0.clone() })
+            Typed::InstallRule(rpc::InstallRule { rule: rule.0, wasm: module.wasm().clone() })
         }
         Operation::SetRule { asset, rule, param, cost_max, charge_max } => Typed::SetRule(rpc::SetRule {
             asset: asset.0,

@@ -79,7 +79,7 @@ fn draw_kind(market: &Market, random: &mut impl Rng) -> usize {
 
 /// Installs the rules, and puts one on every bond.
 pub(crate) fn set_up(market: &Market) -> Vec<Operation> {
-    let module = |kind: usize| Box::new(Module(KINDS[kind].wasm.into()));
+    let module = |kind: usize| Box::new(Module::new(KINDS[kind].wasm.into()));
     let install = |kind| Operation::InstallRule { rule: usual_id(kind), module: module(kind) };
     let mut operations: Vec<_> = (0..KINDS.len()).map(install).collect();
     for ((asset, _), &terms) in market.bonds().zip(&market.terms) {
@@ -110,7 +110,7 @@ fn usual_id(kind: usize) -> RuleId {
 /// A custom section holds the rule's id, so no two editions are the same module.
 fn new_edition(asset: AssetId, terms: Terms, rule: RuleId) -> [Operation; 2] {
     let wasm = [KINDS[terms.kind].wasm, b"\x00\x0c\x07edition", &rule.0.to_le_bytes()].concat();
-    [Operation::InstallRule { rule, module: Box::new(Module(wasm.into())) }, set(asset, terms, rule)]
+    [Operation::InstallRule { rule, module: Box::new(Module::new(wasm.into())) }, set(asset, terms, rule)]
 }
 
 /// An issuer that declares a `cost_max` leaves half as much again.

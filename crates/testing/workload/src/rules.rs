@@ -11,7 +11,7 @@ use crate::{
 pub(crate) const STRESS_CHARGE: &str = include_str!("../../../../rules/stress-charge.wat");
 
 pub(crate) fn assemble(text: &str) -> Box<Module> {
-    Box::new(Module(wat::parse_str(text).expect("the rules in rules/ assemble").into()))
+    Box::new(Module::new(wat::parse_str(text).expect("the rules in rules/ assemble").into()))
 }
 
 /// The one rule that a workload puts on every bond. Each has its own id, so that one venue can hold them all.
@@ -36,7 +36,7 @@ pub(crate) fn cost_max(module: &Module, periods: u32, scenarios: u64) -> u32 {
     let valuations =
         if scenarios == 0 || periods == 0 { 0 } else { BISECTIONS + scenarios.min(COST_MAX.into()) };
     let valuation_cost = VALUATION_COST + PERIOD_COST * u64::from(periods);
-    let costliest = module.0.len() as u64 + FIXED_COST + valuations * valuation_cost;
+    let costliest = module.wasm().len() as u64 + FIXED_COST + valuations * valuation_cost;
     (costliest + costliest / 4).min(COST_MAX.into()) as u32
 }
 

@@ -31,7 +31,7 @@ fn call(venue: &Serial, movement: &Movement) -> Option<Call> {
     };
     let (state, asset) = (venue.state(), movement.asset());
     let record = state.asset(asset)?;
-    let (wasm, cost_max) = (&state.rule(record.rule)?.0, record.cost_max);
+    let (wasm, cost_max) = (state.rule(record.rule)?.wasm(), record.cost_max);
     let arguments = Arguments {
         op,
         from: from.0.into(),

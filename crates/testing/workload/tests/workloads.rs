@@ -179,7 +179,8 @@ fn each_cost_max_covers_the_costliest_call_and_is_at_most_twice_it() {
             let (asset, param, cost_max) = (asset.0.into(), param as i64, record.cost_max);
             let trade = Arguments { op: 2, from: 1, to: 2, asset, quantity: 1, price, param, cost_max };
             let mut host = |question| Some(answer(state, question));
-            let cost = explain(&state.rule(record.rule).unwrap().0, &trade, &mut host).unwrap().unwrap().cost;
+            let cost =
+                explain(state.rule(record.rule).unwrap().wasm(), &trade, &mut host).unwrap().unwrap().cost;
             assert!((cost * 11 / 10..=cost * 2).contains(&cost_max.into()), "{name}: {cost} of {cost_max}");
         }
     }

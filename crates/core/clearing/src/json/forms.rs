@@ -99,13 +99,13 @@ impl Form for DayCount {
 impl Form for Box<Module> {
     fn take(_: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         let wasm = BASE64_STANDARD.decode(fields.text("wasm")?.as_bytes());
-        Ok(Box::new(Module(
+        Ok(Box::new(Module::new(
             wasm.map_err(|_| Malformed::new("wasm", "must be standard, padded base64"))?.into(),
         )))
     }
 
     fn put(&self, _: &str, out: &mut Writer<'_>) {
-        out.text("wasm", &BASE64_STANDARD.encode(&self.0));
+        out.text("wasm", &BASE64_STANDARD.encode(self.wasm()));
     }
 }
 

@@ -26,8 +26,16 @@ impl<V: View> Rules<V> for Tracer {
             read_set.push((question, answer(view, question)));
             Some(answer(view, question))
         });
-        let (seq, arguments) = (self.seq, *arguments);
-        self.traces.push(Trace { seq, rule, arguments, read_set, verdict: run.verdict, cost: run.cost });
+        let (seq, module, arguments) = (self.seq, view.rule(rule).unwrap().hash(), *arguments);
+        self.traces.push(Trace {
+            seq,
+            rule,
+            module,
+            arguments,
+            read_set,
+            verdict: run.verdict,
+            cost: run.cost,
+        });
         run.verdict
     }
 }

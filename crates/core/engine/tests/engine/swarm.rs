@@ -147,7 +147,7 @@ impl Market {
         );
         Operation::InstallRule {
             rule: RuleId(rule),
-            module: Box::new(Module(wat::parse_str(text).unwrap().into())),
+            module: Box::new(Module::new(wat::parse_str(text).unwrap().into())),
         }
     }
 

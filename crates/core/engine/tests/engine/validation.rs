@@ -40,7 +40,9 @@ fn valid_trace() -> (State, Trace) {
         HostCall::Date,
     ];
     let read_set = questions.map(|question| (question, answer(&state, question))).into_iter().collect();
-    let trace = Trace { seq: Seq(1), rule, arguments, read_set, verdict: Verdict::Charge(1), cost: 1 };
+    let module = state.rule(rule).unwrap().hash();
+    let trace =
+        Trace { seq: Seq(1), rule, module, arguments, read_set, verdict: Verdict::Charge(1), cost: 1 };
     assert_eq!(find_conflict(&trace, rule, &arguments, &state), None);
     (state, trace)
 }
@@ -76,6 +78,7 @@ fn a_trace_of_another_rule_or_with_any_other_argument_is_a_conflict() {
     let (state, valid) = valid_trace();
     let falsifications: [fn(&mut Trace); _] = [
         |trace| trace.rule.0 += 1,
+        |trace| trace.module.0[31] ^= 1,
         |trace| trace.arguments.op += 1,
         |trace| trace.arguments.from += 1,
         |trace| trace.arguments.to += 1,

@@ -62,7 +62,7 @@ fn search(rounds: u32) -> Module {
     for _ in 0..rounds {
         let candidate = recipe.mutated(&mut random);
         let module = candidate.draw(&mut random);
-        if validate(&module.0).is_ok() {
+        if validate(module.wasm()).is_ok() {
             let time = first_call(&module, LONG_CALL_COST);
             if time > slowest.0 {
                 (recipe, slowest) = (candidate, (time, module));
@@ -88,8 +88,10 @@ fn host(call: HostCall) -> Option<i64> {
 
 /// What a rule that ends by itself costs, or if it fails, enough for it to get as far as failing.
 fn least_cost_max(module: &Module) -> u32 {
-    let ending = keelhaul_rule_engine::explain(&module.0, &arguments(LONG_CALL_COST), &mut host);
-    ending.expect("the shapes are valid").map_or(module.0.len() as u32 + 800, |returned| returned.cost as u32)
+    let ending = keelhaul_rule_engine::explain(module.wasm(), &arguments(LONG_CALL_COST), &mut host);
+    ending
+        .expect("the shapes are valid")
+        .map_or(module.wasm().len() as u32 + 800, |returned| returned.cost as u32)
 }
 
 fn call(runner: &mut Runner, module: &Module, cost_max: u32) -> Duration {
@@ -105,9 +107,9 @@ fn first_call(module: &Module, cost_max: u32) -> Duration {
 
 fn measure(module: &Module, cost: u32) -> Timing {
     // The first calls may have had the module compiled already, so a copy with one more custom section is timed.
-    let copy = Module([&module.0[..], b"\0\x01\0"].concat().into());
+    let copy = Module::new([&module.wasm()[..], b"\0\x01\0"].concat().into());
     let (mut runner, start) = (Runner::new(), Instant::now());
-    let compiled = runner.compile(1, &copy).then(|| {
+    let compiled = runner.compile(&copy).then(|| {
         let compilation = start.elapsed();
         let mut calls = Vec::new();
         while start.elapsed() < compilation + COMPILED_PERIOD {

@@ -7,7 +7,7 @@ use rand::{Rng, seq::IndexedRandom};
 pub fn module(fields: &str, body: &str) -> Module {
     let check = r#"func $check (export "check") (param i64 i64 i64 i64 i64 i64) (param $x i64) (result i64)"#;
     let text = format!("(module {fields} ({check} (local $a i64) (local $p i32) {body} (i64.const 0)))");
-    Module(wat::parse_str(text).expect("the shapes assemble").into())
+    Module::new(wat::parse_str(text).expect("the shapes assemble").into())
 }
 
 /// A rule that repeats `turn` until it has used up its `cost_max`.
@@ -26,7 +26,7 @@ pub fn plain_loop() -> Module {
 
 /// An honest rule, to show what the defences cost.
 pub fn stress_charge() -> Module {
-    Module(
+    Module::new(
         wat::parse_str(include_str!("../../../../../rules/stress-charge.wat")).expect("it assembles").into(),
     )
 }

@@ -62,8 +62,8 @@ fn generated_modules_run_alike() {
         else {
             continue;
         };
-        let module = Module(generated.to_bytes().into());
-        if validate(&module.0).is_err() || !Runner::new().compile(1, &module) {
+        let module = Module::new(generated.to_bytes().into());
+        if validate(module.wasm()).is_err() || !Runner::new().compile(&module) {
             continue;
         }
         println!("seed {seed}");

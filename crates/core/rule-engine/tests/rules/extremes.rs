@@ -118,7 +118,7 @@ fn assert_any_number_fit(fields_and_code: impl Fn(usize) -> (String, String)) {
     for count in std::iter::successors(Some(16), |count| Some(count + count / 2)) {
         let (fields, code) = fields_and_code(count);
         let module = module(&fields, &format!("{code} (local.get $n)"));
-        if module.0.len() > MODULE_BYTES_MAX {
+        if module.wasm().len() > MODULE_BYTES_MAX {
             return assert!(count > 1000);
         }
         assert_eq!(Both::compiled_if_possible(module).call(5).verdict, Verdict::Charge(5), "{count}");

@@ -19,7 +19,7 @@ fn the_sign_of_the_result_decides_between_a_charge_and_a_denial() {
 #[test]
 fn a_call_may_cost_ten_million_and_no_more() {
     let mut rule = Both::new(module("", &format!("(loop (nop) {AGAIN}) (i64.const 5)")));
-    let turns = (u64::from(COST_MAX) - rule.module.0.len() as u64 - 7 - 1) / 7;
+    let turns = (u64::from(COST_MAX) - rule.module.wasm().len() as u64 - 7 - 1) / 7;
     assert_eq!(rule.call(turns as i64), charge(5, 7 * turns + 1));
     assert_eq!(rule.call(turns as i64 + 1).verdict, crate::FAILED);
     assert_eq!(Both::new(module("", "(loop (br 0)) (i64.const 0)")).call(0).verdict, crate::FAILED);
@@ -164,8 +164,11 @@ fn the_widest_frames_fit_whatever_the_thread() {
 fn a_module_too_heavy_to_compile_still_runs() {
     let body = format!("{} {} (i64.const 3)", "loop ".repeat(2000), "end ".repeat(2000));
     let (module, mut runner) = (module("", &body), Runner::new());
-    assert!(!runner.compile(1, &module));
-    assert_eq!(runner.run(1, &module, &arguments(0), &mut |_| None), charge(3, module.0.len() as u64 + 8));
+    assert!(!runner.compile(&module));
+    assert_eq!(
+        runner.run(1, &module, &arguments(0), &mut |_| None),
+        charge(3, module.wasm().len() as u64 + 8)
+    );
 }
 
 /// The compiler hoists the 10,000 instructions out of the inner loop, and so runs them on every turn of the outer one.
@@ -181,7 +184,7 @@ fn a_rule_whose_native_code_outruns_its_cost_gives_the_same_result_and_goes_back
     let fields = format!("{DATE} (global (mut i64) (i64.const 0))");
     let mut rule = Both::new(module(&fields, &format!("(drop (call $date)) {body}")));
     assert_eq!(rule.call(700_000), charge(2, 13 * 700_000 + 3));
-    assert!(!rule.runner.compile(1, &rule.module), "it is still native code");
+    assert!(!rule.runner.compile(&rule.module), "it is still native code");
 }
 
 /// Native code pays for a basic block at once and the interpreter step by step, yet every resolver must give one reason.
@@ -196,7 +199,7 @@ fn both_engines_name_the_same_cause_when_a_trap_is_close_to_the_last_of_the_fuel
         format!("(loop {filler} (unreachable))"),
     ] {
         let mut rule = Both::new(module("(memory 0) (func $idle)", &format!("{body} (i64.const 0)")));
-        for cost_max in 0..rule.module.0.len() as u32 + 100 {
+        for cost_max in 0..rule.module.wasm().len() as u32 + 100 {
             let arguments = keelhaul_rules::Arguments { cost_max, ..crate::arguments(0) };
             assert_eq!(rule.call_answering(&arguments, 0).0.verdict, crate::FAILED);
         }

@@ -14,7 +14,7 @@ const CHECK: &str =
 
 /// A module with these fields, and a `check` with this body, in which `$n` is the quantity.
 fn module(fields: &str, body: &str) -> Module {
-    Module(wat::parse_str(format!("(module {fields} ({CHECK} {body}))")).unwrap().into())
+    Module::new(wat::parse_str(format!("(module {fields} ({CHECK} {body}))")).unwrap().into())
 }
 
 fn arguments(quantity: i64) -> Arguments {
@@ -26,7 +26,7 @@ fn charge(amount: u64, cost: u64) -> Run {
 }
 
 fn validity(fields: &str) -> Result<(), InvalidRule> {
-    validate(&module(fields, "(i64.const 0)").0)
+    validate(module(fields, "(i64.const 0)").wasm())
 }
 
 /// Stands for any failure, once both engines have been seen to give the same cause.
@@ -40,13 +40,13 @@ struct Both {
 impl Both {
     fn new(module: Module) -> Self {
         let mut both = Self::compiled_if_possible(module);
-        assert!(both.runner.compile(1, &both.module));
+        assert!(both.runner.compile(&both.module));
         both
     }
 
     fn compiled_if_possible(module: Module) -> Self {
         let mut runner = Runner::new();
-        runner.compile(1, &module);
+        runner.compile(&module);
         Self { module, runner }
     }
 
@@ -62,7 +62,7 @@ impl Both {
         }
         assert_eq!(call_within(self, run.cost), run);
         assert_eq!(call_within(self, run.cost - 1), Run { verdict: FAILED, cost: run.cost - 1 });
-        Run { cost: run.cost - self.module.0.len() as u64 - 7, ..run }
+        Run { cost: run.cost - self.module.wasm().len() as u64 - 7, ..run }
     }
 
     /// The host answers each host call with its number, and abandons the call after `answers_max`.
@@ -74,7 +74,8 @@ impl Both {
         let (mut natively, mut interpreted) = (Vec::new(), Vec::new());
         let run =
             self.runner.run(1, &self.module, arguments, &mut |host_call| answer(&mut natively, host_call));
-        let ending = explain(&self.module.0, arguments, &mut |host_call| answer(&mut interpreted, host_call));
+        let ending =
+            explain(self.module.wasm(), arguments, &mut |host_call| answer(&mut interpreted, host_call));
         assert_eq!((run, &natively), (Run::of(ending.unwrap(), arguments), &interpreted));
         let verdict = if let Verdict::Failed(_) = run.verdict { FAILED } else { run.verdict };
         (Run { verdict, ..run }, natively)

@@ -24,8 +24,9 @@ fn each_size_is_allowed_up_to_its_limit() {
     let memory = |pages| validity(&format!("(memory {pages} 65536)"));
     assert_eq!([16, 17].map(memory), [Ok(()), Err(InvalidRule::Memory(17))]);
 
-    let padded =
-        |bytes: usize| module(&format!(r#"(@custom "x" "{}")"#, "x".repeat(bytes)), "(i64.const 0)").0;
+    let padded = |bytes: usize| {
+        module(&format!(r#"(@custom "x" "{}")"#, "x".repeat(bytes)), "(i64.const 0)").wasm().clone()
+    };
     let room = 65_536 + 60_000 - padded(60_000).len();
     assert_eq!(
         [room, room + 1].map(|bytes| validate(&padded(bytes))),
@@ -109,8 +110,10 @@ fn damaged_modules_are_refused_or_run_but_never_panic() {
     let stress = wat::parse_str(include_str!("../../../../../rules/stress-charge.wat")).unwrap();
     let fields = r#"(memory 1) (data (i32.const 1) "ab") (table 2 funcref) (elem (i32.const 0) 0) (elem func 0)
         (global (mut i32) (i32.const 1))"#;
-    let originals =
-        [stress, module(fields, "(block (br_table 0 0 (global.get 0))) (i64.load (i32.const 0))").0.to_vec()];
+    let originals = [
+        stress,
+        module(fields, "(block (br_table 0 0 (global.get 0))) (i64.load (i32.const 0))").wasm().to_vec(),
+    ];
     let mut survivors = 0;
     for seed in 0..rounds() * 100 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);

@@ -25,7 +25,7 @@ impl CatalogTree {
 
     pub fn update(&mut self, catalog: &Catalog) {
         let assets = self.assets.update(|id| catalog.asset(AssetId(id)).map(hash_asset));
-        let rules = self.rules.update(|id| catalog.rule(RuleId(id)).map(|module| hash(&module.0)));
+        let rules = self.rules.update(|id| catalog.rule(RuleId(id)).map(|module| hash(module.wasm())));
         let (date, date_limit) = (catalog.date().0.to_le_bytes(), catalog.date_limit().to_le_bytes());
         let mut bytes = [&date[..], &date_limit, &assets, &rules].concat();
         if let Some(level) = catalog.raised_feature_level() {

@@ -48,7 +48,7 @@ fn open(first: AccountId, frozen: bool) -> Write {
 }
 
 fn install(rule: u32, byte: u8) -> Write {
-    Write::Rule { rule: RuleId(rule), module: Box::new(Module(vec![byte].into())) }
+    Write::Rule { rule: RuleId(rule), module: Box::new(Module::new(vec![byte].into())) }
 }
 
 /// The state divided into shards, each with its commitment.

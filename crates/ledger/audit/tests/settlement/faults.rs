@@ -193,7 +193,7 @@ fn huge_modules(count: u32) -> Vec<Transaction> {
     let check = format!("(func (export \"check\") (param {}) (result i64) i64.const 0)", "i64 ".repeat(7));
     let wasm =
         wat::parse_str(format!("(module (memory 1) (data \"{}\") {check})", "x".repeat(64_000))).unwrap();
-    let module = Box::new(Module(wasm.into()));
+    let module = Box::new(Module::new(wasm.into()));
     let install = |rule| Operation::InstallRule { rule: RuleId(rule), module: module.clone() };
     (1..=count).map(|rule| Transaction { by: BrokerId::VENUE, operation: install(rule) }).collect()
 }

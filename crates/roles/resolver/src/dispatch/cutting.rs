@@ -108,7 +108,7 @@ impl Dispatcher {
             let is_covered =
                 seq <= self.released || covered.as_ref().is_some_and(|range| range.contains(&seq));
             let transaction = Upcoming { pipeline, uncommitted: &self.sender.uncommitted }.get(seq);
-            // A trace names its rule by id alone, so executors are told of a module only once it is certain.
+            // An executor keeps the first module that it gets for an id, so it is told only of one that is certain.
             if matches!(transaction.operation, Operation::InstallRule { .. }) {
                 if seq > pipeline.sequenced() {
                     break;
