@@ -97,8 +97,8 @@ Reading Wasmtime turned up one more: when the system refuses memory, `memory.gro
 from the others'. Now any refusal hands the call to the interpreter. The tests reach that path by passing the maximum, not by running short.
 
 `crates/core/rule-engine/tests/rules/extremes.rs` tests each of these, and fills modules with each kind of entry, nesting and branch, from 16
-until they pass 64 KiB. That found no further departure. It is also our only guard against a panic in the compiler, which would
-end a release build's process.
+until they pass 64 KiB. That found no further departure. A panic in the compiler now ends only
+[a child process](bugs/exec-rule-exhausts-compiler-memory.md).
 
 **Still lenient:** `wasmparser` takes a few spellings from later versions of WebAssembly, such as a `declare` segment. We take them too.
 

@@ -28,6 +28,7 @@ struct Program {
 fn main() -> ExitCode {
     keep_freed_memory();
     _ = keelhaul_node::cryptography().install_default();
+    keelhaul_rule_engine::compile_in_children("compile-rule");
     Program::parse().command.run()
 }
 

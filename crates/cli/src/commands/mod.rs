@@ -8,6 +8,7 @@ mod bench;
 mod bootstrap;
 mod challenge;
 mod chaos;
+mod compile_rule;
 mod demo;
 mod export;
 mod feed;
@@ -90,5 +91,6 @@ commands! {
     Activate: activate,
     Node: node,
     Reap: reap,
+    CompileRule: compile_rule,
     OneCore: one_core,
 }

@@ -1,16 +1,18 @@
-//! Compiles rules on one background thread, so that no call ever waits for the compiler.
+//! Has rules compiled one at a time in the background, so that no call ever waits for the compiler.
 //!
 //! Whether a rule has been compiled yet changes how long a call takes, and nothing else.
 
 use std::{
     collections::VecDeque,
     sync::{Arc, LazyLock, OnceLock, mpsc},
+    time::Duration,
 };
 
 use keelhaul_rules::{Module, ModuleHash};
+use tracing::warn;
 
 use crate::{
-    meter,
+    isolation,
     native::Code,
     program::{Program, Signature},
     step::{Kind, Step},
@@ -23,6 +25,12 @@ pub(crate) const WEIGHT_MAX: u64 = 100_000;
 const QUEUE_MAX: usize = 64;
 /// The latest results are kept for other runners in the process that want the same modules.
 const REMEMBERED_MAX: usize = 32;
+/// A runner counts a rule's memory by its program, so native code may be only so many times as large, besides its headers.
+const CODE_GROWTH_MAX: usize = 8;
+const CODE_BYTES_MIN: usize = 256 << 10;
+/// A machine may be out of processes or files for a moment.
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 /// Four times the default, as the compiler's depth on strange code is not ours to bound.
 const THREAD_STACK_BYTES: usize = 8 << 20;
 
@@ -54,17 +62,37 @@ fn serve(compilations: mpsc::Receiver<Compilation>) {
     let mut remembered = VecDeque::<(ModuleHash, Option<Code>)>::new();
     for Compilation { module, program, ticket } in compilations {
         let known = remembered.iter().position(|(known, _)| *known == module.hash());
-        let (hash, code) = known.and_then(|index| remembered.remove(index)).unwrap_or_else(|| {
-            let metered = meter::rewrite(module.wasm(), &program).expect("the module was parsed before");
-            (module.hash(), Code::compile(&metered, watchdog::must_watch(&program)).ok())
-        });
+        let known = known.and_then(|index| remembered.remove(index));
+        let (hash, code) = known.unwrap_or_else(|| (module.hash(), compile(&module, &program)));
         ticket.get_or_init(|| code.clone());
         remembered.truncate(REMEMBERED_MAX - 1);
         remembered.push_front((hash, code));
     }
 }
 
-/// Estimates the compiler's work, in units of about one plain instruction.
+#[expect(unsafe_code, reason = "native code comes from another process")]
+fn compile(module: &Module, program: &Program) -> Option<Code> {
+    let images = program.memory_bytes() + program.table_elements * size_of::<usize>();
+    let bytes_max = CODE_BYTES_MIN + images + CODE_GROWTH_MAX * program.size_bytes();
+    let mut delay = RETRY_DELAY_MIN;
+    let compiled = loop {
+        match isolation::compile(module, bytes_max) {
+            Ok(compiled) => break compiled,
+            Err(error) => {
+                warn!(%error, ?delay, "cannot run the compiler, so new rules are interpreted until it can")
+            }
+        }
+        std::thread::sleep(delay);
+        delay = RETRY_DELAY_MAX.min(2 * delay);
+    };
+    // SAFETY: this same program made it, and it came whole, through a pipe that nobody else holds.
+    let load = |compiled: Vec<u8>| unsafe { Code::load(&compiled, watchdog::must_watch(program)) };
+    let code = compiled.and_then(|compiled| load(compiled).map_err(|error| error.to_string()));
+    let bytes = module.wasm().len();
+    code.inspect_err(|cause| warn!(bytes, cause, "a rule could not be compiled, so it is interpreted")).ok()
+}
+
+/// Estimates the compiler's work, in units of about one plain instruction. It saves futile attempts, and is no bound.
 ///
 /// The size of a module says little: at each place where paths part or join, the compiler may have to
 /// carry every local and operand round every loop, and two bytes can pass a thousand values.

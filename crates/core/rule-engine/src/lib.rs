@@ -9,11 +9,12 @@
 //!
 //! A [`Runner`] interprets a rule until it has been compiled in the background, which begins when it is
 //! [prepared](Runner::prepare) or has proved busy. A module
-//! that would cost the compiler too much, or that it refuses, is interpreted for ever. So is one whose native code
+//! that would cost the compiler too much, or that it fails on, is interpreted for ever. So is one whose native code
 //! turns out to take longer than its cost allows.
 
 mod compiler;
 mod interpreter;
+mod isolation;
 mod lower;
 mod meter;
 mod native;
@@ -23,6 +24,7 @@ mod space;
 mod step;
 mod watchdog;
 
+pub use isolation::{compile_in_children, serve_compilation};
 use keelhaul_rules::{Arguments, Failure, Host, InvalidRule, Returned};
 pub use runner::Runner;
 

@@ -93,10 +93,21 @@ fn call_host(mut call: Caller<'_, CallState>, import: &Import, operands: &[i64])
 #[derive(Clone)]
 pub(crate) struct Code(InstancePre<CallState>);
 
+/// What [`Code::load`] takes. Nothing bounds the memory and the time that this needs.
+pub(crate) fn compile(metered: &[u8], is_watched: bool) -> wasmtime::Result<Vec<u8>> {
+    let linker = if is_watched { &WATCHED } else { &UNWATCHED };
+    linker.engine().precompile_module(metered)
+}
+
 impl Code {
-    pub fn compile(metered: &[u8], is_watched: bool) -> wasmtime::Result<Self> {
+    /// # Safety
+    /// `compiled` must be all that [`compile`] gave in this same program, since it is run as it is.
+    #[expect(unsafe_code, reason = "Wasmtime cannot check native code that another process has made")]
+    pub unsafe fn load(compiled: &[u8], is_watched: bool) -> wasmtime::Result<Self> {
         let linker = if is_watched { &WATCHED } else { &UNWATCHED };
-        linker.instantiate_pre(&wasmtime::Module::new(linker.engine(), metered)?).map(Self)
+        // SAFETY: the caller vouches for it.
+        let module = unsafe { wasmtime::Module::deserialize(linker.engine(), compiled) }?;
+        linker.instantiate_pre(&module).map(Self)
     }
 }
 
