@@ -1,5 +1,7 @@
 # Clocks that jump
 
+This is the design of 0.3. [A reckoning](bugs/log-jump-freezes-time.md) has replaced it.
+
 ## The problem
 
 The log's `time` never decreases. So when most sequencers' clocks jumped 30 days ahead for 3 s, `time` stood still for 30 days, and every key with a shorter life expired. It was in the log, so no recovery undid it.

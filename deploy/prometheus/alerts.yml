@@ -15,6 +15,18 @@ groups:
         labels: { severity: page }
         annotations: { summary: "No {{ $labels.role }} leads." }
 
+      - alert: KeelhaulWaitingForClocks
+        expr: max(keelhaul_waiting_for_clocks * keelhaul_up) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "The sequencers take nothing until their clocks are corrected or confirmed." }
+
+      - alert: KeelhaulClocksOff
+        expr: max(abs(keelhaul_clock_skew_seconds * keelhaul_up)) > 5
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Most sequencers' clocks are {{ $value }} s from the venue's time." }
+
       - alert: KeelhaulHalted
         expr: max(keelhaul_halted_batch) > 0
         labels: { severity: page }

@@ -28,6 +28,25 @@ tests:
 
   - interval: 15s
     input_series:
+      - { series: 'keelhaul_waiting_for_clocks{node="sequencer-0"}', values: 0x40 1x40 }
+      - { series: 'keelhaul_clock_skew_seconds{node="sequencer-0"}', values: 0x40 -3600x40 }
+      - { series: 'keelhaul_up{node="sequencer-0"}', values: 1x80 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulWaitingForClocks, exp_alerts: [] }
+      - { eval_time: 9m, alertname: KeelhaulClocksOff, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: KeelhaulWaitingForClocks
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "The sequencers take nothing until their clocks are corrected or confirmed." }
+      - eval_time: 11m
+        alertname: KeelhaulClocksOff
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Most sequencers' clocks are 3600 s from the venue's time." }
+
+  - interval: 15s
+    input_series:
       - { series: 'keelhaul_halted_batch{node="poster-0"}', values: 0x40 12x40 }
     alert_rule_test:
       - { eval_time: 9m, alertname: KeelhaulHalted, exp_alerts: [] }

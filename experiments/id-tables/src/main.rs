@@ -105,7 +105,7 @@ fn measure<T: Table>(is_scattered: bool) {
             Request::Submit { reference, transactions: Packed::from_parts(1, Default::default()) }
         };
         let requests = (0..IDS_PER_MS).map(request).collect();
-        let bundle = Bundle { channel, number, requests, time: Timestamp(now), key_proofs: Vec::new() };
+        let bundle = Bundle { requests, time: Timestamp(now), ..Bundle::new(channel, number, []) };
         let command = Command::Bundle(bundle);
         let time = timed(|| table.admit(&command));
         (total, longest) = (total + time, longest.max(time));

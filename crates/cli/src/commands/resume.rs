@@ -6,6 +6,8 @@ use std::path::PathBuf;
 ///
 /// Start all that can return, and the archives. It compares their logs with the archives and the store, and fails if
 /// anything shows a later or another history. It does the same for the ledgers, if they have stopped too.
+///
+/// If most sequencers' clocks are far from the venue's time, it says so, and with --confirm it makes their time the venue's.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that `init` or `up` wrote

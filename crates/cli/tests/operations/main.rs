@@ -4,6 +4,8 @@
 mod broker;
 mod changes;
 mod chaos;
+#[cfg(target_os = "linux")]
+mod clocks;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;

@@ -6,6 +6,7 @@
 
 pub mod archive;
 pub mod chain;
+pub mod clocks;
 pub mod history;
 pub mod keys;
 pub mod ledger;

@@ -10,6 +10,7 @@ use crate::{
     Hash, NodeId, RequestId, Time, Timestamp,
     archive::Position,
     chain::{ChainHash, Link},
+    clocks::{ClockDoubt, ClockReading, Skew},
     keys::{HaltOrder, KeyGrant, KeyProof},
     settlement::BatchNumber,
 };
@@ -80,6 +81,8 @@ pub struct Bundle {
     pub requests: Vec<Request>,
     /// When the leader appended the bundle. What the gateway puts here does not count.
     pub time: Timestamp,
+    /// How far most sequencers' clocks were from that time. The leader says this too.
+    pub skew: Skew,
     /// For each request, the proof of the key that it came with. A resolver checks them, and leaves them out of the
     /// block, so that no archive or store holds any.
     pub key_proofs: Vec<KeyProof>,
@@ -93,7 +96,7 @@ impl Bundle {
         requests: impl IntoIterator<Item = (Request, KeyProof)>,
     ) -> Self {
         let (requests, key_proofs) = requests.into_iter().unzip();
-        Self { channel, number, requests, time: Timestamp::default(), key_proofs }
+        Self { channel, number, requests, time: Timestamp::default(), skew: Skew::default(), key_proofs }
     }
 }
 
@@ -257,6 +260,8 @@ pub enum OutageKind {
         index.0
     )]
     Estranged { peer: NodeId, index: LogIndex },
+    /// The sequencers cannot tell the time.
+    Clocks(ClockDoubt),
 }
 
 impl From<OutageKind> for Outage {
@@ -328,6 +333,8 @@ pub struct SequencerStatus {
     pub pruned: LogIndex,
     /// Why it has no leader, if that has lasted longer than an election.
     pub outage: Option<Outage>,
+    /// The venue's time, if a majority has just borne it out.
+    pub time: Option<Timestamp>,
 }
 
 /// To or from a sequencer.
@@ -401,17 +408,8 @@ pub enum LogMessage {
         /// Where the log ended then.
         last: LogIndex,
     },
-    /// From a sequencer to the others, regularly: what its clock shows.
-    Clock(ClockReading),
-}
-
-/// What a sequencer makes of its clock.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ClockReading {
-    /// The time that it believes.
-    pub time: Timestamp,
-    /// For how long it has watched its clock.
-    pub uptime: Time,
-    /// How long ago that jumped ahead, if it does not believe so yet.
-    pub jump_age: Option<Time>,
+    /// From a sequencer to the others, regularly, with its uptime: what is the time?
+    AskClock(Time),
+    /// The answer, with that same uptime.
+    Clock(Time, ClockReading),
 }

@@ -9,6 +9,10 @@ pub type Fatal = std::io::Error;
 pub trait Io {
     /// The time now. It moves during a call, so long work can watch it.
     fn now(&self) -> Time;
+    /// As [`Self::now`], but it runs on while the machine is suspended, and may count from any moment.
+    fn uptime(&self) -> Time {
+        self.now()
+    }
     /// The time of day. It may jump, and differ between nodes. Where there is none, the node's own time stands in.
     fn wall_clock(&self) -> Timestamp {
         Timestamp(self.now().as_millis() as u64)

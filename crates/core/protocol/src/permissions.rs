@@ -105,7 +105,7 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
         | LogMessage::Confirm { .. }
         | LogMessage::NotInLog { .. }
         | LogMessage::Pruned(_) => link.is(&[Sequencer], &[Resolver]),
-        LogMessage::Clock(_) => link.is(&[Sequencer], &[Sequencer]),
+        LogMessage::AskClock(_) | LogMessage::Clock(..) => link.is(&[Sequencer], &[Sequencer]),
         LogMessage::AskWitness => link.is(&[Sequencer], &[Archive, Resolver, Executor]),
         LogMessage::Witness { store_end: Some(_), .. } => link.is(&[Archive], &[Sequencer]),
         LogMessage::Witness { store_end: None, .. } => link.is(&[Archive, Resolver, Executor], &[Sequencer]),

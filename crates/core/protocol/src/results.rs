@@ -9,7 +9,7 @@ use keelhaul_clearing::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Hash,
+    Hash, Timestamp,
     api::REQUEST_BYTES_MAX,
     keys::KeyGrant,
     log::{Channel, LogIndex, Reference, STREAM_NAME_BYTES_MAX, StreamId},
@@ -30,6 +30,8 @@ pub enum Disposition {
     TooManyStreams,
     /// Nothing was added, as its id's time is too far ahead of the log's.
     IdAhead,
+    /// Nothing was added, as its id is fresh only by clocks that are implausibly far from the log's time.
+    IdInDispute,
     /// Nothing was added, as its broker has all the live ids that there is room for.
     TooManyIds,
     /// The key was not added, as there is no room for more.
@@ -250,6 +252,8 @@ pub struct Progress {
     pub executed: Seq,
     /// The last entry of the log that it has finished.
     pub index: LogIndex,
+    /// The log's time.
+    pub time: Timestamp,
     /// Grows with every change to the keys.
     pub keys_version: u64,
     /// Changes whenever the answer to [`Read::Rules`] does. It is 0 while no asset has a rule.

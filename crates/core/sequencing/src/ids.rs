@@ -2,22 +2,24 @@
 //!
 //! An id holds the time at which it was made, and is taken only while that is near the log's own time. So it can be
 //! forgotten once it is too old to be taken: it will never be applied again, and the store says whether it once was.
-//! That holds even if the clocks are set back, since whatever was forgotten or found too old stays *closed*.
+//! That holds even if the venue's time is set back, since whatever was forgotten or found too old stays *closed*. Only
+//! an entry of the log closes an id, and only a closed id is called too old.
 //!
 //! The close keeps five million ids alive. They lie in sorted pages, 16 bytes each, in one *bucket* for each broker
 //! and each few seconds of their own time. A bucket is dropped whole. Nothing is hashed, so there is no table to grow
 //! and no choice of ids makes a search slow.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     RequestId, Timestamp,
+    clocks::Skew,
     results::{Disposition, Precedent},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::paged_map::PagedMap;
+use crate::{closed::Closed, paged_map::PagedMap};
 
 /// The room that all brokers' ids share, which is about 250 MB. A broker may hold only as many as there is room left
 /// for. So one alone can use half of it, which is 100,000 requests a second, and whoever holds the most is refused first.
@@ -29,6 +31,7 @@ pub const IDS_MAX: usize = 21 << 20;
 /// How much of the ids' own time one bucket covers.
 const PERIOD_MS: u64 = 4_096;
 const AGE_MAX_MS: u64 = RequestId::AGE_MAX.as_millis() as u64;
+const SKEW_MAX_MS: u64 = Skew::PLAUSIBLE_MAX.as_millis() as u64;
 
 /// A period's number, and a broker.
 pub(crate) type BucketKey = (u64, BrokerId);
@@ -53,10 +56,43 @@ pub(crate) struct Ids {
     /// How many ids each broker has in the buckets, and all of them together.
     held: BTreeMap<BrokerId, usize>,
     total: usize,
-    /// For each broker, the latest time at which an id was made that has been forgotten or found too old.
-    closed_through: BTreeMap<BrokerId, u64>,
-    /// The first and last time of each stretch of the log that was recovered without its ids.
-    pub lost: Vec<(Timestamp, Timestamp)>,
+    /// For each broker, the times of the ids that have been forgotten or found too old.
+    closed: BTreeMap<BrokerId, Closed>,
+    /// Each stretch of the log that was recovered without its ids: the log's time before it, and a time after it.
+    /// That is not known until the log has gone on.
+    pub gaps: Vec<(Timestamp, Option<Timestamp>)>,
+}
+
+/// The time of a bundle, as its ids are judged by it.
+///
+/// While most clocks are a little off the venue's time, nobody knows which is right, so an id may go by either.
+#[derive(Clone, Copy)]
+pub(crate) struct Now {
+    earliest: u64,
+    latest: u64,
+    shown: u64,
+}
+
+impl Now {
+    pub fn new(time: Timestamp, skew: Skew) -> Self {
+        let shown = skew.added_to(time).0;
+        let other = if skew.is_plausible() { shown } else { time.0 };
+        Self { earliest: time.0.min(other), latest: time.0.max(other), shown }
+    }
+}
+
+/// What is known of a request, for the question whether it may be in a gap.
+///
+/// The ids of a gap go by the clocks of that time, and its bounds by those before and after it. So the more there is to
+/// lose by a wrong answer, the more room is left for wrong clocks.
+#[derive(Clone, Copy)]
+pub(crate) enum Likeness {
+    /// No gap has its transactions.
+    Other,
+    /// Only its id is known.
+    Unknown,
+    /// A gap has its transactions, so to apply it may be to pay twice.
+    Same,
 }
 
 fn locate(broker: BrokerId, id: RequestId) -> (BucketKey, Suffix) {
@@ -69,45 +105,70 @@ impl Ids {
         self.total
     }
 
-    /// Why an id cannot be taken for a new one, if it cannot.
-    pub fn precedent(&self, broker: BrokerId, id: RequestId, now: Timestamp) -> Option<Precedent> {
+    /// Why an id can never be taken for a new one, if so. It goes by no clock, so no later stamp can make it untrue.
+    pub fn precedent(&self, broker: BrokerId, id: RequestId, likeness: Likeness) -> Option<Precedent> {
         let (key, suffix) = locate(broker, id);
         if let Some(bucket) = self.buckets.get(&key)
             && let Some(offset) = bucket.offsets.get(suffix)
         {
             return Some(Precedent::Id { first: Seq(bucket.base.0 + u64::from(offset)) });
         }
-        let window = id.window_ms();
-        let may_be_lost =
-            self.lost.iter().any(|(from, to)| from.0 <= *window.end() && *window.start() <= to.0);
-        let is_closed = self.closed_through.get(&broker) >= Some(&id.made_at_ms());
-        (may_be_lost || is_closed || now.0 > *window.end()).then_some(Precedent::OldId { may_be_lost })
+        let may_be_lost = self.may_be_lost(id.window_ms(), likeness);
+        let is_closed = self.closed.get(&broker).is_some_and(|closed| closed.contains(id.made_at_ms()));
+        (may_be_lost || is_closed).then_some(Precedent::OldId { may_be_lost })
     }
 
-    /// As [`Self::precedent`], for a request in the log. Its sender may be told that the id will never be applied.
-    pub fn judge(&mut self, broker: BrokerId, id: RequestId, now: Timestamp) -> Option<Precedent> {
-        if now.0 > *id.window_ms().end() {
-            self.close(broker, id.made_at_ms());
-        }
-        self.precedent(broker, id, now)
+    fn may_be_lost(&self, window: RangeInclusive<u64>, likeness: Likeness) -> bool {
+        self.gaps.iter().any(|(from, until)| {
+            let (before, after) = match likeness {
+                Likeness::Other => (0, 0),
+                Likeness::Unknown if until.is_some() => (SKEW_MAX_MS, SKEW_MAX_MS),
+                Likeness::Unknown | Likeness::Same => (u64::MAX, SKEW_MAX_MS),
+            };
+            from.0.saturating_sub(before) <= *window.end()
+                && until.is_none_or(|until| *window.start() <= until.0 + after)
+        })
     }
 
-    fn close(&mut self, broker: BrokerId, through: u64) {
-        let closed = self.closed_through.entry(broker).or_default();
-        *closed = through.max(*closed);
-    }
-
-    /// Gives an id that has no precedent to the request whose transactions begin at `first`.
-    pub fn take(
+    /// Why a request in the log cannot have its id, if it cannot. Its sender may be told that it never will.
+    pub fn judge(
         &mut self,
         broker: BrokerId,
         id: RequestId,
-        first: Seq,
-        now: Timestamp,
+        likeness: Likeness,
+        now: Now,
     ) -> Result<(), Disposition> {
-        if now.0 < *id.window_ms().start() {
-            return Err(Disposition::IdAhead);
+        let window = id.window_ms();
+        let (is_old, is_ahead) = (*window.end() < now.earliest, now.latest < *window.start());
+        let is_in_dispute = (is_old || is_ahead) && window.contains(&now.shown);
+        if is_old && !is_in_dispute {
+            self.closed.entry(broker).or_default().add(id.made_at_ms(), id.made_at_ms());
         }
+        match self.precedent(broker, id, likeness) {
+            Some(precedent) => Err(Disposition::Repeat(precedent)),
+            None if is_in_dispute => Err(Disposition::IdInDispute),
+            None if is_ahead => Err(Disposition::IdAhead),
+            None => Ok(()),
+        }
+    }
+
+    /// Remembers the id of a request that was sequenced, whatever the time. If there is no room, it is closed.
+    pub fn assume(&mut self, broker: BrokerId, id: RequestId, first: Seq) {
+        let is_known = matches!(self.precedent(broker, id, Likeness::Other), Some(Precedent::Id { .. }));
+        if !is_known && self.take(broker, id, first).is_err() {
+            self.closed.entry(broker).or_default().add(id.made_at_ms(), id.made_at_ms());
+        }
+    }
+
+    /// Ends the gaps that nothing has followed yet. A time from before a gap says nothing of its end.
+    pub fn end_gaps(&mut self, now: Now) {
+        for (_, until) in self.gaps.iter_mut().filter(|(from, _)| from.0 <= now.latest) {
+            until.get_or_insert(Timestamp(now.latest));
+        }
+    }
+
+    /// Gives an id that has no precedent to the request whose transactions begin at `first`.
+    pub fn take(&mut self, broker: BrokerId, id: RequestId, first: Seq) -> Result<(), Disposition> {
         let held = self.held.entry(broker).or_default();
         if *held >= IDS_SHARED.saturating_sub(self.total).max(IDS_ASSURED) || self.total == IDS_MAX {
             return Err(Disposition::TooManyIds);
@@ -123,12 +184,12 @@ impl Ids {
     }
 
     /// Drops the buckets whose ids are all too old to be taken.
-    pub fn forget_old(&mut self, now: Timestamp) {
+    pub fn forget_old(&mut self, now: Now) {
         while let Some(oldest) = self.buckets.first_entry()
-            && (oldest.key().0 + 1) * PERIOD_MS + AGE_MAX_MS <= now.0
+            && (oldest.key().0 + 1) * PERIOD_MS + AGE_MAX_MS <= now.earliest
         {
             let ((period, broker), bucket) = oldest.remove_entry();
-            self.close(broker, (period + 1) * PERIOD_MS - 1);
+            self.closed.entry(broker).or_default().add(period * PERIOD_MS, (period + 1) * PERIOD_MS - 1);
             let count = bucket.offsets.len();
             *self.held.get_mut(&broker).expect("every id is counted") -= count;
             self.total -= count;
@@ -143,7 +204,7 @@ mod tests {
 
     fn take(ids: &mut Ids, broker: u16) -> bool {
         let count = ids.len() as u64;
-        ids.take(BrokerId(broker), RequestId::new(0, count.into()), Seq(count), Timestamp(0)).is_ok()
+        ids.take(BrokerId(broker), RequestId::new(0, count.into()), Seq(count)).is_ok()
     }
 
     /// Whether 200 brokers get the ids of the close, of which the largest uses a quarter.

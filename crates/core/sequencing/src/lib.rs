@@ -6,6 +6,7 @@
 
 mod authorization;
 mod channels;
+mod closed;
 mod ids;
 mod orphans;
 mod paged_map;
@@ -17,9 +18,10 @@ use std::collections::BTreeMap;
 
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Hash, RequestId, Timestamp,
+    Hash, Timestamp,
     archive::Position,
     chain::{Fork, Link},
+    clocks::Skew,
     keys::KeyGrant,
     log::{Bundle, Command, KeyChange, LogIndex, Reference, Request, StreamId},
     results::{Disposition, Precedent},
@@ -30,7 +32,11 @@ use serde::{Deserialize, Serialize};
 pub use crate::authorization::{Authorizer, Submitter};
 pub use crate::ids::IDS_MAX;
 pub use crate::streams::{STREAMS_PER_BROKER_MAX, StreamKey};
-use crate::{channels::Channels, ids::Ids, streams::Streams};
+use crate::{
+    channels::Channels,
+    ids::{Ids, Likeness, Now},
+    streams::Streams,
+};
 
 /// The most API keys that can ever be added. A revoked key is remembered too, and gateways are sent all of them in
 /// one message, of at most 3 MB, at each change.
@@ -82,8 +88,6 @@ pub struct Registry {
     sealed: Seq,
     /// When the last bundle was sequenced.
     time: Timestamp,
-    /// The time by which ids and keys expire: see [`Self::clock_at`].
-    clock: Timestamp,
     halted: Option<BatchNumber>,
     channels: Channels,
     streams: Streams,
@@ -122,28 +126,24 @@ impl Registry {
         if !self.channels.accept(bundle.channel, bundle.number, index) {
             return Admitted::Nothing;
         }
-        self.take_stamp(bundle.time);
-        Admitted::Bundle(bundle.requests.iter().map(|request| self.admit_request(request)).collect())
+        let now = self.take_stamp(bundle.time, bundle.skew);
+        self.ids.end_gaps(now);
+        Admitted::Bundle(bundle.requests.iter().map(|request| self.admit_request(request, now)).collect())
     }
 
-    /// A new leader's clock may be behind the last one's, and any clock may be set back.
-    fn take_stamp(&mut self, stamp: Timestamp) {
-        (self.clock, self.time) = (self.clock_at(stamp), self.time.max(stamp));
-        self.ids.forget_old(self.clock);
+    /// A stamp may be earlier than the last. Ids go by it all the same, so that they work once a wrong time is set back.
+    fn take_stamp(&mut self, stamp: Timestamp, skew: Skew) -> Now {
+        let now = Now::new(stamp, skew);
+        self.time = self.time.max(stamp);
+        self.ids.forget_old(now);
+        now
     }
 
-    /// The time by which ids and keys expire in a bundle with this stamp. Unlike the log's time, it follows clocks that
-    /// are set far back. Otherwise one stamp from the future would expire them all until that time had come.
-    fn clock_at(&self, stamp: Timestamp) -> Timestamp {
-        let is_set_back = self.clock.0.saturating_sub(stamp.0) > RequestId::LEAD_MAX.as_millis() as u64;
-        if is_set_back { stamp } else { stamp.max(self.clock) }
-    }
-
-    fn admit_request(&mut self, request: &Request) -> Disposition {
+    fn admit_request(&mut self, request: &Request, now: Now) -> Disposition {
         match request {
             Request::Submit { reference, transactions } => {
                 let (first, count) = (Seq(self.position.seq.0 + 1), transactions.len() as u32);
-                if let Err(refusal) = self.take_reference(reference.as_ref(), first, transactions) {
+                if let Err(refusal) = self.take_reference(reference.as_ref(), first, transactions, now) {
                     return refusal;
                 }
                 self.position.seq.0 += u64::from(count);
@@ -185,14 +185,19 @@ impl Registry {
         reference: Option<&Reference>,
         first: Seq,
         transactions: &Packed<Transaction>,
+        now: Now,
     ) -> Result<(), Disposition> {
         let unless_halted = self.halted.map_or(Ok(()), |_| Err(Disposition::Halted));
         match reference {
             None => unless_halted,
-            Some(&Reference::Id(broker, id)) => match self.ids.judge(broker, id, self.clock) {
-                Some(precedent) => Err(Disposition::Repeat(precedent)),
-                None => unless_halted.and_then(|()| self.ids.take(broker, id, first, self.time)),
-            },
+            Some(&Reference::Id(broker, id)) => {
+                let is_orphan = self.streams.orphans.has_first_of(transactions);
+                let likeness = if is_orphan { Likeness::Same } else { Likeness::Other };
+                match self.ids.judge(broker, id, likeness, now) {
+                    repeat @ Err(Disposition::Repeat(_)) => repeat,
+                    verdict => unless_halted.and(verdict).and_then(|()| self.ids.take(broker, id, first)),
+                }
+            }
             Some(&Reference::Stream(ref stream, number)) => {
                 let key = StreamKey::of(stream);
                 let next = self.streams.next(key);
@@ -214,7 +219,7 @@ impl Registry {
     /// Why a request with this reference would not be taken for a new one, if it came next.
     pub fn precedent(&self, reference: &Reference) -> Option<Precedent> {
         match *reference {
-            Reference::Id(broker, id) => self.ids.precedent(broker, id, self.clock),
+            Reference::Id(broker, id) => self.ids.precedent(broker, id, Likeness::Unknown),
             Reference::Stream(ref stream, number) => Some(self.stream_next(stream))
                 .filter(|&next| number < next)
                 .map(|next| Precedent::Stream { next }),

@@ -45,13 +45,16 @@ impl Orphans {
 
     /// Whether a request that has the number which its stream expects may have been applied all the same.
     pub fn may_repeat(&self, stream: StreamKey, number: u64, transactions: &Packed<Transaction>) -> bool {
+        self.used_since.get(stream).is_none_or(|beyond| number < beyond) && self.has_first_of(transactions)
+    }
+
+    /// Whether a request begins with an orphan.
+    pub fn has_first_of(&self, transactions: &Packed<Transaction>) -> bool {
         let is_orphan = |transaction| {
             let (place, bits) = locate(&transaction);
             self.words.get(place).is_some_and(|word| word & bits == bits)
         };
-        let may_be_in_gap =
-            self.count > 0 && self.used_since.get(stream).is_none_or(|beyond| number < beyond);
-        may_be_in_gap && transactions.iter().next().is_some_and(is_orphan)
+        self.count > 0 && transactions.iter().next().is_some_and(is_orphan)
     }
 }
 

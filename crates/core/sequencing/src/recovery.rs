@@ -8,17 +8,18 @@ use keelhaul_protocol::{
     log::{Command, Reference, Request},
 };
 
-use crate::{Registry, StreamKey};
+use crate::{Registry, StreamKey, ids::Likeness};
 
 impl Registry {
     /// Takes in an entry that follows a gap, on the word of whoever executed it. `sequenced` says for each request
     /// whether it got sequence numbers, and `first` is the first of those.
     pub fn assume(&mut self, time: Timestamp, command: &Command, sequenced: &[bool], mut first: Seq) {
-        self.take_stamp(time);
+        self.time = self.time.max(time);
         if let Command::Halt(batch) = *command {
             self.halted.get_or_insert(batch);
         }
         let Command::Bundle(bundle) = command else { return };
+        let now = self.take_stamp(bundle.time, bundle.skew);
         for pair in bundle.requests.iter().zip(sequenced) {
             match pair {
                 (Request::SetKey(change), _) => _ = self.set_key(change),
@@ -26,6 +27,10 @@ impl Registry {
                     let count = transactions.len() as u32;
                     reference.iter().for_each(|reference| self.assume_used(reference, first, count));
                     first.0 += u64::from(count);
+                }
+                // Its sender may have been told that it has expired.
+                (&Request::Submit { reference: Some(Reference::Id(broker, id)), .. }, false) => {
+                    _ = self.ids.judge(broker, id, Likeness::Other, now);
                 }
                 _ => {}
             }
@@ -45,9 +50,7 @@ impl Registry {
                     self.streams.orphans.used_since.insert(key, number);
                 }
             }
-            // The tables have a row for each of a request's transactions.
-            Reference::Id(broker, id) if self.ids.judge(broker, id, self.clock).is_some() => {}
-            Reference::Id(broker, id) => _ = self.ids.take(broker, id, first, self.time),
+            Reference::Id(broker, id) => self.ids.assume(broker, id, first),
         }
     }
 
@@ -62,9 +65,10 @@ impl Registry {
     }
 
     /// Notes that the requests which were sequenced between two times were recovered without their ids. An id that could
-    /// have been among them is never again taken for new, nor said to have expired.
-    pub fn lose_ids(&mut self, from: Timestamp, until: Timestamp) {
-        self.ids.lost.push((from, until));
+    /// have been among them is never again taken for new, nor said to have expired. If nothing says `until` when that was,
+    /// the next bundle does, whose time a majority of the sequencers has agreed on.
+    pub fn lose_ids(&mut self, from: Timestamp, until: Option<Timestamp>) {
+        self.ids.gaps.push((from, until));
     }
 
     /// Notes that the latest transactions were recovered without their streams. No stream that may have had them takes

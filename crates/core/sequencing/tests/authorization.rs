@@ -28,8 +28,12 @@ impl Venue {
         let channel =
             Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
         let submitters = [Submitter::of(&request, drop)];
-        let mut bundle =
-            Bundle { channel, number: index.0, requests: vec![request], time: self.time, key_proofs };
+        let mut bundle = Bundle {
+            requests: vec![request],
+            time: self.time,
+            key_proofs,
+            ..Bundle::new(channel, index.0, [])
+        };
         Authorizer::new(keys.into()).authorize(&mut bundle, &submitters, &self.registry);
         assert_eq!(bundle.key_proofs, [], "a proof would reach the archives");
         self.registry.admit(index.next(), Default::default(), &Command::Bundle(bundle)).unwrap()
@@ -119,14 +123,14 @@ fn a_key_works_from_its_place_in_the_log_until_it_is_revoked_or_expires() {
 }
 
 #[test]
-fn a_key_works_again_once_clocks_return_from_the_future() {
+fn an_expired_key_stays_so_however_far_the_time_is_set_back() {
     let mut venue = Venue::default();
     let expiring = KeyGrant { expires: Some(Timestamp(3_600_000)), ..KeyGrant::full(BrokerId(9)) };
     assert!(venue.takes(set_key("venue", "nine", Some(expiring)), "venue"));
     venue.time = Timestamp(30 * 86_400_000);
     assert!(!venue.takes(transfers_by(&[9]), "nine"));
     venue.time = Timestamp(5_000);
-    assert!(venue.takes(transfers_by(&[9]), "nine"));
+    assert!(!venue.takes(transfers_by(&[9]), "nine"));
 }
 
 #[test]

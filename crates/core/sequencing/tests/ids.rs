@@ -3,9 +3,10 @@
 use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction};
 use keelhaul_protocol::{
     NodeId, RequestId, Role, Timestamp,
+    clocks::Skew,
     log::{Bundle, Channel, Command, LogIndex, Reference, Request},
     results::{
-        Disposition::{self, Halted, IdAhead, Repeat, Sequenced},
+        Disposition::{self, Halted, IdAhead, IdInDispute, Repeat, Sequenced},
         Precedent,
     },
     settlement::BatchNumber,
@@ -14,19 +15,31 @@ use keelhaul_sequencing::{Admitted, Registry};
 
 const NOW: u64 = 1_800_000_000_000;
 const OLD: Disposition = Repeat(Precedent::OldId { may_be_lost: false });
+const LOST: Disposition = Repeat(Precedent::OldId { may_be_lost: true });
+const MINUTE: u64 = 60_000;
+const DAY: u64 = 24 * 60 * MINUTE;
 
 fn admit(registry: &mut Registry, command: &Command) -> Admitted {
     registry.admit(registry.position().index.next(), Default::default(), command).unwrap()
 }
 
-/// Submits two transactions at a time of the log, and takes the registry through a checkpoint.
+fn transaction(broker: u16) -> Transaction {
+    Transaction { by: BrokerId(broker), operation: Operation::SetDate { date: Date(1) } }
+}
+
 fn submit(registry: &mut Registry, time: u64, broker: u16, id: RequestId) -> Disposition {
+    submit_skewed(registry, time, time, broker, id)
+}
+
+/// Submits two transactions at a time of the log, when most clocks show `shown`, and takes the registry through a checkpoint.
+fn submit_skewed(registry: &mut Registry, time: u64, shown: u64, broker: u16, id: RequestId) -> Disposition {
     let gateway = NodeId { role: Role::Gateway, index: 0 };
     let channel = Channel { gateway, nonce: registry.position().index.0, opened: LogIndex(0) };
-    let transaction = Transaction { by: BrokerId(broker), operation: Operation::SetDate { date: Date(1) } };
     let reference = Some(Reference::Id(BrokerId(broker), id));
-    let requests = vec![Request::Submit { reference, transactions: vec![transaction; 2].iter().collect() }];
-    let bundle = Bundle { channel, number: 0, requests, time: Timestamp(time), key_proofs: Vec::new() };
+    let requests =
+        vec![Request::Submit { reference, transactions: vec![transaction(broker); 2].iter().collect() }];
+    let (time, skew) = (Timestamp(time), Skew::between(Timestamp(time), Timestamp(shown)));
+    let bundle = Bundle { requests, time, skew, ..Bundle::new(channel, 0, []) };
     let Admitted::Bundle(dispositions) = admit(registry, &Command::Bundle(bundle)) else {
         panic!("it counts")
     };
@@ -83,13 +96,12 @@ fn an_id_of_a_time_that_was_recovered_without_ids_is_neither_new_nor_expired() {
     let registry = &mut Registry::default();
     let known = RequestId::new(NOW, 0);
     submit(registry, NOW, 1, known);
-    registry.lose_ids(Timestamp(NOW), Timestamp(NOW + 5_000));
-    let lost = Repeat(Precedent::OldId { may_be_lost: true });
+    registry.lose_ids(Timestamp(NOW), Some(Timestamp(NOW + 5_000)));
     assert_eq!(submit(registry, NOW + 20_000, 1, known), repeat(1));
     let times = [NOW - 65_001, NOW - 65_000, NOW + 15_000, NOW + 15_001];
     let found = times.map(|time| submit(registry, NOW + 20_000, 1, RequestId::new(time, 1)));
-    assert_eq!(found, [OLD, lost, lost, sequenced(3)]);
-    assert_eq!(submit(registry, 2 * NOW, 1, RequestId::new(NOW, 1)), lost);
+    assert_eq!(found, [OLD, LOST, LOST, sequenced(3)]);
+    assert_eq!(submit(registry, 2 * NOW, 1, RequestId::new(NOW, 1)), LOST);
 }
 
 #[test]
@@ -110,4 +122,98 @@ fn fresh_ids_are_taken_again_once_clocks_return_from_the_future_and_no_answer_is
     );
     assert_eq!(submit(registry, NOW + 80_000, 3, fresh), OLD, "ids go on expiring");
     assert_eq!(registry.time(), Timestamp(month_later));
+}
+
+fn precedent(registry: &Registry, broker: u16, id: RequestId) -> Option<Disposition> {
+    registry.precedent(&Reference::Id(BrokerId(broker), id)).map(Repeat)
+}
+
+#[test]
+fn a_read_calls_an_id_too_old_only_once_the_log_has_closed_it() {
+    let (registry, id) = (&mut Registry::default(), RequestId::new(NOW, 0));
+    submit(registry, NOW + 2 * MINUTE, 1, RequestId::new(NOW + 2 * MINUTE, 0));
+    assert_eq!(precedent(registry, 1, id), None);
+    assert_eq!(submit(&mut registry.clone(), NOW, 1, id), sequenced(3), "the time may yet be set back");
+    assert_eq!(submit(registry, NOW + 2 * MINUTE, 1, id), OLD);
+    assert_eq!(precedent(registry, 1, id), Some(OLD));
+    assert_eq!(submit(registry, NOW, 1, id), OLD);
+}
+
+#[test]
+fn a_broker_that_traded_in_the_future_keeps_the_ids_in_between() {
+    let (registry, later) = (&mut Registry::default(), NOW + 30 * DAY);
+    for time in [NOW, later, later + MINUTE, later + 2 * MINUTE] {
+        submit(registry, time, 1, RequestId::new(time, 0));
+    }
+    for (count, time) in (0..).zip((1..100).map(|turn| NOW + turn * DAY / 4)) {
+        assert_eq!(submit(registry, time, 1, RequestId::new(time, 0)), sequenced(9 + 2 * count));
+    }
+    assert_eq!(submit(registry, later, 1, RequestId::new(later, 0)), OLD, "it was applied and forgotten");
+}
+
+#[test]
+fn while_most_clocks_are_minutes_off_an_id_may_go_by_them_or_by_the_venues_time() {
+    for shown in [NOW + 5 * MINUTE, NOW - 5 * MINUTE] {
+        let registry = &mut Registry::default();
+        let times = [NOW, shown, NOW, shown, NOW.max(shown) + 10_001, NOW.min(shown) - 65_001];
+        let found = times.map(|time| submit_skewed(registry, NOW, shown, 1, RequestId::new(time, 0)));
+        assert_eq!(found, [sequenced(1), sequenced(3), repeat(1), repeat(3), IdAhead, OLD]);
+    }
+}
+
+#[test]
+fn an_id_that_goes_by_clocks_that_are_hours_off_is_neither_blamed_nor_closed() {
+    for shown in [NOW + DAY / 8, NOW - DAY / 8] {
+        let (registry, id) = (&mut Registry::default(), RequestId::new(shown, 0));
+        assert_eq!(submit_skewed(registry, NOW, shown, 1, id), IdInDispute);
+        assert_eq!(submit_skewed(registry, NOW, shown, 1, RequestId::new(NOW, 0)), sequenced(1));
+        assert_eq!(submit(registry, shown, 1, id), sequenced(3), "the operator has confirmed the clocks");
+    }
+}
+
+/// A registry that lost the ids of broker 1's transaction, at some time after `NOW`. Broker 2's is another.
+fn with_open_gap() -> Registry {
+    let mut registry = Registry::default();
+    submit(&mut registry, NOW, 3, RequestId::new(NOW, 0));
+    registry.lose_streams([transaction(1)].into_iter());
+    registry.lose_ids(Timestamp(NOW), None);
+    registry
+}
+
+#[test]
+fn a_gap_ends_with_the_next_bundle_and_ids_that_cannot_be_in_it_get_their_answers() {
+    let (registry, restart) = (&mut with_open_gap(), NOW + DAY);
+    submit(registry, restart, 3, RequestId::new(restart, 0));
+    let times = [NOW - DAY, NOW - 65_001, NOW + MINUTE, restart + 10_000, restart + 10_001];
+    let found = times.map(|time| submit(registry, restart + 1_000, 2, RequestId::new(time, 0)));
+    assert_eq!(found, [OLD, OLD, LOST, LOST, sequenced(3)]);
+    let later = restart + 16 * MINUTE;
+    assert_eq!(submit(registry, later, 1, RequestId::new(later, 0)), sequenced(5));
+}
+
+#[test]
+fn a_request_from_a_gap_is_neither_new_nor_expired_though_the_clocks_around_it_were_wrong() {
+    // The venue comes back with slow clocks, or its time had stood in the future before the gap.
+    for (made_at, restart) in
+        [(NOW + 20 * MINUTE, NOW + 10 * MINUTE), (NOW + DAY, NOW - DAY), (NOW - 30 * DAY, NOW - 29 * DAY)]
+    {
+        let (registry, id) = (&mut with_open_gap(), RequestId::new(made_at, 0));
+        submit(registry, restart, 3, RequestId::new(restart, 1));
+        for time in [restart, made_at, made_at + 2 * MINUTE] {
+            assert_eq!(submit(registry, time, 1, id), LOST);
+            assert_eq!(precedent(registry, 1, id), Some(LOST));
+        }
+    }
+}
+
+#[test]
+fn a_recovery_remembers_an_id_that_was_taken_ahead_of_the_logs_time() {
+    let (registry, id) = (&mut Registry::default(), RequestId::new(NOW + 5 * MINUTE, 0));
+    let channel =
+        Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
+    let reference = Some(Reference::Id(BrokerId(1), id));
+    let requests = vec![Request::Submit { reference, transactions: [transaction(1)].iter().collect() }];
+    let row = Bundle { requests, time: Timestamp(NOW), ..Bundle::new(channel, 0, []) };
+    registry.assume(row.time, &Command::Bundle(row), &[true], Seq(1));
+    assert_eq!(submit(registry, NOW + 5 * MINUTE, 1, id), repeat(1));
 }

@@ -27,6 +27,7 @@ fn apply<const N: usize>(changes: [(u8, u8, Option<BrokerId>); N]) -> Vec<Dispos
         number: 0,
         requests: changes.map(request).into(),
         time: Default::default(),
+        skew: Default::default(),
         key_proofs: Vec::new(),
     };
     match Registry::default().admit(LogIndex(1), Default::default(), &Command::Bundle(bundle)).unwrap() {

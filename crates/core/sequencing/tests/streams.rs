@@ -54,6 +54,7 @@ fn send_on(
             number: 0,
             requests,
             time: Default::default(),
+            skew: Default::default(),
             key_proofs: Vec::new(),
         }),
     ) {
@@ -120,6 +121,7 @@ fn time_stands_still_while_the_leaders_clock_is_behind() {
                 number,
                 requests: Vec::new(),
                 time: Timestamp(clock),
+                skew: Default::default(),
                 key_proofs: Vec::new(),
             }),
         );
@@ -152,6 +154,7 @@ fn a_transaction_that_lost_its_stream_is_refused_on_any_that_was_not_used_since(
         number: 0,
         requests: vec![Request::Submit { reference, transactions: [transaction].iter().collect() }],
         time: Default::default(),
+        skew: Default::default(),
         key_proofs: Vec::new(),
     };
     registry.assume(bundle.time, &Command::Bundle(bundle), &[true], Seq(5));

@@ -1,4 +1,5 @@
-//! The two decisions that replicas cannot make for themselves: to begin from nothing, and to go on without some.
+//! The decisions that replicas cannot make for themselves: to begin from nothing, to go on without some, and to trust
+//! clocks that are far off.
 //!
 //! An operator's command takes a [`Survey`] of each replica that answers, decides here what to tell them, and hands each
 //! its [`Order`]. An order names the incarnation that was surveyed, so it does nothing to a replica that has restarted.
@@ -7,6 +8,7 @@ use std::collections::BTreeMap;
 
 use keelhaul_protocol::{
     NodeId,
+    clocks::ClockDoubt,
     log::{LogIndex, Outage, OutageKind},
 };
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,8 @@ pub struct Survey {
     pub holds_history: bool,
     /// What its owner has against a cold start from this log.
     pub objection: Option<Outage>,
+    /// Why its owner does not go by the clocks, if it keeps the time and does not.
+    pub clock_doubt: Option<ClockDoubt>,
 }
 
 impl Survey {
@@ -51,6 +55,11 @@ impl Order {
     pub fn was_taken(&self, answer: &Survey) -> bool {
         self.incarnation == answer.incarnation
     }
+
+    /// Whether it says that the clocks are right.
+    pub fn confirms_clocks(&self) -> bool {
+        self.decision == Decision::ConfirmClocks
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +68,8 @@ pub(crate) enum Decision {
     Begin,
     /// A census need not wait for these.
     GoOnWithout(Vec<NodeId>),
+    /// Most clocks are right. This is for the replica's owner.
+    ConfirmClocks,
 }
 
 /// Every replica of one log, with its survey if it answered.
@@ -106,6 +117,12 @@ pub fn resume(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
     objection(id, best).map_or(Ok(()), Err)?;
     let decision = Decision::GoOnWithout(silent(surveys));
     Ok(answers(surveys).map(|(id, survey)| (id, survey.order(decision.clone()))).collect())
+}
+
+/// The orders that make the clocks' time the venue's. There are none if it is already.
+pub fn confirm_clocks(surveys: &Surveys) -> Vec<(NodeId, Order)> {
+    let doubters = answers(surveys).filter(|(_, survey)| survey.clock_doubt.is_some());
+    doubters.map(|(id, survey)| (id, survey.order(Decision::ConfirmClocks))).collect()
 }
 
 /// Whether the log is at work. It never will be if most replicas say that only an operator can help.

@@ -65,6 +65,11 @@ impl Io for NodeIo {
         self.started.elapsed()
     }
 
+    #[cfg(target_os = "linux")]
+    fn uptime(&self) -> Time {
+        rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default()
+    }
+
     fn wall_clock(&self) -> Timestamp {
         Timestamp::now()
     }

@@ -31,6 +31,7 @@ mod sequencers;
 mod settings;
 mod stages;
 mod state_export;
+mod venue_clock;
 
 pub use call::{Call, Provenance, Reply, Results, Submission};
 pub use gateway::Gateway;

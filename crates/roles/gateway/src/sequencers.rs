@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Topology,
-    log::{LogIndex, LogMessage, OutageKind, SequencerStatus},
+    log::{LogIndex, LogMessage, Outage, OutageKind, SequencerStatus},
     timing::{FAILOVER_MAX, Periodic, SEQUENCER_PING_TIMEOUT, SEQUENCER_STATUS_PERIOD},
 };
 use tracing::info;
@@ -159,6 +159,9 @@ impl Sequencers {
         }
         let outages = answers.filter_map(|(sequencer, status)| Some((sequencer, status.outage.as_ref()?)));
         match outages.min_by_key(|(_, outage)| !outage.kind.is_lasting()) {
+            Some((sequencer, Outage { kind: OutageKind::Clocks(doubt), .. })) => {
+                format!("the sequencers cannot tell the time: {sequencer} {doubt}")
+            }
             Some((sequencer, outage)) => {
                 format!("this gateway reaches no majority of the sequencers: {sequencer} {outage}")
             }

@@ -179,6 +179,7 @@ impl Resolver {
             sequenced: self.pipeline.sequenced(),
             executed: self.pipeline.executed(),
             index: self.pipeline.finished(),
+            time: self.pipeline.registry.time(),
             keys_version: self.pipeline.registry.keys_version(),
             rules_digest: self.pipeline.state.catalog().rules_digest(),
             halted: self.pipeline.registry.halted(),

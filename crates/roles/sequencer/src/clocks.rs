@@ -1,120 +1,311 @@
 //! The time with which the leader stamps a bundle.
 //!
-//! The log's time never decreases, so one stamp from the far future would be the time of every later entry. Three rules
-//! guard against that. A sequencer believes a jump ahead of its own clock only once the jump has lasted. One that
-//! started during a jump is held to the time of any that saw it. And a stamp is within about a second of a time that a
-//! majority of the sequencers believe, which covers a clock that stays wrong.
+//! The log's time never decreases, so a stamp from the future does lasting harm, and clocks fail together, since they
+//! share a time server. So no stamp is read from a clock. Each sequencer keeps a *reckoning* of the time, which runs on
+//! its uptime, and a stamp is a reckoning that a majority has reached. The time of day that most clocks show can only
+//! steer the reckonings, by a tenth of the time that passes, and not at all from an implausible distance.
+//!
+//! A sequencer that starts takes its reckoning from a peer. If none has kept one, the leader sets it by the clocks, once
+//! they are plausible after the last time that was saved. An operator can set it by them at any time.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, io, time::Duration};
 
+use keelhaul_disk::{Disk, Worker, record};
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Timestamp, Topology,
-    log::{ClockReading, LogMessage},
+    clocks::{ClockDoubt, ClockReading, Skew},
+    log::LogMessage,
     timing::{Periodic, log_limited},
 };
 
-/// How often a sequencer tells the others what its clock shows.
+/// How often a sequencer asks the others for the time, and how often while it cannot tell the time itself.
 const PERIOD: Duration = Duration::from_millis(200);
-/// Leaves room for a few lost messages, and for clocks that differ a little. A larger step of a clock is a jump.
-const TOLERANCE_MS: u64 = 5 * PERIOD.as_millis() as u64;
-/// A jump that lasts this long is a correction.
-const JUMP_TIME_MAX: Duration = Duration::from_secs(30);
+const HASTY_PERIOD: Duration = Duration::from_millis(10);
+/// An answer counts for this long after its question, so none that has waited somewhere is taken for the present.
+const ANSWER_LIFE: Duration = Duration::from_secs(2);
+/// A longer time between two turns is a pause, whose length the uptime and the time of day must agree on.
+const PAUSE_MIN: Duration = Duration::from_secs(1);
+/// The leader's reckoning may be this far beyond a majority's, whose answers took some time to come.
+const LEAD_MAX: Duration = Duration::from_millis(200);
+/// Times that differ by no more than this agree.
+const TOLERANCE: Duration = Duration::from_secs(5);
+/// A reckoning gains or loses at most this part of the time that passes.
+const SLEW_DIVISOR: u32 = 10;
+/// A stop of all sequencers is believed at once if it seems no longer than this.
+const SHORT_STOP_MAX: Duration = Duration::from_secs(120);
+/// One that seems no longer than this is believed once the clocks have been steady for a while.
+const STOP_MAX: Duration = Duration::from_secs(7 * 86_400);
+const SETTLING_TIME: Duration = Duration::from_secs(20);
+const SAVE_PERIOD: Duration = Duration::from_secs(10);
+const FILE: &str = "reckoning";
 
-/// This machine's time of day, without its short jumps ahead. They show against the node's own clock, which only runs.
-#[derive(Default)]
-struct SteadyClock {
-    /// The time of day at which the node's own clock began, as far as is believed.
-    began: Option<u64>,
-    /// What the machine says instead, and since when it has.
-    jump: Option<(u64, Time)>,
+/// Notes on a sequencer's disk that the venue's time has come this far.
+pub fn save_reckoning(disk: &mut dyn Disk, time: Timestamp) -> io::Result<()> {
+    record::replace(disk, FILE, &time.0.to_le_bytes())
 }
 
-impl SteadyClock {
-    fn read(&mut self, io: &dyn Io) -> ClockReading {
-        let (shown, now) = (io.wall_clock(), io.now());
-        let uptime_ms = now.as_millis() as u64;
-        let said = shown.0.saturating_sub(uptime_ms);
-        let began = self.began.get_or_insert(said);
-        self.jump.take_if(|(began, _)| began.abs_diff(said) > TOLERANCE_MS);
-        if began.abs_diff(said) <= TOLERANCE_MS {
-            *began = said;
-        } else if let Some((_, since)) = self.jump {
-            if now >= since + JUMP_TIME_MAX {
-                tracing::warn!(%shown, "the jump of this machine's clock has lasted: believing it");
-                (*began, self.jump) = (said, None);
-            }
-        } else {
-            tracing::warn!(%shown, "this machine's clock has jumped: waiting to see whether that lasts");
-            self.jump = Some((said, now));
-        }
-        // A time that is too early does no lasting harm.
-        let time = shown.min(Timestamp(*began + uptime_ms));
-        ClockReading {
-            time,
-            uptime: now,
-            jump_age: self.jump.filter(|_| time < shown).map(|(_, since)| now - since),
-        }
+/// A peer's reading, which it took at some moment between two of this node's uptimes.
+struct Answer {
+    reading: ClockReading,
+    asked_at: Time,
+    heard_at: Time,
+}
+
+/// What a majority says of the time: it has reached `earliest`, and has not passed `latest`.
+#[derive(Clone, Copy)]
+struct Span {
+    earliest: Duration,
+    latest: Duration,
+}
+
+impl Span {
+    fn at(time: Duration) -> Self {
+        Self { earliest: time, latest: time }
+    }
+
+    fn nearest_to(self, time: Duration) -> Duration {
+        time.clamp(self.earliest, self.latest)
+    }
+
+    fn agrees_with(self, time: Duration) -> bool {
+        self.earliest.abs_diff(time).max(self.latest.abs_diff(time)) <= TOLERANCE
     }
 }
 
-#[derive(smart_default::SmartDefault)]
+/// Each `Time` here is an uptime, and each `Duration` that is a time counts from 1970.
 pub struct Clocks {
-    own: SteadyClock,
     peers: Vec<NodeId>,
-    /// What each peer last said, and when.
-    readings: BTreeMap<NodeId, (ClockReading, Time)>,
-    #[default(Periodic::new(PERIOD))]
-    timer: Periodic,
+    /// The time, if it `is_kept`. Otherwise the last time that is known to have been reached, if any is.
+    reckoning: Option<Duration>,
+    is_kept: bool,
+    /// The uptime and the time of day at the last turn.
+    now: Time,
+    shown: Duration,
+    answers: BTreeMap<NodeId, Answer>,
+    asked_at: Option<Time>,
+    /// Since when most clocks have run without a step, and what they showed then.
+    steady: Option<(Time, Duration)>,
+    /// What came of the last turn.
+    stamp: Option<(Timestamp, Skew)>,
+    doubt: Option<ClockDoubt>,
+    save_timer: Periodic,
+    saver: Worker<io::Result<()>>,
+    disk: Box<dyn Disk>,
 }
 
 impl Clocks {
-    pub fn new(id: NodeId, topology: &Topology) -> Self {
-        Self { peers: topology.of(Role::Sequencer).filter(|&peer| peer != id).collect(), ..Self::default() }
-    }
-
-    /// Tells the peers the time if that is due. A new leader may have just started, and must not be kept waiting.
-    pub fn announce(&mut self, is_new_leader: bool, io: &mut dyn Io) {
-        if self.timer.due(io.now()) || is_new_leader {
-            let reading = self.own.read(io);
-            self.peers.iter().for_each(|&peer| io.send(peer, LogMessage::Clock(reading).into()));
+    pub fn new(id: NodeId, topology: &Topology, mut disk: Box<dyn Disk>) -> Self {
+        let saved = record::read(&mut *disk, FILE, 0).ok().and_then(|it| it.ok()?.try_into().ok());
+        Self {
+            peers: topology.of(Role::Sequencer).filter(|&peer| peer != id).collect(),
+            reckoning: saved.map(|bytes| Duration::from_millis(u64::from_le_bytes(bytes))),
+            is_kept: false,
+            now: Time::ZERO,
+            shown: Duration::ZERO,
+            answers: BTreeMap::new(),
+            asked_at: None,
+            steady: None,
+            stamp: None,
+            doubt: Some(ClockDoubt::Unheard),
+            save_timer: Periodic::new(SAVE_PERIOD),
+            saver: Worker::new("reckoning", disk.is_simulated()),
+            disk,
         }
     }
 
-    /// A peer that has started since a jump must hear of that before it can be elected.
-    pub fn hear(&mut self, peer: NodeId, reading: ClockReading, io: &mut dyn Io) {
-        self.readings.insert(peer, (reading, io.now()));
-        let own = self.own.read(io);
-        if own.jump_age.is_some() && reading.jump_age.is_none() {
-            io.send(peer, LogMessage::Clock(own).into());
+    /// The venue's time at the last turn, and how far most clocks were from it.
+    pub fn stamp(&self) -> Option<(Timestamp, Skew)> {
+        self.stamp
+    }
+
+    /// The venue's time, unless the last turn was long ago.
+    pub fn time(&self, io: &dyn Io) -> Option<Timestamp> {
+        let (passed, (time, _)) = (io.uptime() - self.now, self.stamp?);
+        (passed < PAUSE_MIN).then(|| Timestamp(time.0 + passed.as_millis() as u64))
+    }
+
+    /// Why the venue's time is not what most clocks show, if it is not.
+    pub fn doubt(&self) -> Option<ClockDoubt> {
+        self.doubt
+    }
+
+    /// The doubt, if it is more than a jump that may pass by itself while the venue goes on.
+    pub fn trouble(&self) -> Option<ClockDoubt> {
+        self.doubt.filter(|doubt| match doubt {
+            ClockDoubt::Skewed(skew) => !skew.is_plausible() && self.have_settled(),
+            _ => true,
+        })
+    }
+
+    pub fn answer(&mut self, peer: NodeId, asked_at: Time, io: &mut dyn Io) {
+        self.run_on(io);
+        let (shown, reckoning) = (timestamp(self.shown), self.reckoning.map(timestamp));
+        io.send(
+            peer,
+            LogMessage::Clock(asked_at, ClockReading { shown, reckoning, is_kept: self.is_kept }).into(),
+        );
+    }
+
+    pub fn hear(&mut self, peer: NodeId, asked_at: Time, reading: ClockReading, io: &dyn Io) {
+        let is_newest = self.answers.get(&peer).is_none_or(|known| known.asked_at <= asked_at);
+        if is_newest && Some(asked_at) <= self.asked_at {
+            self.answers.insert(peer, Answer { reading, asked_at, heard_at: io.uptime() });
         }
     }
 
-    /// The time for a bundle, once enough peers have been heard.
-    pub fn stamp(&mut self, io: &dyn Io) -> Option<Timestamp> {
-        let (own, now) = (self.own.read(io), io.now());
-        let all =
-            || self.readings.values().map(|&(it, heard_at)| (it, now - heard_at)).chain([(own, Time::ZERO)]);
-        let believe = |(reading, age): (ClockReading, Duration)| {
-            // A jump is noticed only at the next reading.
-            let has_missed =
-                |jump_age| jump_age < JUMP_TIME_MAX && reading.uptime + age < jump_age + 2 * PERIOD;
-            let witnesses =
-                all().filter(|&(it, age)| it.jump_age.is_some_and(|jump_age| has_missed(jump_age + age)));
-            witnesses
-                .map(|(it, age)| Timestamp(it.time.0 + age.as_millis() as u64))
-                .fold(reading.time, Ord::min)
+    /// Sets the reckoning by the clocks, on an operator's word. The peers take it over, since the clocks bear it out.
+    pub fn confirm(&mut self, io: &mut dyn Io) {
+        self.run_on(io);
+        if let Some(clocks) = self.clocks().filter(|clocks| clocks.agrees_with(clocks.earliest)) {
+            self.set(clocks.nearest_to(self.shown), "an operator has confirmed the clocks");
+        }
+        self.advance(false, io);
+    }
+
+    /// Only a leader sets a reckoning that nobody has kept, since most of the disks are then whole.
+    pub fn advance(&mut self, is_leader: bool, io: &mut dyn Io) {
+        let passed = self.run_on(io);
+        let clocks = self.clocks();
+        self.steady = clocks.map(|Span { earliest, .. }| {
+            let has_held =
+                |&(since, then): &(Time, Duration)| earliest.abs_diff(then + (self.now - since)) <= TOLERANCE;
+            self.steady.filter(has_held).unwrap_or((self.now, earliest))
+        });
+        self.take_over(clocks);
+        self.doubt = match clocks {
+            _ if self.is_kept => None,
+            Some(clocks) => self.start(clocks, is_leader).err(),
+            None => Some(ClockDoubt::Unheard),
         };
-        let mut ranked: Vec<_> = all().map(believe).collect();
-        let own = ranked.pop()?;
-        ranked.sort_unstable_by(|one, other| other.cmp(one));
-        let Some(enough) = self.peers.len().checked_sub(1).map(|others| others / 2) else { return Some(own) };
-        // A majority has reached the first of these if this sequencer has, and the second whether it has or not.
-        let latest = Timestamp(ranked.get(enough)?.0.saturating_add(TOLERANCE_MS));
-        let earliest = ranked.get(enough + 1).copied().unwrap_or_default();
-        let stamp = own.clamp(earliest, latest);
-        if own.0.abs_diff(stamp.0) > TOLERANCE_MS {
-            log_limited!(warn, %own, %stamp, "this clock differs from the other sequencers': using theirs");
+        self.stamp = clocks.and_then(|clocks| self.steer(clocks, passed));
+        if let Some((_, skew)) = self.stamp.filter(|(_, skew)| skew.size() > TOLERANCE) {
+            self.doubt = Some(ClockDoubt::Skewed(skew));
         }
-        Some(stamp)
+        if let Some(doubt) = self.doubt.filter(|&doubt| doubt != ClockDoubt::Unheard) {
+            log_limited!(warn, "this sequencer {doubt}");
+        }
+        let period = if self.stamp.is_some() { PERIOD } else { HASTY_PERIOD };
+        if self.asked_at.is_none_or(|asked_at| self.now >= asked_at + period) {
+            self.asked_at = Some(self.now);
+            io.send_each(self.peers.iter().copied(), LogMessage::AskClock(self.now));
+        }
+        self.save();
     }
+
+    /// Moves the reckoning on by the time that has passed, and says how much that is.
+    fn run_on(&mut self, io: &dyn Io) -> Duration {
+        let (now, shown) = (io.uptime(), since_1970(io.wall_clock()));
+        let passed = now - std::mem::replace(&mut self.now, now);
+        let step = shown.abs_diff(std::mem::replace(&mut self.shown, shown) + passed);
+        self.answers.retain(|_, answer| now <= answer.asked_at + ANSWER_LIFE);
+        if passed >= PAUSE_MIN {
+            self.steady = None;
+            self.is_kept &= step < PAUSE_MIN;
+        }
+        if self.is_kept {
+            self.reckoning = self.reckoning.map(|time| time + passed);
+        }
+        passed
+    }
+
+    /// What a majority says, if one has answered. A peer of which `read` says nothing sides with this node.
+    fn majority(&self, own: Duration, read: impl Fn(&ClockReading) -> Option<Timestamp>) -> Option<Span> {
+        let span = |answer: &Answer| {
+            read(&answer.reading).map(since_1970).map_or(Span::at(own), |time| Span {
+                earliest: time + (self.now - answer.heard_at),
+                latest: time + (self.now - answer.asked_at),
+            })
+        };
+        let mut spans: Vec<_> = self.answers.values().map(span).chain([Span::at(own)]).collect();
+        let quorum = self.peers.len().div_ceil(2) + 1;
+        spans.sort_unstable_by_key(|span| span.earliest);
+        let earliest = spans[spans.len().checked_sub(quorum)?].earliest;
+        spans.sort_unstable_by_key(|span| span.latest);
+        Some(Span { earliest, latest: spans[quorum - 1].latest })
+    }
+
+    fn clocks(&self) -> Option<Span> {
+        self.majority(self.shown, |reading| Some(reading.shown))
+    }
+
+    fn have_settled(&self) -> bool {
+        self.steady.is_some_and(|(since, _)| self.now >= since + SETTLING_TIME)
+    }
+
+    /// Takes a peer's reckoning if it has kept none, or if the clocks bear out the peer's and not its own.
+    fn take_over(&mut self, clocks: Option<Span>) {
+        let is_borne_out = |time| clocks.is_some_and(|clocks| clocks.agrees_with(time));
+        let theirs = |it: &Answer| Some(since_1970(it.reading.kept()?) + (self.now - it.heard_at));
+        let better =
+            self.answers.values().filter_map(theirs).filter(|&time| {
+                !self.is_kept || is_borne_out(time) && !self.reckoning.is_some_and(is_borne_out)
+            });
+        if let Some(time) = better.min_by_key(|time| time.abs_diff(self.shown)) {
+            self.set(time, "taking the time from a peer");
+        }
+    }
+
+    /// Judges how long all the sequencers seem to have been stopped, and if it may, goes on from what the clocks show.
+    fn start(&mut self, clocks: Span, is_leader: bool) -> Result<(), ClockDoubt> {
+        let time = clocks.nearest_to(self.shown);
+        if !clocks.agrees_with(time) {
+            return Err(ClockDoubt::Split);
+        }
+        let saved = self.answers.values().filter_map(|answer| answer.reading.reckoning);
+        let stops = saved.chain(self.reckoning.map(timestamp)).map(|it| Skew::between(it, timestamp(time)));
+        let is_plausible = |stop: Skew| stop.is_plausible() || stop.is_ahead() && stop.size() <= STOP_MAX;
+        match stops.min_by_key(|&stop| (!is_plausible(stop), stop.size())) {
+            Some(stop) if !is_plausible(stop) => Err(ClockDoubt::Implausible(stop)),
+            Some(stop) if stop.size() > SHORT_STOP_MAX && !self.have_settled() => {
+                Err(ClockDoubt::Settling(stop))
+            }
+            _ if !is_leader => Err(ClockDoubt::Unheard),
+            _ => {
+                self.set(time, "no sequencer has kept the time: going on from what most clocks show");
+                Ok(())
+            }
+        }
+    }
+
+    /// Turns the reckoning towards the clocks, and gives the stamp.
+    fn steer(&mut self, clocks: Span, passed: Duration) -> Option<(Timestamp, Skew)> {
+        let skew = |time| Skew::between(timestamp(time), timestamp(clocks.nearest_to(time)));
+        let mut own = self.reckoning.filter(|_| self.is_kept)?;
+        if skew(own).is_plausible() {
+            let slew = passed.min(PAUSE_MIN) / SLEW_DIVISOR;
+            own = clocks.nearest_to(own).clamp(own.saturating_sub(slew), own + slew);
+            self.reckoning = Some(own);
+        }
+        let reached = self.majority(own, ClockReading::kept)?.earliest;
+        let time = own.clamp(reached, reached + LEAD_MAX);
+        Some((timestamp(time), skew(time)))
+    }
+
+    fn set(&mut self, time: Duration, cause: &str) {
+        tracing::info!(time = %timestamp(time), "{cause}");
+        (self.reckoning, self.is_kept) = (Some(time), true);
+        self.save_timer = Periodic::new(SAVE_PERIOD);
+    }
+
+    /// A save that fails only makes the next stop seem longer.
+    fn save(&mut self) {
+        if let Some(Err(error)) = self.saver.poll() {
+            log_limited!(warn, %error, "cannot save the venue's time");
+        }
+        if let Some((time, _)) = self.stamp
+            && !self.saver.is_busy()
+            && self.save_timer.due(self.now)
+        {
+            let mut disk = self.disk.share();
+            self.saver.start(move || save_reckoning(&mut *disk, time));
+        }
+    }
+}
+
+fn since_1970(time: Timestamp) -> Duration {
+    Duration::from_millis(time.0)
+}
+
+fn timestamp(time: Duration) -> Timestamp {
+    Timestamp(time.as_millis() as u64)
 }

@@ -11,6 +11,7 @@ use std::{
 use keelhaul_protocol::{
     Io, NodeId, Time, Timestamp, Topology,
     chain::{ChainHash, ChainKey},
+    clocks::Skew,
     log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal},
 };
 use keelhaul_replicated_log::Replica;
@@ -120,14 +121,19 @@ impl Leadership {
     }
 
     /// Appends the bundles that come next in their channels, while the log has room, and says how many that was.
-    pub fn append_from(&mut self, inbox: &mut Inbox, time: Timestamp, replica: &mut Replica) -> u64 {
+    pub fn append_from(
+        &mut self,
+        inbox: &mut Inbox,
+        (time, skew): (Timestamp, Skew),
+        replica: &mut Replica,
+    ) -> u64 {
         let mut count = 0;
         while replica.has_room()
             && let Some(Waiting { bundle, was_relayed, .. }) =
                 inbox.take_next(|channel| self.appended(channel))
         {
             let news = Committed { channel: bundle.channel, through: bundle.number, was_relayed };
-            let index = self.chain.append(&Command::Bundle(Bundle { time, ..bundle }), replica);
+            let index = self.chain.append(&Command::Bundle(Bundle { time, skew, ..bundle }), replica);
             let open = self.open(news.channel);
             open.next = news.through + 1;
             open.uncommitted.push_back((index.expect("the log has room"), news));

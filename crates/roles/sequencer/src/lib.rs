@@ -19,7 +19,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     chain::ChainKey,
     keys::HaltKeys,
-    log::{Command, LogIndex, LogMessage, Proposal, SequencerStatus},
+    log::{Command, LogIndex, LogMessage, OutageKind, Proposal, SequencerStatus},
     timing::log_limited,
     timing::{CatchUp, Periodic, SEQUENCER_STATUS_PERIOD},
 };
@@ -29,6 +29,7 @@ use keelhaul_replicated_log::{
     operator::{Order, Survey},
 };
 
+pub use crate::clocks::save_reckoning;
 use crate::{
     clocks::Clocks,
     inbox::Inbox,
@@ -74,6 +75,7 @@ impl Sequencer {
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
         let disk_watch = DiskWatch::new(&*disk, Some(topology));
+        let clocks = Clocks::new(id, topology, disk.share());
         let mut replica = Replica::open(id, topology, settings, disk)?;
         Ok(Self {
             id,
@@ -85,7 +87,7 @@ impl Sequencer {
             halt_keys: halt_keys.into(),
             leadership: None,
             inbox: Inbox::default(),
-            clocks: Clocks::new(id, topology),
+            clocks,
             subscribers: Subscribers::default(),
             status_timer: Periodic::new(SEQUENCER_STATUS_PERIOD),
             catch_up: CatchUp::default(),
@@ -99,7 +101,12 @@ impl Sequencer {
 
     /// Carries out an operator's order, if there is one, and says how this sequencer stands.
     pub fn answer_operator(&mut self, order: Option<Order>, io: &mut dyn Io) -> Result<Survey, Fatal> {
-        self.replica.answer_operator(order, io)
+        let mut survey = self.replica.answer_operator(order.clone(), io)?;
+        if order.is_some_and(|order| order.confirms_clocks() && order.was_taken(&survey)) {
+            self.clocks.confirm(io);
+        }
+        survey.clock_doubt = self.clocks.doubt();
+        Ok(survey)
     }
 
     fn on_log_message(&mut self, from: NodeId, message: LogMessage, io: &mut dyn Io) -> Result<(), Fatal> {
@@ -125,14 +132,15 @@ impl Sequencer {
                 }
             },
             LogMessage::Committed(news) => io.send(news.channel.gateway, message.into()),
-            LogMessage::Ping(sent) => io.send(from, LogMessage::Pong(sent, self.status()).into()),
+            LogMessage::Ping(sent) => io.send(from, LogMessage::Pong(sent, self.status(io)).into()),
             LogMessage::Subscribe { have, limit, rewind } if self.topology.nodes.contains(&from) => {
                 self.subscribers.subscribe(from, have, limit, rewind, io.now());
                 if let Some(leadership) = &mut self.leadership {
                     leadership.check_subscriber(from, have, &mut self.replica);
                 }
             }
-            LogMessage::Clock(reading) => self.clocks.hear(from, reading, io),
+            LogMessage::AskClock(asked_at) => self.clocks.answer(from, asked_at, io),
+            LogMessage::Clock(asked_at, reading) => self.clocks.hear(from, asked_at, reading, io),
             LogMessage::Witness { held, store_end } => self.witnesses.hear(from, held, store_end),
             LogMessage::Release(through) => self.release(from, through)?,
             _ => {}
@@ -186,8 +194,9 @@ impl Sequencer {
         Ok(())
     }
 
-    fn status(&self) -> SequencerStatus {
-        let outage = self.replica.outage();
+    fn status(&self, io: &dyn Io) -> SequencerStatus {
+        let doubt = self.clocks.doubt().filter(|doubt| doubt.is_outage());
+        let outage = self.replica.outage().or(doubt.map(|doubt| OutageKind::Clocks(doubt).into()));
         SequencerStatus {
             term: self.replica.term(),
             leader: if outage.is_none() { self.replica.leader() } else { None },
@@ -195,6 +204,7 @@ impl Sequencer {
             head: if outage.is_none() { self.replica.head() } else { None },
             pruned: self.replica.pruned(),
             outage,
+            time: self.clocks.time(io),
         }
     }
 
@@ -202,14 +212,13 @@ impl Sequencer {
     fn announce(&mut self, io: &mut dyn Io) {
         let leader = self.replica.leader().map(|leader| (self.replica.term(), leader));
         let is_new_leader = std::mem::replace(&mut self.announced, leader) != leader && leader.is_some();
-        self.clocks.announce(is_new_leader, io);
         // Gateways ask for the status, but news of an election must not wait for that.
         let listeners: &[Role] = match (self.status_timer.due(io.now()), is_new_leader) {
             (_, true) => &[Role::Gateway, Role::Resolver, Role::Archive],
             (true, false) => &[Role::Resolver, Role::Archive],
             (false, false) => return,
         };
-        let status = self.status();
+        let status = self.status(io);
         io.send_each(listeners.iter().flat_map(|&role| self.topology.of(role)), LogMessage::Status(status));
     }
 
@@ -239,9 +248,10 @@ impl Node for Sequencer {
         self.disk_watch.advance(0, io);
         self.track_leadership(io.now())?;
         self.inbox.expire(io.now());
+        self.clocks.advance(self.leadership.is_some(), io);
         if let Some(leadership) = &mut self.leadership {
-            if let Some(time) = self.clocks.stamp(io) {
-                self.bundles_appended += leadership.append_from(&mut self.inbox, time, &mut self.replica);
+            if let Some(stamp) = self.clocks.stamp() {
+                self.bundles_appended += leadership.append_from(&mut self.inbox, stamp, &mut self.replica);
             }
             leadership.cut(&mut self.replica, io.now());
         }
@@ -274,9 +284,23 @@ impl Node for Sequencer {
     }
 
     fn report(&self) -> Report {
+        let trouble = self.clocks.trouble().map(|doubt| format!("it {doubt}"));
+        let skew = self.clocks.stamp().map(|(_, skew)| skew).unwrap_or_default();
+        let is_waiting = self.clocks.doubt().is_some_and(|doubt| doubt.is_outage());
         self.disk_watch
             .report(self.replica.report())
             .not_ready_if(!self.catch_up.is_current(), "it is behind its leader")
+            .not_ready_if(trouble.is_some(), trouble.unwrap_or_default())
+            .gauge(
+                "clock_skew_seconds",
+                "How far most clocks are ahead of the venue's time.",
+                skew.0 as f64 / 1e3,
+            )
+            .gauge(
+                "waiting_for_clocks",
+                "Whether nothing is sequenced until the clocks are trusted.",
+                is_waiting,
+            )
             .counter("bundles_appended_total", "Bundles appended as leader.", self.bundles_appended)
             .counter("bundles_received_total", "Bundles that came, copies included.", self.bundles_received)
             .counter("bundles_relayed_total", "Bundles passed on to the leader.", self.bundles_relayed)

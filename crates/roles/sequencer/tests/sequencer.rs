@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     log::{Bundle, Channel, Command, Committed, LogEntry, LogIndex, LogMessage, Proposal},
     settlement::BatchNumber,
 };
-use keelhaul_replicated_log::StoppedLog;
+use keelhaul_replicated_log::{StoppedLog, operator};
 use keelhaul_sequencer::{Sequencer, Settings};
 use keelhaul_sim_world::{Delivery, World};
 
@@ -56,10 +56,11 @@ impl Scene {
 
     /// Starts all sequencers anew. They hear that the resolver has come so far, and that the archives have nothing.
     fn start_cold(&mut self, held: Position) {
-        for (id, disk) in self.topology.of(Role::Sequencer).zip(self.disks.clone().map(Box::new)) {
-            let sequencer = Sequencer::new(id, &self.topology, Settings::default(), "venue", HALT_KEY, disk);
-            self.world.start(id, sequencer.unwrap());
-        }
+        self.sequencers().into_iter().for_each(|id| self.restart(id));
+        self.hear_witnesses(held);
+    }
+
+    fn hear_witnesses(&mut self, held: Position) {
         self.tell(RESOLVER, &LogMessage::Witness { held, store_end: None });
         let nothing = LogMessage::Witness { held: Position::default(), store_end: Some(Position::default()) };
         (0..3).for_each(|index| drop(self.tell(NodeId { role: Role::Archive, index }, &nothing)));
@@ -113,6 +114,7 @@ fn proposal(first_uncommitted: u64, numbers: impl IntoIterator<Item = u64>) -> L
         number,
         time: Default::default(),
         requests: Vec::new(),
+        skew: Default::default(),
         key_proofs: Vec::new(),
     };
     LogMessage::Propose(Proposal { first_uncommitted, bundles: numbers.into_iter().map(bundle).collect() })
@@ -383,11 +385,37 @@ fn a_poster_can_halt_the_venue_only_with_the_referees_order() {
     assert!(halts_after(genuine));
 }
 
-const MONTH_MS: i64 = 30 * 86_400_000;
+const HOUR_MS: i64 = 3_600_000;
+const MONTH_MS: i64 = 720 * HOUR_MS;
 
 impl Scene {
     fn set_clock_errors(&mut self, error_ms: i64) {
         self.topology.of(Role::Sequencer).for_each(|id| self.world.set_wall_clock_error(id, error_ms));
+    }
+
+    fn sequencers(&self) -> Vec<NodeId> {
+        self.topology.of(Role::Sequencer).collect()
+    }
+
+    fn restart(&mut self, id: NodeId) {
+        let disk = Box::new(self.disks[usize::from(id.index)].clone());
+        let sequencer = Sequencer::new(id, &self.topology, Settings::default(), "venue", HALT_KEY, disk);
+        self.world.start(id, sequencer.unwrap());
+    }
+
+    /// Why the first sequencer is not ready.
+    fn complaint(&self) -> String {
+        self.world.report(self.sequencers()[0]).unwrap().not_ready.unwrap_or_default()
+    }
+
+    /// Does what `keelhaul resume --confirm` does, but reaches only the first sequencer.
+    fn confirm_clocks(&mut self) {
+        let id = self.sequencers()[0];
+        let mut tell =
+            |order| self.world.call(id, |it: &mut Sequencer, io| it.answer_operator(order, io).unwrap());
+        for (_, order) in operator::confirm_clocks(&[(id, tell(None))].into()) {
+            tell(Some(order));
+        }
     }
 
     fn depose(&mut self, leader: NodeId) {
@@ -438,16 +466,115 @@ fn a_short_jump_of_every_clock_is_ignored_through_elections_and_a_restart() {
 }
 
 #[test]
-fn a_lasting_correction_is_taken_and_a_short_jump_back_leaves_no_trace() {
+fn a_jump_of_hours_is_ignored_however_long_it_lasts_unless_an_operator_confirms_it() {
+    for error_ms in [MONTH_MS, 2 * HOUR_MS, -2 * HOUR_MS] {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        scene.set_clock_errors(error_ms);
+        scene.wait(120_000);
+        assert_eq!(scene.seconds_ahead(0), 0);
+        assert!(scene.complaint().contains("keelhaul resume --confirm"), "{}", scene.complaint());
+        scene.confirm_clocks();
+        assert_eq!(scene.seconds_ahead(1), error_ms.max(0) / 1_000);
+        assert_eq!(scene.complaint(), "");
+    }
+}
+
+#[test]
+fn a_small_correction_is_taken_by_a_tenth_of_the_time_that_passes() {
     let mut scene = Scene::new();
     scene.leader().unwrap();
-    scene.set_clock_errors(-MONTH_MS);
-    scene.wait(3_000);
-    scene.set_clock_errors(0);
+    scene.set_clock_errors(20_000);
+    scene.wait(100_000);
+    assert_eq!(scene.seconds_ahead(0), 10);
+    scene.wait(200_000);
+    assert_eq!(scene.seconds_ahead(1), 20);
+}
+
+#[test]
+fn a_jump_that_most_sequencers_make_and_restart_in_is_ignored() {
+    let mut scene = Scene::new();
+    scene.leader().unwrap();
+    for id in scene.sequencers().into_iter().take(2) {
+        scene.world.set_wall_clock_error(id, MONTH_MS);
+        scene.restart(id);
+    }
+    scene.wait(1_000);
+    scene.hear_witnesses(Position::default());
     assert_eq!(scene.seconds_ahead(0), 0);
-    scene.set_clock_errors(MONTH_MS);
-    scene.wait(31_000);
-    assert_eq!(scene.seconds_ahead(1), MONTH_MS / 1_000);
+}
+
+#[test]
+fn a_short_jump_that_all_restart_in_is_waited_out() {
+    for error_ms in [MONTH_MS, 9 * HOUR_MS, -HOUR_MS] {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        scene.set_clock_errors(error_ms);
+        scene.start_cold(Position::default());
+        scene.wait(15_000);
+        assert!(!scene.commit(0));
+        assert!(scene.complaint().contains("the venue's last time"), "{}", scene.complaint());
+        assert_eq!(scene.leader(), None, "gateways must refuse");
+        scene.set_clock_errors(0);
+        assert_eq!(scene.seconds_ahead(0), 0);
+    }
+}
+
+#[test]
+fn a_stop_of_a_long_weekend_needs_a_short_wait_and_only_a_longer_one_an_operator() {
+    for (stop_ms, wait_ms) in
+        [(60_000, 0), (10 * HOUR_MS, 21_000), (110 * HOUR_MS, 21_000), (MONTH_MS, 60_000)]
+    {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        scene.sequencers().into_iter().for_each(|id| scene.world.kill(id));
+        scene.wait(stop_ms as u64);
+        scene.start_cold(Position::default());
+        scene.wait(wait_ms);
+        if stop_ms == MONTH_MS {
+            assert_eq!(scene.leader(), None);
+            scene.confirm_clocks();
+        }
+        assert_eq!(scene.seconds_ahead(0), 0);
+    }
+}
+
+#[test]
+fn a_leader_that_wakes_first_from_a_pause_stamps_nothing_with_a_time_from_before_it() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    scene.sequencers().into_iter().for_each(|id| scene.world.set_paused(id, true));
+    scene.wait(15_000);
+    scene.world.set_paused(leader, false);
+    scene.world.send(GATEWAY, leader, proposal(0, [0]).into());
+    scene.wait(1);
+    scene.sequencers().into_iter().for_each(|id| scene.world.set_paused(id, false));
+    assert!((-1..=0).contains(&scene.seconds_ahead(0)));
+}
+
+#[test]
+fn one_slow_clock_holds_nothing_back_when_another_sequencer_is_dead_or_restarts() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    let followers: Vec<_> = scene.sequencers().into_iter().filter(|&id| id != leader).collect();
+    scene.world.kill(followers[0]);
+    scene.world.set_wall_clock_error(followers[1], -60_000);
+    scene.wait(45_000);
+    assert_eq!(scene.seconds_ahead(0), 0);
+    scene.world.set_wall_clock_error(followers[1], 0);
+    scene.restart(followers[0]);
+    scene.wait(5_000);
+    assert_eq!(scene.seconds_ahead(1), 0);
+}
+
+#[test]
+fn one_machine_whose_uptime_jumps_with_its_clock_does_not_take_the_others_along() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    scene.world.set_wall_clock_error(leader, HOUR_MS);
+    scene.world.jump_clock(leader, Duration::from_millis(HOUR_MS as u64));
+    scene.world.send(GATEWAY, leader, proposal(0, [0]).into());
+    assert_eq!(scene.seconds_ahead(1), 0);
 }
 
 #[test]

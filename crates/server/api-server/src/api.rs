@@ -42,6 +42,7 @@ use crate::{
     grpc, grpc_health, http,
     pulse::Pulse,
     service::Service,
+    venue_time,
 };
 
 /// What a call's task and stream take, besides its body.
@@ -80,8 +81,9 @@ impl Api {
         let (calls, queue) = mpsc::unbounded_channel();
         let pulse = Arc::new(Pulse::default());
         let (node, keys) = GatewayNode::new(gateway, queue, pulse.clone());
-        let service = Service::new(calls, keys, stopping);
+        let service = Service::new(calls, keys, node.time.clone(), stopping);
         tokio::spawn(follower::run(service.clone()));
+        tokio::spawn(venue_time::stamp_log(service.clone()));
         let router = http::routes(service.clone())
             .merge(http::snapshots::routes(service.clone(), store))
             .merge(grpc::reflection())

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 use keelhaul_runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, mpsc::UnboundedReceiver, oneshot, watch};
 
-use crate::{broker_quota::Permit, pulse::Pulse, session::SessionTicket};
+use crate::{broker_quota::Permit, pulse::Pulse, session::SessionTicket, venue_time::VenueTime};
 
 /// The most calls that are taken at once, so that the gateway's turn stays short.
 const CALLS_PER_TURN_MAX: usize = 2_048;
@@ -44,6 +44,7 @@ pub struct GatewayNode {
     queue: UnboundedReceiver<QueuedCall>,
     calls: Vec<QueuedCall>,
     pulse: Arc<Pulse>,
+    pub(crate) time: Arc<VenueTime>,
 }
 
 impl GatewayNode {
@@ -53,7 +54,7 @@ impl GatewayNode {
         pulse: Arc<Pulse>,
     ) -> (Self, KeyWatch) {
         let (keys, key_watch) = watch::channel(None);
-        (Self { gateway, keys, queue, calls: Vec::new(), pulse }, key_watch)
+        (Self { gateway, keys, queue, calls: Vec::new(), pulse, time: Arc::default() }, key_watch)
     }
 
     pub(crate) async fn run(self, runtime: Runtime<Self>) -> Result<(), Fatal> {
@@ -76,6 +77,9 @@ impl Node for GatewayNode {
             self.gateway.call_late(ticket, call, now - since, io);
         }
         let due = self.gateway.advance(io)?;
+        if let Some(time) = self.gateway.venue_time(io.now()) {
+            self.time.set(time, Instant::now());
+        }
         let keyring = self.gateway.keyring();
         if self.keys.borrow().as_ref().map(Arc::as_ptr) != keyring.map(Arc::as_ptr) {
             self.keys.send_replace(keyring.cloned());

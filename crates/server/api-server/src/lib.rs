@@ -30,6 +30,7 @@ mod pulse;
 mod service;
 mod session;
 mod skipper;
+mod venue_time;
 
 pub use api::Api;
 pub use gateway_node::GatewayNode;

@@ -24,6 +24,7 @@ use crate::{
     directory::Directory,
     gateway_node::{KeyWatch, QueuedCall, Ticket},
     live_log::LiveLog,
+    venue_time::VenueTime,
 };
 
 /// A gateway that has just started learns the keys within this time, if it can reach a resolver.
@@ -42,6 +43,7 @@ pub struct Service {
 struct Shared {
     gateway: UnboundedSender<QueuedCall>,
     keys: KeyWatch,
+    time: Arc<VenueTime>,
     keys_waiters: Semaphore,
     stopping: Stopping,
     quotas: BrokerQuotas,
@@ -51,10 +53,15 @@ struct Shared {
 }
 
 impl Service {
-    pub fn new(gateway: UnboundedSender<QueuedCall>, keys: KeyWatch, stopping: Stopping) -> Self {
+    pub fn new(
+        gateway: UnboundedSender<QueuedCall>,
+        keys: KeyWatch,
+        time: Arc<VenueTime>,
+        stopping: Stopping,
+    ) -> Self {
         let (quotas, directory, live_log) = Default::default();
         let keys_waiters = Semaphore::new(KEYS_WAITERS_MAX);
-        let shared = Shared { gateway, keys, keys_waiters, stopping, quotas, directory, live_log };
+        let shared = Shared { gateway, keys, time, keys_waiters, stopping, quotas, directory, live_log };
         Self { shared: Arc::new(shared), permit: None, reader: BrokerId::VENUE }
     }
 
@@ -100,11 +107,19 @@ impl Service {
             Code::Unauthenticated.because("this key is unknown or revoked")
         })?;
         match grant.expires {
-            Some(expires) if grant.has_expired(Timestamp::now()) => {
+            Some(expires) if grant.has_expired(self.time()?) => {
                 Err(Code::Unauthenticated.because(format_args!("this key expired at {expires}")))
             }
             _ => Ok(grant),
         }
+    }
+
+    /// The time by which keys are issued and expire.
+    pub fn time(&self) -> Result<Timestamp, Failure> {
+        self.shared
+            .time
+            .now()
+            .ok_or_else(|| Code::Unavailable.because("this gateway has yet to learn the time"))
     }
 
     /// The keys in force, as far as this gateway knows.
@@ -155,7 +170,8 @@ pub fn stream_id(broker: BrokerId, name: String) -> Result<StreamId, Failure> {
 async fn only_a_few_calls_wait_for_the_keys_and_the_rest_are_refused_at_once() {
     use futures_util::FutureExt;
     let (_resolver, keys) = tokio::sync::watch::channel(None);
-    let service = Service::new(tokio::sync::mpsc::unbounded_channel().0, keys, Stopping::new());
+    let service =
+        Service::new(tokio::sync::mpsc::unbounded_channel().0, keys, Arc::default(), Stopping::new());
     let mut waiting: Vec<_> = (0..1_000).map(|_| Box::pin(service.await_keys())).collect();
     waiting.retain_mut(|call| call.now_or_never().is_none());
     assert_eq!(waiting.len(), KEYS_WAITERS_MAX);

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{anyhow, bail, ensure};
-use keelhaul_protocol::{NodeId, Role};
+use keelhaul_protocol::{NodeId, Role, clocks::ClockDoubt};
 use keelhaul_replicated_log::operator::{self, Order, Refusal, Survey, Surveys};
 
 use crate::{Plan, files::POLL_PERIOD, probe, process::OPERATOR_PATH};
@@ -43,10 +43,12 @@ pub(crate) fn bootstrap_orders(plan: &Plan) -> Result<Orders, Refusal> {
     }
 }
 
-/// Says how the logs of the venue in `dir` stand, and if `is_confirmed`, has them go on without the silent replicas.
+/// Says how the logs of the venue in `dir` stand, and if `is_confirmed`, has them go on without the silent replicas,
+/// and by the time that most sequencers' clocks show.
 pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
     let plan = Plan::open_existing(dir)?;
     let (mut report, mut orders, mut ledger_failure) = (String::new(), Vec::new(), None);
+    let mut doubt = None;
     for role in [Role::Sequencer, Role::Ledger] {
         let mut surveys = Surveys::new();
         let decision = decide(SURVEY_TIMEOUT, || {
@@ -54,6 +56,7 @@ pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
             operator::resume(&surveys)
         });
         describe(&surveys, &mut report)?;
+        doubt = doubt.or(clock_doubts(&surveys).find(|(_, doubt)| *doubt != ClockDoubt::Unheard));
         match decision {
             Ok(none) if none.is_empty() => writeln!(report, "The {role}s are at work.\n")?,
             Ok(some) => {
@@ -67,22 +70,45 @@ pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
             Err(error) => ledger_failure = Some(anyhow!("the ledgers cannot resume: {error}")),
         }
     }
+    if let Some((id, doubt)) = doubt {
+        writeln!(report, "{id} {doubt}.\n")?;
+    }
     // The venue can trade while the base ledger is down.
     match ledger_failure {
-        Some(error) if orders.is_empty() => bail!("{error}\n{report}"),
+        Some(error) if orders.is_empty() && doubt.is_none() => bail!("{error}\n{report}"),
         Some(error) => writeln!(report, "Settlement will wait, as {error}.\n")?,
         None => {}
     }
-    if orders.is_empty() {
+    if orders.is_empty() && doubt.is_none() {
         report += "There is nothing to resume.";
     } else if is_confirmed {
         give(&plan, &orders)?;
         await_leaders(&plan, &orders)?;
-        report += "They have resumed. Replace each replica that is gone with one that has an empty folder.";
+        if doubt.is_some() {
+            decide(SURVEY_TIMEOUT, || confirm_clocks(&plan))?;
+            report += "The venue's time is now what most sequencers' clocks show. ";
+        }
+        if !orders.is_empty() {
+            report +=
+                "They have resumed. Replace each replica that is gone with one that has an empty folder.";
+        }
+    } else if orders.is_empty() {
+        report += "Nothing was changed. Check the clocks first, since the log's time can never go back.";
     } else {
         report += "Nothing was changed. If none of these disks was put back to an older copy, run this with --confirm.";
     }
-    Ok(report)
+    Ok(report.trim_end().into())
+}
+
+/// Tells the sequencers that doubt the clocks to go by them. It succeeds once none does.
+pub(crate) fn confirm_clocks(plan: &Plan) -> Result<(), Refusal> {
+    let surveys = survey(plan, Role::Sequencer);
+    give(plan, &operator::confirm_clocks(&surveys)).map_err(|error| Refusal::NotYet(error.to_string()))?;
+    clock_doubts(&surveys).next().map_or(Ok(()), |(id, doubt)| Err(Refusal::NotYet(format!("{id} {doubt}"))))
+}
+
+fn clock_doubts(surveys: &Surveys) -> impl Iterator<Item = (NodeId, ClockDoubt)> {
+    surveys.iter().filter_map(|(&id, survey)| Some((id, survey.as_ref()?.clock_doubt?)))
 }
 
 /// Whether both logs are at work. They never will be if most replicas of one say that only an operator can help.

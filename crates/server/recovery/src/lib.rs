@@ -63,8 +63,6 @@ pub struct Sources<'a> {
     pub sequencer_count: usize,
     /// The API keys that it began with.
     pub initial_keys: Keyring,
-    /// A time after which it sequenced nothing that the base ledger has.
-    pub stopped_by: Timestamp,
 }
 
 /// The generation that a recovery has made.
@@ -74,6 +72,8 @@ pub struct Recovered {
     pub generation: u32,
     /// Where its log starts.
     pub start: Position,
+    /// The log's time there, which is 0 if no source had any.
+    pub time: Timestamp,
 }
 
 /// What a rehearsal found.
@@ -113,7 +113,10 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     remove_lost_snapshots(&store, &rebuilt.headers).context("cannot write to the store")?;
     survey.tables.trim(&store).context("cannot write to the store")?;
     survey.lineage.succeed(rebuilt.cut, &rebuilt.kept, &store)?;
-    Ok((Recovered { generation, start: rebuilt.start }, Report { kept: Some(rebuilt.kept), ..report }))
+    Ok((
+        Recovered { generation, start: rebuilt.start, time: rebuilt.time },
+        Report { kept: Some(rebuilt.kept), ..report },
+    ))
 }
 
 /// The numbers of batches that were lost will be used again, and a snapshot must not pass for one of the new ones.

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, io};
 use anyhow::ensure;
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
-    NodeId,
+    NodeId, Timestamp,
     archive::Position,
     chain::Link,
     log::{Command, LogEntry, LogIndex},
@@ -17,10 +17,13 @@ use keelhaul_protocol::{
 use keelhaul_replicated_log::StoppedLog;
 use keelhaul_sequencer::payload;
 
-use crate::Folder;
+use crate::{Folder, Recovered};
 
 /// Begins the log of a recovered venue on an empty disk. Every sequencer must be given the same.
-pub fn write_log(disk: Box<dyn Disk>, start: Position) -> io::Result<()> {
+pub fn write_log(mut disk: Box<dyn Disk>, Recovered { start, time, .. }: Recovered) -> io::Result<()> {
+    if time > Timestamp(0) {
+        keelhaul_sequencer::save_reckoning(&mut *disk, time)?;
+    }
     // A leader goes on from the last link in its log, so the snapshot's own entry is there for its hash.
     let first =
         (start.index > LogIndex(0)).then(|| payload::encode(Link::unchanged(start.hash), &Command::Seal));

@@ -24,6 +24,8 @@ pub(crate) struct Rebuilt {
     pub cut: Position,
     /// Where the new log starts, if a backup was written.
     pub start: Position,
+    /// The log's time there.
+    pub time: Timestamp,
     /// The state and the registry after the last batch that had a header, if those are known exactly.
     pub checkpoint: Option<(State, Registry)>,
 }
@@ -76,9 +78,8 @@ struct Replay<'a, 'b> {
     /// The last entry of the old log that was reached.
     reached: Position,
     bodies: Bodies,
-    /// Whether the last transactions came without their times and ids, and the latest time at which any such may have come.
-    is_in_gap: bool,
-    unknown_until: Option<Timestamp>,
+    /// The time before the first transaction that came without its id, and that of the first with one after the last such.
+    without_ids: Option<(Timestamp, Option<Timestamp>)>,
     checkpoint: Option<(State, Registry)>,
     kept: Kept,
 }
@@ -98,7 +99,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let sealed: Vec<_> = earlier.take_while(|batch| batch.header.last <= needed_after).collect();
         let output = store.map(|store| NewBackup::begin(store, &sealed)).transpose()?;
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
-        let (bodies, is_in_gap, unknown_until) = Default::default();
+        let (bodies, without_ids) = Default::default();
         Ok(Self {
             survey,
             output,
@@ -110,8 +111,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             is_exact: true,
             reached,
             bodies,
-            is_in_gap,
-            unknown_until,
+            without_ids,
             checkpoint: None,
             kept,
         })
@@ -312,12 +312,11 @@ impl<'a, 'b> Replay<'a, 'b> {
         if record.outcomes.is_empty() {
             return Ok(());
         }
-        let is_lost = self.is_lost(&record);
-        if is_lost {
+        if self.is_lost(&record) {
             self.registry.lose_streams(record.transactions_without_reference());
-        }
-        if std::mem::replace(&mut self.is_in_gap, is_lost) || is_lost {
-            self.unknown_until = self.unknown_until.max(Some(record.time));
+            self.without_ids = Some((self.without_ids.map_or(record.time, |(from, _)| from), None));
+        } else if let Some((_, until)) = &mut self.without_ids {
+            until.get_or_insert(record.time);
         }
         self.open.add(&record);
         self.last_seq.0 += record.outcomes.len() as u64;
@@ -374,10 +373,10 @@ impl<'a, 'b> Replay<'a, 'b> {
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"
         );
-        if let Some(until) = self.unknown_until.max(self.is_in_gap.then_some(survey.stopped_by)) {
-            // The log's time does not say when a gap began, since a jump of the clocks may have put it ahead.
-            registry.lose_ids(Timestamp(0), until);
+        if let Some((from, until)) = self.without_ids {
+            registry.lose_ids(from, until);
         }
+        let time = registry.time();
         let start = match self.output {
             Some(output) => output.finish(serial.state(), registry).context("cannot write to the store")?,
             None => Position::default(),
@@ -390,6 +389,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             headers: sealed,
             cut: Position { seq: last, ..self.reached },
             start,
+            time,
             checkpoint: self.checkpoint,
         })
     }

@@ -8,7 +8,7 @@ use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
 use keelhaul_protocol::{
-    Role, Timestamp,
+    Role,
     archive::Position,
     chain::Link,
     settlement::{BatchNumber, Header},
@@ -40,7 +40,6 @@ pub(crate) struct Survey<'a> {
     pub batches: BTreeMap<BatchNumber, Batch>,
     batch_ends: Vec<Seq>,
     pub authorizer: Authorizer,
-    pub stopped_by: Timestamp,
 }
 
 impl<'a> Survey<'a> {
@@ -113,7 +112,6 @@ impl<'a> Survey<'a> {
             batch_ends: batches.values().map(|batch| batch.header.last).collect(),
             batches,
             authorizer: Authorizer::new(sources.initial_keys.clone()),
-            stopped_by: sources.stopped_by,
         })
     }
 

@@ -1,21 +1,20 @@
-//! Sets the sequencers' clocks a month ahead for some seconds at a time, whatever else goes wrong meanwhile.
-//!
-//! A sequencer that starts during a jump cannot tell it from a long outage, so only one of them may.
+//! Sets the sequencers' clocks hours or a month ahead or back, for some seconds at a time, whatever else goes wrong
+//! meanwhile. Any number of them may restart during a jump.
 
 use std::time::Duration;
 
-use keelhaul_history_checker::{FaultKind, Incident};
-use keelhaul_protocol::{NodeId, Role, Time};
+use keelhaul_protocol::{Role, Time};
 use rand::{Rng, SeedableRng};
 
-use crate::{SeededRng, cluster::Cluster};
+use crate::{SeededRng, cluster::Cluster, scenario::pick};
 
-const MONTH_MS: i64 = 30 * 86_400_000;
+const HOUR_MS: i64 = 3_600_000;
+const JUMPS_HOURS: [i64; 6] = [720, 9, 1, -1, -9, -720];
 
 pub(crate) struct ClockFaults {
     rng: SeededRng,
     next_change: Time,
-    ahead: Vec<NodeId>,
+    is_jumping: bool,
     pub jumps: u64,
 }
 
@@ -25,23 +24,25 @@ impl ClockFaults {
         Self {
             next_change: if rng.random() { Time::ZERO } else { Time::MAX },
             rng,
-            ahead: Vec::new(),
+            is_jumping: false,
             jumps: 0,
         }
     }
 
-    pub fn step(&mut self, cluster: &mut Cluster, incidents: &[Incident]) {
-        let (now, before) = (cluster.world.now(), self.ahead.clone());
-        if now >= self.next_change {
-            self.next_change = now + Duration::from_millis(self.rng.random_range(200..5_000));
-            self.ahead = if before.is_empty() { cluster.of(Role::Sequencer) } else { Vec::new() };
-            self.ahead.retain(|&id| cluster.report(id).is_ready());
-            self.jumps += u64::from(self.ahead.len() > 1);
+    pub fn step(&mut self, cluster: &mut Cluster) {
+        let now = cluster.world.now();
+        if now < self.next_change {
+            return;
         }
-        // A node whose own clock has jumped as well has nothing left to go by.
-        let has_jumped = |id| incidents.iter().any(|it| it.kind == FaultKind::ClockJump && it.nodes == [id]);
-        self.ahead.retain(|&id| id.index == 0 || (cluster.world.is_up(id) && !has_jumped(id)));
-        before.into_iter().for_each(|id| cluster.world.set_wall_clock_error(id, 0));
-        self.ahead.iter().for_each(|&id| cluster.world.set_wall_clock_error(id, MONTH_MS));
+        self.next_change = now + Duration::from_millis(self.rng.random_range(200..5_000));
+        self.is_jumping = !self.is_jumping;
+        let error_ms = if self.is_jumping { pick(&mut self.rng, &JUMPS_HOURS) * HOUR_MS } else { 0 };
+        let sequencers = cluster.of(Role::Sequencer);
+        // In one jump of three, one clock stays right.
+        let spared = self.rng.random_range(0..3 * sequencers.len());
+        for (place, id) in sequencers.into_iter().enumerate() {
+            cluster.world.set_wall_clock_error(id, if place == spared { 0 } else { error_ms });
+        }
+        self.jumps += u64::from(self.is_jumping);
     }
 }

@@ -87,9 +87,13 @@ impl Cluster {
     /// A cluster of which no node runs yet, and whose logs have been bootstrapped.
     pub fn new(world: World, scenario: Scenario) -> Self {
         let (connections, disturbed, peaks, failures) = Default::default();
-        let bootstrapped = |id| {
+        let bootstrapped = |id: NodeId| {
             let drive = FaultyDisk::default();
             StoppedLog::bootstrap(Box::new(drive.clone())).expect("the disk does not fail yet");
+            if id.role == Role::Sequencer {
+                // A venue must begin with right clocks, and in a storm it may never see them before they jump.
+                keelhaul_sequencer::save_reckoning(&mut drive.clone(), world.wall_clock()).expect("nor here");
+            }
             (id, drive)
         };
         let replicas =

@@ -1,5 +1,7 @@
 //! `keelhaul recover`: what it keeps, when it refuses, and whom it shuts out.
 
+#[cfg(target_os = "linux")]
+mod clocks;
 mod generations;
 mod holes;
 mod losses;

@@ -51,6 +51,7 @@ impl Replica {
                 Decision::GoOnWithout(absent) => {
                     self.member.absent = absent.into_iter().map(peer_of).collect()
                 }
+                Decision::ConfirmClocks => {}
             }
         }
         let last = (self.member.log().last().term, self.last());
@@ -64,6 +65,7 @@ impl Replica {
             // With an election under way, an emptied disk may have forgotten a vote.
             holds_history: self.term() > 0,
             objection: self.objection(),
+            clock_doubt: None,
         })
     }
 

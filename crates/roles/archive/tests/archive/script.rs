@@ -130,6 +130,7 @@ impl Script {
             number,
             requests: requests.collect(),
             time: Default::default(),
+            skew: Default::default(),
             key_proofs: Vec::new(),
         })
     }

@@ -14,7 +14,7 @@ mod submissions;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use keelhaul_protocol::{
-    Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     api::{Code, Failure},
     archive::ArchiveMessage,
     keys::Keyring,
@@ -34,6 +34,7 @@ use crate::{
     proposer::Proposer,
     settings::Settings,
     stages::StageTimer,
+    venue_clock::VenueClock,
 };
 
 /// A job is not sent, or asked about, with less than this left of its time.
@@ -68,6 +69,7 @@ pub struct Gateway<Ticket = u64> {
     proposer: Proposer<Ticket>,
     requests: HedgedRequests<Continuation<Ticket>>,
     keys: Keys,
+    clock: VenueClock,
     replies: Vec<(Ticket, Result<Reply, Failure>)>,
     failures: BTreeMap<Code, u64>,
     confirmed: u64,
@@ -96,6 +98,7 @@ impl<Ticket> Gateway<Ticket> {
             proposer: Proposer::new(id),
             requests: HedgedRequests::default(),
             keys: Keys::new(keys),
+            clock: VenueClock::default(),
             replies: Vec::new(),
             // Prometheus sees a counter grow only if it has seen it at 0.
             failures: Code::all().map(|code| (code, 0)).collect(),
@@ -176,6 +179,11 @@ impl<Ticket> Gateway<Ticket> {
         self.keys.keyring()
     }
 
+    /// The time by which keys are issued and expire, once another node has told of it. It is never before the log's.
+    pub fn venue_time(&self, now: Time) -> Option<Timestamp> {
+        self.clock.now(now)
+    }
+
     fn is_connected(&self, now: Time) -> bool {
         self.cluster.is_connected(now) && self.keys.keyring().is_some()
     }
@@ -209,6 +217,7 @@ impl<Ticket> Gateway<Ticket> {
                 return;
             }
             LogMessage::Pong(sent, status) => {
+                status.time.into_iter().for_each(|time| self.clock.hear_sequencer(time, sent, now));
                 self.cluster.sequencers.on_pong(from, sent, status.clone(), now);
                 status
             }
@@ -233,6 +242,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Results(ResultMessage::Progress(progress)) => {
                 progress.feature_level.ensure_supported()?;
                 self.cluster.fork_guard.on_progress(from, progress.executed, now);
+                self.clock.hear_log(progress.time, now);
                 self.cluster.on_progress(progress, now);
             }
             Message::Results(ResultMessage::ReadResult { id, seq, found }) => {

@@ -229,6 +229,9 @@ impl<Ticket> Gateway<Ticket> {
             Disposition::IdAhead => {
                 Code::Malformed.because("this `id` is more than 10 s ahead of the venue's clock: check your own")
             }
+            Disposition::IdInDispute => Code::Unavailable.because(
+                "this `id` goes by clocks that are far from the venue's time, and its operator has yet to say which is right",
+            ),
             Disposition::TooManyIds => Code::Overloaded
                 .because("this broker has used too many ids in the last minute: put more in each request, or use a stream"),
             Disposition::TooManyKeys => Code::Forbidden.because("the venue may add no more keys"),

@@ -171,6 +171,7 @@ impl Model {
             sequenced: position.seq,
             executed: self.answered.last().map_or(Seq(0), |answer| answer.seq),
             index: self.queue.front().map_or(position.index, |(_, answer)| LogIndex(answer.index.0 - 1)),
+            time: self.registry.time(),
             keys_version: self.registry.keys_version(),
             rules_digest: 1,
             halted: self.registry.halted(),

@@ -34,8 +34,14 @@ pub async fn add_key(caller: &Caller, request: rpc::AddKeyRequest) -> Result<rpc
         ),
     };
     let id = KeyProof::of(&key).key_id();
-    let expires =
-        request.valid_for_seconds.map(|seconds| Timestamp(Timestamp::now().0 + 1000 * u64::from(seconds)));
+    let expires = match request.valid_for_seconds {
+        Some(seconds) => {
+            // A gateway that has just reached a majority knows the time.
+            caller.service.call(Call::Barrier).await?;
+            Some(Timestamp(caller.service.time()?.0 + 1000 * u64::from(seconds)))
+        }
+        None => None,
+    };
     let grant = KeyGrant { broker: BrokerId(broker), is_read_only: request.read_only(), expires };
     set_key(caller, id, Some(grant)).await?;
     Ok(rpc::Key { key: Some(key), ..describe(&id, grant) })

@@ -302,7 +302,9 @@ impl LocalCluster {
             }
             self.plan.mark_begun()?;
         }
-        while !is_bootstrapped && let Err(refusal) = starting::have_started(&self.plan) {
+        // All nodes have this machine's clock, and whoever starts them vouches for it, however long they were stopped.
+        let go_on = |plan: &Plan| starting::have_started(plan).and_then(|()| starting::confirm_clocks(plan));
+        while !is_bootstrapped && let Err(refusal) = go_on(&self.plan) {
             match refusal {
                 Refusal::NotYet(_) if Instant::now() < deadline => self.pause_a_moment("it had started")?,
                 Refusal::NotYet(reason) | Refusal::Never(reason) => bail!(reason),

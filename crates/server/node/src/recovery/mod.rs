@@ -17,7 +17,7 @@ use keelhaul_audit::LedgerSource;
 use keelhaul_base_ledger::http::Client;
 use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_protocol::{
-    Role, Timestamp,
+    Role,
     timing::{LEASE_RENEWAL_PERIOD, LEASE_TERM},
 };
 use keelhaul_recovery::{Condition, Folder, Leases, Recovered, Report, Sources, StoppedLedger};
@@ -62,9 +62,7 @@ pub fn recover(dir: &Path, take_over: bool) -> anyhow::Result<(Report, PathBuf)>
     if rehearsal.report.refusal.is_some() {
         return Ok((with_others(rehearsal.report, &others), dir));
     }
-    if take_over {
-        sources.stopped_by = Timestamp::now();
-    } else {
+    if !take_over {
         await_expiry(&sources.store, &leases?, read_at).context("nothing was changed")?;
     }
 
@@ -115,7 +113,6 @@ fn gather<'a>(
         folders,
         sequencer_count: plan.nodes(Role::Sequencer).count(),
         initial_keys: plan.config(resolver).keys()?,
-        stopped_by: Timestamp::now(),
     })
 }
 
@@ -197,7 +194,7 @@ fn replace_folders(plan: &Plan, old: &[Folder], records: &Path, recovered: Recov
     for (id, home) in homes() {
         let disk = DataDir::claim(&home, &plan.config(id))?.disk()?;
         if id.role == Role::Sequencer {
-            keelhaul_recovery::write_log(disk, recovered.start)?;
+            keelhaul_recovery::write_log(disk, recovered)?;
         }
     }
     Ok(File::open(dir)?.sync_all()?)

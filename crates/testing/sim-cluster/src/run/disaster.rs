@@ -45,7 +45,7 @@ impl Run {
         count(&mut self.coverage, format_args!("disaster: {loss:?}"), 1);
         let survivors = self.strike(loss)?;
         self.damage_backup().expect("the store works");
-        let mut start = Default::default();
+        let mut last = None;
         // The second run has only what the first left in the store.
         for survivors in [&survivors[..], &[]].into_iter().take(self.rng.random_range(1..=2)) {
             let (recovered, report) = self.with_sources(survivors, |sources| {
@@ -54,13 +54,14 @@ impl Run {
                     .map_err(|error| Check::Recovery.fails(format!("{error:#}")))
             })?;
             count(&mut self.coverage, "stretches bridged", kept_in(report)?.bridged.len() as u64);
-            (self.cluster.generation, start) = (recovered.generation, recovered.start);
+            (self.cluster.generation, last) = (recovered.generation, Some(recovered));
         }
         for id in self.holders() {
             let drive = self.cluster.drive(id);
             drive.disk.wipe();
             if id.role == Role::Sequencer {
-                keelhaul_recovery::write_log(drive.share(), start).expect("the disk works");
+                keelhaul_recovery::write_log(drive.share(), last.expect("it was recovered"))
+                    .expect("the disk works");
             }
         }
         self.fork_detector = ForkDetector::install(&mut self.cluster.world);
@@ -127,7 +128,6 @@ impl Run {
             store: cluster.venue_store(),
             sequencer_count: cluster.of(Role::Sequencer).len(),
             initial_keys: cluster::initial_keys(),
-            stopped_by: cluster.world.wall_clock(),
             ledger: cluster,
         })
     }

@@ -168,7 +168,7 @@ impl Run {
         Ok(())
     }
 
-    /// Keeps nodes down, and lets the clients and the faults of the clocks see that they are.
+    /// Keeps nodes down, and lets the clients see that they are.
     fn stop(&mut self, nodes: &[NodeId]) -> Result<(), Violation> {
         self.nemesis.keep_down(nodes, &mut self.cluster);
         self.pass(STEP)

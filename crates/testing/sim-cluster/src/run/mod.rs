@@ -149,7 +149,7 @@ impl Run {
         while cluster.world.now() < end {
             self.nemesis.step(cluster);
             self.store_faults.step(&cluster.store, cluster.world.now());
-            self.clock_faults.step(cluster, &self.nemesis.incidents);
+            self.clock_faults.step(cluster);
             self.store_mistakes.step(cluster)?;
             self.clients.listen(cluster);
             if self.is_trading && self.rng.random_bool(STEP.div_duration_f64(cluster.scenario.request_gap)) {

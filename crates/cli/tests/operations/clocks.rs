@@ -1,0 +1,131 @@
+//! Real processes whose time of day is wrong.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use keelhaul_node::{LocalCluster, Options};
+use keelhaul_protocol::{RequestId, Role, Timestamp};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{PROGRAM, SLOT_MS, broker::Connection, process::keelhaul, start, until};
+
+const DAY: i64 = 86_400;
+
+const LIBRARY: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <time.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    static int (*real)(clockid_t, struct timespec *);
+    if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
+    int outcome = real(clock, now);
+    if (clock == CLOCK_REALTIME && getenv("AHEAD")) now->tv_sec += atol(getenv("AHEAD"));
+    return outcome;
+}
+"#;
+
+/// A stand-in for the program, which runs it with a wrong clock if its arguments hold some word.
+pub struct WrongClock(TempDir);
+
+impl WrongClock {
+    pub fn new(word: &str, seconds_ahead: i64) -> Self {
+        let clock = Self(TempDir::new().unwrap());
+        let dir = clock.0.path().display();
+        let script = format!(
+            "#!/bin/sh\ncase \"$*\" in *{word}*) export AHEAD=$(cat {dir}/ahead) LD_PRELOAD={dir}/clock.so;; esac\n\
+             exec {PROGRAM} \"$@\"\n"
+        );
+        fs::write(clock.0.path().join("clock.c"), LIBRARY).unwrap();
+        fs::write(clock.0.path().join("script"), script).unwrap();
+        // Another process makes the file, as one that this process has had open for writing may be too busy to run.
+        let build = "cc -shared -fPIC -o clock.so clock.c && install -m 700 script keelhaul";
+        assert!(Command::new("sh").args(["-c", build]).current_dir(&clock.0).status().unwrap().success());
+        clock.set(seconds_ahead);
+        clock
+    }
+
+    pub fn program(&self) -> PathBuf {
+        self.0.path().join("keelhaul")
+    }
+
+    /// It holds for the processes that start from now on.
+    fn set(&self, seconds_ahead: i64) {
+        fs::write(self.0.path().join("ahead"), seconds_ahead.to_string()).unwrap();
+    }
+
+    fn start(&self, dir: &Path) -> LocalCluster {
+        LocalCluster::start(&self.program(), dir, Options { slot_ms: Some(SLOT_MS), ..Options::default() })
+            .unwrap()
+    }
+}
+
+/// Posts to one gateway, with the venue's first key unless it is given another.
+pub fn post(cluster: &LocalCluster, gateway: usize, key: Option<&Value>, path: &str, body: Value) -> Value {
+    let manifest = cluster.manifest();
+    let key = key.map_or(&*manifest.keys[&0], |made| made["key"].as_str().unwrap());
+    Connection::new(&manifest).threads.block_on(async {
+        let request = reqwest::Client::new().post(format!("{}{path}", manifest.gateways[gateway]));
+        request.bearer_auth(key).json(&body).send().await.unwrap().json().await.unwrap()
+    })
+}
+
+/// Sends a transaction under the id of a clock that is so far ahead.
+fn send(cluster: &LocalCluster, seconds_ahead: i64) -> Value {
+    let id = RequestId::new(Timestamp::now().0.saturating_add_signed(1_000 * seconds_ahead), rand::random());
+    let body = json!({"id": id.to_string(), "txs": [{"op": "set_date", "date": "2031-01-01"}]});
+    post(cluster, 0, None, "/v1/transactions", body)
+}
+
+#[test]
+fn a_gateways_clock_neither_lengthens_nor_ends_a_keys_life() {
+    let (dir, clock) = (TempDir::new().unwrap(), WrongClock::new("gateway-0", 30 * DAY));
+    let cluster = clock.start(dir.path());
+    let add = |gateway, seconds: i64| {
+        let mut made = Value::Null;
+        until("a key is added", || {
+            made =
+                post(&cluster, gateway, None, "/v1/keys", json!({"broker": 0, "valid_for_seconds": seconds}));
+            made["key"].is_string()
+        });
+        made
+    };
+    let (short, long) = (add(0, 1), add(1, DAY));
+    // This read puts nothing in the log, so the log's time stands still.
+    let read = |gateway, key| {
+        post(&cluster, gateway, Some(key), "/v1/query", json!({"accounts": [], "min_seq": "0"}))
+    };
+    for gateway in 0..2 {
+        until("the long key works", || read(gateway, &long)["error"].is_null());
+        until("the short key has expired", || read(gateway, &short)["error"].to_string().contains("expired"));
+    }
+}
+
+#[test]
+fn up_resumes_after_any_stop_and_other_starts_ask_an_operator_after_an_implausible_one() {
+    let (dir, clock) = (TempDir::new().unwrap(), WrongClock::new("sequencer", 30 * DAY));
+    let cluster = start(&dir, Options::default());
+    until("an id is taken", || send(&cluster, 0)["error"].is_null());
+    drop(cluster);
+    let mut cluster = clock.start(dir.path());
+    until("an id is taken a month later", || send(&cluster, 30 * DAY)["error"].is_null());
+
+    let sequencers: Vec<_> = cluster.topology().of(Role::Sequencer).collect();
+    sequencers.iter().for_each(|&id| cluster.kill(id).unwrap());
+    clock.set(60 * DAY);
+    sequencers.iter().for_each(|&id| cluster.restart(id).unwrap());
+    until("brokers are told why", || {
+        let error = &send(&cluster, 60 * DAY)["error"];
+        assert!(error["code"] == "unavailable" || error["code"] == "outcome_unknown", "{error}");
+        error["message"].as_str().unwrap().contains("keelhaul resume --confirm")
+    });
+    until("`resume` says why", || {
+        keelhaul(&dir, "resume --dir .").contains("days ahead of the venue's last time")
+    });
+    keelhaul(&dir, "resume --dir . --confirm");
+    until("an id is taken two months later", || send(&cluster, 60 * DAY)["error"].is_null());
+}

@@ -1,0 +1,13 @@
+# A recovery on a machine with a slow clock let an id be applied twice
+
+**How it showed.** `recover` bridged a gap from the base ledger, on a machine that was five minutes slow. A resend from the gap was applied again. On one that was a day fast, fresh ids stayed `unavailable`.
+
+**Cause.** The ids in doubt ended at that machine's time.
+
+**Fix.** `recover` reads no clock. The gap stays open until the new log has a bundle that is not earlier than its beginning, and each gateway sends an empty one as it starts. The new sequencers are given the log's last time, and judge their clocks by it.
+Most of them may be slow too, so a request that begins with one of the gap's transactions is doubted for 15 minutes more.
+
+**Test.** In [the tests of `recover`](../../crates/cli/tests/operations/recovery/clocks.rs): `a_gap_keeps_its_ids_and_no_others_whatever_the_clock_of_the_machine_that_recovers`.
+In [the registry's tests](../../crates/core/sequencing/tests/ids.rs): `a_request_from_a_gap_is_neither_new_nor_expired_though_the_clocks_around_it_were_wrong`.
+
+**Cost.** For 15 minutes after such a recovery, a new request that begins with a transaction of the gap gets `unavailable`, and so does a lookup of an id that was not applied.
