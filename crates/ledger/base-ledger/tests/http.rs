@@ -1,6 +1,6 @@
 //! The client and the server, on real sockets.
 
-use std::{net::TcpListener, time::Duration};
+use std::{net::TcpListener, sync::mpsc, time::Duration};
 
 use keelhaul_base_ledger::{Ledger, Settings, http};
 use keelhaul_disk::SimulatedDisk;
@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     ledger::{Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite},
 };
 use keelhaul_replicated_log::StoppedLog;
-use keelhaul_runtime::{ClusterView, Faults, Identity, Runtime, Sockets};
+use keelhaul_runtime::{ClusterView, Faults, Handle, Identity, Runtime, Sockets};
 use serde_json::{Value, json};
 
 const TOKEN: &str = "the venue's token";
@@ -17,6 +17,10 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Starts three replicas, and gives their URLs.
 fn start(slot: Duration) -> Vec<String> {
+    start_replicas(slot).into_iter().map(|(url, _)| url).collect()
+}
+
+fn start_replicas(slot: Duration) -> Vec<(String, Handle<Ledger>)> {
     let nodes: Vec<_> = (0..3).map(|index| NodeId { role: Role::Ledger, index }).collect();
     let listeners: Vec<_> = nodes.iter().map(|&id| (id, TcpListener::bind("127.0.0.1:0").unwrap())).collect();
     let addresses =
@@ -26,7 +30,7 @@ fn start(slot: Duration) -> Vec<String> {
         addresses,
         faults: Faults::default(),
     };
-    let mut urls = Vec::new();
+    let mut replicas = Vec::new();
     for (id, listener) in listeners {
         let topology = cluster_view.topology.clone();
         let (runtime, handle) = Runtime::new(
@@ -44,12 +48,12 @@ fn start(slot: Duration) -> Vec<String> {
         });
         let server = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let public = server.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
-        urls.push(format!("http://{}", public.local_addr().unwrap()));
+        replicas.push((format!("http://{}", public.local_addr().unwrap()), handle.clone()));
         let token_hashes = tokio::sync::watch::channel(vec![blake3::hash(TOKEN.as_bytes()).into()]).1;
         let serve = axum::serve(public, http::router(handle, token_hashes));
         std::thread::spawn(move || server.block_on(serve.into_future()));
     }
-    urls
+    replicas
 }
 
 fn first_append(bytes: usize) -> Request {
@@ -112,4 +116,22 @@ fn a_malformed_request_is_told_so() {
 fn a_ledger_that_is_not_there_is_an_error_that_names_it() {
     let client = http::Client::new(["http://127.0.0.1:1"], None).unwrap().with_timeout(Duration::ZERO);
     assert!(client.ask(Request::Head).unwrap_err().to_string().contains("127.0.0.1:1"));
+}
+
+#[test]
+fn a_request_that_is_given_up_counts_against_the_public_until_its_work_is_done() {
+    let (url, replica) = start_replicas(Duration::from_secs(3600)).remove(0);
+    let client = http::Client::new([&url], None).unwrap().with_timeout(TIMEOUT);
+    client.ask(Request::Head).unwrap();
+    let (release, released) = mpsc::channel::<()>();
+    replica.cast(move |_, _| _ = released.recv()).unwrap();
+
+    // The replica is busy, so the server gives each of these up in the end, and they stay in its queue.
+    let get = || reqwest::blocking::get(format!("{url}/v1/head")).unwrap().status();
+    std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(|| assert_eq!(get(), 503)))));
+    let impatient = client.clone().with_timeout(Duration::ZERO);
+    assert!(impatient.post("one too many".into()).is_err());
+
+    drop(release);
+    assert_eq!(client.post("the first".into()).unwrap().reply, Reply::Posted(1));
 }

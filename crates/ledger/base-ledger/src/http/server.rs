@@ -33,7 +33,7 @@ const PUBLIC_REQUESTS_MAX: usize = 8;
 struct Server {
     ledger: Handle<Ledger>,
     token_hashes: watch::Receiver<Vec<Hash>>,
-    public_permits: Semaphore,
+    public_permits: Arc<Semaphore>,
 }
 
 type Shared = State<Arc<Server>>;
@@ -41,7 +41,7 @@ type Handled = Result<HttpResponse, Failure>;
 
 /// The public API of one replica. Whoever shows a token with one of these BLAKE3 hashes speaks as the venue.
 pub fn router(ledger: Handle<Ledger>, token_hashes: watch::Receiver<Vec<Hash>>) -> Router {
-    let public_permits = Semaphore::new(PUBLIC_REQUESTS_MAX);
+    let public_permits = Arc::new(Semaphore::new(PUBLIC_REQUESTS_MAX));
     Router::new()
         .route(HEAD_PATH, get(head))
         .route(ENTRIES_PATH, get(entries))
@@ -109,11 +109,15 @@ impl Server {
     }
 
     async fn ask(&self, author: Author, request: Request) -> Option<Response> {
-        let _permit = if author == Author::Public { self.public_permits.acquire().await.ok() } else { None };
+        let permit = if author == Author::Public {
+            self.public_permits.clone().acquire_owned().await.ok()
+        } else {
+            None
+        };
         let (sender, response) = oneshot::channel();
-        self.ledger
-            .cast(move |ledger, io| ledger.ask(author, request, |response| drop(sender.send(response)), io))
-            .ok()?;
+        // The permit goes with the work, which goes on even if the request is given up.
+        let answer = move |response| drop((sender.send(response), permit));
+        self.ledger.cast(move |ledger, io| ledger.ask(author, request, answer, io)).ok()?;
         response.await.ok()
     }
 }
