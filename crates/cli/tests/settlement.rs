@@ -189,6 +189,16 @@ fn the_ledger_alone_proves_all_that_was_executed_through_kills_and_rewrites() {
 }
 
 #[test]
+fn an_audit_that_cannot_write_its_files_fails_though_it_follows_the_ledger() {
+    let mut venue = Venue::start(&[]);
+    venue.submit(workload().setup().take(1));
+    venue.wait_until_final();
+    for file in ["--transactions /dev/full", "--state missing/audit.state"] {
+        assert_eq!(venue.run(&format!("audit --follow --batch 1 {file}")).status.code(), Some(2), "{file}");
+    }
+}
+
+#[test]
 fn a_false_challenge_changes_nothing_and_an_upheld_one_halts_the_venue() {
     let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
     let mut traffic = workload.traffic();

@@ -85,7 +85,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
     let mut listing = out.map(|file| Listing { out: BufWriter::new(file), vouched_bytes: 0 });
     let (mut saved, mut shown) = (Instant::now(), None);
     loop {
-        let outcome = catch_up(&mut audit, args, &mut saved, listing.as_mut());
+        let outcome = catch_up(&mut audit, args, &mut saved, listing.as_mut())?;
         let summary = audit.summary();
         match outcome {
             Err(Error::Wrong(invalid)) => {
@@ -143,24 +143,30 @@ impl Listing {
 
 impl Drop for Listing {
     fn drop(&mut self) {
-        _ = io::Write::flush(&mut self.out).and_then(|()| self.out.get_ref().set_len(self.vouched_bytes));
+        // All that is vouched for has been written, so a failure here loses nothing, and must not prevent the cut.
+        _ = io::Write::flush(&mut self.out);
+        _ = self.out.get_ref().set_len(self.vouched_bytes);
     }
 }
 
 /// Executes up to the end of the final chain or the batch asked for, and saves on the way.
+///
+/// The outer error is a failure to write. The audit has passed what was not written, so that is never tried again.
 fn catch_up(
     audit: &mut Audit,
     args: &Args,
     saved: &mut Instant,
     mut listing: Option<&mut Listing>,
-) -> Result<(), Error> {
+) -> anyhow::Result<Result<(), Error>> {
     let has_reached = |audit: &Audit| args.batch.is_some_and(|batch| audit.summary().batches >= batch);
     let mut is_done = has_reached(audit);
-    while !is_done && let Some(executed) = audit.step()? {
+    while !is_done {
+        let executed = match audit.step() {
+            Ok(Some(executed)) => executed,
+            end => return Ok(end.map(drop)),
+        };
         if let Some(listing) = &mut listing {
-            listing
-                .push(&executed)
-                .map_err(|error| Error::Unchecked(format!("cannot write the transactions: {error}")))?;
+            listing.push(&executed).context("cannot write the transactions")?;
         }
         if executed.ends_batch {
             is_done = has_reached(audit);
@@ -172,7 +178,7 @@ fn catch_up(
             }
         }
     }
-    Ok(())
+    Ok(Ok(()))
 }
 
 fn show(summary: &Summary, invalid: Option<InvalidBatch>, as_json: bool) {
