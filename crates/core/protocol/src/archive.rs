@@ -155,6 +155,8 @@ pub struct ArchiveStatus {
     pub durable: LogIndex,
     /// The last batch whose header is finished.
     pub rooted: BatchNumber,
+    /// The newest later batch on whose root executors are known to have differed.
+    pub contested: Option<BatchNumber>,
     /// The size of the transactions that are not yet published, in their canonical encoding.
     pub backlog_bytes: u64,
     /// Whether it is keeping up with the log.

@@ -120,6 +120,7 @@ impl Archive {
             stored: self.storage.position(),
             durable: self.storage.durable,
             rooted: self.storage.batches.rooted(),
+            contested: self.storage.batches.contested(),
             backlog_bytes: self.storage.batches.backlog_bytes(),
             is_current: self.catch_up.is_current(),
             is_whole: self.is_whole(),
@@ -169,12 +170,16 @@ impl Archive {
                 }
             }
             ArchiveMessage::LookupResult { result: LookupResult::Headers(headers), .. } => {
-                self.storage.batches.adopt(&mut self.files, &headers)?;
+                let anchored = self.settlement.as_ref().map_or(Seq(0), |settled| settled.anchored);
+                self.storage.batches.adopt(&mut self.files, &headers, anchored)?;
             }
             ArchiveMessage::Lookup { id, lookup } if self.is_for_historian(&lookup) => {
                 self.historian.ask((from, id), lookup, io.now());
             }
-            ArchiveMessage::Status(status) => self.peers.hear(from, *status, io.now()),
+            ArchiveMessage::Status(status) => {
+                self.storage.batches.hear_contested(status.contested);
+                self.peers.hear(from, *status, io.now());
+            }
             ArchiveMessage::GetBlocks { .. }
             | ArchiveMessage::GetDeltas { .. }
             | ArchiveMessage::GetCheckpoint { .. }
@@ -428,7 +433,7 @@ impl Node for Archive {
                 "it hears no leader of the sequencers, so it cannot tell what it lacks",
             )
             .not_ready_if(
-                batches.unrooted().is_some_and(|batch| batches.votes.is_disputed(batch)),
+                batches.unrooted().is_some() && batches.contested().is_some(),
                 "executors disagree on a state root, and its log names them",
             )
             .gauge("stored_index", "The last entry of the log that is stored.", status.stored.index.0)

@@ -32,6 +32,8 @@ use crate::{
 const SLOT_BYTES: u64 = 216;
 /// The most headers in one answer.
 pub(crate) const HEADERS_MAX: u32 = 2048;
+/// The file that holds the newest contested batch, if there ever was one.
+const CONTESTED: &str = "contested";
 const HASHING: &str = "hashing cannot fail";
 
 /// A batch's slot in the file of headers.
@@ -112,6 +114,8 @@ pub(crate) struct Batches {
     /// There is one for each seal that the executors are behind.
     drafts: VecDeque<Draft>,
     pub votes: RootVotes,
+    /// The contested batch that is on the disk.
+    saved_contested: BatchNumber,
     /// When the votes are next worth counting.
     count_at: Time,
     open: OpenBatch,
@@ -126,6 +130,7 @@ impl Batches {
             last,
             drafts: VecDeque::new(),
             votes: RootVotes::default(),
+            saved_contested: BatchNumber(0),
             count_at: Time::ZERO,
             open: OpenBatch::after(last.as_ref()),
             published_bytes,
@@ -167,8 +172,22 @@ impl Batches {
         self.votes.hear(from, roots, self.rooted())
     }
 
+    /// The newest contested batch, unless it is finished.
+    pub fn contested(&self) -> Option<BatchNumber> {
+        Some(self.votes.contested).filter(|&batch| batch > self.rooted())
+    }
+
+    /// Learns of a batch that another archive knows to be contested.
+    pub fn hear_contested(&mut self, batch: Option<BatchNumber>) {
+        self.votes.contested = self.votes.contested.max(batch.unwrap_or_default());
+    }
+
     /// Finishes the drafts for whose roots enough executors have voted.
     pub fn finish_rooted(&mut self, files: &mut Files, now: Time) -> io::Result<()> {
+        if self.votes.contested > self.saved_contested {
+            files.save(CONTESTED, &self.votes.contested)?;
+            self.saved_contested = self.votes.contested;
+        }
         if now < self.count_at {
             return Ok(());
         }
@@ -184,19 +203,23 @@ impl Batches {
         save(files, &finished)
     }
 
-    /// Finishes drafts with a peer's headers.
-    pub fn adopt(&mut self, files: &mut Files, headers: &[Header]) -> io::Result<()> {
+    /// Finishes drafts with a peer's headers. The peer may not have known that a batch is contested, so its root for
+    /// such a batch is taken only once that is anchored, and nothing can change it.
+    pub fn adopt(&mut self, files: &mut Files, headers: &[Header], anchored: Seq) -> io::Result<()> {
         let mut finished = Vec::new();
         for header in headers {
-            if self.unrooted() == Some(header.number) {
+            let is_beyond_dispute = header.number > self.votes.contested || header.last <= anchored;
+            if self.unrooted() == Some(header.number) && is_beyond_dispute {
                 finished.push(self.finish_as(header, "another archive")?);
             }
         }
         save(files, &finished)
     }
 
-    /// Finishes the drafts whose headers were saved before a restart.
+    /// Finishes the drafts whose headers were saved before a restart, and recalls what was contested.
     pub fn recover(&mut self, files: &mut Files) -> io::Result<()> {
+        self.saved_contested = files.load(CONTESTED)?.unwrap_or_default();
+        self.votes.contested = self.saved_contested;
         while let Some(number) = self.unrooted()
             && let Some(batch) = records::decode::<Batch>(files.intact(slots(number, 1), u64::MAX)?).next()
         {

@@ -4,6 +4,10 @@
 //! copies, so each executor's word is only a *vote*. A part's root counts once at least two executors, and most of those
 //! that voted, agree on it. One vote is enough when no second is to be had: after a wait, or at once if that
 //! executor was alone last time too. An executor's later vote replaces its earlier one.
+//!
+//! Votes are lost in a restart, and the executor that was right may not vote again in time. So that a batch was
+//! *contested* is kept on disk, and told to the other archives. A lone vote does not finish such a batch, unless it is
+//! that of the only executor that the topology has for the part.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -32,6 +36,11 @@ pub(crate) struct RootVotes {
     votes: BTreeMap<BatchNumber, BTreeMap<NodeId, ShardRoots>>,
     /// The parts that were last decided by one vote, and whose it was, until another executor votes on them.
     sole_voters: BTreeMap<u16, NodeId>,
+    /// The parts that the topology gives to one executor alone.
+    sole_holders: BTreeMap<u16, NodeId>,
+    /// The newest batch on which two executors are known to have differed before it was finished. Those before it
+    /// are treated likewise.
+    pub contested: BatchNumber,
     /// Votes that differed from an earlier one.
     pub contradiction_count: u64,
 }
@@ -45,6 +54,7 @@ impl RootVotes {
             };
             if let [sole] = topology.of(Role::Executor).filter(holds).collect::<Vec<_>>()[..] {
                 self.sole_voters.insert(part, sole);
+                self.sole_holders.insert(part, sole);
             }
         }
     }
@@ -62,6 +72,12 @@ impl RootVotes {
         };
         let contradicted = votes.iter().find(|(_, other)| differs(other)).map(|(&voter, _)| voter);
         self.contradiction_count += u64::from(contradicted.is_some());
+        let contests = |(&voter, other): (&NodeId, &ShardRoots)| {
+            voter != from && other.log_hash == roots.log_hash && differs(other)
+        };
+        if roots.batch > rooted.max(self.contested) && votes.iter().any(contests) {
+            self.contested = roots.batch;
+        }
         votes.insert(from, roots);
         contradicted
     }
@@ -78,7 +94,8 @@ impl RootVotes {
         let (has_waited, mut sole_voters) = (now >= sealed_at + SECOND_VOTE_TIMEOUT, BTreeMap::new());
         let roots = self.count(batch, |part, voter| {
             sole_voters.insert(part, voter);
-            has_waited || self.sole_voters.get(&part) == Some(&voter)
+            let may_be_alone = batch > self.contested || self.sole_holders.get(&part) == Some(&voter);
+            may_be_alone && (has_waited || self.sole_voters.get(&part) == Some(&voter))
         })?;
         self.sole_voters = sole_voters;
         Some(roots)
@@ -87,11 +104,6 @@ impl RootVotes {
     /// The roots of a finished batch, for a proof. One vote will do, since a proof is checked against the header.
     pub fn recall(&self, batch: BatchNumber) -> Option<ShardRoots> {
         self.count(batch, |_, _| true)
-    }
-
-    /// Whether there is any part on which the executors differ and no root has a majority.
-    pub fn is_disputed(&self, batch: BatchNumber) -> bool {
-        (0..=CATALOG).any(|part| matches!(self.tally(batch, part), Tally::Disputed))
     }
 
     pub fn forget_long_before(&mut self, rooted: BatchNumber) {

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use keelhaul_archive::Settings;
+use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
-    Role,
+    Message, Role,
     archive::{ArchiveMessage, ShardRoots},
     chain::ChainHash,
+    settlement::SettlementProgress,
 };
+use keelhaul_sim_world::Delivery;
 
 use crate::rig::{ARCHIVES, Rig, SHARDS, archive, node};
 
@@ -113,4 +116,51 @@ fn a_second_vote_is_awaited_again_once_a_second_copy_has_been_heard() {
     rig.world.run_for(Duration::from_millis(50));
     assert_eq!(rig.metric(0, "rooted_batch"), next.batch.0 - 1);
     assert_all_headers_are_true(&mut rig);
+}
+
+#[test]
+fn a_tie_is_not_won_by_the_false_root_when_the_archives_restart() {
+    for (restarted, is_wiped) in [(1, false), (3, false), (1, true)] {
+        let (mut rig, next) = half_played();
+        vote(&mut rig, LIAR, &forged(next.clone()));
+        rig.play(100);
+        rig.world.run_for(Duration::from_secs(10));
+
+        // The log names both executors, so the operator may restart the one that was right.
+        let honest = node(Role::Executor, 7 % SHARDS);
+        rig.world.kill(honest);
+        if is_wiped {
+            rig.disks[0] = SimulatedDisk::new();
+        }
+        (0..restarted).for_each(|index| rig.start(archive(index)));
+        let anchored = rig.script.headers[next.batch.0 as usize - 2].last;
+        rig.post(&SettlementProgress { anchored, ..SettlementProgress::default() });
+        for _ in 0..10 {
+            vote(&mut rig, LIAR, &forged(next.clone()));
+            rig.world.run_for(Duration::from_millis(500));
+        }
+        assert_eq!(ARCHIVES.map(|index| rig.metric(index, "rooted_batch")), [next.batch.0 - 1; 3]);
+
+        rig.start(honest);
+        vote(&mut rig, LIAR, &next);
+        assert_all_headers_are_true(&mut rig);
+    }
+}
+
+#[test]
+fn a_false_root_is_not_adopted_from_an_archive_that_never_heard_of_the_tie() {
+    let (mut rig, next) = half_played();
+    let honest = node(Role::Executor, 7 % SHARDS);
+    rig.world.set_filter(move |from, to, message| match message {
+        Message::Archive(ArchiveMessage::Roots(_)) if (from, to) == (honest, archive(0)) => Delivery::Drop,
+        Message::Archive(ArchiveMessage::Status(_)) if to == archive(0) => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    vote(&mut rig, LIAR, &forged(next.clone()));
+    rig.play(100);
+    rig.world.run_for(Duration::from_secs(10));
+    assert_eq!(
+        [0, 1, 2].map(|index| rig.metric(index, "rooted_batch") >= next.batch.0),
+        [true, false, false]
+    );
 }
