@@ -64,4 +64,4 @@ build on a machine so busy with other work that the wait says little.
 A data folder's stamp was derived from the cluster's secret. After a rotation, no node would have known its own disk. It now names the venue.
 
 The halt key was at first the one secret of the nodes that did not rotate. It is now derived from the authority's private key, which no node holds, and so changes in the
-same three steps with no new field in the plan. An order that was signed two steps ago is no longer accepted, but it reaches the log within a second of its verdict.
+same three steps with no new field in the plan. An order that was signed two steps ago is no longer accepted, so the referee [signs again](bugs/settle-halt-lost-in-rotation.md) with each new key.

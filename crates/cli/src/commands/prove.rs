@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_audit::{Audit, LedgerSource};
+use keelhaul_audit::{Audit, LedgerSource, Outline};
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_client::{Client, Options};
 use keelhaul_manifest::Manifest;
@@ -56,7 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None => tokio::runtime::Runtime::new()?.block_on(latest_proof(&args))?,
     };
     let claim = Claim { account: args.account, asset: args.asset, amount: amount.to_string(), batch, proof };
-    claim.check(&mut ledger, args.until_final)?;
+    claim.check(&mut ledger, Outline::default(), args.until_final)?;
     if let Some(path) = args.out {
         let mut output = Output::replace(&path)?;
         output.write_all([serde_json::to_string_pretty(&claim)?], |out, text| writeln!(out, "{text}"))?;

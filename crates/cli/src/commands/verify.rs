@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, process::ExitCode, thread};
 
 use anyhow::{Context, ensure};
-use keelhaul_audit::{Anchored, Error, LedgerSource, confirm_published};
+use keelhaul_audit::{Anchored, Error, LedgerSource, Outline};
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_state::BalanceProof;
@@ -53,24 +53,32 @@ fn verify(args: &Args) -> anyhow::Result<()> {
         fs::read(&args.file).map_err(|error| Error::Unchecked(format!("cannot read {name}: {error}")))?;
     let claim: Claim = serde_json::from_slice(&text).with_context(|| format!("{name} is not a proof"))?;
     let mut ledger = args.ledger.client().map_err(|error| Error::Unchecked(format!("{error:#}")))?;
-    let is_anchored = ledger.anchored_header(claim.batch)?.is_some();
+    let mut outline = Outline::default();
+    let is_anchored = outline.anchored_header(&mut ledger, claim.batch)?.is_some();
     ensure!(
         is_anchored,
         Error::Unchecked(format!("batch {} is not anchored on this ledger yet", claim.batch.0))
     );
-    claim.check(&mut ledger, args.until_final)
+    claim.check(&mut ledger, outline, args.until_final)
 }
 
 impl Claim {
     /// Waits for the batch's header on the ledger, checks the proof against it, and prints what is proven.
-    pub fn check(&self, ledger: &mut dyn LedgerSource, until_final: bool) -> anyhow::Result<()> {
+    pub fn check(
+        &self,
+        ledger: &mut dyn LedgerSource,
+        mut outline: Outline,
+        until_final: bool,
+    ) -> anyhow::Result<()> {
         let Self { account, asset, amount, batch: BatchNumber(batch), .. } = self;
         let proof = hex::decode(&self.proof).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
         let proof: BalanceProof = proof.context("the proof is damaged")?;
         ensure!((proof.account(), proof.asset()) == (*account, *asset), "the proof is of another balance");
         let Anchored { header, height, is_published, is_final } = loop {
-            match ledger.anchored_header(self.batch)? {
-                Some(anchored) if anchored.is_final || !until_final => break anchored,
+            match outline.anchored_header(ledger, self.batch)? {
+                Some(anchored) if anchored.is_final || !until_final || outline.flaw().is_some() => {
+                    break anchored;
+                }
                 _ => thread::sleep(POLL),
             }
         };
@@ -78,7 +86,7 @@ impl Claim {
         ensure!(proven.to_string() == *amount, "the proof shows {proven}, not {amount}");
         // This can take half a minute, so it is left to those who asked for finality.
         if until_final {
-            confirm_published(ledger, self.batch).context("the venue says that the batch is published")?;
+            outline.confirm_published(ledger, self.batch).context("the batch is not final")?;
         }
         say!("Proven: account {account} held {amount} of asset {asset} after transaction {}.", header.last);
         let depth = match (is_published, is_final) {

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 pub struct Verdict {
     /// The batch that was challenged.
     pub batch: BatchNumber,
-    /// If the challenge is upheld, the first wrong batch: the one challenged, or one that it builds on.
+    /// If the challenge is upheld, the first wrong batch: the one challenged, one that it builds on, or the one in whose
+    /// place the venue began to post it again.
     pub wrong: Option<BatchNumber>,
     /// What re-execution found.
     pub reason: String,

@@ -15,7 +15,7 @@ use keelhaul_state::BalanceProof;
 use serde::Serialize;
 
 use crate::{
-    Error, Executed, LedgerSource,
+    Error, Executed, LedgerSource, Outline,
     auditor::Auditor,
     seek::{self, Start},
     source::{FinalEntries, unchecked},
@@ -66,24 +66,29 @@ impl<'a> Audit<'a> {
     }
 
     /// Starts from the newest snapshot before the batch `last`, beyond which the audit cannot go, or without that from
-    /// the newest whose batch is final. If there is no such snapshot, it starts from the first entry.
+    /// the newest whose batch is final. If there is no such snapshot, it starts from the first entry. So it does if the
+    /// entries on the way do not form one chain, to find the first batch that is wrong.
     pub fn start_near(
         source: &'a mut dyn LedgerSource,
         snapshots: &dyn SnapshotSource,
         last: Option<BatchNumber>,
     ) -> Result<Self, Error> {
-        let top = source.head()?.finalized.height;
-        let last_final = source.watermarks_at(top)?.published.batch;
+        let outline = Outline::of_final(source, last)?;
+        if outline.flaw().is_some() {
+            return Self::start(source);
+        }
+        let last_final = outline.watermarks().published.batch;
         if last > Some(last_final) {
             return Err(not_final(last_final));
         }
         let before = last.map_or(last_final, |last| BatchNumber(last.0.saturating_sub(1)));
-        Self::start_range(source, snapshots, find_snapshot(snapshots, before)?.as_ref(), last)
+        Self::start_range(source, &outline, snapshots, find_snapshot(snapshots, before)?.as_ref(), last)
     }
 
     /// Starts from a snapshot or from the first entry, to go no further than `last` if that is given.
     pub(crate) fn start_range(
         source: &'a mut dyn LedgerSource,
+        outline: &Outline,
         snapshots: &dyn SnapshotSource,
         manifest: Option<&Manifest>,
         last: Option<BatchNumber>,
@@ -91,8 +96,7 @@ impl<'a> Audit<'a> {
         let Some(manifest) = manifest else { return Self::start(source) };
         let serial =
             seek::load(snapshots, manifest).map_err(|error| seek::refusal(manifest.batch(), error))?;
-        let top = source.head()?.finalized.height;
-        let auditor = Start::after(source, top, manifest.batch(), last)?.with_state(serial)?;
+        let auditor = Start::after(source, outline, manifest.batch(), last)?.with_state(serial)?;
         Self::new(source, auditor)
     }
 

@@ -5,15 +5,16 @@
 //! from a ledger's address, and the [`Referee`] from inside the cluster. All that they share with the
 //! venue's engine is the meaning of a transaction and the shape of the state.
 //!
-//! An audit need not start at the first batch. `seek` places a reader after any batch, and a snapshot gives the state
-//! there, which is believed only if it has the root in that batch's header. [`audit_ranges`] audits the ranges
-//! between snapshots side by side.
+//! An audit need not start at the first batch. With an [`Outline`] of the headers, `seek` places a reader after any batch.
+//! A snapshot gives the state there, which is believed only if it has the root in that batch's header.
+//! [`audit_ranges`] audits the ranges between snapshots side by side.
 
 mod audit;
 mod auditor;
 mod checkpointer;
 mod error;
 mod gateway_snapshots;
+mod outline;
 mod publication;
 mod ranges;
 mod reader;
@@ -26,7 +27,8 @@ pub use audit::{Audit, Summary};
 pub use auditor::Executed;
 pub use error::{Defect, Error, InvalidBatch};
 pub use gateway_snapshots::GatewaySnapshots;
+pub use outline::{Anchored, Outline};
 pub use publication::{Published, confirm_published};
 pub use ranges::audit_ranges;
 pub use referee::Referee;
-pub use source::{Anchored, LedgerSource, Withheld};
+pub use source::{LedgerSource, Withheld};

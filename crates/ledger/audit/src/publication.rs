@@ -7,7 +7,7 @@ use keelhaul_protocol::{
 };
 
 use crate::{
-    Error, LedgerSource,
+    Error, LedgerSource, Outline,
     reader::Reader,
     seek::Start,
     source::{FinalEntries, unchecked},
@@ -17,23 +17,33 @@ use crate::{
 ///
 /// The watermarks say so more cheaply, but the venue writes those. This decodes up to one segment of the stream.
 pub fn confirm_published(source: &mut dyn LedgerSource, batch: BatchNumber) -> Result<(), Error> {
-    let top = source.head()?.finalized.height;
-    let mut reader = match batch.0.saturating_sub(1) {
-        0 => Reader::genesis(),
-        before => Start::after(source, top, BatchNumber(before), Some(batch))?.reader,
-    };
-    let mut entries = FinalEntries::default();
-    while reader.state.watermarks.published.batch < batch {
-        if reader.next_frame().is_some() {
-            continue;
+    Outline::of_final(source, Some(batch))?.confirm_published(source, batch)
+}
+
+impl Outline {
+    /// The same as [`confirm_published`], for a batch that this outline has found to be final.
+    pub fn confirm_published(&self, source: &mut dyn LedgerSource, batch: BatchNumber) -> Result<(), Error> {
+        if let Some(flaw) = self.flaw() {
+            return Err(flaw.into());
         }
-        if reader.is_stopped() || reader.state.link.height >= top {
-            let unpublished = || unchecked(format!("batch {} is not in the final chain", batch.0));
-            return Err(reader.state.invalid.map_or_else(unpublished, Error::Wrong));
+        let top = source.head()?.finalized.height;
+        let mut reader = match batch.0.saturating_sub(1) {
+            0 => Reader::genesis(),
+            before => Start::after(source, self, BatchNumber(before), Some(batch))?.reader,
+        };
+        let mut entries = FinalEntries::default();
+        while reader.state.watermarks.published.batch < batch {
+            if reader.next_frame().is_some() {
+                continue;
+            }
+            if reader.is_stopped() || reader.state.link.height >= top {
+                let unpublished = || unchecked(format!("batch {} is not in the final chain", batch.0));
+                return Err(reader.state.invalid.map_or_else(unpublished, Error::Wrong));
+            }
+            reader.take(&entries.after(source, reader.state.link)?);
         }
-        reader.take(&entries.after(source, reader.state.link)?);
+        Ok(())
     }
-    Ok(())
 }
 
 /// Decodes what the ledger has published, final or not, for a recovery that has lost those transactions.
@@ -45,9 +55,11 @@ impl Published {
         if batch == BatchNumber(0) {
             return Ok(Some(Self(Reader::genesis())));
         }
-        let top = source.head()?.included().height;
-        let is_published = source.watermarks_at(top)?.published.batch >= batch;
-        is_published.then(|| Ok(Self(Start::after(source, top, batch, None)?.reader))).transpose()
+        let (mut outline, top) = (Outline::default(), source.head()?.included().height);
+        // Posters step over an entry that they cannot read, so a flaw does not end the search.
+        outline.read(source, top, |outline| outline.has_published(batch))?;
+        let start = outline.has_published(batch).then(|| Start::after(source, &outline, batch, None));
+        Ok(start.transpose()?.map(|start| Self(start.reader)))
     }
 
     /// The next transactions, and the number of the first. They are of one batch.

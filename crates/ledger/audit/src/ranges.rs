@@ -1,7 +1,8 @@
 //! Auditing the whole chain as ranges between snapshots, side by side.
 //!
 //! Each range starts from a state with a root on the ledger, and ends at the root from which the next one starts.
-//! It also checks the entries that the next one takes on trust. So if every range holds, the chain holds, exactly
+//! It also checks the entries that the next one takes on trust. One outline places them all, each at the first entry
+//! that claims its batch, which is where the range before it ends. So if every range holds, the chain holds, exactly
 //! as if it had been audited from the start.
 
 use std::{
@@ -16,7 +17,9 @@ use std::{
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_snapshot::{Manifest, SnapshotSource};
 
-use crate::{Audit, Error, InvalidBatch, LedgerSource, Summary, audit::find_snapshot, seek::find_body_end};
+use crate::{
+    Audit, Error, InvalidBatch, LedgerSource, Outline, Summary, audit::find_snapshot, seek::find_body_end,
+};
 
 /// Ranges differ in cost, so each thread gets a few.
 const RANGES_PER_THREAD: u64 = 2;
@@ -35,10 +38,14 @@ pub fn audit_ranges<Ledger: LedgerSource>(
     threads: NonZeroUsize,
 ) -> Result<Findings, Error> {
     let mut ledger = connect()?;
-    let starts = choose_starts(&mut ledger, snapshots, threads.get() as u64 * RANGES_PER_THREAD)?;
+    let outline = Outline::of_final(&mut ledger, None)?;
+    let starts = match outline.flaw() {
+        Some(_) => vec![None],
+        None => choose_starts(&mut ledger, &outline, snapshots, threads.get() as u64 * RANGES_PER_THREAD)?,
+    };
     let audit_range = |range: usize, last: Option<BatchNumber>| -> Result<Findings, Error> {
         let mut ledger = connect()?;
-        let mut audit = Audit::start_range(&mut ledger, snapshots, starts[range].as_ref(), last)?;
+        let mut audit = Audit::start_range(&mut ledger, &outline, snapshots, starts[range].as_ref(), last)?;
         match audit.run_through(last) {
             Ok(()) => Ok((audit.summary(), None)),
             Err(Error::Wrong(invalid)) => Ok((audit.summary(), Some(invalid))),
@@ -51,7 +58,7 @@ pub fn audit_ranges<Ledger: LedgerSource>(
     let mut bytes_before = 0;
     for (range, result) in results.into_iter().enumerate() {
         let (mut summary, mut invalid) = result?;
-        // A bad header may be far ahead of the bodies, and a batch on the way to it may be the first that is wrong.
+        // A fault may show ahead of what was executed, and a batch on the way to it may be the first that is wrong.
         if invalid.zip(last_of(range)).is_some_and(|(invalid, last)| invalid.batch > last) {
             (summary, invalid) = audit_range(range, None)?;
         }
@@ -68,11 +75,11 @@ pub fn audit_ranges<Ledger: LedgerSource>(
 /// Where the ranges start: at the first entry, and then at snapshots that are about evenly spread.
 fn choose_starts(
     ledger: &mut dyn LedgerSource,
+    outline: &Outline,
     snapshots: &dyn SnapshotSource,
     ranges: u64,
 ) -> Result<Vec<Option<Manifest>>, Error> {
-    let top = ledger.head()?.finalized.height;
-    let end = ledger.watermarks_at(top)?.published;
+    let end = outline.watermarks().published;
     let (mut starts, mut before, mut range_end) = (Vec::new(), end.batch, end.seq.0);
     while before.0 > 1
         && let Some(manifest) = find_snapshot(snapshots, BatchNumber(before.0 - 1))?
@@ -83,7 +90,7 @@ fn choose_starts(
             continue;
         }
         let segment_start =
-            find_body_end(ledger, top, before)?.map_or(0, |(.., segment)| segment.after.seq.0);
+            find_body_end(ledger, outline, before)?.map_or(0, |(.., segment)| segment.after.seq.0);
         if manifest.header.last.0.saturating_sub(segment_start) / WARM_UP_RATIO_MAX <= length {
             range_end = manifest.header.last.0;
             starts.push(Some(manifest));

@@ -105,6 +105,25 @@ impl ReaderState {
         }
     }
 
+    /// The state after the venue's next entry, if that passes every check that takes no decoding. Which bodies have
+    /// ended is then only its claim.
+    pub fn skim(&self, entry: &ledger::LedgerEntry) -> Result<Self, InvalidBatch> {
+        let wrong = |defect| InvalidBatch { batch: self.watermarks.published.next_batch(), defect };
+        let Payload { headers, watermarks: claimed, body } = read_payload(entry).map_err(wrong)?;
+        let mut next = self.clone();
+        next.anchor_all(headers);
+        next.headers.clear();
+        next.invalid.map_or(Ok(()), Err)?;
+        let Watermarks { published, segment, .. } = claimed;
+        let cursor = self.watermarks.cursor.past(&body);
+        next.watermarks = Watermarks { published, segment, cursor, ..next.watermarks };
+        let may_be_published = self.watermarks.published.batch..=next.watermarks.anchored.batch;
+        if claimed != next.watermarks || !may_be_published.contains(&published.batch) {
+            return Err(wrong(Defect::FalseWatermarks(entry.height)));
+        }
+        Ok(next)
+    }
+
     fn anchor(&mut self, header: Header) -> Result<(), Defect> {
         let expected = self.watermarks.anchored.next_batch();
         if header.number > expected {
@@ -153,14 +172,9 @@ impl Reader {
         if !is_warming_up {
             state.bytes += entry.payload.len() as u64;
         }
-        let Payload { headers, watermarks, body } = match Payload::decode(&entry.payload) {
-            Ok(decoded) => decoded,
-            Err(DecodeError::Version(version)) => {
-                return state.reject_open_batch(Defect::OtherVersion(entry.height, version));
-            }
-            Err(DecodeError::Foreign) => {
-                return state.reject_open_batch(Defect::UnreadableEntry(entry.height));
-            }
+        let Payload { headers, watermarks, body } = match read_payload(entry) {
+            Ok(payload) => payload,
+            Err(defect) => return state.reject_open_batch(defect),
         };
         if is_warming_up {
             let kept = body.get(std::mem::take(&mut self.warm_up.skipped_bytes)..).unwrap_or_default();
@@ -229,6 +243,10 @@ impl Reader {
     fn decode(&mut self, frame: Frame, size: usize) -> Result<Vec<Transaction>, Defect> {
         let decoder = self.decoder.as_mut().ok_or(Defect::Undecodable)?;
         let transactions = decoder.decode(frame.block).map_err(|_| Defect::Undecodable)?;
+        // Empty frames would let a venue fill the ledger for ever, and so seem to have no room for the bodies.
+        if transactions.is_empty() {
+            return Err(Defect::Undecodable);
+        }
         self.state.read = self.state.read.past(&self.state.unread[..size]);
         self.state.unread.advance(size);
         Ok(transactions)
@@ -263,6 +281,13 @@ impl Reader {
             self.state.segment.expect("a frame was decoded, so a segment is open");
         Ok(())
     }
+}
+
+fn read_payload(entry: &ledger::LedgerEntry) -> Result<Payload, Defect> {
+    Payload::decode(&entry.payload).map_err(|error| match error {
+        DecodeError::Version(version) => Defect::OtherVersion(entry.height, version),
+        DecodeError::Foreign => Defect::UnreadableEntry(entry.height),
+    })
 }
 
 #[test]

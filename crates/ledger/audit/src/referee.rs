@@ -4,14 +4,14 @@
 //! whether or not anybody asks. So a challenge costs it no work, and none can keep another waiting: it reads them from
 //! the notice board, and posts there what it has already found.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use keelhaul_clearing::TooOld;
 use keelhaul_disk::Disk;
 use keelhaul_ledger_format::{Notice, Verdict};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
-    keys::HaltKeys,
+    keys::{HaltKeys, HaltOrder},
     ledger::{
         self, EntryRef, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response,
     },
@@ -19,7 +19,7 @@ use keelhaul_protocol::{
     timing::CatchUp,
 };
 
-use crate::{InvalidBatch, auditor::Auditor, checkpointer::Checkpointer};
+use crate::{InvalidBatch, auditor::Auditor, checkpointer::Checkpointer, source::read_venue_entry};
 
 /// A few milliseconds of work, at tens of microseconds for a rule.
 const TRANSACTIONS_PER_SLICE: usize = 128;
@@ -33,10 +33,15 @@ pub struct Referee {
     notes_read: u64,
     /// The batches with a challenge and no verdict.
     open: BTreeSet<BatchNumber>,
-    /// The batches with a verdict. The board bounds both.
-    decided: BTreeSet<BatchNumber>,
-    upheld: u64,
+    /// The batches with a verdict, and whether it upheld the challenge. The board bounds both.
+    decided: BTreeMap<BatchNumber, bool>,
+    /// The orders that came with the verdicts.
+    halt_orders: Vec<HaltOrder>,
     auditor: Auditor,
+    /// The first batch for which the venue has posted a header again, after a later one.
+    restated: Option<BatchNumber>,
+    /// The level beyond which this release cannot follow the chain, once that is met.
+    too_old: Option<TooOld>,
     checkpointer: Checkpointer,
     /// The entry that the ledger must be seen to have, before an auditor from the disk is believed.
     unconfirmed: Option<EntryRef>,
@@ -56,8 +61,10 @@ impl Referee {
             head: None,
             notes_read: 0,
             open: BTreeSet::new(),
-            decided: BTreeSet::new(),
-            upheld: 0,
+            decided: BTreeMap::new(),
+            halt_orders: Vec::new(),
+            restated: None,
+            too_old: None,
             auditor: auditor.unwrap_or_else(Auditor::genesis),
             checkpointer,
             unconfirmed,
@@ -101,7 +108,9 @@ impl Referee {
         }
         self.notes_read = note.number;
         match Notice::read(note) {
-            Some(Notice::Challenge(batch)) if !self.decided.contains(&batch) && self.open.insert(batch) => {
+            Some(Notice::Challenge(batch))
+                if !self.decided.contains_key(&batch) && self.open.insert(batch) =>
+            {
                 tracing::info!(batch = batch.0, note = note.number, "a batch was challenged");
             }
             Some(Notice::Verdict(verdict)) => {
@@ -112,8 +121,8 @@ impl Referee {
                     "a challenge was decided"
                 );
                 self.open.remove(&verdict.batch);
-                self.decided.insert(verdict.batch);
-                self.upheld += u64::from(verdict.wrong.is_some());
+                *self.decided.entry(verdict.batch).or_default() |= verdict.wrong.is_some();
+                self.halt_orders.extend(verdict.halt.filter(|order| !self.halt_orders.contains(order)));
             }
             _ => {}
         }
@@ -124,10 +133,8 @@ impl Referee {
     }
 
     fn has_unread_entries(&self) -> bool {
-        let reader = &self.auditor.reader;
-        let is_behind =
-            self.head.as_ref().is_some_and(|head| head.finalized.height > reader.state.link.height);
-        is_behind && !reader.is_stopped()
+        let read = self.auditor.reader.state.link.height;
+        self.head.as_ref().is_some_and(|head| head.finalized.height > read)
     }
 
     /// Re-executes a slice, and says whether there is more at hand.
@@ -138,14 +145,16 @@ impl Referee {
         for _ in 0..TRANSACTIONS_PER_SLICE {
             match self.auditor.step()? {
                 Some(executed) if executed.ends_batch => {
-                    self.checkpointer.begin_if_due(&self.auditor);
+                    // A restart must read again whatever broke the chain.
+                    if self.auditor.invalid().is_none() {
+                        self.checkpointer.begin_if_due(&self.auditor);
+                    }
                     break;
                 }
                 Some(_) => {}
                 None => {
-                    let is_stopped = self.auditor.reader.is_stopped();
-                    let Some(entry) = self.page.pop_front_if(|_| !is_stopped) else { return Ok(false) };
-                    self.auditor.reader.take(&entry);
+                    let Some(entry) = self.page.pop_front() else { return Ok(false) };
+                    self.take(entry);
                     break;
                 }
             }
@@ -153,24 +162,59 @@ impl Referee {
         Ok(true)
     }
 
+    /// Takes the next final entry. Past a wrong batch, it only looks for a second history of those before.
+    fn take(&mut self, entry: ledger::LedgerEntry) {
+        let reader = &mut self.auditor.reader;
+        let before = reader.state.watermarks;
+        if reader.is_stopped() {
+            reader.state.link = entry.link();
+        } else {
+            reader.take(&entry);
+        }
+        let headers = read_venue_entry(entry).into_iter().flat_map(|(_, payload)| payload.headers);
+        let restated = headers
+            .filter(|header| header.number <= before.anchored.batch && header.hash() != before.header_hash);
+        self.restated = restated.map(|header| header.number).chain(self.restated).min();
+    }
+
     /// The first wrong batch, once no earlier one can turn out to be wrong.
     ///
     /// A bad header does not wait for the bodies before it, once all that is final is read.
     fn first_wrong(&self, is_executing: bool) -> Option<InvalidBatch> {
-        self.auditor.invalid().filter(|_| !is_executing && !self.has_unread_entries())
+        let is_certain = self.auditor.reader.is_stopped() || !self.has_unread_entries();
+        self.auditor.invalid().filter(|_| !is_executing && is_certain)
     }
 
     /// A verdict that can be given by now. One that halts the venue goes first, and then the newest batch's.
     fn decide(&self, is_executing: bool) -> Option<Verdict> {
-        if let Some(invalid) = self.first_wrong(is_executing)
-            && let Some(&batch) = self.open.range(invalid.batch..).next()
-        {
-            let halt = Some(self.halt_keys.sign(invalid.batch));
-            return Some(Verdict { batch, wrong: Some(invalid.batch), reason: invalid.to_string(), halt });
+        if let Some(verdict) = self.first_wrong(is_executing).and_then(|invalid| self.uphold(invalid)) {
+            return Some(verdict);
+        }
+        // The rest of a broken chain may yet hold a second history of a batch that was verified.
+        if self.auditor.reader.is_stopped() && self.has_unread_entries() {
+            return None;
         }
         let &batch = self.open.range(..=self.auditor.verified.batch).next_back()?;
         let reason = "re-execution gives the results and the state root in its header".to_owned();
         Some(Verdict { batch, wrong: None, reason, halt: None })
+    }
+
+    /// A verdict against the venue that the board lacks.
+    ///
+    /// A rejection is overturned if its batch has been restated since. And a verdict is given again once the halt key
+    /// has been replaced, as no poster may have carried the old order while the sequencers took it.
+    fn uphold(&self, invalid: InvalidBatch) -> Option<Verdict> {
+        let first = self.restated.map_or(invalid.batch, |restated| restated.min(invalid.batch));
+        let halt = self.halt_keys.sign(invalid.batch);
+        let lacks_order = !self.halt_orders.contains(&halt);
+        let again = self.decided.range(first..).filter(|&(_, &is_upheld)| !is_upheld || lacks_order);
+        let &batch = self.open.range(first..).chain(again.map(|(batch, _)| batch)).next()?;
+        let reason = if batch < invalid.batch {
+            format!("the venue has posted its chain again from batch {} on, and {invalid}", first.0)
+        } else {
+            invalid.to_string()
+        };
+        Some(Verdict { batch, wrong: Some(invalid.batch), reason, halt: Some(halt) })
     }
 
     fn next_request(&self, is_executing: bool) -> Request {
@@ -200,13 +244,13 @@ impl Node for Referee {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        let is_executing = match self.execute() {
-            Err(too_old) if self.open.last() > Some(&self.auditor.verified.batch) => {
-                return Err(too_old.into());
+        // What lies before a level that this release does not know can still be decided.
+        let is_executing = self.execute().unwrap_or_else(|too_old| {
+            if self.too_old.replace(too_old).is_none() {
+                tracing::error!(%too_old, "it can verify no further batch");
             }
-            // What lies before a level that this release does not know can still be decided.
-            outcome => outcome.unwrap_or(false),
-        };
+            false
+        });
         let now = io.now();
         self.ledger_contact.review(now, |()| true);
         if self.ledger.is_due(now) {
@@ -217,14 +261,20 @@ impl Node for Referee {
     }
 
     fn check_invariants(&self) {
-        assert!(self.open.is_disjoint(&self.decided), "a batch is decided once");
+        assert!(
+            !self.open.iter().any(|batch| self.decided.contains_key(batch)),
+            "a decided batch is not open"
+        );
         assert!(self.page.len() <= PAGE_ENTRIES_MAX as usize);
         let finalized = self.head.as_ref().map(|head| head.finalized.height);
         assert!(self.page.back().map(|entry| entry.height) <= finalized, "only what is final is judged");
     }
 
     fn report(&self) -> Report {
+        let obstacle = self.too_old.filter(|_| self.open.last() > Some(&self.auditor.verified.batch));
+        let upheld = self.decided.values().filter(|&&is_upheld| is_upheld).count();
         Report::healthy()
+            .not_ready_if(obstacle.is_some(), obstacle.map(|too_old| too_old.to_string()).unwrap_or_default())
             .not_ready_if(!self.ledger_contact.is_current(), "the base ledger does not answer it")
             .gauge("challenges_open", "Challenges that wait for a verdict.", self.open.len())
             .counter(
@@ -238,7 +288,7 @@ impl Node for Referee {
                 self.auditor.invalid().map_or(0, |it| it.batch.0),
             )
             .counter("verdicts_total", "Challenges decided.", self.decided.len())
-            .counter("challenges_upheld_total", "Challenges that showed a wrong state root.", self.upheld)
+            .counter("challenges_upheld_total", "Challenges that showed a wrong state root.", upheld)
             .gauge(
                 "verified_batch",
                 "The last batch that the referee has executed again.",

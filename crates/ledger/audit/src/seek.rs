@@ -1,9 +1,8 @@
 //! Starting in the middle of the chain, after the batch of a snapshot.
 //!
-//! Binary searches on the entries' watermarks find that batch's header, the end of its body, and the start of
-//! the codec's segment that holds it. So the work depends on the length of one segment, and hardly on that of the
-//! chain. The watermarks are the venue's claims, but a false one cannot make a wrong batch pass: its transactions
-//! must still have the hash in its header, and lead from the root before it to its own.
+//! An [`Outline`] leads to that batch's header, the end of its body, and the start of the codec's segment that holds
+//! it. So only one segment is decoded. Where a body ends is the venue's claim, but a false one cannot make a wrong
+//! batch pass: its transactions must still have the hash in its header, and lead from the root before it to its own.
 
 use std::io;
 
@@ -16,10 +15,10 @@ use keelhaul_snapshot::{Manifest, SnapshotSource, read_state};
 use keelhaul_state::Serial;
 
 use crate::{
-    Error, LedgerSource,
+    Error, LedgerSource, Outline,
     auditor::Auditor,
     reader::{Reader, ReaderState, WarmUp},
-    source::{find_header, first_entry_where, read_venue_entry},
+    source::{not_served, read_venue_entry},
 };
 
 /// Loads a snapshot and hashes it, which are the slow parts of starting from one.
@@ -42,20 +41,20 @@ pub(crate) struct Start {
 }
 
 impl Start {
-    /// Finds the end of a batch whose body is in the final entries, which go up to `top`.
+    /// Finds the end of a batch whose body the outline has reached.
     ///
     /// If `last` is given, the reader can go no further than the entry in which that batch ends. That spares
     /// reading the headers of a whole backlog.
     pub fn after(
         source: &mut dyn LedgerSource,
-        top: Height,
+        outline: &Outline,
         batch: BatchNumber,
         last: Option<BatchNumber>,
     ) -> Result<Self, Error> {
         let lost = || Error::Unchecked(format!("the ledger's watermarks do not lead to batch {}", batch.0));
-        let (header_height, header) = find_header(source, top, batch)?.ok_or_else(lost)?;
-        let (through, claimed, segment) = find_body_end(source, top, batch)?.ok_or_else(lost)?;
-        let (link, skipped_bytes) = find_segment(source, through, segment)?.ok_or_else(lost)?;
+        let (header_height, header) = outline.find_header(source, batch)?.ok_or_else(lost)?;
+        let (through, claimed, segment) = find_body_end(source, outline, batch)?.ok_or_else(lost)?;
+        let (link, skipped_bytes) = find_segment(source, outline, segment)?.ok_or_else(lost)?;
         let transactions = header.last.0.checked_sub(segment.after.seq.0).ok_or_else(lost)?;
 
         let mut state = ReaderState::genesis();
@@ -65,14 +64,14 @@ impl Start {
         state.watermarks = Watermarks { published: BatchEnd::after(&header), segment, ..claimed };
         state.set_last_header(&header);
         let needed = match last {
-            Some(last) => first_entry_where(source, top, |at| at.published.batch >= last)?,
+            Some(last) => outline.first_entry_where(source, |at| at.published >= last)?,
             None => None,
         };
         // The entry that ends `last` may also begin the batch after those that it completes.
         let needed = needed.map(|(_, payload)| payload.watermarks.published.next_batch());
         let is_complete = read_headers(source, &mut state, header_height, through, needed)?;
         if !is_complete && state.invalid.is_none() {
-            state.set_last_header(&find_header(source, through, claimed.anchored.batch)?.ok_or_else(lost)?.1);
+            state.set_last_header(&outline.find_header(source, claimed.anchored.batch)?.ok_or_else(lost)?.1);
         }
         Ok(Self { header, reader: Reader::new(state, WarmUp { through, skipped_bytes, transactions }) })
     }
@@ -91,10 +90,10 @@ impl Start {
 /// The entry in which a batch's body ends, that entry's watermarks, and a segment from which to decode up to there.
 pub(crate) fn find_body_end(
     source: &mut dyn LedgerSource,
-    top: Height,
+    outline: &Outline,
     batch: BatchNumber,
 ) -> Result<Option<(Height, Watermarks, CodecSegment)>, Error> {
-    let Some((entry, payload)) = first_entry_where(source, top, |at| at.published.batch >= batch)? else {
+    let Some((entry, payload)) = outline.first_entry_where(source, |at| at.published >= batch)? else {
         return Ok(None);
     };
     // That entry may go on into a later segment, but the entry before it cannot.
@@ -108,10 +107,10 @@ pub(crate) fn find_body_end(
 /// The entry before the one in which a segment begins, and how much of that one's body comes before the segment.
 fn find_segment(
     source: &mut dyn LedgerSource,
-    top: Height,
+    outline: &Outline,
     segment: CodecSegment,
 ) -> Result<Option<(EntryRef, usize)>, Error> {
-    let found = first_entry_where(source, top, |at| at.cursor.offset > segment.start.offset)?;
+    let found = outline.first_entry_where(source, |at| at.offset > segment.start.offset)?;
     Ok(found.and_then(|(entry, payload)| {
         let kept_bytes = usize::try_from(payload.watermarks.cursor.offset - segment.start.offset).ok()?;
         let before = EntryRef { height: Height(entry.height.0 - 1), hash: entry.parent, slot: 0 };
@@ -136,7 +135,7 @@ fn read_headers(
         let limit = (through.0 - next.0 + 1).min(PAGE_ENTRIES_MAX.into());
         let (_, entries) = source.entries(next, limit as u32)?;
         if entries.is_empty() {
-            return Err(Error::Unchecked(format!("the ledger did not serve its final entry {}", next.0)));
+            return Err(not_served(next));
         }
         next.0 += entries.len() as u64;
         for (entry, payload) in entries.into_iter().filter_map(read_venue_entry) {

@@ -9,10 +9,10 @@ use keelhaul_protocol::{
         self, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply,
         Request, Response,
     },
-    settlement::{BatchNumber, Header},
+    settlement::BatchNumber,
 };
 
-use crate::Error;
+use crate::{Anchored, Error, Outline};
 
 /// Bodies are overdue after this many slots with room. A rewrite wastes up to four, and so may a poster's restart.
 const WITHHOLDING_SLOTS: u64 = 12;
@@ -27,19 +27,6 @@ const WITHHOLDING_SLOTS: u64 = 12;
 pub struct Withheld {
     /// The first such batch.
     pub batch: BatchNumber,
-}
-
-/// A header, and where the ledger has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Anchored {
-    /// The header.
-    pub header: Header,
-    /// The entry that holds it.
-    pub height: Height,
-    /// Whether the venue's watermarks say that the batch's transactions are on the ledger too.
-    pub is_published: bool,
-    /// Whether they are, and deeper than any rewrite.
-    pub is_final: bool,
 }
 
 /// A base ledger, as the public sees it. Calls block.
@@ -65,28 +52,24 @@ pub trait LedgerSource {
         Ok(venue_entry_by(self, height)?.map_or_else(Watermarks::default, |(_, payload)| payload.watermarks))
     }
 
-    /// A batch's header, if it is anchored.
+    /// A batch's header, if it is anchored. Whoever asks more than once should keep an [`Outline`].
     fn anchored_header(&mut self, batch: BatchNumber) -> Result<Option<Anchored>, Error> {
-        let head = self.head()?;
-        let Some((height, header)) = find_header(self, head.included().height, batch)? else {
-            return Ok(None);
-        };
-        let is_final = self.watermarks_at(head.finalized.height)?.published.batch >= batch;
-        let is_published = is_final || self.watermarks_at(head.included().height)?.published.batch >= batch;
-        Ok(Some(Anchored { header, height, is_published, is_final }))
+        Outline::default().anchored_header(self, batch)
     }
 
     /// Whether bodies have stayed unpublished although the ledger had room for them.
     ///
     /// A backlog fills every entry. So if a batch was anchored before the last slots and is still not published,
     /// and those slots were mostly empty, then the posters have failed or the venue is withholding it.
+    ///
+    /// Only final watermarks are believed: a false one there fails the audit, where a later one can be taken back.
     fn withheld(&mut self) -> Result<Option<Withheld>, Error> {
         let head = self.head()?;
-        let latest = self.watermarks_at(head.included().height)?;
+        let latest = self.watermarks_at(head.finalized.height)?;
         if latest.published == latest.anchored {
             return Ok(None);
         }
-        let mut height = head.included().height;
+        let mut height = head.finalized.height;
         while height > Height(0)
             && self
                 .entries(height, 1)?
@@ -97,15 +80,18 @@ pub trait LedgerSource {
             height.0 -= 1;
         }
         let earlier = self.watermarks_at(height)?;
-        let posted_bytes = latest.cursor.offset.saturating_sub(earlier.cursor.offset);
+        let recent = self.entries(head.finalized.height.next(), PAGE_ENTRIES_MAX)?.1;
+        let recent_bytes: usize = recent.iter().map(|entry| entry.payload.len()).sum();
+        let posted_bytes =
+            latest.cursor.offset.saturating_sub(earlier.cursor.offset).saturating_add(recent_bytes as u64);
         let had_room = posted_bytes < WITHHOLDING_SLOTS * ENTRY_BYTES_MAX as u64 / 4;
         let has_waited = earlier.anchored.batch > latest.published.batch;
         Ok((has_waited && had_room).then_some(Withheld { batch: latest.published.next_batch() }))
     }
 
-    /// The referee's verdict on a batch, if there is one.
+    /// The referee's last verdict on a batch, if there is one.
     fn verdict(&mut self, batch: BatchNumber) -> Result<Option<Verdict>, Error> {
-        let mut from = 1;
+        let (mut from, mut last) = (1, None);
         while let Reply::Notes(notes) = self.ask(Request::Notes { from, limit: PAGE_NOTES_MAX })?.reply
             && !notes.is_empty()
         {
@@ -113,12 +99,12 @@ pub trait LedgerSource {
                 if let Notice::Verdict(verdict) = notice
                     && verdict.batch == batch
                 {
-                    return Ok(Some(verdict));
+                    last = Some(verdict);
                 }
             }
             from += notes.len() as u64;
         }
-        Ok(None)
+        Ok(last)
     }
 }
 
@@ -152,7 +138,7 @@ impl FinalEntries {
             self.0.extend(entries.into_iter().take_while(|entry| entry.height <= head.finalized.height));
         }
         let entry = self.0.pop_front().filter(|entry| (entry.height, entry.parent) == (height, parent.hash));
-        entry.ok_or_else(|| unchecked(format!("the ledger did not serve its final entry {}", height.0)))
+        entry.ok_or_else(|| not_served(height))
     }
 }
 
@@ -162,41 +148,6 @@ pub(crate) type VenueEntry = (ledger::LedgerEntry, Payload);
 pub(crate) fn read_venue_entry(entry: ledger::LedgerEntry) -> Option<VenueEntry> {
     let payload = Payload::decode(&entry.payload).ok()?;
     (entry.author == Author::Venue).then_some((entry, payload))
-}
-
-/// The venue's first entry, up to `top`, whose watermarks have reached some point. They only rise along the chain,
-/// so this is a binary search.
-pub(crate) fn first_entry_where(
-    source: &mut (impl LedgerSource + ?Sized),
-    top: Height,
-    has_reached: impl Fn(&Watermarks) -> bool,
-) -> Result<Option<VenueEntry>, Error> {
-    let (mut low, mut high, mut first) = (1, top.0, None);
-    // The top comes first, so that a point which the chain has not reached costs only one read.
-    let mut probe = high;
-    while low <= high {
-        match venue_entry_by(source, Height(probe))? {
-            Some((entry, payload)) if has_reached(&payload.watermarks) => {
-                high = entry.height.0.min(probe).saturating_sub(1);
-                first = Some((entry, payload));
-            }
-            _ => low = probe + 1,
-        }
-        probe = low.midpoint(high);
-    }
-    Ok(first)
-}
-
-/// A batch's header and the height of its entry, if that is no higher than `top`.
-pub(crate) fn find_header(
-    source: &mut (impl LedgerSource + ?Sized),
-    top: Height,
-    batch: BatchNumber,
-) -> Result<Option<(Height, Header)>, Error> {
-    let found = first_entry_where(source, top, |watermarks| watermarks.anchored.batch >= batch)?;
-    Ok(found.and_then(|(entry, payload)| {
-        Some((entry.height, payload.headers.into_iter().find(|header| header.number == batch)?))
-    }))
 }
 
 impl LedgerSource for Chain {
@@ -213,4 +164,8 @@ impl LedgerSource for Client {
 
 pub(crate) fn unchecked(error: impl ToString) -> Error {
     Error::Unchecked(error.to_string())
+}
+
+pub(crate) fn not_served(height: Height) -> Error {
+    unchecked(format!("the ledger did not serve its final entry {}", height.0))
 }

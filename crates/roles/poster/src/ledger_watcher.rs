@@ -41,8 +41,8 @@ pub(crate) struct LedgerWatcher {
     notes_read: u64,
     /// The wrong batch of an upheld challenge.
     pub upheld: Option<BatchNumber>,
-    /// The referee's order that came with it.
-    pub halt_order: Option<HaltOrder>,
+    /// The referee's orders, one for each key that it has had since. Only the sequencers can tell which still holds.
+    pub halt_orders: Vec<HaltOrder>,
     /// As of the newest head whose entries have all been read.
     pub view: Option<LedgerView>,
 }
@@ -87,14 +87,15 @@ impl LedgerWatcher {
             self.notes_read = note.number;
             if let Some(Notice::Verdict(verdict)) = Notice::read(note)
                 && let Some(wrong) = verdict.wrong
-                && self.upheld.is_none()
             {
-                error!(
-                    batch = wrong.0,
-                    verdict.reason, "a challenge was upheld: posting no more, and halting the venue"
-                );
-                self.upheld = Some(wrong);
-                self.halt_order = verdict.halt;
+                if self.upheld.is_none() {
+                    error!(
+                        batch = wrong.0,
+                        verdict.reason, "a challenge was upheld: posting no more, and halting the venue"
+                    );
+                    self.upheld = Some(wrong);
+                }
+                self.halt_orders.extend(verdict.halt.filter(|order| !self.halt_orders.contains(order)));
             }
         }
     }

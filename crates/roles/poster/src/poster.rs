@@ -128,9 +128,7 @@ impl Poster {
         if is_due {
             self.check_divergence();
             // Only the leader takes a proposal, and it may be lost, so it is repeated until it shows in the log.
-            if !self.is_halt_in_log
-                && let Some(order) = self.watcher.halt_order
-            {
+            for &order in self.watcher.halt_orders.iter().filter(|_| !self.is_halt_in_log) {
                 io.send_each(self.topology.of(Role::Sequencer), LogMessage::ProposeHalt(order));
             }
         }

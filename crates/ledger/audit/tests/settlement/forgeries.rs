@@ -3,13 +3,15 @@
 use std::{cell::RefCell, iter::repeat, rc::Rc};
 
 use bytes::Bytes;
-use keelhaul_audit::{Defect, Error, InvalidBatch, LedgerSource, Referee, confirm_published};
+use keelhaul_audit::{Audit, Defect, Error, InvalidBatch, LedgerSource, Referee, confirm_published};
 use keelhaul_base_ledger::Chain;
 use keelhaul_clearing::{AssetId, BrokerId, FeatureLevel, Operation, Packed, Price, Seq, Transaction};
-use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Notice, Payload, Verdict, Watermarks, compose};
+use keelhaul_ledger_format::{
+    BodyEncoder, CodecSegment, Frame, Notice, Payload, Verdict, Watermarks, compose,
+};
 use keelhaul_protocol::{
     Message, Role,
-    keys::HaltKey,
+    keys::{HaltKey, HaltKeys},
     ledger::{Append, Author, Height},
     log::{Command, LogMessage},
     results::{Progress, ResultMessage},
@@ -59,13 +61,18 @@ fn entries_of(history: &History) -> Vec<Payload> {
 
 fn chain_of(payloads: impl IntoIterator<Item = Bytes>) -> Chain {
     let mut chain = Chain::default();
+    extend(&mut chain, payloads);
+    chain
+}
+
+/// Appends entries, and lets them become final.
+fn extend(chain: &mut Chain, payloads: impl IntoIterator<Item = Bytes>) {
     for payload in payloads {
-        let tip = chain.head().tip();
+        let tip = Chain::head(chain).tip();
         chain.append(Append { height: tip.height.next(), parent: tip.hash, payload }).unwrap();
         chain.tick();
     }
     (0..4).for_each(|_| chain.tick());
-    chain
 }
 
 fn with_third_header(forge: impl FnOnce(&mut Header)) -> Vec<Payload> {
@@ -169,6 +176,97 @@ fn every_forgery_is_caught_at_its_batch_and_a_challenge_of_it_is_upheld() {
     }
 }
 
+/// A longer history than the honest one, and entries that post it behind enough empty ones to mislead a binary search.
+fn second_history() -> (History, Vec<Bytes>) {
+    let history = History::new(traffic(4, 6 * BATCH), repeat(BATCH));
+    let empty = Payload { headers: Vec::new(), watermarks: Watermarks::default(), body: Bytes::new() };
+    let entries = [vec![empty; 12], entries_of(&history)].concat();
+    (history, entries.iter().map(Payload::encode).collect())
+}
+
+#[test]
+fn a_second_history_misleads_no_search() {
+    let (first, (second, fork)) = (honest(), second_history());
+    let mut chain = chain_of(entries_of(&first).iter().map(Payload::encode).chain(fork));
+    assert_eq!(chain.anchored_header(BatchNumber(3)).unwrap().unwrap().header, first.headers[2]);
+    assert!(matches!(chain.anchored_header(BatchNumber(6)), Err(Error::Wrong(_))));
+    assert!(matches!(confirm_published(&mut chain, BatchNumber(6)), Err(Error::Wrong(_))));
+
+    let (true_store, false_store) = (store_of(&first, 1..=3), store_of(&second, 1..=5));
+    let mut run = |store, last: Option<u64>| {
+        let mut audit = Audit::start_near(&mut chain, store, last.map(BatchNumber))?;
+        while Some(audit.summary().batches) != last && audit.step()?.is_some() {}
+        Ok(audit.summary().root)
+    };
+    assert_eq!(run(&true_store, Some(3)).unwrap(), hex::encode(first.headers[2].root));
+    assert!(matches!(run(&false_store, Some(3)), Err(Error::Unchecked(_))));
+    for last in [Some(6), None] {
+        assert!(matches!(run(&false_store, last), Err(Error::Wrong(found)) if found.batch.0 == 5));
+    }
+    [true_store, false_store].iter().for_each(|store| assert_ranges_agree(&chain, store, "a fork"));
+}
+
+#[test]
+fn a_challenge_of_a_batch_with_a_second_history_is_upheld_though_it_was_rejected_before() {
+    let mut stage = stage_with_referee(honest(), chain_of(entries_of(&honest()).iter().map(Payload::encode)));
+    assert_eq!(challenge(&mut stage, 2).wrong, None);
+    extend(&mut stage.chain(), second_history().1);
+    stage.run_for(SLOT * 5);
+    assert_eq!([2, 3].map(|batch| challenge(&mut stage, batch).wrong), [Some(BatchNumber(5)); 2]);
+}
+
+/// An entry that anchors the first batch, and has none of its body.
+fn first_header_alone() -> Payload {
+    compose(&Watermarks::default(), &honest().headers[..1], &BodyEncoder::new(CodecSegment::default()))
+        .unwrap()
+}
+
+#[test]
+fn empty_frames_cannot_stand_in_for_a_withheld_body() {
+    let (mut entry, mut body) = (first_header_alone(), Vec::new());
+    Frame { opens_segment: true, block: &keelhaul_codec::Encoder::new().encode(&[]) }.write(&mut body);
+    entry.watermarks.cursor = entry.watermarks.cursor.past(&body);
+    entry.body = body.into();
+    let invalid = InvalidBatch { batch: BatchNumber(1), defect: Defect::Undecodable };
+    assert!(matches!(audit(&mut chain_of([entry.encode()])), Err(Error::Wrong(found)) if found == invalid));
+}
+
+#[test]
+fn a_claim_that_is_not_final_hides_no_withheld_body() {
+    let anchoring = first_header_alone();
+    let mut chain = chain_of([anchoring.encode()]);
+    (0..20).for_each(|_| chain.tick());
+    let watermarks = Watermarks { published: anchoring.watermarks.anchored, ..anchoring.watermarks };
+    let (tip, claim) = (chain.head().tip(), Payload { headers: Vec::new(), watermarks, body: Bytes::new() });
+    chain.append(Append { height: tip.height.next(), parent: tip.hash, payload: claim.encode() }).unwrap();
+    (0..2).for_each(|_| chain.tick());
+    assert_eq!(audit(&mut chain).unwrap().0.withheld_batch, Some(BatchNumber(1)));
+}
+
+#[test]
+fn a_verdict_halts_the_venue_though_the_halt_key_is_replaced_before_a_poster_reads_it() {
+    let forged = with_third_header(|header| header.root[0] ^= 1);
+    let mut stage = stage_with_referee(honest(), chain_of(forged.iter().map(Payload::encode)));
+    let (id, keys, new_key) = (node(Role::Referee, 0), HaltKeys::from(HALT_KEY), HaltKey([10; 32]));
+    let disk = Box::new(keelhaul_disk::SimulatedDisk::new());
+    stage.world.start(id, Referee::new(id, &stage.topology, keys.clone(), disk));
+    assert_eq!(challenge(&mut stage, 3).wrong, Some(BatchNumber(3)));
+
+    keys.replace(new_key, None);
+    let proposed = Rc::new(RefCell::new(Vec::new()));
+    let seen = proposed.clone();
+    stage.world.set_filter(move |_, _, message| {
+        if let Message::Log(LogMessage::ProposeHalt(order)) = message {
+            seen.borrow_mut().push(*order);
+        }
+        Delivery::Pass
+    });
+    stage.start_poster(0);
+    stage.run_for(SLOT * 3);
+    assert!(proposed.borrow().contains(&new_key.sign(BatchNumber(3))));
+    assert_eq!(stage.chain().head().notes, 3, "the challenge has one verdict for each key");
+}
+
 #[test]
 fn what_follows_a_level_that_this_release_does_not_know_is_neither_passed_nor_called_wrong() {
     let level = FeatureLevel(FeatureLevel::SUPPORTED.0 + 1);
@@ -176,7 +274,7 @@ fn what_follows_a_level_that_this_release_does_not_know_is_neither_passed_nor_ca
     // The root is not the one that this release would find, as if the new level had changed a result.
     let mut entries = with_third_batch_restated(|body| body[9] = raise);
     // Nor can this release decode anything after the frame that raises the level.
-    let (_, readable) = keelhaul_ledger_format::Frame::read(&entries[2].body).unwrap().unwrap();
+    let (_, readable) = Frame::read(&entries[2].body).unwrap().unwrap();
     let mut body = entries[2].body[..readable].to_vec();
     assert!(body.len() < entries[2].body.len(), "a change of level ends its frame");
     body.extend([0xff; 9]);
@@ -189,8 +287,11 @@ fn what_follows_a_level_that_this_release_does_not_know_is_neither_passed_nor_ca
     assert_eq!(challenge(&mut stage, 2).wrong, None);
     stage.chain().post(Author::Public, Notice::Challenge(BatchNumber(3)).encode(), 0).unwrap();
     stage.world.run_for(SLOT * 5);
-    assert_eq!(stage.world.take_failures().len(), 1);
+    assert!(stage.world.take_failures().is_empty(), "a challenge must not stop the referee");
     assert_eq!(stage.chain().verdict(BatchNumber(3)).unwrap(), None);
+    assert!(stage.world.report(node(Role::Referee, 0)).unwrap().not_ready.unwrap().contains("level"));
+    start_referee(&mut stage);
+    assert_eq!(challenge(&mut stage, 1).wrong, None);
 }
 
 #[test]

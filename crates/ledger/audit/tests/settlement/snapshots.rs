@@ -123,7 +123,7 @@ impl LedgerSource for Counted<'_> {
 }
 
 #[test]
-fn checking_a_batch_reads_little_of_a_long_chain() {
+fn checking_a_batch_reads_a_long_chain_once_and_executes_little_of_it() {
     let history = History::new(traffic(10, 2100), repeat(1));
     let store = store_of(&history, [2000]);
     let (stage, requests) = (settle(history, 2000), Cell::new(0));

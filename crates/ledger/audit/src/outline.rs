@@ -1,0 +1,176 @@
+//! Finding one's place in the chain, without taking the venue's word for it.
+//!
+//! The watermarks are the venue's claims, so a search that jumped by them could be led past the true header of a batch
+//! to a second one. Only the entries before it show that a header is the first of its number. So all of those are
+//! read, and held to each other. No body is decoded for that, and nothing is executed.
+
+use keelhaul_ledger_format::Watermarks;
+use keelhaul_protocol::{
+    ledger::{self, Author, EntryRef, Height, PAGE_ENTRIES_MAX},
+    settlement::{BatchNumber, Header},
+};
+
+use crate::{
+    Error, InvalidBatch, LedgerSource,
+    reader::ReaderState,
+    source::{VenueEntry, not_served, read_venue_entry},
+};
+
+/// A header, and where the ledger has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Anchored {
+    /// The header.
+    pub header: Header,
+    /// The entry that holds it.
+    pub height: Height,
+    /// Whether the venue's watermarks say that the batch's transactions are on the ledger too.
+    pub is_published: bool,
+    /// Whether they are, and deeper than any rewrite.
+    pub is_final: bool,
+}
+
+/// Where things stand after one of the venue's entries. None of these falls from one entry to the next.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Milestone {
+    entry: EntryRef,
+    pub anchored: BatchNumber,
+    pub published: BatchNumber,
+    pub offset: u64,
+}
+
+/// The one chain of headers that starts at the first entry, as far as it has been read.
+pub struct Outline {
+    state: ReaderState,
+    milestones: Vec<Milestone>,
+    flaw: Option<InvalidBatch>,
+}
+
+impl Default for Outline {
+    fn default() -> Self {
+        Self { state: ReaderState::genesis(), milestones: Vec::new(), flaw: None }
+    }
+}
+
+impl Outline {
+    /// What is wrong with the first entry that did not continue the chain. An earlier batch may be wrong too.
+    pub fn flaw(&self) -> Option<InvalidBatch> {
+        self.flaw
+    }
+
+    /// A batch's header, if it is anchored. Final entries are read only once, however often this is asked.
+    pub fn anchored_header(
+        &mut self,
+        source: &mut (impl LedgerSource + ?Sized),
+        batch: BatchNumber,
+    ) -> Result<Option<Anchored>, Error> {
+        let head = source.head()?;
+        self.read_final(source, head.finalized.height, Some(batch))?;
+        // A rewrite may take the later entries, so they are not kept.
+        let mut recent = Self { state: self.state.clone(), milestones: Vec::new(), flaw: self.flaw };
+        recent.read(source, head.included().height, |it| it.is_done(Some(batch)))?;
+        let holder = if self.watermarks().anchored.batch >= batch { &*self } else { &recent };
+        let Some((height, header)) = holder.find_header(source, batch)? else {
+            return recent.flaw.map_or(Ok(None), |flaw| Err(flaw.into()));
+        };
+        let (is_published, is_final) = (recent.has_published(batch), self.has_published(batch));
+        Ok(Some(Anchored { header, height, is_published, is_final }))
+    }
+
+    /// Reads the final entries up to a flaw, or to the one that publishes `last` if that is given.
+    pub(crate) fn of_final(source: &mut dyn LedgerSource, last: Option<BatchNumber>) -> Result<Self, Error> {
+        let (mut outline, top) = (Self::default(), source.head()?.finalized.height);
+        outline.read_final(source, top, last)?;
+        Ok(outline)
+    }
+
+    fn read_final(
+        &mut self,
+        source: &mut (impl LedgerSource + ?Sized),
+        top: Height,
+        last: Option<BatchNumber>,
+    ) -> Result<(), Error> {
+        let is_served = self.read(source, top, |outline| outline.is_done(last))?;
+        is_served.then_some(()).ok_or_else(|| not_served(self.state.link.height.next()))
+    }
+
+    fn is_done(&self, last: Option<BatchNumber>) -> bool {
+        self.flaw.is_some() || last.is_some_and(|last| self.has_published(last))
+    }
+
+    /// Reads on up to `top`, or until that is enough. It steps over entries that do not continue the chain.
+    ///
+    /// False if the ledger did not serve the next entry, as when a rewrite has taken it.
+    pub(crate) fn read(
+        &mut self,
+        source: &mut (impl LedgerSource + ?Sized),
+        top: Height,
+        is_enough: impl Fn(&Self) -> bool,
+    ) -> Result<bool, Error> {
+        let goes_on = |outline: &Self| outline.state.link.height < top && !is_enough(outline);
+        while goes_on(self) {
+            let from = self.state.link.height.next();
+            for entry in &source.entries(from, PAGE_ENTRIES_MAX)?.1 {
+                if goes_on(self) && entry.parent == self.state.link.hash {
+                    self.take(entry);
+                }
+            }
+            if self.state.link.height < from {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn take(&mut self, entry: &ledger::LedgerEntry) {
+        self.state.link = entry.link();
+        if entry.author != Author::Venue {
+            return;
+        }
+        match self.state.skim(entry) {
+            Ok(state) => {
+                let Watermarks { anchored, published, cursor, .. } = state.watermarks;
+                self.milestones.push(Milestone {
+                    entry: state.link,
+                    anchored: anchored.batch,
+                    published: published.batch,
+                    offset: cursor.offset,
+                });
+                self.state = state;
+            }
+            Err(flaw) => _ = self.flaw.get_or_insert(flaw),
+        }
+    }
+
+    /// Those of the last entry that continued the chain.
+    pub(crate) fn watermarks(&self) -> Watermarks {
+        self.state.watermarks
+    }
+
+    pub(crate) fn has_published(&self, batch: BatchNumber) -> bool {
+        self.state.watermarks.published.batch >= batch
+    }
+
+    /// The first entry with which the chain has reached some point, unless a rewrite has taken it since.
+    pub(crate) fn first_entry_where(
+        &self,
+        source: &mut (impl LedgerSource + ?Sized),
+        has_reached: impl Fn(&Milestone) -> bool,
+    ) -> Result<Option<VenueEntry>, Error> {
+        let first = self.milestones.partition_point(|milestone| !has_reached(milestone));
+        let Some(&Milestone { entry: link, .. }) = self.milestones.get(first) else { return Ok(None) };
+        let entry = source.entries(link.height, 1)?.1.pop();
+        Ok(entry.filter(|entry| entry.hash() == link.hash).and_then(read_venue_entry))
+    }
+
+    /// A batch's header, and the height of its entry.
+    pub(crate) fn find_header(
+        &self,
+        source: &mut (impl LedgerSource + ?Sized),
+        batch: BatchNumber,
+    ) -> Result<Option<(Height, Header)>, Error> {
+        let found = self.first_entry_where(source, |at| at.anchored >= batch)?;
+        Ok(found.and_then(|(entry, payload)| {
+            Some((entry.height, payload.headers.into_iter().find(|header| header.number == batch)?))
+        }))
+    }
+}
