@@ -113,7 +113,7 @@ pub(crate) fn bundles(
     Ok(bundles)
 }
 
-/// The transaction that has a used number of a stream, unless it was pruned.
+/// The transaction that has a used number of a stream, unless it was pruned, or recovered without its stream.
 pub(crate) fn find_number(
     storage: &Storage,
     files: &mut Files,
@@ -124,9 +124,7 @@ pub(crate) fn find_number(
         let Some(offset) = segment.locate(files, stream, number)? else { continue };
         let wanted = Reference::Stream(stream.clone(), number);
         let mut entries = files.read::<HistoryRecord>(segment.entries(offset), STREAM_SPAN_BYTES)?;
-        let found = entries.find_map(|entry| entry.executed()?.find(wanted.borrowed()));
-        // A stream's index leads to each of its numbers.
-        return found.map(Some).ok_or(ReadError::Damaged(segment.history().file));
+        return Ok(entries.find_map(|entry| entry.executed()?.find(wanted.borrowed())));
     }
     Ok(None)
 }

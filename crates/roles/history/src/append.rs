@@ -1,6 +1,7 @@
 //! Storing the next ranges of the sequence: for each, its two files and its run of the index.
 //!
 //! Where a range ends follows from the log alone, so any two writers make the same bytes, and have nothing to agree on.
+//! It is always between two requests, since a recovery may have to end the history with any file.
 //! A node that finds the file of transactions there already, because a rival was quicker or because it crashed halfway
 //! itself, reads the file and makes the rest from it. So no row is stored twice, whoever stops whenever.
 //!
@@ -54,13 +55,14 @@ pub(crate) struct Ends {
 }
 
 impl Ends {
-    /// The furthest that the file after `stored` goes, if it may be stored: to where the log ends its range, to where the
-    /// file has enough rows, or to where the tail became full, so that every rival's tail can hold it too.
+    /// The furthest that the file after `stored` goes, if it may be stored: to where the log ends its range, to the end of
+    /// the request that fills the file, or to where the tail became full, so that every rival's tail can hold it too.
     pub fn of_file(&self, stored: Seq, tail: &Tail, sizes: Sizes) -> Option<Seq> {
         let ends = self.ranges.iter().copied().find(|&end| end > stored).into_iter();
         let end = ends
             .chain(tail.filled_at(stored, sizes.tail_bytes))
-            .fold(Seq(stored.0 + sizes.file_transactions), Seq::min);
+            .chain(tail.request_end(Seq(stored.0 + sizes.file_transactions)))
+            .min()?;
         (end <= self.limit.min(tail.end())).then_some(end)
     }
 }
@@ -96,9 +98,9 @@ pub(crate) fn finish(files: &ParquetFiles, catalog: &Catalog) -> io::Result<Vec<
     complete(&files.store, vec![encode(&files.store, &planned, &tail)])
 }
 
-/// The catalog with one more run, which has no parts yet, and how many legs that has. It goes up to `end`, or until it has
-/// `legs_max` legs.
-fn plan(catalog: &Catalog, tail: &Tail, end: Seq, legs_max: u64) -> (Catalog, u64) {
+/// The catalog with one more run, which has no parts yet, and how many legs that has. It goes up to `end`, or to the end
+/// of the request with which it has `legs_max` legs.
+fn plan(catalog: &Catalog, tail: &Tail, mut end: Seq, legs_max: u64) -> (Catalog, u64) {
     let (first, mut terms, mut leg_count) = (Seq(catalog.stored().0 + 1), catalog.terms.clone(), 0);
     let mut date = catalog.dates().next_back().map(|(_, date)| date).unwrap_or_default();
     let mut run = Manifest { files: vec![first], ..Manifest::default() };
@@ -111,8 +113,12 @@ fn plan(catalog: &Catalog, tail: &Tail, end: Seq, legs_max: u64) -> (Catalog, u6
             run.dates.push((entry.seq, date));
         }
         run.opened.extend(Opening::of(&entry));
+        let had_room = leg_count < legs_max;
         entry.for_each_leg(|asset| terms.get(&asset).copied(), |_| leg_count += 1);
-        if entry.seq == end || leg_count >= legs_max {
+        if had_room && leg_count >= legs_max {
+            end = end.min(tail.request_end(entry.seq).expect("the tail holds the entry"));
+        }
+        if entry.seq == end {
             (run.span, run.last_entry) = (Span { first, last: entry.seq }, fingerprint(&entry));
             break;
         }
@@ -124,7 +130,7 @@ fn plan(catalog: &Catalog, tail: &Tail, end: Seq, legs_max: u64) -> (Catalog, u6
 fn encode(store: &VenueStore, (catalog, leg_count): &(Catalog, u64), tail: &Tail) -> Draft {
     let mut run = Manifest::clone(catalog.runs.last().expect("a run was planned"));
     let (span, mut references, mut lines) = (run.span, Vec::new(), UnsortedLines::with_capacity(*leg_count));
-    let (mut transactions, mut legs) = (transactions::Writer::new(), legs::Writer::new());
+    let (mut transactions, mut legs) = (transactions::Writer::new(store), legs::Writer::new());
     let mut brokers = Gatherer::new(&catalog.carriers);
     for entry in tail.entries(span) {
         if transactions.push(&entry) {

@@ -150,7 +150,7 @@ impl TableChecker {
             let files = ParquetFiles::new(self.files.store.clone());
             if let Some((span, tail)) = self.remake.take() {
                 self.task.start(async move {
-                    let mut writer = transactions::Writer::new();
+                    let mut writer = transactions::Writer::new(&files.store);
                     tail.entries(span).for_each(|entry| _ = writer.push(&entry));
                     let (key, file) = writer.finish(&files.store, span.first);
                     files.store.put(&key, file).map(|()| (key, Finding::Mended))

@@ -1,6 +1,6 @@
 //! The table of transactions as a source for a recovery.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::history::ExecutedBundle;
@@ -89,9 +89,25 @@ impl Tables {
         Ok(())
     }
 
-    /// The first transaction of the first file that begins after this one.
-    pub fn next_file_after(&self, seq: Seq) -> Option<Seq> {
-        self.firsts.iter().copied().find(|&first| first > seq)
+    /// The first transaction of the first row group that is known to begin after this one.
+    pub fn next_group_after(&self, seq: Seq) -> io::Result<Option<Seq>> {
+        let (earlier, later) = self.firsts.split_at(self.firsts.partition_point(|&first| first <= seq));
+        let file = earlier.last().map(|&first| if_intact(transactions::open(&self.files, first)));
+        let file = file.transpose()?.flatten();
+        let groups = file.iter().flat_map(|file| (0..file.group_count()).map(|group| file.first_key(group)));
+        let firsts = groups.map(|(first, _)| Seq(first.cast_unsigned())).chain(later.first().copied());
+        Ok(firsts.filter(|&first| first > seq).min())
+    }
+
+    /// Where the files of either table end. One that is made again must not run over those that follow it.
+    pub fn file_ends(&self) -> io::Result<BTreeSet<Seq>> {
+        let mut firsts = BTreeSet::from_iter(self.firsts.iter().copied());
+        for Object { key, .. } in self.files.store.list("legs")? {
+            if let Some(first) = first_of(&key).filter(|first| !firsts.contains(first)) {
+                firsts.extend(if_intact(self.files.check(&key))?.map(|_| first));
+            }
+        }
+        Ok(firsts.iter().map(|first| Seq(first.0 - 1)).chain([self.last_intact]).collect())
     }
 
     /// Some transactions from `first` to `last`. There are none if `first` is missing or damaged.

@@ -5,8 +5,11 @@ use keelhaul_store::{Store, VenueStore};
 /// The historian's sizes. Nodes that share a store must agree on them, so the store decides.
 #[derive(Clone, Copy)]
 pub(crate) struct Sizes {
-    /// A file ends after this many transactions, or [`Self::LEGS_PER_TRANSACTION`] times as many legs.
+    /// A file ends with the request that gives it this many transactions, or [`Self::LEGS_PER_TRANSACTION`] times as
+    /// many legs.
     pub file_transactions: u64,
+    /// A row group of `transactions/` has about this many. To look up one transaction decodes them all, in about 3 ms.
+    pub group_transactions: usize,
     /// No more is taken in while this much waits to be stored.
     pub tail_bytes: usize,
     /// How many runs are merged into one.
@@ -23,10 +26,18 @@ impl Sizes {
     /// A simulated store has tiny files and early merges, so that a few thousand transactions reach every path.
     pub fn of(store: &VenueStore) -> Self {
         if store.is_simulated() {
-            Self { file_transactions: 400, tail_bytes: 256 << 10, fanout: 3, group_rows: 64, part_groups: 16 }
+            Self {
+                file_transactions: 400,
+                group_transactions: 150,
+                tail_bytes: 256 << 10,
+                fanout: 3,
+                group_rows: 64,
+                part_groups: 16,
+            }
         } else {
             Self {
                 file_transactions: 1 << 18,
+                group_transactions: 8192,
                 tail_bytes: 48 << 20,
                 fanout: 16,
                 group_rows: 8192,

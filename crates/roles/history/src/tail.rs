@@ -8,6 +8,7 @@ use std::{
 use keelhaul_clearing::{AccountId, Operation, Seq};
 use keelhaul_protocol::{
     RequestId,
+    api::REQUEST_TRANSACTIONS_MAX,
     history::{Entry, ExecutedBundle},
 };
 
@@ -92,6 +93,15 @@ impl Tail {
     pub fn filled_at(&self, stored: Seq, size_bytes: usize) -> Option<Seq> {
         // Nothing is added to a tail that is full, so only its last bundle can have filled it, and only with all the others.
         (self.size_bytes >= size_bytes && self.bundles.front()?.bundle.last() > stored).then_some(self.end)
+    }
+
+    /// The last transaction of the request that has this one, if that is here.
+    pub fn request_end(&self, seq: Seq) -> Option<Seq> {
+        let unstored = self.bundles.get(self.bundles.partition_point(|it| it.bundle.last() < seq))?;
+        let mut ends =
+            unstored.bundle.requests().map(|(first, count, _)| Seq(first.0 + u64::from(count) - 1));
+        // What a recovery took from the base ledger passes for requests of any length.
+        Some(ends.find(|&end| end >= seq)?.min(Seq(seq.0 + REQUEST_TRANSACTIONS_MAX as u64)))
     }
 
     /// The entries of a span that it holds.

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use keelhaul_clearing::{AssetId, BrokerId, Seq, Terms};
 use keelhaul_protocol::{
     RequestId,
+    api::REQUEST_TRANSACTIONS_MAX,
     history::{Entry, ExecutedBundle},
     log::Reference,
 };
@@ -13,7 +14,8 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     index::{Span, brokers, catalog::Catalog, references, sorted::key_of},
-    parquet_file::{FileReader, ParquetFiles, damaged},
+    parquet_file::{FileReader, ParquetFiles},
+    settings::Sizes,
     tables::transactions,
     tail::Unstored,
 };
@@ -66,10 +68,19 @@ impl HistoryView {
         let Some(near) = in_runs.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().max() else {
             return Ok(None);
         };
-        match self.stored_entries(near, usize::MAX)?.iter().find_map(|bundle| bundle.find(reference)) {
-            None => self.check_file_is_whole(near).map(|()| None),
-            found => Ok(found),
+        // A file that was made again without some of its ids has other row groups than the index knows of.
+        let (file, span) = self.file_of(near)?;
+        let group_rows_max = Sizes::of(&self.files.store).group_transactions + REQUEST_TRANSACTIONS_MAX;
+        let mut next = near;
+        while next <= span.last.min(Seq(near.0 + group_rows_max as u64)) {
+            for bundle in transactions::read(&file, next, usize::MAX)? {
+                if let Some(found) = bundle.find(reference) {
+                    return Ok(Some(found));
+                }
+                next = Seq(bundle.last().0 + 1);
+            }
         }
+        Ok(None)
     }
 
     /// The first transaction of each of some ids. It goes by their hashes, and whoever asked reads the transaction anyway.
@@ -87,7 +98,6 @@ impl HistoryView {
             let near = requests.filter(|(_, id)| made(id).is_some_and(|time| times.contains(&time)));
             rows.extend(near.map(|(first, id)| references::row_of(id, first)));
         }
-        // A request may have been cut in two, and the first part counts.
         rows.sort_unstable();
         let first_of = |key| {
             let row =
@@ -110,17 +120,5 @@ impl HistoryView {
             .transpose()?
             .map(|last| last.0 - brokers::BLOCK_LENGTH);
         Ok(from.max(Seq(before.unwrap_or(self.catalog.stored().0) + 1)))
-    }
-
-    /// Fails unless the file of a stored transaction has all the rows that the index was made from.
-    fn check_file_is_whole(&self, seq: Seq) -> io::Result<()> {
-        let (file, span) = self.file_of(seq)?;
-        if span.first.0 + file.row_count() <= span.last.0 {
-            return Err(damaged(
-                &file.key,
-                "a shorter one replaced it; is the store's If-None-Match atomic?",
-            ));
-        }
-        Ok(())
     }
 }

@@ -97,7 +97,8 @@ impl<'a, 'b> Replay<'a, 'b> {
         // A backup holds at least the batch that its snapshot follows.
         let earlier = survey.batches.range(..reached.batch).map(|(_, batch)| *batch);
         let sealed: Vec<_> = earlier.take_while(|batch| batch.header.last <= needed_after).collect();
-        let output = store.map(|store| NewBackup::begin(store, &sealed)).transpose()?;
+        let begin = |store| NewBackup::begin(store, &sealed, survey.tables.file_ends()?);
+        let output = store.map(begin).transpose()?;
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
         let (bodies, without_ids) = Default::default();
         Ok(Self {
@@ -253,7 +254,13 @@ impl<'a, 'b> Replay<'a, 'b> {
             self.take_bare(record.clone())
         })?;
         if records.is_empty() {
-            self.bridge_from_ledger(last)?;
+            // The tables may take over again only where they cannot cut a request from its id.
+            let next =
+                self.survey.tables.next_group_after(Seq(seq.0 + 1)).context("cannot read the store")?;
+            let last = next.map_or(last, |next| last.min(Seq(next.0 - 1)));
+            while self.last_seq < last {
+                self.bridge_from_ledger(last)?;
+            }
         }
         self.kept.certain_through = self.last_seq.0;
         Ok(true)
@@ -268,8 +275,6 @@ impl<'a, 'b> Replay<'a, 'b> {
 
     fn bridge_from_ledger(&mut self, last: Seq) -> anyhow::Result<()> {
         let (seq, sealed) = (self.last_seq, BatchNumber(self.open_number().0 - 1));
-        let last =
-            self.survey.tables.next_file_after(Seq(seq.0 + 1)).map_or(last, |next| last.min(Seq(next.0 - 1)));
         let transactions =
             self.bodies.read(self.survey.ledger, sealed, seq, last).context("cannot read the base ledger")?;
         if transactions.is_empty() {

@@ -1,5 +1,6 @@
 //! `keelhaul recover`: what it keeps, when it refuses, and whom it shuts out.
 
+mod answers;
 #[cfg(target_os = "linux")]
 mod clocks;
 mod generations;

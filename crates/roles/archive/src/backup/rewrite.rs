@@ -3,8 +3,9 @@
 //! Its log has one entry for each bundle that has transactions and one for each seal, with new indexes and hashes.
 //! It ends with a snapshot, so none of it is ever executed or put through a registry again.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
+use keelhaul_clearing::Seq;
 use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_protocol::{
     Time, Timestamp,
@@ -49,11 +50,14 @@ pub struct NewBackup {
     tail: Tail,
     time: Timestamp,
     last_batch: Option<Batch>,
+    /// Those that the history has yet to reach.
+    range_ends: BTreeSet<Seq>,
 }
 
 impl NewBackup {
-    /// Begins the history after these batches, in place of anything that the generation's backup holds.
-    pub fn begin(store: &VenueStore, earlier: &[Batch]) -> io::Result<Self> {
+    /// Begins the history after these batches, in place of anything that the generation's backup holds. The archives
+    /// will end a file of the tables at each of the `range_ends`.
+    pub fn begin(store: &VenueStore, earlier: &[Batch], mut range_ends: BTreeSet<Seq>) -> io::Result<Self> {
         let backup = store.backup();
         backup.list("")?.iter().try_for_each(|object| backup.delete(&object.key))?;
         let memory = SimulatedDisk::new();
@@ -74,6 +78,7 @@ impl NewBackup {
             tail: Tail::new(start),
             time: Timestamp::default(),
             last_batch: earlier.last().copied(),
+            range_ends: range_ends.split_off(&Seq(seq.0 + 1)),
         })
     }
 
@@ -88,6 +93,8 @@ impl NewBackup {
         record.end.seq.0 += record.outcomes.len() as u64;
         record.end.batch.0 += u64::from(is_seal);
         self.time = record.time;
+        let later = self.range_ends.split_off(&Seq(record.end.seq.0 + 1));
+        self.tail.segment.range_ends.extend(std::mem::replace(&mut self.range_ends, later));
         self.tail.push(
             &record,
             &WritesRecord {

@@ -144,7 +144,7 @@ struct Indexes {
 pub(crate) struct Segment {
     pub start: Position,
     pub end: Mark,
-    /// The last transaction before each [`Command::EndRange`] in it.
+    /// The last transaction before each [`Command::EndRange`] in it, or wherever a recovery has ended a range.
     pub range_ends: Vec<Seq>,
     /// Where each record of the footer ends: the marks, then the buckets.
     footer: Vec<u64>,

@@ -21,6 +21,7 @@ use parquet::data_type::ByteArray;
 use super::{file_key, word};
 use crate::{
     parquet_file::{Column, FileReader, FileWriter, Kind, NULL, ParquetFiles, Rows, damaged},
+    settings::Sizes,
     tail::Tail,
 };
 
@@ -53,9 +54,6 @@ const COLUMNS: &[Column] = &[
 ];
 type Table = Rows<14, 7>;
 
-/// Looking up one transaction decodes this many, in about 3 ms.
-const GROUP_ROWS: usize = 8192;
-
 pub(crate) fn key(first: Seq) -> String {
     file_key("transactions", first)
 }
@@ -66,6 +64,7 @@ pub(crate) fn open(files: &ParquetFiles, first: Seq) -> io::Result<FileReader> {
 
 pub(crate) struct Writer {
     file: FileWriter<14, 7>,
+    group_rows: usize,
     /// The streams that occur in the row group that is being filled.
     streams: HashMap<BrokerId, HashMap<String, ByteArray>>,
     /// The last id in that row group, with its broker and its text.
@@ -73,12 +72,21 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub fn new() -> Self {
-        Self { file: FileWriter::new(COLUMNS), streams: HashMap::new(), id: None }
+    pub fn new(store: &VenueStore) -> Self {
+        let group_rows = Sizes::of(store).group_transactions;
+        Self { file: FileWriter::new(COLUMNS), group_rows, streams: HashMap::new(), id: None }
     }
 
     /// Adds a row, and says whether it is the first of its stream or its id in its row group.
+    ///
+    /// No row group ends among the rows of one id, so that damage takes all of them or none.
     pub fn push(&mut self, entry: &Entry) -> bool {
+        let last_id = self.id.as_ref().map(|&(broker, id, _)| (broker, id));
+        if self.file.rows.len() >= self.group_rows && id_of(entry).is_none_or(|id| Some(id) != last_id) {
+            self.file.end_group();
+            self.streams.clear();
+            self.id = None;
+        }
         let (mut is_first, mut stream, mut id) = (false, None, None);
         match entry.reference {
             None => {}
@@ -143,17 +151,16 @@ impl Writer {
         let (op, status) = (entry.transaction.operation.name(), entry.outcome.status.name());
         let reason = entry.reason().map(|reason| reason.to_string().into_bytes().into());
         self.file.rows.push(numbers, [word(op), word(status), stream, text, members, id, reason]);
-        if self.file.rows.len() == GROUP_ROWS {
-            self.file.end_group();
-            self.streams.clear();
-            self.id = None;
-        }
         is_first
     }
 
     pub fn finish(self, store: &VenueStore, first: Seq) -> (String, Bytes) {
         self.file.finish(store, key(first))
     }
+}
+
+fn id_of(entry: &Entry) -> Option<(BrokerId, RequestId)> {
+    entry.reference.and_then(|reference| Some((reference.broker(), reference.id()?)))
 }
 
 fn spell_out(movement: &Movement) -> [i64; 5] {
@@ -230,9 +237,8 @@ pub(crate) fn read(file: &FileReader, from: Seq, limit: usize) -> io::Result<Vec
     let skipped = (from.0.cast_signed() - file.first_key(group).0) as usize;
     let entries: Option<Vec<_>> = (skipped..rows.len()).take(limit).map(|row| entry_at(&rows, row)).collect();
     match entries {
-        // A bundle has one date before it. Cutting where the date changes lets each take its first entry's.
         Some(entries) if entries.first().is_some_and(|entry| entry.seq == from) => {
-            Ok(entries.chunk_by(|a, b| (a.time, a.date) == (b.time, b.date)).map(bundle_of).collect())
+            Ok(entries.chunk_by(|a, b| a.time == b.time).map(bundle_of).collect())
         }
         _ => Err(damaged(&file.key, format_args!("it does not hold transaction {from}"))),
     }
@@ -249,11 +255,15 @@ pub(crate) fn read_all(files: &ParquetFiles, first: Seq) -> io::Result<Tail> {
     Ok(tail)
 }
 
-/// Packs entries of one time and one date.
+/// Packs entries of one time. The rows do not say where a request ended, unless it had an id.
+///
+/// The first one's date serves as the date before it, since the two differ only if it sets the date itself.
 fn bundle_of(entries: &[Entry]) -> ExecutedBundle {
     let (mut requests, mut details) = (Packer::default(), Packer::default());
+    for request in entries.chunk_by(|a, b| id_of(a).is_some() && id_of(a) == id_of(b)) {
+        requests.push_alike(&(request.len() as u32, request[0].reference));
+    }
     for (place, entry) in (0_u32..).zip(entries) {
-        requests.push_alike(&(1_u32, entry.reference));
         if let Some(detail) = &entry.detail {
             details.push_alike(&(place, detail));
         }

@@ -137,6 +137,21 @@ fn every_answer_is_right_and_no_row_is_missing_or_repeated_whatever_fails() {
 }
 
 #[test]
+fn a_file_ends_between_two_requests_whether_it_is_full_of_transactions_or_of_legs() {
+    for seed in 0..2 {
+        let mut rig = Rig::new(book(seed, 5_000, &mut ChaCha8Rng::seed_from_u64(seed)), 1);
+        rig.execute(u32::MAX.into());
+        rig.run_for(10 * SLOT);
+        assert_tables_are_whole(&rig);
+        let requests = rig.book.bundles.iter().flat_map(|bundle| bundle.requests());
+        let names: Vec<_> = requests.map(|(first, ..)| format!("{:016}.parquet", first.0)).collect();
+        for file in rig.store.list("transactions").unwrap() {
+            assert!(names.iter().any(|name| file.key.ends_with(name)), "{} begins in a request", file.key);
+        }
+    }
+}
+
+#[test]
 fn every_entry_comes_back_from_the_store_as_it_went_in() {
     for seed in 0..4 {
         let mut rig = Rig::new(book(seed, 3_000, &mut ChaCha8Rng::seed_from_u64(seed)), 1);

@@ -124,6 +124,12 @@ pub async fn transaction(
     })
 }
 
+/// What is said of a reference that was or may have been applied, and that no entry has.
+fn lost() -> Failure {
+    Code::Unavailable
+        .because("this may have been applied, in a stretch that was recovered without its ids and streams")
+}
+
 /// The first transaction that has a reference, and the end of an entry of the log that is not before it.
 async fn find(service: &Service, reference: &Reference, min_seq: Seq) -> Result<Option<(Seq, Seq)>, Failure> {
     let unreadable = || Code::Unavailable.because("the history of that time cannot be read");
@@ -132,13 +138,12 @@ async fn find(service: &Service, reference: &Reference, min_seq: Seq) -> Result<
         let (precedent, through) = service.read(read, Some(min_seq)).await?.1.unwrap_precedent();
         let found = match precedent {
             None => None,
+            Some(_) if matches!(reference.stream(), Some((_, 0))) => None,
             Some(Precedent::Id { first }) => Some(first),
             Some(precedent) => {
                 let lookup = Lookup::Reference { reference: reference.clone(), min_seq: through };
                 match service.look_up(lookup).await.map(LookupResult::unwrap_reference) {
-                    Ok(None) if precedent == (Precedent::OldId { may_be_lost: true }) => {
-                        return Err(unreadable());
-                    }
+                    Ok(None) if precedent != (Precedent::OldId { may_be_lost: false }) => return Err(lost()),
                     Err(failure) if failure.code == Code::Pruned => return Err(unreadable()),
                     found => found?,
                 }
@@ -159,7 +164,8 @@ pub async fn by_reference(caller: &Caller, request: rpc::ReferenceRequest) -> Re
     let service = &caller.with_permit(Work::Lookup).await?;
     let not_found = || Code::NotFound.because(format_args!("this stream has no number {}", request.number));
     let (seq, _) = find(service, &reference, min_seq).await?.ok_or_else(not_found)?;
-    Ok(entry(service, caller, seq).await?.expect("a broker sees what was submitted with its key"))
+    // A broker sees what was submitted with its key, but the entry may no longer say so.
+    entry(service, caller, seq).await?.ok_or_else(lost)
 }
 
 pub async fn by_id(caller: &Caller, request: rpc::RequestLookup) -> Result<rpc::RequestEntries, Failure> {
@@ -174,7 +180,10 @@ pub async fn by_id(caller: &Caller, request: rpc::RequestLookup) -> Result<rpc::
         let count = if shown.is_empty() { LIMIT_DEFAULT } else { REQUEST_TRANSACTIONS_MAX as u64 };
         let bundles = fetch::bundles(service, from, count, from).await?;
         let is_own = |entry: &Entry| entry.reference == Some(reference.borrowed());
-        let own = entries::entries_from(&bundles, from).take_while(is_own).collect();
+        let own: Vec<_> = entries::entries_from(&bundles, from).take_while(is_own).collect();
+        if own.is_empty() && shown.is_empty() {
+            return Err(lost());
+        }
         let stretch = fetch::stretch_of(service, own, from).await?;
         let known = service.directory().known();
         shown.extend(

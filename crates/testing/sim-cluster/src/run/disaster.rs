@@ -8,7 +8,7 @@ use std::{io, time::Duration};
 use keelhaul_disk::Disk;
 use keelhaul_history_checker::{Check, Violation};
 use keelhaul_protocol::{NodeId, Role};
-use keelhaul_recovery::{Folder, Kept, Report, Sources};
+use keelhaul_recovery::{Folder, Kept, Recovered, Report, Sources};
 use keelhaul_store::Store;
 use rand::{Rng, seq::SliceRandom};
 
@@ -19,7 +19,7 @@ use crate::{cluster, count, fork_detector::ForkDetector, scenario::pick};
 const DRAINING_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Loss {
+pub(super) enum Loss {
     /// In mid-flow, with the leader cut off: every archive, and a minority of the sequencers.
     Archives,
     /// Most sequencers, once the archives have caught up.
@@ -56,21 +56,25 @@ impl Run {
             count(&mut self.coverage, "stretches bridged", kept_in(report)?.bridged.len() as u64);
             (self.cluster.generation, last) = (recovered.generation, Some(recovered));
         }
+        self.start_anew(last.expect("it was recovered"));
+        Ok(())
+    }
+
+    /// Gives the nodes the disks that a recovery leaves them, and lets them start.
+    pub(super) fn start_anew(&mut self, recovered: Recovered) {
         for id in self.holders() {
             let drive = self.cluster.drive(id);
             drive.disk.wipe();
             if id.role == Role::Sequencer {
-                keelhaul_recovery::write_log(drive.share(), last.expect("it was recovered"))
-                    .expect("the disk works");
+                keelhaul_recovery::write_log(drive.share(), recovered).expect("the disk works");
             }
         }
         self.fork_detector = ForkDetector::install(&mut self.cluster.world);
         self.nemesis.release();
-        Ok(())
     }
 
     /// Stops every node but the ledgers, and says whose disks are left.
-    fn strike(&mut self, loss: Loss) -> Result<Vec<NodeId>, Violation> {
+    pub(super) fn strike(&mut self, loss: Loss) -> Result<Vec<NodeId>, Violation> {
         let mut sequencers = self.cluster.of(Role::Sequencer);
         sequencers.shuffle(&mut self.rng);
         let minority = sequencers.len() / 2;
@@ -114,7 +118,11 @@ impl Run {
         })
     }
 
-    fn with_sources<T>(&mut self, survivors: &[NodeId], work: impl FnOnce(&mut Sources) -> T) -> T {
+    pub(super) fn with_sources<T>(
+        &mut self,
+        survivors: &[NodeId],
+        work: impl FnOnce(&mut Sources) -> T,
+    ) -> T {
         let cluster = &mut self.cluster;
         let generation = Some(cluster.generation);
         let folder = |&node: &NodeId| Folder {

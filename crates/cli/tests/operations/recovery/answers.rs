@@ -1,0 +1,157 @@
+//! What a recovered venue says of ids, streams, statements and keys: the truth, or that it cannot know.
+
+use keelhaul_protocol::{RequestId, Timestamp};
+use reqwest::Method;
+use serde_json::json;
+
+use super::*;
+use crate::process::paths_under;
+
+/// A running venue, in which the brokers 1 and 2 have money.
+struct Desk {
+    cluster: LocalCluster,
+    connection: Connection,
+}
+
+impl Desk {
+    fn open(venue: &Venue) -> Self {
+        let desk = Self::resume(venue);
+        let txs = json!([
+            {"op": "list_asset", "asset": 1, "symbol": "EUR", "kind": "cash"},
+            {"op": "open_accounts", "first": 10, "count": 10, "broker": 1},
+            {"op": "open_accounts", "first": 20, "count": 10, "broker": 2},
+            {"op": "issue", "asset": 1, "first": 10, "count": 20, "amount": 1_000_000},
+        ]);
+        desk.settle(&desk.insist(0, "transactions", Some(json!({"id": new_id(), "txs": txs}))));
+        desk
+    }
+
+    fn resume(venue: &Venue) -> Self {
+        let cluster = venue.start();
+        Self { connection: Connection::new(&cluster.manifest()), cluster }
+    }
+
+    fn ask(&self, broker: u16, path: &str, body: Option<Value>) -> Value {
+        let (manifest, method) =
+            (self.cluster.manifest(), if body.is_some() { Method::POST } else { Method::GET });
+        self.connection.threads.block_on(async {
+            let request =
+                reqwest::Client::new().request(method, format!("{}/v1/{path}", manifest.gateways[0]));
+            let request =
+                body.iter().fold(request.bearer_auth(&manifest.keys[&broker]), |it, body| it.json(body));
+            request.send().await.unwrap().json().await.unwrap()
+        })
+    }
+
+    /// Asks until the answer is no error.
+    fn insist(&self, broker: u16, path: &str, body: Option<Value>) -> Value {
+        let mut answer = Value::Null;
+        until(path, || {
+            answer = self.ask(broker, path, body.clone());
+            answer["error"].is_null()
+        });
+        answer
+    }
+
+    fn pay(&self, broker: u16, reference: Value, amounts: &[u64]) -> Value {
+        self.insist(broker, "transactions", Some(payments(broker, reference, amounts)))
+    }
+
+    /// Waits until a request is final and stored, and gives its last sequence number.
+    fn settle(&self, answer: &Value) -> u64 {
+        let last =
+            answer["results"].as_array().unwrap().last().unwrap()["seq"].as_str().unwrap().parse().unwrap();
+        await_settlement(&self.connection, last);
+        last
+    }
+
+    /// Asserts that the venue says that it cannot know, and not merely that it is busy or starting.
+    fn assert_unknown(&self, path: &str, body: Option<Value>) {
+        until(path, || {
+            let answer = self.ask(1, path, body.clone());
+            let code = answer["error"]["code"].as_str().unwrap_or_default();
+            assert!(
+                ["unavailable", "overloaded", "outcome_unknown"].contains(&code),
+                "{path} gives {answer}"
+            );
+            answer["error"]["message"].as_str().unwrap().contains("recovered")
+        });
+    }
+}
+
+fn new_id() -> String {
+    static COUNT: AtomicU64 = AtomicU64::new(0);
+    RequestId::new(Timestamp::now().0, COUNT.fetch_add(1, Ordering::Relaxed).into()).to_string()
+}
+
+fn on(stream: &str, first: u64) -> Value {
+    json!({"stream": stream, "first": first})
+}
+
+fn payments(broker: u16, mut reference: Value, amounts: &[u64]) -> Value {
+    let from = 10 * broker;
+    let payment =
+        |amount| json!({"op": "transfer", "from": from, "to": from + 1, "asset": 1, "amount": amount});
+    reference["txs"] = amounts.iter().map(payment).collect();
+    reference
+}
+
+/// Does something, and gives the objects that a folder of the store has gained by it.
+fn gained(venue: &Venue, folder: &str, action: impl FnOnce()) -> Vec<PathBuf> {
+    let before = paths_under(&venue.path(folder));
+    action();
+    paths_under(&venue.path(folder)).into_iter().filter(|path| !before.contains(path)).collect()
+}
+
+/// A venue that has taken what was sent during `in_gap` from the base ledger.
+fn with_gap(
+    venue: &Venue,
+    before: impl Fn(&Desk) -> Value,
+    in_gap: impl Fn(&Desk) -> Value,
+    after: impl Fn(&Desk) -> Value,
+) -> Desk {
+    let desk = Desk::open(venue);
+    desk.settle(&before(&desk));
+    let lost = gained(venue, "store/transactions", || _ = desk.settle(&in_gap(&desk)));
+    let last = desk.settle(&after(&desk));
+    drop(desk);
+    venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    fs::remove_dir_all(venue.path("store/backup")).unwrap();
+    lost.iter().try_for_each(fs::remove_file).unwrap();
+    assert_eq!(kept(&venue.recover()), last);
+    let desk = Desk::resume(venue);
+    await_settlement(&desk.connection, last);
+    desk
+}
+
+#[test]
+fn a_reference_from_a_gap_is_not_denied_and_to_ask_for_it_harms_no_archive() {
+    let (venue, id) = (Venue::new(), std::cell::OnceCell::new());
+    let in_gap = |desk: &Desk| {
+        desk.pay(1, json!({"id": id.get_or_init(new_id)}), &[3, 4]);
+        desk.pay(1, on("desk", 3), &[5, 6]);
+        desk.pay(1, on("late", 1), &[7, 8])
+    };
+    let after = |desk: &Desk| {
+        desk.pay(1, on("desk", 5), &[9]);
+        desk.pay(1, on("late", 3), &[10])
+    };
+    let desk = with_gap(&venue, |desk| desk.pay(1, on("desk", 1), &[1, 2]), in_gap, after);
+
+    for path in [&format!("requests/{}", id.get().unwrap()), "streams/late/2", "streams/desk/4"] {
+        desk.assert_unknown(path, None);
+    }
+    until("a resend is answered", || {
+        desk.ask(1, "transactions", Some(payments(1, on("desk", 3), &[5, 6])))["error"]["code"]
+            == "already_applied"
+    });
+    for (number, amount) in [(2, "2"), (5, "9")] {
+        assert_eq!(desk.insist(1, &format!("streams/desk/{number}"), None)["amount"], amount);
+    }
+    for path in ["streams/desk/0", "streams/desk/6"] {
+        until(path, || desk.ask(1, path, None)["error"]["code"] == "not_found");
+    }
+    for archive in ARCHIVES {
+        assert_eq!(desk.cluster.metric(crate::node(archive), "damaged_files_total").unwrap(), 0.0);
+    }
+}

@@ -1,0 +1,153 @@
+//! Recoveries from tables that are damaged or cut short, and what the venue stores and says afterwards.
+
+use keelhaul_clearing::{BrokerId, json};
+use keelhaul_gateway::{Results, Submission};
+use keelhaul_protocol::{RequestId, api::Code, log::Reference};
+use keelhaul_recovery::Kept;
+use keelhaul_store::{Object, Store};
+
+use super::{disaster::Loss, *};
+
+/// Neither a file nor a row group has room for a whole number of such requests.
+const REQUEST_SIZE: u64 = 70;
+
+/// A venue to which nothing is sent but by the test, and whose archives prune nothing.
+fn quiet_venue() -> Result<Run, Violation> {
+    let mut run = Run::new(0);
+    let scenario = &mut run.cluster.scenario;
+    scenario.topology.slot = Duration::from_millis(300);
+    (scenario.gateway, scenario.sequencer, scenario.archive) = Default::default();
+    run.store_faults.end(&run.cluster.store);
+    run.is_trading = false;
+    run.await_health()?;
+    Ok(run)
+}
+
+impl Run {
+    /// Requests with ids, of which no two transactions are alike.
+    fn requests(&self, numbers: Range<u64>) -> Vec<Submission> {
+        let payment = |amount| {
+            let text = format!(r#"{{"op":"transfer","from":1,"to":2,"asset":1,"amount":{amount}}}"#);
+            json::parse(text.as_bytes(), Some(BrokerId::VENUE)).unwrap()
+        };
+        let id = |number: u64| RequestId::new(self.cluster.world.wall_clock().0, number.into());
+        let request = |number| Submission {
+            key: crate::cluster::venue_key(),
+            broker: BrokerId::VENUE,
+            reference: Some(Reference::Id(BrokerId::VENUE, id(number))),
+            transactions: (1..=REQUEST_SIZE).map(|place| payment(number * REQUEST_SIZE + place)).collect(),
+            wants_legs: false,
+        };
+        numbers.map(request).collect()
+    }
+
+    /// Sends them all at once.
+    fn send(&mut self, requests: &[Submission]) -> Vec<Result<Results, Code>> {
+        let (gateway, mut replies) = (self.cluster.of(Role::Gateway)[0], Vec::new());
+        for (request, call_id) in requests.iter().zip(1..) {
+            self.cluster.call(gateway, call_id, Call::Submit(request.clone()));
+        }
+        while replies.len() < requests.len() {
+            self.cluster.world.run_for(STEP);
+            replies.extend(self.cluster.take_replies());
+        }
+        replies.sort_by_key(|&(call_id, _)| call_id);
+        let results_of = |reply| match reply {
+            Reply::Results(results, _) => results,
+            other => panic!("a submit was answered with {other:?}"),
+        };
+        replies.into_iter().map(|(_, reply)| reply.map(results_of).map_err(|failure| failure.code)).collect()
+    }
+
+    fn objects(&self, folder: &str) -> Vec<Object> {
+        self.cluster.store.list(folder).unwrap()
+    }
+
+    fn delete(&self, objects: &[Object]) {
+        objects.iter().for_each(|object| self.cluster.store.delete(&object.key).unwrap());
+    }
+
+    /// Recovers the venue from the store and the base ledger, and waits until it has stored all that was kept.
+    fn recover(&mut self) -> Result<Kept, Violation> {
+        let (recovered, report) = self.with_sources(&[], |sources| {
+            let rehearsal = keelhaul_recovery::rehearse(sources);
+            keelhaul_recovery::recover(sources, rehearsal).unwrap()
+        });
+        self.cluster.generation = recovered.generation;
+        self.start_anew(recovered);
+        self.await_health()?;
+        let (archive, kept) = (self.cluster.of(Role::Archive)[0], report.kept.unwrap());
+        self.wait(|run| {
+            let stored = run.cluster.report(archive).metric("history_stored_seq");
+            (stored < kept.kept_through).then(|| format!("only {stored} are stored"))
+        })?;
+        Ok(kept)
+    }
+}
+
+#[test]
+fn a_recovery_that_ends_with_a_full_file_keeps_whole_requests() -> Result<(), Violation> {
+    let mut run = quiet_venue()?;
+    run.nemesis.keep_down(&run.cluster.of(Role::Poster), &mut run.cluster);
+    assert!(run.send(&run.requests(0..12)).iter().all(Result::is_ok));
+    run.strike(Loss::Everything)?;
+    for objects in ["transactions", "legs"].map(|table| run.objects(table).split_off(1)) {
+        run.delete(&objects);
+    }
+    ["backup", "index"].into_iter().for_each(|folder| run.delete(&run.objects(folder)));
+    let kept = run.recover()?.kept_through;
+    assert!(kept >= 400 && kept.is_multiple_of(REQUEST_SIZE), "{kept} were kept");
+    Ok(())
+}
+
+#[test]
+fn a_repeat_gets_its_results_or_none_whichever_row_group_was_damaged() -> Result<(), Violation> {
+    let (mut replayed, mut unavailable) = (0, 0);
+    for tenths in [1, 3, 5] {
+        let mut run = quiet_venue()?;
+        let requests = run.requests(0..12);
+        let originals = run.send(&requests);
+        run.await_finality()?;
+        run.strike(Loss::Everything)?;
+        run.delete(&run.objects("backup"));
+        for Object { key, size } in run.objects("transactions") {
+            let mut file = run.cluster.store.get(&key).unwrap().to_vec();
+            file[size as usize * tenths / 10] ^= 1;
+            run.cluster.store.put(&key, file.into()).unwrap();
+        }
+        assert_eq!(run.recover()?.kept_through, 12 * REQUEST_SIZE);
+        for (answer, original) in run.send(&requests).into_iter().zip(originals) {
+            assert!(answer == original || answer == Err(Code::Unavailable), "a repeat got {answer:?}");
+            *if answer.is_ok() { &mut replayed } else { &mut unavailable } += 1;
+        }
+    }
+    assert!(replayed > 0 && unavailable > 0);
+    Ok(())
+}
+
+#[test]
+fn files_that_are_made_again_after_a_recovery_end_where_they_did() -> Result<(), Violation> {
+    for has_backup in [true, false] {
+        let mut run = quiet_venue()?;
+        for number in 0..6 {
+            assert!(run.send(&run.requests(number..number + 1))[0].is_ok());
+            run.pass(2 * run.cluster.scenario.topology.slot)?;
+        }
+        run.await_finality()?;
+        run.strike(Loss::Everything)?;
+        let names = |run: &Run, table| run.objects(table).into_iter().map(|it| it.key).collect::<Vec<_>>();
+        let before = ["transactions", "legs"].map(|table| names(&run, table));
+        run.delete(&run.objects("transactions")[1..3]);
+        run.delete(&run.objects("index"));
+        run.delete(&run.objects(if has_backup { "none" } else { "backup" }));
+        run.recover()?;
+        // A range now ends after all that was kept.
+        assert!(run.send(&[Submission { reference: None, ..run.requests(6..7).remove(0) }])[0].is_ok());
+        run.pass(Duration::from_secs(2))?;
+        for (table, before) in ["transactions", "legs"].into_iter().zip(before) {
+            assert_eq!(names(&run, table)[..before.len()], before);
+        }
+        assert_eq!(run.objects("transactions").len(), 7);
+    }
+    Ok(())
+}
