@@ -32,7 +32,7 @@ On a stream the pieces of a `too_large` request keep their numbers, so they and 
 | ids derived from the request's id and the cut | `fits` comes from measurements, so two gateways cut differently, and their pieces overlap. |
 | **the request's own id for the first, and then an id derived from where each begins** | Nothing is paid twice: at each place only one cut can be applied, and the loser gets `id_conflict`, looks up the winner's length, and follows it. |
 
-The price is that a request which extends an earlier one under the same id looks like its continuation. At first we followed it always, and a review showed that this turned a reused id into a payment.
+Since 0.4 [each piece says how long the whole is](bugs/clients-split-request-refused-though-applied.md). Until then, the price was that a request which extends an earlier one under the same id looks like its continuation. At first we followed it always, and a review showed that this turned a reused id into a payment.
 Now only a resend does, or a call that was itself told `too_large`. A resend with a longer list therefore still applies its tail, though never twice, which the suite checks. We weighed refusing it unless a second piece exists. But that is also what a crash after the first piece
 leaves, with the second perhaps on its way, and a caller who then sent the rest under a new id would pay twice.
 We derive with SHA-256 and not by adding the offset, because some libraries make

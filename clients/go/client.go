@@ -35,7 +35,7 @@ type Options struct {
 	Key string
 	// CA is the certificate, in PEM, of the authority to trust for https. Without it, the system's are trusted.
 	CA string
-	// Timeout ends a call, unless its context ends sooner. It is 10 s unless given.
+	// Timeout ends a call, or a piece of one, unless its context ends sooner. It is 10 s unless given.
 	Timeout time.Duration
 	// ReportOverload makes a refusal such as "overloaded" fail a call at once, instead of being waited out.
 	ReportOverload bool

@@ -32,12 +32,14 @@ type Error struct {
 	RetryAfter time.Duration
 	// ID is the id of the request, if the call was a submission.
 	ID string
-	// Applied has the results of the first transactions, if the error is [ErrPartlyApplied].
+	// Applied has the results of the first transactions, if the request went in pieces.
 	Applied []*pb.TransactionResult
 
 	kind error
 	// With "too_large", this many of the first transactions would be taken.
 	fits int
+	// The request's contents alone are at fault.
+	final bool
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("keelhaul: %v: %s: %s", e.kind, e.Code, e.Message) }
@@ -52,7 +54,7 @@ func (e *Error) isOverload() bool {
 func (e *Error) isFault() bool { return e.kind == ErrOutcomeUnknown || e.Code == "unavailable" }
 
 // isFinal reports whether a refusal holds for every copy of the request, and not only for the one that was refused.
-func (e *Error) isFinal() bool { return e.Code == "expired" || e.Code == "id_conflict" }
+func (e *Error) isFinal() bool { return e.final || e.Code == "expired" || e.Code == "id_conflict" }
 
 // A code that is not listed here promises nothing.
 var refusals = []string{
@@ -75,6 +77,7 @@ func failureOf(err error, trailer metadata.MD) *Error {
 	failure := unknown(status.Convert(err).Message())
 	if code := text("keelhaul-code"); slices.Contains(refusals, code) {
 		failure.kind, failure.Code, failure.fits = ErrRefused, code, number("keelhaul-fits")
+		failure.final = text("keelhaul-final") == "true"
 		failure.RetryAfter = time.Duration(number("keelhaul-retry-after-ms")) * time.Millisecond
 	}
 	return failure

@@ -92,7 +92,7 @@ func (c *Client) Statement(ctx context.Context, request *pb.StatementRequest) it
 func (c *Client) Feed(ctx context.Context, from uint64) iter.Seq2[*pb.LogEntry, error] {
 	g := c.gateways
 	return func(yield func(*pb.LogEntry, error) bool) {
-		next, heard := from, time.Now()
+		next, failingSince := from, time.Time{}
 		for place := g.first(); ; place++ {
 			failure := g.listen(ctx, g.conns[place%len(g.conns)], next, func(batch *pb.LogReply) bool {
 				for _, entry := range batch.Entries {
@@ -100,7 +100,10 @@ func (c *Client) Feed(ctx context.Context, from uint64) iter.Seq2[*pb.LogEntry, 
 						return false
 					}
 				}
-				next, heard = batch.Next, time.Now()
+				// A mere heartbeat does not show that the gateway can serve the feed.
+				if batch.GetCaughtUp() || batch.Next > next {
+					next, failingSince = batch.Next, time.Time{}
+				}
 				return true
 			})
 			if failure == nil {
@@ -109,7 +112,10 @@ func (c *Client) Feed(ctx context.Context, from uint64) iter.Seq2[*pb.LogEntry, 
 			if failure.kind == ErrOutcomeUnknown {
 				failure = unavailable(failure.Message)
 			}
-			if !failure.isFault() && !failure.isOverload() || time.Since(heard) > g.options.Timeout {
+			if failingSince.IsZero() {
+				failingSince = time.Now()
+			}
+			if !failure.isFault() && !failure.isOverload() || time.Since(failingSince) > g.options.Timeout {
 				yield(nil, failure)
 				return
 			}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	"github.com/google/uuid"
+	"google.golang.org/protobuf/proto"
 
 	"keelhaul.example/keelhaul/pb"
 )
@@ -21,7 +23,12 @@ type Request struct {
 }
 
 // NewID makes a UUID of version 7. It holds the time, and the venue takes it for a minute, so make it just before sending.
-func NewID() string { return uuid.Must(uuid.NewV7()).String() }
+func NewID() string {
+	// uuid.NewV7 never goes back in time, so its ids would stay ahead after a fast clock was put right.
+	id := uuid.New()
+	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16|0x7000|binary.BigEndian.Uint64(id[:])&0x0fff)
+	return id.String()
+}
 
 // Transfer moves an amount of any asset. The other operations are in package pb.
 func Transfer(from, to, asset uint32, amount uint64) *pb.Transaction {
@@ -50,39 +57,37 @@ func (c *Client) submit(ctx context.Context, request Request, wasSent bool) (*pb
 	if err != nil {
 		return nil, &Error{kind: ErrRefused, Code: "malformed", Message: "the id is not a UUID", ID: request.ID}
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.gateways.options.Timeout)
-	defer cancel()
 	all := &pb.SubmitReply{Replayed: true}
-	for size, inDoubt, mayBeCut := len(request.Txs), wasSent, wasSent; ; {
+	for size, inDoubt, began := len(request.Txs), wasSent, time.Now(); ; {
 		rest := request.Txs[len(all.Results):]
 		piece, id, reply := rest[:min(size, len(rest))], pieceID(whole, len(all.Results)), &pb.SubmitReply{}
 		message := &pb.SubmitRequest{Id: &id, Txs: piece, Legs: &request.Legs}
+		if len(piece) < len(request.Txs) {
+			message.PieceOf = proto.Uint32(uint32(len(request.Txs)))
+		}
 		attempt := &call{method: pb.Keelhaul_Submit_FullMethodName, request: message, reply: reply}
 		if inDoubt {
 			attempt.unrefused = 1
 		}
-		failure := c.gateways.do(ctx, attempt)
+		pieceCtx, cancel := context.WithDeadline(ctx, began.Add(c.gateways.options.Timeout))
+		failure := c.gateways.do(pieceCtx, attempt)
+		cancel()
 		if failure == nil {
 			all.Results, all.Replayed = append(all.Results, reply.Results...), all.Replayed && reply.Replayed
 			for _, result := range reply.Results {
 				c.note(result.Seq)
 			}
-			if all.Timing, inDoubt = reply.Timing, wasSent; len(all.Results) >= len(request.Txs) {
+			if all.Timing, inDoubt, began = reply.Timing, wasSent, time.Now(); len(all.Results) >= len(request.Txs) {
 				return all, nil
 			}
 			continue
 		}
-		size, inDoubt, mayBeCut = failure.fits, attempt.inDoubt(), mayBeCut || failure.fits > 0
-		if failure.Code == "id_conflict" && mayBeCut {
-			// Another copy may have been cut differently, and then its cut stands.
-			applied, err := c.GetRequest(ctx, &pb.RequestLookup{Id: id})
-			if size, inDoubt = len(applied.GetEntries()), true; err != nil {
-				failure = unknown("its id was used, and the venue cannot say for what: " + err.Error())
-			}
+		if size = failure.fits; size == 0 || size == len(piece) || size > len(rest) {
+			return nil, verdict(failure, attempt.inDoubt(), request.ID, all.Results)
 		}
-		if size == 0 || size == len(piece) || size > len(rest) {
-			return nil, verdict(failure, inDoubt, request.ID, all.Results)
-		}
+		// If another copy was cut elsewhere, its cut stands, and its sender may have gone on.
+		wasSent = wasSent || failure.Code == "id_conflict"
+		inDoubt = wasSent || attempt.inDoubt()
 	}
 }
 
@@ -100,8 +105,8 @@ func verdict(failure *Error, inDoubt bool, id string, applied []*pb.TransactionR
 	if failure.kind == ErrRefused && inDoubt && !failure.isFinal() {
 		failure = unknown("a copy may have been sequenced, though another got " + failure.Code + ": " + failure.Message)
 	} else if failure.kind == ErrRefused && len(applied) > 0 {
-		failure.kind, failure.Applied = ErrPartlyApplied, applied
+		failure.kind = ErrPartlyApplied
 	}
-	failure.ID = id
+	failure.ID, failure.Applied = id, applied
 	return failure
 }

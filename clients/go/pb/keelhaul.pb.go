@@ -29,12 +29,15 @@ type Error struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The number that the stream expects, or the first sequence number that is still kept.
 	Next *uint64 `protobuf:"varint,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
-	// With `too_large`: how many of the request's first transactions would be taken.
+	// With `too_large`: how many of the request's first transactions would be taken. With `id_conflict`: how many
+	// were applied under this id, if they are a piece of the same request.
 	Fits *uint32 `protobuf:"varint,4,opt,name=fits,proto3,oneof" json:"fits,omitempty"`
 	// If this broker alone is refused, the share that it is over: `execution`, `ledger` or `state`.
 	Share *string `protobuf:"bytes,5,opt,name=share,proto3,oneof" json:"share,omitempty"`
 	// How long to wait before trying again, if that is known.
-	RetryAfterMs  *uint32 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3,oneof" json:"retry_after_ms,omitempty"`
+	RetryAfterMs *uint32 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3,oneof" json:"retry_after_ms,omitempty"`
+	// Set if the request's contents alone are at fault, so that no copy of it was or will be applied.
+	Final         *bool `protobuf:"varint,7,opt,name=final,proto3,oneof" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +114,13 @@ func (x *Error) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *Error) GetFinal() bool {
+	if x != nil && x.Final != nil {
+		return *x.Final
+	}
+	return false
+}
+
 // Up to 8,000 transactions.
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -129,7 +139,9 @@ type SubmitRequest struct {
 	Id *string `protobuf:"bytes,16,opt,name=id,proto3,oneof" json:"id,omitempty"`
 	// Gives the results that they would have had just now, always in `results`, and sequences nothing. It takes no
 	// id and no stream.
-	DryRun        *bool `protobuf:"varint,17,opt,name=dry_run,json=dryRun,proto3,oneof" json:"dry_run,omitempty"`
+	DryRun *bool `protobuf:"varint,17,opt,name=dry_run,json=dryRun,proto3,oneof" json:"dry_run,omitempty"`
+	// If this is one piece of a request that was `too_large`: how many transactions the whole has. It needs an `id`.
+	PieceOf       *uint32 `protobuf:"varint,18,opt,name=piece_of,json=pieceOf,proto3,oneof" json:"piece_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +223,13 @@ func (x *SubmitRequest) GetDryRun() bool {
 		return *x.DryRun
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetPieceOf() uint32 {
+	if x != nil && x.PieceOf != nil {
+		return *x.PieceOf
+	}
+	return 0
 }
 
 // The acknowledgement: it is durable, and never changes.
@@ -1355,7 +1374,9 @@ type LogReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*LogEntry            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Where to go on from.
-	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// In a feed's empty batch: set if the log ends here for now, and not if the gateway has yet to find out.
+	CaughtUp      *bool `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3,oneof" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1402,6 +1423,13 @@ func (x *LogReply) GetNext() uint64 {
 		return x.Next
 	}
 	return 0
+}
+
+func (x *LogReply) GetCaughtUp() bool {
+	if x != nil && x.CaughtUp != nil {
+		return *x.CaughtUp
+	}
+	return false
 }
 
 type LogEntry struct {
@@ -2769,18 +2797,20 @@ var File_keelhaul_proto protoreflect.FileDescriptor
 
 const file_keelhaul_proto_rawDesc = "" +
 	"\n" +
-	"\x0ekeelhaul.proto\x12\vkeelhaul.v1\x1a\vbooks.proto\x1a\x12transactions.proto\"\xdc\x01\n" +
+	"\x0ekeelhaul.proto\x12\vkeelhaul.v1\x1a\vbooks.proto\x1a\x12transactions.proto\"\x81\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\x04H\x00R\x04next\x88\x01\x01\x12\x17\n" +
 	"\x04fits\x18\x04 \x01(\rH\x01R\x04fits\x88\x01\x01\x12\x19\n" +
 	"\x05share\x18\x05 \x01(\tH\x02R\x05share\x88\x01\x01\x12)\n" +
-	"\x0eretry_after_ms\x18\x06 \x01(\rH\x03R\fretryAfterMs\x88\x01\x01B\a\n" +
+	"\x0eretry_after_ms\x18\x06 \x01(\rH\x03R\fretryAfterMs\x88\x01\x01\x12\x19\n" +
+	"\x05final\x18\a \x01(\bH\x04R\x05final\x88\x01\x01B\a\n" +
 	"\x05_nextB\a\n" +
 	"\x05_fitsB\b\n" +
 	"\x06_shareB\x11\n" +
-	"\x0f_retry_after_ms\"\x88\x02\n" +
+	"\x0f_retry_after_msB\b\n" +
+	"\x06_final\"\xb5\x02\n" +
 	"\rSubmitRequest\x12\x1b\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x88\x01\x01\x12\x19\n" +
 	"\x05first\x18\x02 \x01(\x04H\x01R\x05first\x88\x01\x01\x12*\n" +
@@ -2788,13 +2818,15 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x06packed\x18\x04 \x01(\fR\x06packed\x12\x17\n" +
 	"\x04legs\x18\x05 \x01(\bH\x02R\x04legs\x88\x01\x01\x12\x13\n" +
 	"\x02id\x18\x10 \x01(\tH\x03R\x02id\x88\x01\x01\x12\x1c\n" +
-	"\adry_run\x18\x11 \x01(\bH\x04R\x06dryRun\x88\x01\x01B\t\n" +
+	"\adry_run\x18\x11 \x01(\bH\x04R\x06dryRun\x88\x01\x01\x12\x1e\n" +
+	"\bpiece_of\x18\x12 \x01(\rH\x05R\apieceOf\x88\x01\x01B\t\n" +
 	"\a_streamB\b\n" +
 	"\x06_firstB\a\n" +
 	"\x05_legsB\x05\n" +
 	"\x03_idB\n" +
 	"\n" +
-	"\b_dry_run\"\xf6\x01\n" +
+	"\b_dry_runB\v\n" +
+	"\t_piece_of\"\xf6\x01\n" +
 	"\vSubmitReply\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.keelhaul.v1.TransactionResultR\aresults\x122\n" +
 	"\x06packed\x18\x02 \x03(\v2\x1a.keelhaul.v1.PackedResultsR\x06packed\x122\n" +
@@ -2887,10 +2919,13 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x06_limit\"9\n" +
 	"\vFeedRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
-	"\x06packed\x18\x02 \x01(\bR\x06packed\"O\n" +
+	"\x06packed\x18\x02 \x01(\bR\x06packed\"\x7f\n" +
 	"\bLogReply\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.keelhaul.v1.LogEntryR\aentries\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xba\x03\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12 \n" +
+	"\tcaught_up\x18\x03 \x01(\bH\x00R\bcaughtUp\x88\x01\x01B\f\n" +
+	"\n" +
+	"_caught_up\"\xba\x03\n" +
 	"\bLogEntry\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02tx\x18\x02 \x01(\tR\x02tx\x12\x16\n" +
@@ -3205,6 +3240,7 @@ func file_keelhaul_proto_init() {
 	}
 	file_keelhaul_proto_msgTypes[10].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[18].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[20].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[21].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[23].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[24].OneofWrappers = []any{}

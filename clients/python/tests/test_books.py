@@ -65,6 +65,26 @@ class WithAsyncio(ClusterTest):
 
         asyncio.run(run())
 
+    def test_a_task_that_resends_on_a_shared_stream_gets_only_its_own_results(self) -> None:
+        async def run() -> None:
+            async with self.connect() as client:
+                stream = await client.stream("shared")
+                sent, waiting, unbegun = ([tx.transfer(26, 27, asset=1, amount=amount)] for amount in (1, 2, 4))
+                tasks = [asyncio.create_task(stream.submit(txs)) for txs in (sent, waiting)]
+                await asyncio.sleep(0)
+                tasks.append(asyncio.create_task(stream.submit(unbegun)))
+                for task in tasks:
+                    task.cancel()
+                await asyncio.wait(tasks)
+                with self.assertRaisesRegex(ValueError, "several"):
+                    await stream.resend()
+                with self.assertRaisesRegex(Refused, "in_doubt"):
+                    await stream.resend(waiting)
+                self.assertEqual([(await stream.resend(txs))[0].amount for txs in (sent, unbegun)], [1, 4])
+                self.assertEqual((await client.query([27]))[27, 1], FUNDS + 5)
+
+        asyncio.run(run())
+
     def test_tasks_pay_and_the_feed_misses_nothing_while_gateways_are_killed_and_frozen(self) -> None:
         faults = {10: ("gateway-0", signal.SIGKILL), 20: ("gateway-1", signal.SIGSTOP)}
 

@@ -4,6 +4,8 @@ import gc
 import json
 import multiprocessing
 import signal
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 from unittest.mock import patch
@@ -14,6 +16,21 @@ from keelhaul import Client, OutcomeUnknown, Refused, Result, Stream, tx
 
 # (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (loop (br_if 0 (i32.const 0))) (i64.const 0))
 LOOPING_RULE = "AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoNAQsAA0BBAA0AC0IACw=="
+
+FORKING_PROGRAM = """
+import os, sys
+from aiohttp import ClientTimeout
+from keelhaul import Client, gateways
+
+# It may not send a second copy, which would take a new connection.
+gateways.COPY_TIMEOUT = ClientTimeout(2 * float(sys.argv[3]))
+client = Client([sys.argv[1]], sys.argv[2], timeout=float(sys.argv[3]))
+client.query([10])
+if (child := os.fork()) == 0:
+    sys.exit(0)
+os.waitpid(child, 0)
+client.query([10])
+"""
 
 
 class Calls(ClusterTest):
@@ -115,6 +132,22 @@ class Calls(ClusterTest):
         # It may not send a second copy, which would take a new connection.
         with patch("keelhaul.gateways.COPY_TIMEOUT", ClientTimeout(TIMEOUT_SECONDS)):
             self.assertIn(10, held[0].query([10]).accounts)
+
+    def test_a_fork_that_exits_leaves_its_parent_the_connection(self) -> None:
+        arguments = [self.manifest["gateways"][0], self.manifest["keys"]["1"], str(TIMEOUT_SECONDS)]
+        subprocess.run([sys.executable, "-B", "-c", FORKING_PROGRAM, *arguments], check=True)
+
+    def test_after_a_crash_nothing_is_called_refused_until_a_request_has_proved_to_be_new(self) -> None:
+        txs = [tx.set_authority(12, broker=2, allowed=False)]
+        [original] = self.client().stream(self.id()).submit(txs)
+        client, relay = self.relayed("halted")
+        stream = client.stream(self.id(), next=1)
+        self.assertRaises(OutcomeUnknown, stream.submit, txs)
+        self.assertEqual(stream.resend(), [original])
+        self.assertRaisesRegex(Refused, "malformed", stream.submit, [{"op": "mint"}])
+        self.assertFalse(stream.submit(txs)[0].replayed)
+        relay.script = ["halted"]
+        self.assertRaises(Refused, stream.submit, txs)
 
     def test_a_refusal_gives_its_numbers_back(self) -> None:
         stream = self.relayed("overloaded", retry_refusals=False)[0].stream(self.id())

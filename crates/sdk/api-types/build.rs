@@ -29,7 +29,7 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     AssetRecord.cash AssetRecord.issuer AssetRecord.band_bps AssetRecord.fee_bps AssetRecord.rule
     AssetRecord.cost_max AssetRecord.coupon_bps AssetRecord.frequency AssetRecord.maturity
     AssetRecord.end_of_month AssetRecord.dated AssetRecord.day_count
-    TransactionResult.reason LogEntry.reason SubmitReply.warning
+    TransactionResult.reason LogEntry.reason SubmitReply.warning LogReply.caught_up Error.final
     LogEntry.id Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
 
 const FIELDS: [(&str, &str); 10] = [

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import selectors
 import threading
 import weakref
 from collections.abc import AsyncGenerator, Coroutine, Iterable, Iterator, Sequence
@@ -24,7 +25,9 @@ _loops: dict[int, tuple[asyncio.AbstractEventLoop, threading.Thread]] = {}
 
 def _loop() -> asyncio.AbstractEventLoop:
     if os.getpid() not in _loops:
-        loop = asyncio.new_event_loop()
+        # A fork would share an epoll instance, and take its parent's sockets out of it as it ends.
+        can_poll = hasattr(selectors, "PollSelector")
+        loop = asyncio.SelectorEventLoop(selectors.PollSelector()) if can_poll else asyncio.new_event_loop()
         thread = threading.Thread(target=loop.run_forever, name="keelhaul", daemon=True)
         if _loops.setdefault(os.getpid(), (loop, thread))[0] is loop:
             thread.start()
@@ -80,9 +83,9 @@ class Stream:
         """Sequences transactions in their order, and returns their results. See `AsyncStream.submit`."""
         return _run(self._inner.submit(list(txs), legs=legs))
 
-    def resend(self) -> list[Result]:
-        """Sends the request that is in doubt again, and returns its results. It is applied only once."""
-        return _run(self._inner.resend())
+    def resend(self, txs: Iterable[Transaction] | None = None) -> list[Result]:
+        """Finishes a `submit` whose outcome is unknown, and returns its results. See `AsyncStream.resend`."""
+        return _run(self._inner.resend(None if txs is None else list(txs)))
 
 
 class Client(BaseClient):

@@ -53,7 +53,11 @@ class AsyncClient(BaseClient):
         return answers.results(await self._read("/v1/transactions", {"txs": list(txs), "dry_run": True}))
 
     async def stream(self, name: str, *, next: int | None = None) -> AsyncStream:
-        """Opens a stream where it left off, or at number `next`. Nobody else may write to it meanwhile."""
+        """Opens a stream where it left off, or at number `next`. Nobody else may write to it meanwhile.
+
+        From `next` on, a sender that crashed may have been first. So until a request proves to be new, one that is
+        refused for anything but its contents is `OutcomeUnknown`.
+        """
         if next is not None:
             return AsyncStream(self._gateways, name, next, may_repeat=True)
         position = await self._read(f"/v1/streams/{quote(name, safe='')}")

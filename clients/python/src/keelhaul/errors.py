@@ -1,5 +1,6 @@
 """Failures, sorted by what they prove about a request."""
 
+from collections.abc import Sequence
 from typing import Any
 
 from .answers import Result
@@ -18,6 +19,7 @@ class Error(Exception):
 
     With `too_large`, `fits` says how many of the first transactions would be taken. If this broker alone is
     refused, `share` names the share that it is over. `retry_after` is the wait that the venue asked for, in seconds.
+    `is_final` says that a refusal holds for every copy of the request.
     """
 
     next: int | None = None
@@ -27,7 +29,7 @@ class Error(Exception):
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(code, message)
-        self.code, self.message = code, message
+        self.code, self.message, self.is_final = code, message, code in FINAL
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
@@ -40,10 +42,11 @@ class Refused(Error):
 class OutcomeUnknown(Error):
     """The request may have been sequenced, or may yet be. `resend` finds out.
 
-    `id` is the request's, unless it was sent on a stream.
+    `id` is the request's, unless it was sent on a stream. If one with an id went in pieces, `results` are those so far.
     """
 
     id: str = ""
+    results: Sequence[Result] = ()
 
 
 class PartlyApplied(Error):
@@ -59,10 +62,8 @@ class AlreadyApplied(Error):
     """
 
 
-def unknown(message: str, id: str = "") -> OutcomeUnknown:
-    failure = OutcomeUnknown("outcome_unknown", message)
-    failure.id = id
-    return failure
+def unknown(message: str) -> OutcomeUnknown:
+    return OutcomeUnknown("outcome_unknown", message)
 
 
 def from_body(error: dict[str, Any], retry_after_header: str) -> Error:
@@ -74,6 +75,7 @@ def from_body(error: dict[str, Any], retry_after_header: str) -> Error:
     failure = kind(code, error["message"])
     failure.next = int(error["next"]) if "next" in error else None
     failure.fits, failure.share = error.get("fits"), error.get("share")
+    failure.is_final |= error.get("final", False)
     # The header is the same advice, rounded up to whole seconds.
     failure.retry_after = error["retry_after_ms"] / 1000 if "retry_after_ms" in error else float(retry_after_header)
     return failure

@@ -15,7 +15,7 @@ import aiohttp
 
 from . import answers, errors
 from .answers import Result
-from .errors import FINAL, OVERLOAD, PASSING, Error, OutcomeUnknown, Refused
+from .errors import LASTING, OVERLOAD, PASSING, Error, OutcomeUnknown, Refused
 
 # All times are in seconds. A request is late after twice the usual wait, but within these bounds.
 LATE_MIN, LATE_MAX = 0.025, 1.0
@@ -172,7 +172,7 @@ class Gateways:
             self._preferred = gateway
             if answer.code in OVERLOAD and (self._retry_refusals or request.in_doubt):
                 backoff.pause(answer.retry_after)
-            elif request.in_doubt and isinstance(answer, Refused) and answer.code not in FINAL and not answer.fits:
+            elif request.in_doubt and isinstance(answer, Refused) and not answer.is_final and not answer.fits:
                 # Sending more is useless, but a copy that is still under way may bring results.
                 backoff.until = math.inf
             else:
@@ -181,15 +181,17 @@ class Gateways:
 
     async def feed(self, first: int) -> AsyncGenerator[list[Any], None]:
         """Batches of entries without end, from one gateway after another. It fails if all fail for the timeout."""
-        deadline, place = time.monotonic() + self.timeout, self._preferred
+        deadline, place = math.inf, self._preferred
         while True:
             try:
                 async with aclosing(self._events(self._urls[place % len(self._urls)], first)) as events:
-                    async for entries, position in events:
-                        first = position
+                    async for entries, position, is_caught_up in events:
+                        # A mere heartbeat does not show that the gateway can serve the feed.
+                        if is_caught_up or position > first:
+                            first, deadline = position, math.inf
                         yield entries
-                        deadline = time.monotonic() + self.timeout
             except Error as failure:
+                deadline = min(deadline, time.monotonic() + self.timeout)
                 if failure.code not in PASSING or time.monotonic() >= deadline:
                     raise
                 await asyncio.sleep(max(failure.retry_after, PAUSE_MIN))
@@ -251,8 +253,8 @@ class Gateways:
                 self._overloaded_until = time.monotonic() + answer.retry_after + LATE_MAX
         return answer
 
-    async def _events(self, url: str, first: int) -> AsyncGenerator[tuple[list[Any], int], None]:
-        """One gateway's feed, until it fails. It gives entries, perhaps none, and where to go on from."""
+    async def _events(self, url: str, first: int) -> AsyncGenerator[tuple[list[Any], int, bool], None]:
+        """One gateway's feed, until it fails. It gives any entries, where to go on from, and whether that is the end."""
         try:
             async with self._session().get(f"{url}/v1/feed?from={first:d}", timeout=FEED_TIMEOUT) as response:
                 if response.status != 200:
@@ -267,8 +269,11 @@ class Gateways:
                             first = int(entries[-1]["seq"]) + 1
                         elif line.startswith(b": next "):
                             first = int(line.removeprefix(b": next "))
-                    if any(line.startswith((b"data: ", b": next ")) for line in lines):
-                        yield entries, first
+                    yield entries, first, b": caught up" in lines
+                    for comment in (line[2:].decode() for line in lines if line.startswith(b": ")):
+                        code, _, message = comment.partition(": ")
+                        if code in PASSING | LASTING:
+                            raise Refused(code, message)
         except BROKEN as cause:
             raise Refused("unavailable", f"{url} does not give the feed: {cause!r}") from cause
         raise Refused("unavailable", f"{url} ended the feed")

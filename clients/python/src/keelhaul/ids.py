@@ -7,7 +7,7 @@ from uuid import UUID
 
 from . import errors
 from .answers import Result
-from .errors import FINAL, Error, PartlyApplied, Refused
+from .errors import Error, PartlyApplied, Refused
 from .gateways import Gateways, Request
 from .tx import Transaction
 
@@ -33,38 +33,34 @@ def _piece_id(id: str, offset: int) -> str:
 
 async def submit(gateways: Gateways, id: str, txs: list[Transaction], legs: bool, *, was_sent: bool) -> list[Result]:
     """Sends the transactions whole if the venue takes that, and otherwise in pieces, in order."""
-    deadline = time.monotonic() + gateways.timeout
     results: list[Result] = []
-    size, in_doubt, may_be_cut = len(txs), was_sent, was_sent
+    size, in_doubt, deadline = len(txs), was_sent, time.monotonic() + gateways.timeout
     while True:
-        piece, piece_id = txs[len(results) :][:size], _piece_id(id, len(results))
-        request = Request.submission({"id": piece_id, "txs": piece, "legs": legs}, was_sent=in_doubt)
+        piece = txs[len(results) : len(results) + size]
+        body = {"id": _piece_id(id, len(results)), "txs": piece, "legs": legs}
+        if len(piece) < len(txs):
+            body["piece_of"] = len(txs)
+        request = Request.submission(body, was_sent=in_doubt)
         try:
             results += await gateways.submit(request, deadline)
         except Error as failure:
-            size, in_doubt = failure.fits or 0, request.in_doubt
-            may_be_cut = may_be_cut or size > 0
-            if failure.code == "id_conflict" and may_be_cut:
-                # Another copy may have been cut differently, and then its cut stands.
-                size, in_doubt = await _applied_size(gateways, piece_id, id, deadline), True
+            size = failure.fits or 0
             if size == len(piece) or not 0 < size <= len(txs) - len(results):
                 raise _verdict(failure, request, id, results) from None
+            # If another copy was cut elsewhere, its cut stands, and its sender may have gone on.
+            was_sent = was_sent or failure.code == "id_conflict"
+            in_doubt = was_sent or request.in_doubt
         else:
             if len(results) >= len(txs):
                 return results
-            in_doubt = was_sent
-
-
-async def _applied_size(gateways: Gateways, piece_id: str, id: str, deadline: float) -> int:
-    try:
-        return len((await gateways.call(Request(f"/v1/requests/{piece_id}"), deadline))["entries"])
-    except Error as failure:
-        raise errors.unknown(f"its id was used, and the venue cannot say for what ({failure})", id) from failure
+            in_doubt, deadline = was_sent, time.monotonic() + gateways.timeout
 
 
 def _verdict(failure: Error, request: Request, id: str, results: list[Result]) -> Error:
-    if not isinstance(failure, Refused) or (request.in_doubt and failure.code not in FINAL):
-        return errors.unknown(f"it was sent, and may have been sequenced ({failure})", id)
+    if not isinstance(failure, Refused) or (request.in_doubt and not failure.is_final):
+        doubt = errors.unknown(f"it was sent, and may have been sequenced ({failure})")
+        doubt.id, doubt.results = id, results
+        return doubt
     if not results:
         return failure
     partly = PartlyApplied(failure.code, f"{failure.message}; the first {len(results)} transactions were applied")

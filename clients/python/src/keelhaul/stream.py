@@ -2,24 +2,27 @@
 
 import asyncio
 import time
-from collections.abc import Iterable
+from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass, field
+from typing import Any
 
 from . import errors
 from .answers import Result
-from .errors import FINAL, AlreadyApplied, Error, Refused
+from .errors import AlreadyApplied, Error, Refused
 from .gateways import Gateways, Request
 from .tx import Transaction
 
 
-@dataclass
+@dataclass(eq=False)
 class Submission:
     """A caller's transactions, which go in one request unless the venue finds that too costly."""
 
-    unconfirmed: list[Transaction]
+    txs: list[Transaction]
     piece_size: int
     wants_legs: bool
     results: list[Result] = field(default_factory=list)
+    # Whether its caller is still in `submit`, and so is not the one who calls `resend`.
+    is_awaited: bool = False
 
 
 class AsyncStream:
@@ -30,44 +33,73 @@ class AsyncStream:
 
     def __init__(self, gateways: Gateways, name: str, next: int, *, may_repeat: bool) -> None:
         self.name, self.next = name, next
+        # Whether a sender that crashed may have sent the numbers that are next.
         self._gateways, self._may_repeat = gateways, may_repeat
+        # The submissions whose callers have no verdict yet, and the one of them that holds the next numbers.
+        self._unsettled: list[Submission] = []
         self._open: Submission | None = None
         self._lock = asyncio.Lock()
 
     @property
     def in_doubt(self) -> bool:
-        """Whether a request may or may not have been applied, so that `resend` must come next."""
+        """Whether a request may or may not have been applied, so that its caller's `resend` must come next."""
         return self._open is not None
 
-    async def submit(self, txs: Iterable[Transaction], *, legs: bool = False) -> list[Result]:
+    def submit(self, txs: Iterable[Transaction], *, legs: bool = False) -> Coroutine[Any, Any, list[Result]]:
         """Sequences up to 8,000 transactions in their order, all or none, and returns their results.
 
         With `legs`, each result also says what moved.
 
         `Refused` means that none was applied or ever will be, and the stream can go on, unless the code is
         `stream_conflict`: then somebody else writes to it. After `OutcomeUnknown`, an interruption or a cancellation,
-        the request keeps its numbers: call `resend`.
+        call `resend` with the same transactions.
 
         If the venue finds the request too costly to take whole, it is sent in pieces, in order. A failure
         after the first piece is then `OutcomeUnknown`, and `resend` goes on with the rest.
         """
         listed = list(txs)
-        async with self._lock:
-            if self._open is not None:
-                raise Refused("in_doubt", "an earlier request has no known outcome; call resend() first")
-            self._open = Submission(listed, len(listed), legs)
-            return await self._send(self._open, was_sent=False)
+        # It is noted here, since a task may be cancelled before its first step.
+        submission = Submission(listed, len(listed), legs)
+        self._unsettled.append(submission)
+        return self._submit(submission)
 
-    async def resend(self) -> list[Result]:
-        """Sends the request that is in doubt again, and returns its results. It is applied only once."""
+    async def resend(self, txs: Iterable[Transaction] | None = None) -> list[Result]:
+        """Finishes the `submit` of these transactions, which was in doubt or was cancelled. They are applied only once.
+
+        A caller that has the stream to itself may leave them out. It raises `ValueError` if there is no such `submit`,
+        or if it cannot tell which is meant.
+        """
+        listed = None if txs is None else list(txs)
         async with self._lock:
-            if self._open is None:
-                raise ValueError("no request is in doubt")
-            return await self._send(self._open, was_sent=True)
+            meant = [it for it in self._unsettled if not it.is_awaited and listed in (None, it.txs)]
+            if not meant:
+                raise ValueError("no such request is in doubt")
+            if listed is None and len(meant) > 1:
+                raise ValueError("several callers' requests are unfinished, so give resend() the transactions")
+            return await self._settle(self._open if self._open and self._open in meant else meant[0])
+
+    async def _submit(self, submission: Submission) -> list[Result]:
+        submission.is_awaited = True
+        try:
+            async with self._lock:
+                return await self._settle(submission)
+        finally:
+            submission.is_awaited = False
+
+    async def _settle(self, submission: Submission) -> list[Result]:
+        try:
+            if self._open not in (None, submission):
+                raise Refused("in_doubt", "an earlier request has no known outcome, and its caller must resend it first")
+            was_sent, self._open = self._may_repeat or self._open is submission, submission
+            return await self._send(submission, was_sent=was_sent)
+        finally:
+            if self._open is not submission:
+                self._unsettled.remove(submission)
 
     async def _send(self, submission: Submission, *, was_sent: bool) -> list[Result]:
         while True:
-            piece = submission.unconfirmed[: submission.piece_size]
+            confirmed = len(submission.results)
+            piece = submission.txs[confirmed : confirmed + submission.piece_size]
             body = {"stream": self.name, "first": self.next, "txs": piece, "legs": submission.wants_legs}
             try:
                 request = Request.submission(body, was_sent=was_sent)
@@ -79,20 +111,21 @@ class AsyncStream:
                 if request.replays == request.unrefused and not self._may_repeat:
                     raise Refused("stream_conflict", f"another sender used number {self.next} of {self.name!r} first")
             except AlreadyApplied:
-                self.next, self._open = self.next + len(submission.unconfirmed), None
+                self.next, self._open = self.next + len(submission.txs) - confirmed, None
                 raise
             except Error as failure:
                 if failure.fits and failure.fits < len(piece):
                     # A copy of the whole may still land, so the pieces inherit any doubt.
                     submission.piece_size, was_sent = failure.fits, request.in_doubt
                     continue
-                if submission.results or (request.in_doubt and failure.code not in FINAL):
+                if confirmed or (request.in_doubt and not failure.is_final):
                     raise errors.unknown(f"it was sent, and may have been sequenced ({failure})") from failure
                 self._open = None
                 raise
+            # Numbers are used in order, so if these were new, no later one has been used.
+            self._may_repeat = self._may_repeat and all(result.replayed for result in results)
             submission.results += results
             self.next += len(piece)
-            del submission.unconfirmed[: len(piece)]
-            if not submission.unconfirmed:
+            if confirmed + len(piece) == len(submission.txs):
                 self._open = None
                 return submission.results

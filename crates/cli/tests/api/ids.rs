@@ -221,13 +221,15 @@ async fn an_old_id_is_answered_from_the_store_after_a_restart_and_after_a_recove
     let (broker, txs) = (venue.broker(1, 0), json!([transfer(10, 20, 500), transfer(10, 20, 501)]));
     let (id, unused) = (id_at(-55), id_at(-55));
     let results = broker.submit_with_id(&id, txs.clone()).await.unwrap()["results"].clone();
+    let piece = json!({"id": id_at(-55), "piece_of": 2, "txs": [txs[0]]});
+    let of_piece = broker.post("/v1/transactions", piece.clone()).await.unwrap();
     crate::until(async || {
         // A read moves the log's time on.
         broker.balance(10).await;
         let status = venue.broker(0, 0).get("/v1/status").await.unwrap();
         let mut resolvers = status["nodes"].as_array()?.iter().filter(|node| node["role"] == "resolver");
         let is_old = Timestamp::now().0 > id.parse::<RequestId>().unwrap().made_at_ms() + 66_000;
-        (is_old && status["stored"] == "6" && resolvers.all(|node| node["metrics"]["live_ids"] == 0.0))
+        (is_old && status["stored"] == "7" && resolvers.all(|node| node["metrics"]["live_ids"] == 0.0))
             .then_some(())
     })
     .await;
@@ -257,6 +259,9 @@ async fn an_old_id_is_answered_from_the_store_after_a_restart_and_after_a_recove
         );
         assert_refused(broker.submit_with_id(&id, json!([txs[0]])).await, 409, "id_conflict");
         assert_refused(broker.submit_with_id(&unused, txs.clone()).await, 410, "expired");
+        assert_eq!(broker.post("/v1/transactions", piece.clone()).await.unwrap(), replayed(of_piece.clone()));
+        let whole = broker.submit_with_id(piece["id"].as_str().unwrap(), txs.clone()).await;
+        assert_eq!(assert_refused(whole, 409, "id_conflict")["fits"], 1);
         assert_eq!(broker.get(&format!("/v1/requests/{id}")).await.unwrap()["entries"][1]["seq"], "6");
     }
 }

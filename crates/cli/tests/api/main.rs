@@ -12,6 +12,7 @@ mod ids;
 mod memory;
 #[path = "../common/programs.rs"]
 mod programs;
+mod proxies;
 mod refusals;
 mod rules;
 mod stopping;

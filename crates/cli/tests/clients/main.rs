@@ -1,6 +1,7 @@
 //! The conformance suite: what every client must do, shown for each language against clusters of real processes.
 
 mod driver;
+mod outages;
 #[path = "../common/programs.rs"]
 mod programs;
 mod relay;
@@ -237,4 +238,12 @@ async fn grpcs_own_retry_policy_pays_once_with_an_id_while_a_gateway_dies() {
         (acknowledged..=acknowledged + failed).contains(&paid),
         "{paid} paid, {acknowledged} told so, {failed} not"
     );
+}
+
+#[test]
+fn the_go_client_passes_its_own_tests() {
+    let Some(go) = programs::find_or_skip(&["go"], "the Go client") else { return };
+    let mut tests = std::process::Command::new(go);
+    let output = tests.current_dir(driver::CLIENTS).args(["-C", "go", "test", "."]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }

@@ -1,4 +1,6 @@
 //! Stand-ins for gateways, which hand each copy of a submission to the test, and pass all else on to a real gateway.
+//!
+//! A session's submissions are handed over one by one, as plain calls.
 
 use std::{future::poll_fn, io};
 
@@ -9,16 +11,22 @@ use axum::{
     http::{StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
 };
+use futures_util::StreamExt;
 use keelhaul_client::{Code, Failure, rpc};
 use keelhaul_manifest::Manifest;
+use prost::Message;
 use serde_json::json;
 use tokio::{
     net::TcpListener,
     sync::{mpsc, oneshot},
 };
-use tonic::{client::GrpcService, transport::Endpoint};
+use tonic::{Status, client::GrpcService, transport::Endpoint};
 
 use crate::venue::TIMEOUT;
+
+const SUBMIT: &str = "/keelhaul.v1.Keelhaul/Submit";
+/// Before each gRPC message come a flag and its length.
+const FRAME_HEAD_BYTES: usize = 5;
 
 pub struct Relay {
     /// The cluster, with the stand-ins as its gateways.
@@ -46,11 +54,14 @@ impl Relay {
         let gateway = real.gateways[0].clone();
         let router = Router::new().fallback(async move |request: Request| {
             let (head, body) = request.into_parts();
+            if head.uri.path().ends_with("/Session") {
+                return session(Call { gateway, head, body: Bytes::new() }, body, held);
+            }
             let Ok(body) = to_bytes(body, usize::MAX).await else {
                 return StatusCode::BAD_REQUEST.into_response();
             };
             let call = Call { gateway, head, body };
-            if !["/v1/transactions", "/keelhaul.v1.Keelhaul/Submit"].contains(&call.head.uri.path()) {
+            if !["/v1/transactions", SUBMIT].contains(&call.head.uri.path()) {
                 return call.deliver().await;
             }
             let (answer, answered) = oneshot::channel();
@@ -76,6 +87,57 @@ impl Relay {
             self.next().await.pass().await;
         }
     }
+}
+
+fn session(mut call: Call, body: Body, held: mpsc::UnboundedSender<HeldCopy>) -> Response {
+    call.head.uri = format!("{}{SUBMIT}", call.gateway).parse().unwrap();
+    let (outbox, mut answers) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let (mut pieces, mut unread) = (body.into_data_stream(), Vec::new());
+        while let Some(Ok(piece)) = pieces.next().await {
+            unread.extend(piece);
+            while let Some(rpc::Submissions { submissions, ping, .. }) = take_frame(&mut unread) {
+                _ = outbox.send(rpc::Answers { connected: ping.then_some(true), ..Default::default() });
+                for rpc::Submission { id, request, .. } in submissions {
+                    let ((answer, answered), outbox) = (oneshot::channel(), outbox.clone());
+                    _ = held.send(HeldCopy {
+                        call: Call { body: frame(&request.unwrap()), ..call.clone() },
+                        answer,
+                    });
+                    tokio::spawn(async move {
+                        let answers =
+                            vec![rpc::Answer { id, result: Some(result_of(answered.await.ok()).await) }];
+                        outbox.send(rpc::Answers { answers, ..Default::default() }).ok()
+                    });
+                }
+            }
+        }
+    });
+    let answers = futures_util::stream::poll_fn(move |context| answers.poll_recv(context));
+    let body = Body::from_stream(answers.map(|answers| io::Result::Ok(frame(&answers))));
+    ([(header::CONTENT_TYPE, "application/grpc")], body).into_response()
+}
+
+async fn result_of(response: Option<Response>) -> rpc::answer::Result {
+    let Some(response) = response else {
+        return rpc::answer::Result::Error(Code::OutcomeUnknown.because("cut").into());
+    };
+    if let Some(status) = Status::from_header_map(response.headers()) {
+        return rpc::answer::Result::Error(rpc::failure_of(&status).unwrap().into());
+    }
+    let body = to_bytes(response.into_body(), usize::MAX).await.unwrap();
+    rpc::answer::Result::Reply(take_frame(&mut body.into()).unwrap())
+}
+
+pub fn frame(message: &impl Message) -> Bytes {
+    [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat().into()
+}
+
+fn take_frame<M: Message + Default>(bytes: &mut Vec<u8>) -> Option<M> {
+    let end = FRAME_HEAD_BYTES + u32::from_be_bytes(*bytes.get(1..)?.first_chunk()?) as usize;
+    let message = M::decode(bytes.get(FRAME_HEAD_BYTES..end)?).unwrap();
+    bytes.drain(..end);
+    Some(message)
 }
 
 /// An answer that breaks off, as when a gateway dies.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_clearing::{AccountId, Seq, Transaction, json::Draft};
-use keelhaul_client::{Client, Code, Failure, OnRefusal, Options, rpc};
+use keelhaul_client::{Client, Failure, OnRefusal, Options, rpc};
 use keelhaul_manifest::Manifest;
 use serde_json::json;
 use tokio::{sync::mpsc::UnboundedReceiver, task::JoinSet};
@@ -21,7 +21,10 @@ pub async fn serve(manifest: Manifest, timeout: Duration, waits: bool, mut order
             let say = |answer: String| _ = answers.send(answer);
             match obey(&client, &command.split(' ').collect::<Vec<_>>(), say).await {
                 Ok(()) => {}
-                Err(failure) if failure.code == Code::OutcomeUnknown => say(format!("unknown {failure}")),
+                Err(Failure { progress: Some(progress), .. }) => say(match progress.refusal {
+                    Some(code) => format!("partly {} {}", code.name(), progress.confirmed.len()),
+                    None => format!("unknown {}", progress.id),
+                }),
                 Err(failure) => say(format!("refused {}", failure.code.name())),
             }
         });
@@ -60,11 +63,12 @@ async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(
             };
             say(format!("{} {}", result.status, result.reason()));
         }
-        [_, id, from, to, ref amounts @ ..] => {
+        [verb, id, from, to, ref amounts @ ..] => {
             let transactions: Vec<_> = amounts.iter().map(|amount| transfer(from, to, amount)).collect();
             let transactions = transactions.iter().collect();
             let results = match id {
                 "-" => client.submit(transactions).await?,
+                _ if verb == "resend" => client.resend(id.parse().unwrap(), transactions).await?,
                 _ => client.submit_with_id(id.parse().unwrap(), transactions).await?,
             };
             let seqs = results.iter().map(|(seq, _)| seq.0.to_string()).collect::<Vec<_>>().join(" ");

@@ -1,17 +1,22 @@
 //! The rare turns that a request can take, each brought about on purpose.
 //!
-//! The Rust client sends all its requests on one `Session`, so its own tests script these turns for it.
+//! The Rust client has its own way of finding a gateway that answers, so its own tests script those turns for it.
 
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use keelhaul_client::{Code, Failure};
+use keelhaul_client::{Code, Failure, RequestId, new_id};
 
 use crate::{
     driver::{Driver, Language},
     relay::Relay,
+    seqs,
     venue::{FUNDS, TIMEOUT, Venue, id_aged},
 };
+
+/// So many pieces together take all of this time, though each takes little of it.
+const SHORT_TIMEOUT: Duration = Duration::from_secs(10);
+const SLOW_PIECES: usize = 20;
 
 /// A client whose gateways are stand-ins, and an account that only it pays.
 struct Scene {
@@ -21,6 +26,27 @@ struct Scene {
 }
 
 impl Scene {
+    async fn start(
+        venue: &Venue,
+        taker: u32,
+        language: Language,
+        gateways: usize,
+        timeout: Duration,
+        waits: bool,
+    ) -> Self {
+        let relay = Relay::start(&venue.manifest, gateways).await;
+        let client = Driver::start(language, &relay.manifest, timeout, waits);
+        // Nothing that follows is then hurried by the program's start.
+        client.ask("balance 1").await;
+        Self { client, relay, taker }
+    }
+
+    /// Pays, with nothing in the way.
+    async fn settle(&mut self, verb: &str, id: &str, amounts: &str) -> String {
+        let mut answer = self.pay(verb, id, amounts);
+        tokio::select! { answer = answer.next() => answer, never = self.relay.pass_all() => never }
+    }
+
     fn pay(&self, verb: &str, id: &str, amounts: &str) -> crate::driver::Answers {
         self.client.send(format!("{verb} {id} 1 {} {amounts}", self.taker))
     }
@@ -57,11 +83,7 @@ async fn each_client_tells_the_truth_whatever_becomes_of_its_copies() {
     let (languages, venue) = (&Language::all()[1..], Venue::start(1, false));
     join_all((1..).zip(languages).map(async |(number, &language)| {
         let scene = async |taker: u32, language, gateways, waits_out_overload| {
-            let relay = Relay::start(&venue.manifest, gateways).await;
-            let client = Driver::start(language, &relay.manifest, TIMEOUT, waits_out_overload);
-            // Nothing that follows is then hurried by the program's start.
-            client.ask("balance 1").await;
-            Scene { client, relay, taker: 100 * number + taker }
+            Scene::start(&venue, 100 * number + taker, language, gateways, TIMEOUT, waits_out_overload).await
         };
         let mut one = scene(0, language, 1, false).await;
         lost_answers_are_asked_for_again(&mut one).await;
@@ -148,17 +170,93 @@ async fn any_client_finishes_what_another_split(first: &mut Scene, second: &mut 
     second.assert_begins(&answer, "ok ");
     assert_eq!(answer.split(' ').count(), 6, "{answer}");
     second.assert_paid(31).await;
+}
 
-    // A longer list looks like a request whose last piece is missing. Even so, no place in it is applied twice.
-    for (amounts, told) in
-        [("1 2 4 8 16 32", "ok "), ("1 2 4 8 16 32", "replayed "), ("1 2 4 8 16 64", "partly id_conflict 5")]
-    {
-        let mut answer = second.pay("resend", &id, amounts);
-        let answer =
-            tokio::select! { answer = answer.next() => answer, never = second.relay.pass_all() => never };
-        second.assert_begins(&answer, told);
-        second.assert_paid(63).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn each_client_settles_a_request_that_went_in_pieces_or_can_never_be_applied() {
+    let (languages, venue) = (Language::all(), Venue::start(1, false));
+    join_all((1..).zip(languages).map(async |(number, &language)| {
+        let taker = 100 * number;
+        let mut one = Scene::start(&venue, taker, language, 1, TIMEOUT, false).await;
+        let mut other =
+            Scene::start(&venue, taker, languages[number as usize % languages.len()], 1, TIMEOUT, true).await;
+        an_id_stands_for_its_whole_request_and_no_other(&mut one, &mut other).await;
+        one.taker += 1;
+        a_refusal_of_the_contents_ends_all_doubt(&mut one).await;
+        each_piece_has_the_whole_timeout(
+            &mut Scene::start(&venue, taker + 2, language, 1, SHORT_TIMEOUT, true).await,
+        )
+        .await;
+    }))
+    .await;
+}
+
+async fn an_id_stands_for_its_whole_request_and_no_other(first: &mut Scene, second: &mut Scene) {
+    let (all, others) = ("1 2 4 8 16", ["1 2", "1 2 4 8", "1 2 4 8 16 32"]);
+    let mut answer = first.pay("submit", "-", all);
+    first.relay.next().await.refuse(two_fit());
+    first.relay.next().await.cut().deliver().await;
+    first.relay.next().await.refuse(refusal(Code::Unauthenticated));
+    let doubt = answer.next().await;
+    first.assert_begins(&doubt, "unknown ");
+    let id = doubt.trim_start_matches("unknown ");
+
+    // Only the first piece has been applied, and even that cannot be taken for the beginning of another list.
+    for amounts in others {
+        let answer = second.settle("resend", id, amounts).await;
+        second.assert_begins(&answer, "refused id_conflict");
     }
+    let results = seqs(&second.settle("submit", id, all).await);
+    assert_eq!(results.len(), 5);
+    for verb in ["submit", "resend"] {
+        assert_eq!(seqs(&first.settle(verb, id, all).await), results, "{:?}", first.client.language);
+        for amounts in others {
+            let answer = first.settle(verb, id, amounts).await;
+            first.assert_begins(&answer, "refused id_conflict");
+        }
+    }
+    // Nor is a request that went whole a piece of anything.
+    let id = id_aged(Duration::ZERO);
+    seqs(&first.settle("submit", &id, "32 64").await);
+    let answer = first.settle("resend", &id, "32 64 128").await;
+    first.assert_begins(&answer, "refused id_conflict");
+    first.assert_paid(127).await;
+}
+
+async fn a_refusal_of_the_contents_ends_all_doubt(scene: &mut Scene) {
+    let mut answer = scene.pay("submit", "-", "0");
+    scene.relay.next().await.cut();
+    scene.relay.next().await.pass().await;
+    scene.assert_begins(&answer.next().await, "refused malformed");
+
+    // An id that is ahead is `malformed` too, but a late copy would be taken.
+    let ahead = RequestId::new(new_id().made_at_ms() + 3_600_000, rand::random());
+    let answer = scene.settle("resend", &ahead.to_string(), "1").await;
+    scene.assert_begins(&answer, "unknown ");
+
+    // If the client's clock is slow, every new id has expired.
+    let mut answer = scene.pay("submit", "-", "1");
+    scene.relay.next().await.cut();
+    scene.relay.next().await.refuse(refusal(Code::Expired));
+    scene.assert_begins(&answer.next().await, "refused expired");
+    scene.assert_paid(0).await;
+}
+
+async fn each_piece_has_the_whole_timeout(scene: &mut Scene) {
+    let mut answer = scene.pay("submit", "-", &["1"; 2 * (SLOW_PIECES + 1)].join(" "));
+    scene.relay.next().await.refuse(two_fit());
+    let pass_slowly = async {
+        for _ in 0..SLOW_PIECES {
+            let copy = scene.relay.next().await;
+            tokio::time::sleep(SHORT_TIMEOUT / SLOW_PIECES as u32).await;
+            copy.pass().await;
+        }
+        scene.relay.next().await.refuse(refusal(Code::Expired));
+        std::future::pending().await
+    };
+    let answer = tokio::select! { answer = answer.next() => answer, never = pass_slowly => never };
+    scene.assert_begins(&answer, &format!("partly expired {}", 2 * SLOW_PIECES));
+    scene.assert_paid(2 * SLOW_PIECES as u64).await;
 }
 
 /// A slow machine can only lengthen the waits that this and `overload_stops_the_hedging` require.

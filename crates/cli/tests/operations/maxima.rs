@@ -97,7 +97,8 @@ async fn reach_limits(client: Client, broker: u16, is_greedy: bool) {
     };
     submit_all(&client, &vec![group; if is_greedy { REQUEST_TRANSACTIONS_MAX } else { 1 }]).await;
     let names = (0..stream_count(is_greedy)).map(stream_name);
-    let open = async |name: String| drop(client.stream(&name, 1).submit(one_payment(broker)).await.unwrap());
+    let open =
+        async |name: String| drop(client.fresh_stream(&name, 1).submit(one_payment(broker)).await.unwrap());
     stream::iter(names).for_each_concurrent(WINDOW, open).await;
 }
 
@@ -107,8 +108,9 @@ async fn check_limits(client: Client, broker: u16, is_greedy: bool) {
         assert_eq!(client.stream_next(&name).await.unwrap(), 2);
     }
     if is_greedy {
-        let refusal =
-            async |name: String| client.stream(&name, 1).submit(one_payment(broker)).await.unwrap_err().code;
+        let refusal = async |name: String| {
+            client.fresh_stream(&name, 1).submit(one_payment(broker)).await.unwrap_err().code
+        };
         assert_eq!(refusal(stream_name(streams)).await, Code::Forbidden);
     }
     let (accounts, groups) = if is_greedy { (ACCOUNTS_PER_BROKER, REQUEST_TRANSACTIONS_MAX) } else { (2, 1) };

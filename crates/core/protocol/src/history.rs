@@ -144,7 +144,7 @@ impl ExecutedBundle {
                 let place = number.checked_sub(start)?;
                 (place < count.into()).then(|| Seq(first.0 + place))
             }
-            (reference, _) => (reference == wanted).then_some(first),
+            (reference, _) => (reference.plain() == wanted.plain()).then_some(first),
         })
     }
 

@@ -119,13 +119,18 @@ pub enum Reference<Name = String> {
     Stream(StreamId<Name>, u64),
     /// The broker whose key was shown, and an id that all the request's transactions share.
     Id(BrokerId, RequestId),
+    /// The same for one piece of a request that was too costly to be taken whole, and how many transactions that has.
+    /// Without it, nothing would tell the first piece from a shorter request under the same id.
+    Piece(BrokerId, RequestId, u32),
 }
 
 impl<Name: AsRef<str>> Reference<Name> {
     /// Whose it is.
     pub fn broker(&self) -> BrokerId {
         match *self {
-            Self::Stream(StreamId { broker, .. }, _) | Self::Id(broker, _) => broker,
+            Self::Stream(StreamId { broker, .. }, _) | Self::Id(broker, _) | Self::Piece(broker, ..) => {
+                broker
+            }
         }
     }
 
@@ -136,7 +141,18 @@ impl<Name: AsRef<str>> Reference<Name> {
 
     /// Its id, if that is what it is.
     pub fn id(&self) -> Option<RequestId> {
-        if let Self::Id(_, id) = *self { Some(id) } else { None }
+        if let Self::Id(_, id) | Self::Piece(_, id, _) = *self { Some(id) } else { None }
+    }
+
+    /// If it is that of a piece, the length of the whole request.
+    pub fn piece_of(&self) -> Option<u32> {
+        if let Self::Piece(.., whole) = *self { Some(whole) } else { None }
+    }
+
+    /// The reference by which it is looked up, which does not say whether it is that of a piece.
+    #[must_use]
+    pub fn plain(self) -> Self {
+        if let Self::Piece(broker, id, _) = self { Self::Id(broker, id) } else { self }
     }
 
     /// The reference of the transaction that comes so many later in the same request.
@@ -144,7 +160,7 @@ impl<Name: AsRef<str>> Reference<Name> {
     pub fn advanced(self, count: u64) -> Self {
         match self {
             Self::Stream(stream, number) => Self::Stream(stream, number + count),
-            id @ Self::Id(..) => id,
+            id @ (Self::Id(..) | Self::Piece(..)) => id,
         }
     }
 
@@ -164,6 +180,7 @@ impl<Name: AsRef<str>> Reference<Name> {
                 Reference::Stream(StreamId { broker, name: name.as_ref().into() }, number)
             }
             Self::Id(broker, id) => Reference::Id(broker, id),
+            Self::Piece(broker, id, whole) => Reference::Piece(broker, id, whole),
         }
     }
 }

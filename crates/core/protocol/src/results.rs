@@ -175,7 +175,7 @@ impl Read {
             Self::DryRun(transactions, _) => (transactions.bytes().len() / 4, REQUEST_BYTES_MAX / 4),
             Self::Assets(assets) => (assets.len(), READ_RECORDS_MAX),
             Self::AssetsFrom { limit, .. } => (*limit as usize, READ_RECORDS_MAX + 1),
-            Self::Precedent(Reference::Id(..)) => (1, 1),
+            Self::Precedent(Reference::Id(..) | Reference::Piece(..)) => (1, 1),
             Self::Stream(stream) | Self::Precedent(Reference::Stream(stream, _)) => {
                 (stream.name.len(), STREAM_NAME_BYTES_MAX)
             }

@@ -2,8 +2,11 @@
 
 use std::{fmt, time::Duration};
 
+use keelhaul_clearing::{Outcome, Seq};
 use serde::{Deserialize, Serialize};
 use strum::{EnumIter, EnumString, IntoEnumIterator, IntoStaticStr};
+
+use crate::RequestId;
 
 /// The most transactions in one request.
 pub const REQUEST_TRANSACTIONS_MAX: usize = 8_000;
@@ -103,6 +106,8 @@ impl Code {
             fits: None,
             share: None,
             retry_after: None,
+            is_final: false,
+            progress: None,
         }
     }
 }
@@ -139,15 +144,46 @@ pub struct Failure {
     pub message: String,
     /// The number that the stream expects, or after [`Code::Pruned`] the first sequence number kept.
     pub next: Option<u64>,
-    /// After [`Code::TooLarge`]: how many of the request's first transactions would be taken.
+    /// After [`Code::TooLarge`]: how many of the request's first transactions would be taken. After
+    /// [`Code::IdConflict`]: how many were applied under the id, if they are a piece of the same request.
     pub fits: Option<u32>,
     /// The share that the broker is over, if it alone is refused.
     pub share: Option<Share>,
     /// How long to wait before trying again, if that is known.
     pub retry_after: Option<Duration>,
+    /// Whether the request's contents alone are at fault.
+    pub is_final: bool,
+    /// What a client adds to [`Code::OutcomeUnknown`] for a request with an id.
+    pub progress: Option<Box<Progress>>,
+}
+
+/// How far a request with an id has come.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// The id with which to send all of it again.
+    pub id: RequestId,
+    /// The results of its first transactions, if it went in pieces.
+    pub confirmed: Vec<(Seq, Outcome)>,
+    /// Why the others were refused, if it is certain that they were. Then nothing is in doubt, and they need a new id.
+    pub refusal: Option<Code>,
 }
 
 impl Failure {
+    /// Whether it speaks for every copy of the request, and not only for the one that it answers.
+    pub fn holds_for_every_copy(&self) -> bool {
+        match self.code {
+            Code::Expired | Code::StreamConflict => true,
+            Code::IdConflict => self.fits.is_none(),
+            _ => self.is_final,
+        }
+    }
+
+    /// Adds that the request's contents alone are at fault.
+    #[must_use]
+    pub fn for_good(self) -> Self {
+        Self { is_final: true, ..self }
+    }
+
     /// Adds the number to go on from.
     #[must_use]
     pub fn with_next(self, next: u64) -> Self {

@@ -190,7 +190,7 @@ impl Registry {
         let unless_halted = self.halted.map_or(Ok(()), |_| Err(Disposition::Halted));
         match reference {
             None => unless_halted,
-            Some(&Reference::Id(broker, id)) => {
+            Some(&(Reference::Id(broker, id) | Reference::Piece(broker, id, _))) => {
                 let is_orphan = self.streams.orphans.has_first_of(transactions);
                 let likeness = if is_orphan { Likeness::Same } else { Likeness::Other };
                 match self.ids.judge(broker, id, likeness, now) {
@@ -219,7 +219,9 @@ impl Registry {
     /// Why a request with this reference would not be taken for a new one, if it came next.
     pub fn precedent(&self, reference: &Reference) -> Option<Precedent> {
         match *reference {
-            Reference::Id(broker, id) => self.ids.precedent(broker, id, Likeness::Unknown),
+            Reference::Id(broker, id) | Reference::Piece(broker, id, _) => {
+                self.ids.precedent(broker, id, Likeness::Unknown)
+            }
             Reference::Stream(ref stream, number) => Some(self.stream_next(stream))
                 .filter(|&next| number < next)
                 .map(|next| Precedent::Stream { next }),

@@ -29,7 +29,13 @@ impl Registry {
                     first.0 += u64::from(count);
                 }
                 // Its sender may have been told that it has expired.
-                (&Request::Submit { reference: Some(Reference::Id(broker, id)), .. }, false) => {
+                (
+                    &Request::Submit {
+                        reference: Some(Reference::Id(broker, id) | Reference::Piece(broker, id, _)),
+                        ..
+                    },
+                    false,
+                ) => {
                     _ = self.ids.judge(broker, id, Likeness::Other, now);
                 }
                 _ => {}
@@ -50,7 +56,7 @@ impl Registry {
                     self.streams.orphans.used_since.insert(key, number);
                 }
             }
-            Reference::Id(broker, id) => self.ids.assume(broker, id, first),
+            Reference::Id(broker, id) | Reference::Piece(broker, id, _) => self.ids.assume(broker, id, first),
         }
     }
 

@@ -91,6 +91,9 @@ pub(crate) struct Search {
     through: Seq,
     /// The next transaction to compare.
     from: Seq,
+    /// For an id: what the original was a piece of, and how many more transactions it has than the submission.
+    piece_of: Option<u32>,
+    surplus: usize,
 }
 
 impl Search {
@@ -101,7 +104,7 @@ impl Search {
         through: Seq,
         permit: Permit,
     ) -> (Self, Lookup) {
-        let mut search = Self { permit, precedent, through, from: Seq(0) };
+        let mut search = Self { permit, precedent, through, from: Seq(0), piece_of: None, surplus: 0 };
         let lookup = match precedent {
             Precedent::Id { first } => search.read_from(first, submission.transactions.len()),
             _ => search.locate(submission),
@@ -147,32 +150,44 @@ impl Search {
     }
 
     /// A request with an id must be its original, no more and no less. That one's transactions lie together.
+    /// If both are cuts of one request, the sender is told how the original was cut.
     fn compare_whole(
         &mut self,
         submission: &mut Submission,
         known: &mut Found,
         bundles: &[ExecutedBundle],
     ) -> Result<Option<Lookup>, Failure> {
-        let (from, mut has_ended) = (self.from, false);
+        let (from, own, mut has_ended) = (self.from, reference(submission).clone(), false);
         for entry in bundles.iter().flat_map(ExecutedBundle::entries).skip_while(|entry| entry.seq < from) {
-            has_ended = entry.reference != Some(reference(submission).borrowed());
+            has_ended = entry.reference.map(Reference::plain) != Some(own.borrowed().plain());
             if has_ended {
                 break;
             }
-            if submission.transactions.pop_front() != Some(entry.transaction) {
-                return Err(conflict(self.precedent));
+            self.piece_of = entry.reference.and_then(|it| it.piece_of());
+            match submission.transactions.pop_front() {
+                Some(sent) if sent == entry.transaction => known.push(entry.seq, entry.outcome, entry.detail),
+                None if own.piece_of().is_some() => self.surplus += 1,
+                _ => return Err(conflict(self.precedent)),
             }
-            known.push(entry.seq, entry.outcome, entry.detail);
             self.from.0 += 1;
         }
+        let [sent, applied] =
+            [submission.transactions.len(), self.surplus].map(|it| (known.results.len() + it) as u32);
         if known.results.is_empty() || (self.from == from && !has_ended) {
             Err(self.beyond_comparison())
         } else if !has_ended && self.from <= self.through {
-            Ok(Some(self.read_from(self.from, submission.transactions.len())))
-        } else if submission.transactions.is_empty() {
+            let count =
+                if self.surplus > 0 { REQUEST_TRANSACTIONS_MAX } else { submission.transactions.len() };
+            Ok(Some(self.read_from(self.from, count)))
+        } else if own.piece_of().unwrap_or(sent) != self.piece_of.unwrap_or(applied) {
+            Err(conflict(self.precedent))
+        } else if sent == applied {
             Ok(None)
         } else {
-            Err(conflict(self.precedent))
+            let message = format!(
+                "this request was cut elsewhere, and {applied} transactions were applied under this id"
+            );
+            Err(Code::IdConflict.because(message).with_fits(applied))
         }
     }
 

@@ -88,9 +88,9 @@ impl RecentRequests {
             &self.entries[self.entries.partition_point(|&(start, _)| start <= first).checked_sub(1)?];
         let (_, place) = entry.starts[entry.starts.binary_search_by_key(&first, |&(start, _)| start).ok()?];
         let block = entry.block.upgrade()?;
-        let (_, transactions) = block.command.requests()[place].submission()?;
+        let (original, transactions) = block.command.requests()[place].submission()?;
         // Encodings are canonical, so equal transactions are equal bytes.
-        if transactions.bytes() == repeat.bytes() {
+        if original == Some(reference) && transactions.bytes() == repeat.bytes() {
             let outcomes = entry.decoded_outcomes.get_or_init(|| block.outcomes.iter().collect());
             return Some(Original::Same {
                 first,
@@ -100,8 +100,9 @@ impl RecentRequests {
                 reasons: reasons_of(&entry.reasons, first, repeat.len()).to_vec(),
             });
         }
-        // A stream's transactions may be sent again in other portions, and that is no conflict.
-        let is_whole = matches!(reference, Reference::Id(..)) || transactions.len() == repeat.len();
+        // A stream's transactions, or a request in pieces, may be sent again in other portions.
+        let is_whole = matches!((original, reference), (Some(Reference::Id(..)), Reference::Id(..)))
+            || transactions.len() == repeat.len();
         is_whole.then_some(Original::Different)
     }
 

@@ -9,6 +9,7 @@ use crate::Error;
 
 const CODE_TRAILER: &str = "keelhaul-code";
 const NEXT_TRAILER: &str = "keelhaul-next";
+const FINAL_TRAILER: &str = "keelhaul-final";
 const FITS_TRAILER: &str = "keelhaul-fits";
 const SHARE_TRAILER: &str = "keelhaul-share";
 const RETRY_AFTER_TRAILER: &str = "keelhaul-retry-after-ms";
@@ -22,6 +23,7 @@ impl From<Failure> for Error {
             fits: failure.fits,
             share: failure.share.map(|share| share.name().to_owned()),
             retry_after_ms: failure.retry_after.map(|wait| wait.as_millis() as u32),
+            r#final: failure.is_final.then_some(true),
         }
     }
 }
@@ -37,6 +39,8 @@ impl From<Error> for Failure {
             fits: error.fits,
             share: error.share.as_deref().and_then(|share| share.parse().ok()),
             retry_after: error.retry_after_ms.map(|wait| Duration::from_millis(wait.into())),
+            is_final: error.r#final == Some(true),
+            progress: None,
         }
     }
 }
@@ -61,6 +65,9 @@ pub fn status_of(failure: Failure) -> Status {
     status.metadata_mut().insert(CODE_TRAILER, MetadataValue::from_static(failure.code.name()));
     if let Some(share) = failure.share {
         status.metadata_mut().insert(SHARE_TRAILER, MetadataValue::from_static(share.name()));
+    }
+    if failure.is_final {
+        status.metadata_mut().insert(FINAL_TRAILER, MetadataValue::from_static("true"));
     }
     let numbers = [
         (NEXT_TRAILER, failure.next),
@@ -87,5 +94,7 @@ pub fn failure_of(status: &Status) -> Option<Failure> {
         retry_after: trailer(RETRY_AFTER_TRAILER)
             .and_then(|wait| wait.parse().ok())
             .map(Duration::from_millis),
+        is_final: trailer(FINAL_TRAILER) == Some("true"),
+        progress: None,
     })
 }

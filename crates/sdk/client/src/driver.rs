@@ -19,11 +19,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
-    Code, Failure, Options, RequestId, Results, Shared,
+    Code, Failure, Options, Results, Shared,
     hedging::Hedging,
     link::{self, Event, Link},
     pipeline::Pipeline,
-    queue::Queue,
+    queue::{CallersId, Queue},
     split_request::Done,
     unordered::Unordered,
 };
@@ -35,10 +35,18 @@ const ABSENCE: Duration = Duration::from_secs(5);
 const QUEUE_EVENTS_MAX: usize = 1024;
 const BURST_MAX: usize = 4096;
 
+/// Where a stream is opened.
+pub struct StreamStart {
+    pub name: String,
+    pub next: u64,
+    /// Whether an earlier sender may have sent the numbers from there on.
+    pub may_repeat: bool,
+}
+
 /// What callers tell the driver.
 pub enum Command {
-    Open { queue: usize, home: usize, key: Arc<str>, stream: Option<(String, u64)> },
-    Submit { queue: usize, id: Option<RequestId>, transactions: Packed<Transaction>, done: Done },
+    Open { queue: usize, home: usize, key: Arc<str>, stream: Option<StreamStart> },
+    Submit { queue: usize, id: Option<CallersId>, transactions: Packed<Transaction>, done: Done },
     Refuse { queue: usize, failure: Failure, done: Done },
     Close { queue: usize },
 }
@@ -141,11 +149,13 @@ impl Driver {
             Command::Open { queue, home, key, stream } => {
                 let routed = RoutedQueue {
                     key,
-                    requests: match stream {
-                        Some((_, next)) => Box::new(Pipeline::new(next, options.on_refusal)),
-                        None => Box::new(Unordered::new(options.on_refusal)),
+                    requests: match &stream {
+                        Some(start) => Box::new(
+                            Pipeline::new(start.next, options.on_refusal).repeating(start.may_repeat),
+                        ),
+                        None => Box::new(Unordered::new(options.on_refusal, options.timeout)),
                     },
-                    stream: stream.map(|(name, _)| name),
+                    stream: stream.map(|start| start.name),
                     hedging: Hedging::new(),
                     home,
                     link: home,
@@ -248,11 +258,12 @@ impl Driver {
             linger = Some(routed.hedging.linger().min(linger.unwrap_or(Duration::MAX)));
             routed.choose_link(&usable, &mut self.links, now);
             let Some(link) = &mut self.links[routed.link] else { continue };
-            routed.requests.poll(now, &mut |key, id, transactions| {
+            routed.requests.poll(now, &mut |key, label, transactions| {
                 let request = SubmitRequest {
-                    id: id.map(|id| id.to_string()),
+                    id: label.map(|label| label.id.to_string()),
+                    piece_of: label.and_then(|label| label.piece_of),
                     stream: routed.stream.clone(),
-                    first: id.is_none().then_some(key),
+                    first: label.is_none().then_some(key),
                     packed: transactions.bytes().clone(),
                     ..Default::default()
                 };

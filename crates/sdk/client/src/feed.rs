@@ -23,13 +23,15 @@ pub struct Feed {
     next: Seq,
     gateway: usize,
     replies: Option<Streaming<rpc::LogReply>>,
+    /// Since when no gateway has moved it on, or shown that there is nothing more. A mere heartbeat shows neither.
+    failing_since: Option<Instant>,
 }
 
 impl Client {
     /// This key's entries from a transaction on. To survive a restart, save [`Feed::position`] with your books.
     pub fn feed(&self, from: Seq) -> Feed {
         let gateway = self.shared.preferred.load(Ordering::Relaxed);
-        Feed { client: self.clone(), next: from, gateway, replies: None }
+        Feed { client: self.clone(), next: from, gateway, replies: None, failing_since: None }
     }
 }
 
@@ -41,14 +43,14 @@ impl Feed {
 
     /// The next entries. It returns about once a second even if there are none, as the position may have moved.
     ///
-    /// It fails if no gateway has answered within the client's timeout, or if the key is refused. After a failure,
+    /// It fails if all gateways fail for the client's timeout, or if the key is refused. After a failure,
     /// or if the call is dropped, it can be called again.
     pub async fn next_entries(&mut self) -> Result<Vec<rpc::LogEntry>, Failure> {
         let shared = self.client.shared.clone();
-        let deadline = Instant::now() + shared.options.timeout;
         for attempt in 1_usize.. {
             let failure = match timeout(SILENCE_MAX, self.receive()).await {
                 Ok(Ok(reply)) => {
+                    self.failing_since.take_if(|_| reply.caught_up() || reply.next > self.next.0);
                     self.next = Seq(reply.next);
                     return Ok(reply.entries);
                 }
@@ -58,7 +60,9 @@ impl Feed {
             self.replies = None;
             self.gateway = (self.gateway + 1) % shared.gateways.len();
             let failure = failure.unwrap_or_else(|| Code::Unavailable.because("no gateway gives the feed"));
-            if !failure.code.is_retryable() || Instant::now() >= deadline {
+            let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
+            if !failure.code.is_retryable() || failing_for >= shared.options.timeout {
+                self.failing_since = None;
                 return Err(failure);
             }
             if attempt.is_multiple_of(shared.gateways.len()) {

@@ -40,13 +40,13 @@ use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_manifest::Manifest;
 pub use keelhaul_public_types::{
     RequestId,
-    api::{Code, Failure},
+    api::{Code, Failure, Progress},
 };
 pub use reads::{Entry, LogPage};
 pub use results::Results;
 pub use submission::Stream;
 
-use crate::{link::Rpc, submission::QueueHandle};
+use crate::{driver::StreamStart, link::Rpc, submission::QueueHandle};
 
 /// A new id for a request. The venue takes it for about a minute.
 pub fn new_id() -> RequestId {
@@ -72,7 +72,7 @@ pub struct Options {
     pub ca: Option<String>,
     /// The API key.
     pub key: String,
-    /// How long a request may take in all.
+    /// How long a request may take in all, or each piece of one with an id.
     pub timeout: Duration,
     /// What to do about refusals.
     pub on_refusal: OnRefusal,
@@ -157,18 +157,30 @@ impl Client {
     }
 
     /// Opens a stream that expects number `next`. Nobody else may write to it meanwhile.
+    ///
+    /// To survive a crash, save `next` with the transactions, and afterwards submit them again from there. They may have
+    /// been applied, so until the stream meets a new number it waits out refusals, and if it fails it is in doubt.
     pub fn stream(&self, name: &str, next: u64) -> Stream {
-        Stream(self.requests.sibling(self.key.clone(), Some((name.to_owned(), next))))
+        self.open(StreamStart { name: name.to_owned(), next, may_repeat: true })
+    }
+
+    /// As [`Self::stream`], where nothing has been sent from `next` on. So a refusal means that nothing was applied.
+    pub fn fresh_stream(&self, name: &str, next: u64) -> Stream {
+        self.open(StreamStart { name: name.to_owned(), next, may_repeat: false })
+    }
+
+    fn open(&self, start: StreamStart) -> Stream {
+        Stream(self.requests.sibling(self.key.clone(), Some(start)))
     }
 
     /// Opens a stream with a new, random name. A broker may open only 65,536 streams, ever, so this is for a sender
     /// that lasts and needs its requests in order.
     pub fn new_stream(&self) -> Stream {
-        self.stream(&format!("{:032x}", rand::random::<u128>()), 1)
+        self.fresh_stream(&format!("{:032x}", rand::random::<u128>()), 1)
     }
 
     /// Opens a stream where it left off.
     pub async fn resume_stream(&self, name: &str) -> Result<Stream, Failure> {
-        Ok(self.stream(name, self.stream_next(name).await?))
+        Ok(self.fresh_stream(name, self.stream_next(name).await?))
     }
 }

@@ -9,6 +9,9 @@
 //! So after a refusal for overload, only a *window* of requests is sent again, which grows as TCP's does. And if refusals
 //! are reported, the requests behind it are refused with it. No answer costs more time for a long queue than a short one.
 //!
+//! A stream that is opened after a crash may be repeating what was sent before it. Until a request proves to be new,
+//! a refusal says nothing of its numbers either.
+//!
 //! A request that is too costly to be taken whole is split, and its pieces take its place and its numbers.
 
 use std::{
@@ -19,8 +22,8 @@ use std::{
 use keelhaul_clearing::{Packed, Transaction};
 
 use crate::{
-    Code, Failure, OnRefusal, RequestId, Results,
-    queue::{Queue, Transmit},
+    Code, Failure, OnRefusal, Results,
+    queue::{CallersId, Queue, Transmit},
     split_request::{self, Done},
 };
 
@@ -59,6 +62,8 @@ enum State {
 #[derive(Default)]
 pub struct Pipeline {
     on_refusal: OnRefusal,
+    /// An earlier sender may have sent the numbers that are next.
+    may_repeat: bool,
     numbered: VecDeque<Numbered>,
     waiting: VecDeque<Request>,
     next: u64,
@@ -87,14 +92,38 @@ impl Request {
     }
 }
 
+impl Numbered {
+    /// Whether it certainly has not been applied, and will not be unless it is sent again.
+    fn is_unused(&self, may_repeat: bool) -> bool {
+        let State::Rejected(failure) = &self.state else { return false };
+        failure.holds_for_every_copy()
+            || (!self.in_doubt && (!may_repeat || failure.code == Code::OutOfOrder))
+    }
+}
+
 impl Pipeline {
     pub fn new(next: u64, on_refusal: OnRefusal) -> Self {
         Self { on_refusal, next, window: usize::MAX, ..Self::default() }
     }
 
+    pub fn repeating(self, may_repeat: bool) -> Self {
+        Self { may_repeat, ..self }
+    }
+
+    /// Whether a request that is refused waits and goes again, whether or not it is in doubt.
+    fn is_patient(&self) -> bool {
+        self.on_refusal == OnRefusal::Retry || self.may_repeat
+    }
+
+    /// What is said of a request that this sender has not sent.
+    fn unless_repeated(&self, failure: &Failure) -> Failure {
+        if self.may_repeat { unknown(failure) } else { failure.clone() }
+    }
+
     /// Takes back the numbers of the last requests, as far as they are certainly unused.
     fn release_numbers(&mut self) {
-        let is_unused = |entry: &mut Numbered| matches!(entry.state, State::Rejected(_)) && !entry.in_doubt;
+        let may_repeat = self.may_repeat;
+        let is_unused = |entry: &mut Numbered| entry.is_unused(may_repeat);
         let mut overload = None;
         while let Some(Numbered { mut request, first, state, .. }) = self.numbered.pop_back_if(is_unused) {
             self.next = first;
@@ -133,7 +162,8 @@ impl Pipeline {
         let retries = entry.in_doubt
             || entry.first < self.doubt_at
             || entry.request.is_piece
-            || self.on_refusal == OnRefusal::Retry;
+            || self.on_refusal == OnRefusal::Retry
+            || !entry.is_unused(self.may_repeat);
         if retries && matches!(failure.code, Code::Overloaded | Code::Unavailable) {
             self.back_off(place, &failure);
         }
@@ -163,7 +193,7 @@ impl Pipeline {
 
     /// Fails the requests that have no numbers, if refusals are reported. Otherwise the window holds them back.
     fn refuse_waiting(&mut self, failure: &Failure) {
-        if self.on_refusal == OnRefusal::Report {
+        if !self.is_patient() {
             while let Some(mut request) = self.waiting.pop_back_if(|request| !request.is_piece) {
                 request.finish(Err(failure.clone()));
             }
@@ -198,7 +228,7 @@ impl Pipeline {
 impl Queue for Pipeline {
     fn push(
         &mut self,
-        _: Option<RequestId>,
+        _: Option<CallersId>,
         transactions: Packed<Transaction>,
         done: Done,
         deadline: Instant,
@@ -212,8 +242,9 @@ impl Queue for Pipeline {
     }
 
     fn refuse(&mut self, failure: Failure, done: Done) {
-        if self.on_refusal == OnRefusal::Retry {
-            self.broken.get_or_insert_with(|| failure.clone());
+        let failure = if failure.is_final { failure } else { self.unless_repeated(&failure) };
+        if self.on_refusal == OnRefusal::Retry || failure.code == Code::OutcomeUnknown {
+            self.broken = self.broken.take().or_else(|| Some(self.unless_repeated(&failure)));
         }
         done(Err(failure));
     }
@@ -285,6 +316,8 @@ impl Queue for Pipeline {
             // Results are good whichever attempt brings them.
             (result, _) => {
                 let own_doing = entry.in_doubt;
+                // Numbers are used in order, so if these were new, no later one has been used.
+                self.may_repeat &= place > 0 || !result.as_ref().is_ok_and(|it| !it.replayed);
                 entry.request.finish(result.map(|it| Results {
                     replayed: it.replayed && !own_doing,
                     maybe_replayed: it.replayed && own_doing,
@@ -320,7 +353,7 @@ impl Queue for Pipeline {
             return;
         }
         let failure = self.refusal.clone().unwrap_or_else(|| Code::Unavailable.because("no gateway answers"));
-        if self.on_refusal == OnRefusal::Retry {
+        if self.is_patient() {
             return self.fail_all(&failure);
         }
         for entry in self.numbered.iter_mut().take_while(|entry| entry.request.deadline <= now) {
@@ -333,11 +366,12 @@ impl Queue for Pipeline {
 
     fn fail_all(&mut self, failure: &Failure) {
         for mut entry in self.numbered.drain(..) {
-            let is_certain = matches!(entry.state, State::Rejected(_)) && !entry.in_doubt;
+            let is_certain = entry.is_unused(self.may_repeat);
             entry.request.finish(Err(if is_certain { failure.clone() } else { unknown(failure) }));
         }
+        let failure = self.unless_repeated(failure);
         self.waiting.drain(..).for_each(|mut request| request.finish(Err(failure.clone())));
-        (self.broken, self.in_flight) = (Some(failure.clone()), 0);
+        (self.broken, self.in_flight) = (Some(failure), 0);
     }
 }
 

@@ -6,16 +6,31 @@ use keelhaul_clearing::{Packed, Transaction};
 
 use crate::{Failure, RequestId, Results, split_request::Done};
 
+/// An id that the caller chose.
+#[derive(Clone, Copy)]
+pub struct CallersId {
+    pub id: RequestId,
+    /// Whether the request may have been sent before.
+    pub was_sent: bool,
+}
+
+/// The id under which transactions are sent, and if they are a piece, the length of the whole.
+#[derive(Clone, Copy)]
+pub struct Label {
+    pub id: RequestId,
+    pub piece_of: Option<u32>,
+}
+
 /// Sends a request and names the attempt. It takes the key by which the queue knows the request, which on a stream is its
 /// first number.
-pub type Transmit<'a> = &'a mut dyn FnMut(u64, Option<RequestId>, &Packed<Transaction>) -> u64;
+pub type Transmit<'a> = &'a mut dyn FnMut(u64, Option<Label>, &Packed<Transaction>) -> u64;
 
 /// Requests that wait for their answers.
 pub trait Queue: Send {
     /// Takes a request in, with its caller's own id if it has one.
     fn push(
         &mut self,
-        id: Option<RequestId>,
+        id: Option<CallersId>,
         transactions: Packed<Transaction>,
         done: Done,
         deadline: Instant,

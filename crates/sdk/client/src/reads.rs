@@ -2,12 +2,12 @@
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::Ordering,
+    sync::atomic::{AtomicUsize, Ordering},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Outcome, Packed, Seq, Status, Transaction, Write,
@@ -147,6 +147,7 @@ impl Client {
         min_seq: Seq,
     ) -> Result<(Seq, BTreeMap<(AccountId, AssetId), Amount>), Failure> {
         let (mut balances, mut cursor) = (BTreeMap::new(), Bytes::new());
+        let (mut reached, mut reached_at) = (0, Instant::now());
         loop {
             let page =
                 call!(self, SLOW_CALL_HEDGE_DELAY, get_state, rpc::StateRequest { cursor: cursor.clone() })?;
@@ -169,6 +170,17 @@ impl Client {
                 balances.retain(|_, amount| amount.0 > 0);
                 return Ok((seq, balances));
             }
+            match page.seq {
+                Some(seq) if seq > reached => (reached, reached_at) = (seq, Instant::now()),
+                Some(_) if reached_at.elapsed() < self.shared.options.timeout => {
+                    tokio::time::sleep(RETRY_PAUSE).await
+                }
+                Some(seq) => {
+                    return Err(Code::Unavailable
+                        .because(format_args!("the archives stand still at transaction {seq}")));
+                }
+                None => {}
+            }
             cursor = page.cursor;
         }
     }
@@ -182,17 +194,55 @@ impl Client {
     pub async fn add_key_with(&self, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
         // The call may reach several gateways, and each would otherwise make a key of its own.
         let request = rpc::AddKeyRequest { seed: rand::random::<[u8; 32]>().to_vec().into(), ..request };
-        call!(self, SLOW_CALL_HEDGE_DELAY, add_key, request)
+        self.change(request, |mut rpc, request| async move { rpc.add_key(request).await }).await
     }
 
     /// For the venue: revokes the key with this id.
     pub async fn revoke_key(&self, id: &str) -> Result<rpc::Key, Failure> {
-        call!(self, SLOW_CALL_HEDGE_DELAY, revoke_key, rpc::RevokeKeyRequest { id: id.to_owned() })
+        // A second copy of the call finds the key gone, which it can tell from a mistyped id only by this.
+        let key = self.keys().await?.into_iter().find(|key| key.id.eq_ignore_ascii_case(id));
+        let key = key.ok_or_else(|| Code::NotFound.because("no key in force has this id"))?;
+        let request = rpc::RevokeKeyRequest { id: id.to_owned() };
+        let revoke = |mut rpc: Rpc, request| {
+            let key = key.clone();
+            async move {
+                match rpc.revoke_key(request).await {
+                    Err(status) if rpc::failure_of(&status).is_some_and(|it| it.code == Code::NotFound) => {
+                        Ok(Response::new(key))
+                    }
+                    answer => answer,
+                }
+            }
+        };
+        self.change(request, revoke).await
     }
 
     /// For the venue: every key in force.
     pub async fn keys(&self) -> Result<Vec<rpc::Key>, Failure> {
         Ok(call!(self, HEDGE_DELAY, list_keys, rpc::ListKeysRequest {})?.keys)
+    }
+
+    /// A call that changes something. It is refused only if every copy was.
+    async fn change<Message: Clone, Reply, Call: Future<Output = Result<Response<Reply>, tonic::Status>>>(
+        &self,
+        message: Message,
+        method: impl Fn(Rpc, Request<Message>) -> Call,
+    ) -> Result<Reply, Failure> {
+        let unrefused = &AtomicUsize::new(0);
+        let counted = |rpc, request| {
+            unrefused.fetch_add(1, Ordering::Relaxed);
+            method(rpc, request).inspect_err(|status| {
+                if rpc::failure_of(status).is_some_and(|it| it.code != Code::OutcomeUnknown) {
+                    unrefused.fetch_sub(1, Ordering::Relaxed);
+                }
+            })
+        };
+        self.call(SLOW_CALL_HEDGE_DELAY, message, counted).await.map_err(|failure| {
+            match unrefused.load(Ordering::Relaxed) {
+                0 => failure,
+                _ => Code::OutcomeUnknown.because(format_args!("the change may have been made ({failure})")),
+            }
+        })
     }
 
     pub(crate) async fn call<

@@ -1,4 +1,4 @@
-//! Puts the answers to the pieces of a split request together again.
+//! Puts the answers to the pieces of a stream's request together again.
 
 use std::sync::{Arc, Mutex};
 
@@ -41,16 +41,15 @@ fn combine(answers: Vec<Result<Results, Failure>>) -> Result<Results, Failure> {
     for answer in answers {
         match answer {
             Ok(piece) => results.append(piece, true),
-            Err(failure) if is_partial => return Err(failed_midway(results.len(), &failure)),
+            // A refusal would promise that nothing of the request was applied.
+            Err(failure) if is_partial => {
+                return Err(Code::OutcomeUnknown.because(format_args!(
+                    "it was sent in pieces, and only its first {} transactions are confirmed ({failure})",
+                    results.len()
+                )));
+            }
             Err(failure) => return Err(failure),
         }
     }
     Ok(results)
-}
-
-/// A refusal would promise that nothing of the request was applied.
-pub fn failed_midway(confirmed: usize, failure: &Failure) -> Failure {
-    Code::OutcomeUnknown.because(format_args!(
-        "it was sent in pieces, and only its first {confirmed} transactions are confirmed ({failure})"
-    ))
 }

@@ -6,7 +6,12 @@ use keelhaul_clearing::{Packed, Transaction};
 use keelhaul_public_types::api::{REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Client, Code, Failure, RequestId, Results, Shared, driver::Command, split_request::Done};
+use crate::{
+    Client, Code, Failure, RequestId, Results, Shared,
+    driver::{Command, StreamStart},
+    queue::CallersId,
+    split_request::Done,
+};
 
 /// Two seconds of the fastest cluster. Past this, a client refuses by itself.
 const OUTSTANDING_TRANSACTIONS_MAX: usize = 2_000_000;
@@ -23,7 +28,7 @@ impl QueueHandle {
         shared: Arc<Shared>,
         commands: mpsc::UnboundedSender<Command>,
         key: Arc<str>,
-        stream: Option<(String, u64)>,
+        stream: Option<StreamStart>,
     ) -> Self {
         let kind = usize::from(stream.is_some());
         let count = shared.queues_opened[kind].fetch_add(1, Ordering::Relaxed);
@@ -33,13 +38,13 @@ impl QueueHandle {
     }
 
     /// Opens another queue of the same driver.
-    pub fn sibling(&self, key: Arc<str>, stream: Option<(String, u64)>) -> Self {
+    pub fn sibling(&self, key: Arc<str>, stream: Option<StreamStart>) -> Self {
         Self::open(self.shared.clone(), self.commands.clone(), key, stream)
     }
 
     fn submit(
         &self,
-        id: Option<RequestId>,
+        id: Option<CallersId>,
         transactions: Packed<Transaction>,
     ) -> impl Future<Output = Result<Results, Failure>> + use<> {
         let (sender, result) = oneshot::channel();
@@ -49,7 +54,7 @@ impl QueueHandle {
 
     fn submit_then(
         &self,
-        id: Option<RequestId>,
+        id: Option<CallersId>,
         transactions: Packed<Transaction>,
         done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
     ) {
@@ -68,9 +73,10 @@ impl QueueHandle {
             done(results);
         });
         let command = if too_large {
-            let failure = Code::TooLarge.because("a request holds at most 8,000 transactions and 6 MiB");
+            let failure =
+                Code::TooLarge.because("a request holds at most 8,000 transactions and 6 MiB").for_good();
             Command::Refuse { queue, failure, done }
-        } else if outstanding > OUTSTANDING_TRANSACTIONS_MAX {
+        } else if outstanding > OUTSTANDING_TRANSACTIONS_MAX && !id.is_some_and(|it| it.was_sent) {
             let failure = Code::Overloaded.because("this client has too much in flight");
             Command::Refuse { queue, failure, done }
         } else {
@@ -94,8 +100,9 @@ impl Client {
     /// then come between the pieces, and a failure after the first piece is `OutcomeUnknown`.
     ///
     /// # Errors
-    /// [`Code::OutcomeUnknown`] means that no answer came in time, and its message has the id. Any other failure means
-    /// that the transactions never will be applied.
+    /// [`Code::OutcomeUnknown`] means that no answer came in time. Its [`Failure::progress`] has the id with which to
+    /// [`Self::resend`], and the results of any pieces so far. Any other failure means that the transactions never will be
+    /// applied.
     pub fn submit(
         &self,
         transactions: Packed<Transaction>,
@@ -112,18 +119,29 @@ impl Client {
         self.requests.submit_then(None, transactions, done);
     }
 
-    /// As [`Self::submit`], with an id from [`crate::new_id`]. Store the id first, and after any crash or failure, any
-    /// process may make the same call again. Such a request is never split.
+    /// As [`Self::submit`], with an id from [`crate::new_id`]. Store the id first, and after a crash any process
+    /// may [`Self::resend`] the request.
     ///
     /// # Errors
-    /// A refusal says that this call added nothing, but not that no earlier one did. Only [`Code::Expired`] says that
-    /// the id never was nor will be applied.
+    /// A refusal says that this call added nothing, but not that no earlier one did.
     pub fn submit_with_id(
         &self,
         id: RequestId,
         transactions: Packed<Transaction>,
     ) -> impl Future<Output = Result<Results, Failure>> + use<> {
-        self.requests.submit(Some(id), transactions)
+        self.requests.submit(Some(CallersId { id, was_sent: false }), transactions)
+    }
+
+    /// As [`Self::submit_with_id`], for a request that may have been sent before. It is applied only once.
+    ///
+    /// # Errors
+    /// It is refused only if no earlier copy can have been applied either.
+    pub fn resend(
+        &self,
+        id: RequestId,
+        transactions: Packed<Transaction>,
+    ) -> impl Future<Output = Result<Results, Failure>> + use<> {
+        self.requests.submit(Some(CallersId { id, was_sent: true }), transactions)
     }
 }
 
@@ -138,7 +156,7 @@ impl Stream {
     /// # Errors
     /// Two failures leave it open whether the transactions ran. Any other means that they never will.
     ///
-    /// - [`Code::OutcomeUnknown`]: the request was sent, and no answer came in time.
+    /// - [`Code::OutcomeUnknown`]: the request was sent, now or before a crash, and no results came in time.
     /// - [`Code::AlreadyApplied`]: these numbers were used long ago, and the venue cannot read its store to say for
     ///   what. The stream goes on after them.
     pub fn submit(

@@ -4,34 +4,38 @@
 //! was refused, or once the venue says that its id has expired or stands for other transactions. Until then it is *in
 //! doubt*, and is sent again. After a refusal for overload only a *window* of requests is, which grows as TCP's does.
 //!
-//! A request that is too costly to be taken whole goes in pieces, one after another, each with an id of its own.
+//! A request that is too costly to be taken whole goes in pieces, one after another. Their ids are derived from the
+//! request's, as in every client, so whoever sends it again finds the pieces that were applied.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use keelhaul_clearing::{Packed, Transaction};
+use sha2::{Digest, Sha256};
 
 use crate::{
-    Code, Failure, OnRefusal, RequestId, Results, new_id,
+    Code, Failure, OnRefusal, Progress, RequestId, Results, new_id,
     pipeline::retry_pause,
-    queue::{Queue, Transmit},
-    split_request::{Done, failed_midway},
+    queue::{CallersId, Label, Queue, Transmit},
+    split_request::Done,
 };
 
-/// A request takes the next key whenever it takes a new id, so that late answers to the old one match nothing.
-const KEYS_PER_REQUEST: u64 = 1 << 20;
+/// A request takes the next key whenever it takes a new id or cut, so that late answers to the old one match nothing.
+const KEYS_PER_PIECE: u64 = 1 << 20;
 
 struct Request {
     id: RequestId,
-    /// The caller chose the id, and others may send it too. So it is never split, nor given another.
-    is_callers: bool,
-    transactions: Packed<Transaction>,
-    /// The pieces after this one, the last first, and the results of those before it.
-    later: Vec<Packed<Transaction>>,
+    /// When this client made the id, if it did. Only then may it make another.
+    made_at: Option<Instant>,
+    /// Copies that this call knows nothing of may have been applied, or may yet be.
+    was_sent: bool,
+    /// The results of the pieces so far, the transactions that lack theirs, and the first of those, which are under way.
     results: Results,
-    /// How many copies were sent and not refused.
+    rest: Packed<Transaction>,
+    piece: Packed<Transaction>,
+    /// How many copies were sent under the piece's id and not refused.
     copies: u32,
     /// The copy whose answer is awaited.
     attempt: Option<u64>,
@@ -40,22 +44,49 @@ struct Request {
 }
 
 impl Request {
+    fn is_in_doubt(&self) -> bool {
+        self.was_sent || self.copies > 0
+    }
+
+    /// The first piece keeps the request's id, so that it and a late copy of the whole cannot both be applied.
+    fn label(&self) -> Label {
+        let (offset, whole) = (self.results.len() as u32, self.results.len() + self.rest.len());
+        let id = if offset == 0 {
+            self.id
+        } else {
+            let noise = Sha256::new().chain_update(self.id.0).chain_update(offset.to_be_bytes()).finalize();
+            let noise = u128::from_be_bytes(*noise.first_chunk().expect("a hash has 32 bytes"));
+            RequestId::new(self.id.made_at_ms(), noise >> 48)
+        };
+        Label { id, piece_of: (self.piece.len() < whole).then_some(whole as u32) }
+    }
+
+    fn cut(&mut self, size: usize) {
+        self.piece = self.rest.iter().take(size).collect();
+    }
+
     /// Tells the caller of a failure, which must be `OutcomeUnknown` if anything may have been applied.
     fn fail(self, failure: &Failure) {
-        (self.done)(Err(if !self.results.is_empty() {
-            failed_midway(self.results.len(), failure)
-        } else if self.copies > 0 {
-            Code::OutcomeUnknown
-                .because(format_args!("request {} may have been sequenced ({failure})", self.id))
-        } else {
-            failure.clone()
-        }));
+        let is_certain = !self.is_in_doubt() || failure.holds_for_every_copy();
+        let (id, count) = (self.id, self.results.len());
+        let fate = match (count, is_certain) {
+            (0, true) => return (self.done)(Err(failure.clone())),
+            (0, false) => "may have been sequenced".to_owned(),
+            (_, true) => format!("went in pieces, and only its first {count} transactions were applied"),
+            (_, false) => format!("went in pieces, and only its first {count} transactions are confirmed"),
+        };
+        let progress =
+            Progress { id, confirmed: self.results.outcomes, refusal: is_certain.then_some(failure.code) };
+        let unknown = Code::OutcomeUnknown.because(format_args!("request {id} {fate} ({failure})"));
+        (self.done)(Err(Failure { progress: Some(progress.into()), ..unknown }));
     }
 }
 
 pub struct Unordered {
     on_refusal: OnRefusal,
-    /// In the order in which they came, which is that of their deadlines.
+    /// Each piece has this long, so that a request in many can finish.
+    timeout: Duration,
+    /// In the order of their deadlines.
     requests: BTreeMap<u64, Request>,
     next_key: u64,
     /// The requests that await no answer: those that go at once, and those that wait for `retry_at` and the window.
@@ -68,10 +99,11 @@ pub struct Unordered {
 }
 
 impl Unordered {
-    pub fn new(on_refusal: OnRefusal) -> Self {
+    pub fn new(on_refusal: OnRefusal, timeout: Duration) -> Self {
         let (requests, unsent, held) = Default::default();
         Self {
             on_refusal,
+            timeout,
             requests,
             next_key: 0,
             unsent,
@@ -86,23 +118,28 @@ impl Unordered {
         self.requests.len() - self.unsent.len() - self.held.len()
     }
 
-    fn succeed(&mut self, key: u64, results: Results) {
-        self.window = self.window.saturating_add(1);
-        let request = self.requests.get_mut(&key).expect("it was just found");
-        request.results.append(results, request.copies == 1);
-        if let Some(piece) = request.later.pop() {
-            request.transactions = piece;
-            return self.renew(key);
-        }
-        let request = self.take(key);
-        (request.done)(Ok(request.results));
+    fn new_key(&mut self) -> u64 {
+        self.next_key += KEYS_PER_PIECE;
+        self.next_key
     }
 
-    /// Gives a new id to a request whose old one is settled.
-    fn renew(&mut self, key: u64) {
-        let request = Request { id: new_id(), copies: 0, attempt: None, ..self.take(key) };
-        self.requests.insert(key + 1, request);
-        self.held.insert(key + 1);
+    fn succeed(&mut self, key: u64, results: Results, now: Instant) {
+        self.window = self.window.saturating_add(1);
+        let mut request = self.take(key);
+        request.results.append(results, request.copies == 1);
+        let size = request.piece.len();
+        if size == request.rest.len() {
+            return (request.done)(Ok(request.results));
+        }
+        (0..size).for_each(|_| _ = request.rest.pop_front());
+        request.cut(size);
+        let key = self.new_key();
+        self.hold(key, Request { copies: 0, deadline: now + self.timeout, ..request });
+    }
+
+    fn hold(&mut self, key: u64, request: Request) {
+        self.requests.insert(key, Request { attempt: None, ..request });
+        self.held.insert(key);
     }
 
     fn take(&mut self, key: u64) -> Request {
@@ -117,25 +154,24 @@ impl Unordered {
 impl Queue for Unordered {
     fn push(
         &mut self,
-        id: Option<RequestId>,
+        id: Option<CallersId>,
         transactions: Packed<Transaction>,
         done: Done,
         deadline: Instant,
     ) {
-        let (is_callers, id, key) = (id.is_some(), id.unwrap_or_else(new_id), self.next_key);
-        self.next_key += KEYS_PER_REQUEST;
-        let (later, results) = Default::default();
         let request = Request {
-            id,
-            is_callers,
-            transactions,
-            later,
-            results,
+            id: id.map_or_else(new_id, |it| it.id),
+            made_at: id.is_none().then(|| deadline - self.timeout),
+            was_sent: id.is_some_and(|it| it.was_sent),
+            results: Results::default(),
+            rest: transactions.clone(),
+            piece: transactions,
             copies: 0,
             attempt: None,
             deadline,
             done,
         };
+        let key = self.new_key();
         self.requests.insert(key, request);
         match self.on_refusal {
             OnRefusal::Report => self.unsent.push(key),
@@ -165,39 +201,45 @@ impl Queue for Unordered {
         for key in std::iter::from_fn(|| self.held.pop_first()).take(room).chain(self.unsent.drain(..)) {
             let request = self.requests.get_mut(&key).expect("a request that ends leaves the queues");
             request.copies += 1;
-            request.attempt = Some(send(key, Some(request.id), &request.transactions));
+            request.attempt = Some(send(key, Some(request.label()), &request.piece));
         }
     }
 
     fn answer(&mut self, key: u64, attempt: u64, result: Result<Results, Failure>, now: Instant) {
         let Some(request) = self.requests.get_mut(&key) else { return };
         let failure = match result {
-            Ok(results) => return self.succeed(key, results),
+            Ok(results) => return self.succeed(key, results, now),
             Err(failure) => failure,
         };
-        match failure.code {
-            Code::OutcomeUnknown => {}
-            Code::Expired | Code::IdConflict => request.copies = 0,
-            _ => request.copies = request.copies.saturating_sub(1),
+        if failure.code != Code::OutcomeUnknown {
+            request.copies = request.copies.saturating_sub(1);
         }
-        if request.attempt != Some(attempt) && request.copies > 0 {
+        let is_final = failure.holds_for_every_copy();
+        if request.attempt != Some(attempt) && request.copies > 0 && !is_final {
             return;
         }
-        let is_free = request.copies == 0 && !request.is_callers;
-        let fits = failure
-            .fits
-            .map(|fits| fits as usize)
-            .filter(|fits| (1..request.transactions.len()).contains(fits));
+        let is_another_cut =
+            |fits: &usize| (1..=request.rest.len()).contains(fits) && *fits != request.piece.len();
         let retries =
-            self.on_refusal == OnRefusal::Retry || request.copies > 0 || !request.results.is_empty();
-        if is_free && let Some(fits) = fits {
-            let transactions: Vec<_> = request.transactions.iter().collect();
-            request.later.extend(transactions.chunks(fits).rev().map(|piece| piece.iter().collect()));
-            request.transactions = request.later.pop().expect("it has several pieces");
-            self.renew(key);
-        } else if is_free && retries && failure.code == Code::Expired {
-            self.renew(key);
-        } else if (retries && failure.code.is_retryable()) || (request.copies > 0 && fits.is_some()) {
+            self.on_refusal == OnRefusal::Retry || request.is_in_doubt() || !request.results.is_empty();
+        if let Some(fits) = failure.fits.map(|fits| fits as usize).filter(is_another_cut) {
+            // If another copy was cut elsewhere, its cut stands, and its sender may have gone on.
+            request.was_sent |= failure.code == Code::IdConflict;
+            request.cut(fits);
+            let request = self.take(key);
+            self.hold(key + 1, request);
+        } else if let Some(made_at) = request.made_at.filter(|_| failure.code == Code::Expired)
+            && request.results.is_empty()
+        {
+            let request = self.take(key);
+            // If the id has not grown old by waiting, a new one would do no better.
+            if now < made_at + RequestId::AGE_MAX / 2 {
+                return request.fail(
+                    &Code::Expired.because("the venue finds a new id too old: check this machine's clock"),
+                );
+            }
+            self.hold(key + 1, Request { id: new_id(), made_at: Some(now), copies: 0, ..request });
+        } else if retries && failure.code.is_retryable() {
             request.attempt = None;
             self.held.insert(key);
             self.retry_at = self.retry_at.max(Some(now + retry_pause(&failure)));

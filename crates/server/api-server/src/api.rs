@@ -81,7 +81,7 @@ impl Api {
         let (calls, queue) = mpsc::unbounded_channel();
         let pulse = Arc::new(Pulse::default());
         let (node, keys) = GatewayNode::new(gateway, queue, pulse.clone());
-        let service = Service::new(calls, keys, node.time.clone(), stopping);
+        let service = Service::new(calls, keys, node.time.clone(), pulse.clone(), stopping);
         tokio::spawn(follower::run(service.clone()));
         tokio::spawn(venue_time::stamp_log(service.clone()));
         let router = http::routes(service.clone())
@@ -104,7 +104,7 @@ impl Api {
         let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
         self.service.await_keys().await;
         self.service.ensure_running()?;
-        let grant = self.service.authenticate(&key)?;
+        let grant = self.service.admit(&key)?;
         connection.identify(grant.broker.0, share_of(request.uri().path()));
         if is_shed() {
             return Err(self.pulse.refusal(Instant::now()));

@@ -56,7 +56,7 @@ pub async fn run(service: Service) {
             let outcome = with_retries(|| next_stretch(&service, next)).await.map(|stretch| {
                 next = stretch.end();
                 let mut shared = log.shared();
-                shared.next = next;
+                (shared.next, shared.read_at) = (next, Some(Instant::now()));
                 if stretch.len() > 0 {
                     shared.newest.push(Arc::new(stretch), NEWEST_ENTRIES);
                 }

@@ -80,6 +80,7 @@ impl Node for GatewayNode {
         if let Some(time) = self.gateway.venue_time(io.now()) {
             self.time.set(time, Instant::now());
         }
+        self.pulse.note_keys(self.gateway.has_all_keys(io.now()));
         let keyring = self.gateway.keyring();
         if self.keys.borrow().as_ref().map(Arc::as_ptr) != keyring.map(Arc::as_ptr) {
             self.keys.send_replace(keyring.cloned());

@@ -7,8 +7,11 @@ use std::{
 
 use keelhaul_clearing::Seq;
 use keelhaul_http_server::lock;
-use keelhaul_protocol::api::Failure;
-use tokio::sync::{Notify, watch};
+use keelhaul_protocol::{api::Failure, timing::FAILOVER_MAX};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 
 use crate::entries::Stretch;
 
@@ -40,6 +43,8 @@ pub struct Shared {
     pub fetched: Stretches,
     /// The first transaction that the task which follows the log has not come to. All before it are executed.
     pub next: Seq,
+    /// When it last got an answer.
+    pub read_at: Option<Instant>,
 }
 
 #[derive(smart_default::SmartDefault)]
@@ -57,6 +62,12 @@ pub struct LiveLog {
 impl LiveLog {
     pub fn shared(&self) -> MutexGuard<'_, Shared> {
         lock(&self.shared)
+    }
+
+    /// Whether the log has just been read, and did not reach this transaction.
+    pub fn ends_before(&self, seq: Seq) -> bool {
+        let shared = self.shared();
+        seq >= shared.next && shared.read_at.is_some_and(|read_at| read_at.elapsed() < FAILOVER_MAX)
     }
 
     /// A stretch that holds a transaction, if one is at hand.

@@ -22,6 +22,8 @@ struct Times {
     last_turn: Option<Instant>,
     /// When the last standstill ended.
     woke_at: Option<Instant>,
+    /// Whether it knew all the keys in its last turn.
+    had_all_keys: bool,
 }
 
 impl Times {
@@ -38,6 +40,20 @@ impl Pulse {
             times.woke_at = Some(now);
         }
         times.last_turn = Some(now);
+    }
+
+    /// Notes whether the gateway knows all the keys, as it does unless it is out of touch.
+    pub fn note_keys(&self, has_all: bool) {
+        self.0.lock().had_all_keys = has_all;
+    }
+
+    /// The answer to a key that this gateway does not know, if that may be the gateway's fault.
+    pub fn doubt_of_keys(&self, now: Instant) -> Option<Failure> {
+        let times = self.0.lock();
+        (!times.had_all_keys || times.is_silent(now)).then(|| {
+            Code::Unavailable
+                .because("this gateway does not know this key, but is out of touch with the cluster")
+        })
     }
 
     /// The answer to a request that is shed. The port may shed some before the gateway has had its first turn again.

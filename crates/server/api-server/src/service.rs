@@ -1,6 +1,9 @@
 //! What every handler works with: the way to the gateway, the keys, and the brokers' quotas.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
@@ -24,6 +27,7 @@ use crate::{
     directory::Directory,
     gateway_node::{KeyWatch, QueuedCall, Ticket},
     live_log::LiveLog,
+    pulse::Pulse,
     venue_time::VenueTime,
 };
 
@@ -44,6 +48,7 @@ struct Shared {
     gateway: UnboundedSender<QueuedCall>,
     keys: KeyWatch,
     time: Arc<VenueTime>,
+    pulse: Arc<Pulse>,
     keys_waiters: Semaphore,
     stopping: Stopping,
     quotas: BrokerQuotas,
@@ -57,11 +62,13 @@ impl Service {
         gateway: UnboundedSender<QueuedCall>,
         keys: KeyWatch,
         time: Arc<VenueTime>,
+        pulse: Arc<Pulse>,
         stopping: Stopping,
     ) -> Self {
         let (quotas, directory, live_log) = Default::default();
         let keys_waiters = Semaphore::new(KEYS_WAITERS_MAX);
-        let shared = Shared { gateway, keys, time, keys_waiters, stopping, quotas, directory, live_log };
+        let shared =
+            Shared { gateway, keys, time, pulse, keys_waiters, stopping, quotas, directory, live_log };
         Self { shared: Arc::new(shared), permit: None, reader: BrokerId::VENUE }
     }
 
@@ -122,6 +129,14 @@ impl Service {
             .ok_or_else(|| Code::Unavailable.because("this gateway has yet to learn the time"))
     }
 
+    /// As [`Self::authenticate`], for a key that is shown anew, and so may have been added since this gateway last heard.
+    pub fn admit(&self, key: &KeyProof) -> Result<KeyGrant, Failure> {
+        self.authenticate(key).map_err(|refusal| {
+            let is_unknown = !self.keyring().contains_key(&key.key_id());
+            self.shared.pulse.doubt_of_keys(Instant::now()).filter(|_| is_unknown).unwrap_or(refusal)
+        })
+    }
+
     /// The keys in force, as far as this gateway knows.
     pub fn keyring(&self) -> Arc<Keyring> {
         self.shared.keys.borrow().clone().unwrap_or_default()
@@ -170,8 +185,13 @@ pub fn stream_id(broker: BrokerId, name: String) -> Result<StreamId, Failure> {
 async fn only_a_few_calls_wait_for_the_keys_and_the_rest_are_refused_at_once() {
     use futures_util::FutureExt;
     let (_resolver, keys) = tokio::sync::watch::channel(None);
-    let service =
-        Service::new(tokio::sync::mpsc::unbounded_channel().0, keys, Arc::default(), Stopping::new());
+    let service = Service::new(
+        tokio::sync::mpsc::unbounded_channel().0,
+        keys,
+        Arc::default(),
+        Arc::default(),
+        Stopping::new(),
+    );
     let mut waiting: Vec<_> = (0..1_000).map(|_| Box::pin(service.await_keys())).collect();
     waiting.retain_mut(|call| call.now_or_never().is_none());
     assert_eq!(waiting.len(), KEYS_WAITERS_MAX);

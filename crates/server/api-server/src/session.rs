@@ -121,7 +121,7 @@ impl Session {
         // The key is checked every time, as it may be revoked while the session lasts.
         let key = if key.is_empty() { self.caller.key } else { KeyProof::of(&key) };
         let checked = async {
-            let access = WriteAccess::new(key, self.caller.service.authenticate(&key)?)?;
+            let access = WriteAccess::new(key, self.caller.service.admit(&key)?)?;
             submit::check_message(&self.caller.service, access, request.unwrap_or_default()).await
         };
         match checked.await {

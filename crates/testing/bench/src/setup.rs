@@ -53,7 +53,7 @@ async fn submit_once(
     let name = format!("setup-{}", &blake3::hash(contents.bytes()).to_hex()[..16]);
     let next = client.stream_next(&name).await?;
     let left = setup.get(next as usize - 1..).unwrap_or_default();
-    submit(&client.stream(&name, next), left, progress).await
+    submit(&client.fresh_stream(&name, next), left, progress).await
 }
 
 /// Returns how many were not `ok`.

@@ -67,7 +67,7 @@ impl Sender {
         let reader = |url: &String| Client::new(Options { gateways: vec![url.clone()], ..options.clone() });
         let readers = manifest.gateways.iter().map(reader).collect::<Result<_, _>>()?;
         let writer = Client::new(options)?;
-        let open = |id: StreamId| (id.clone(), writer.stream(&id.name, 1));
+        let open = |id: StreamId| (id.clone(), writer.fresh_stream(&id.name, 1));
         Ok(Self {
             streams: (0..STREAMS).map(|index| open(stream_id(format!("{name}-{index}")))).collect(),
             rng: ChaCha8Rng::seed_from_u64(trial.seed),
@@ -120,7 +120,7 @@ impl Sender {
         for request in self.echoes.choose(&mut self.rng).cloned().into_iter().chain([new.clone()]) {
             let (id, first) =
                 request.reference.as_ref().and_then(Reference::stream).expect("an echo has a stream");
-            self.submit(&self.writer.stream(&id.name, first), request, tick);
+            self.submit(&self.writer.fresh_stream(&id.name, first), request, tick);
         }
         self.echoes.push(new);
         self.echoes.drain(..self.echoes.len().saturating_sub(ECHOES_MAX));

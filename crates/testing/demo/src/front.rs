@@ -17,7 +17,7 @@ use axum::{
     Json, Router,
     body::{Body, Bytes},
     extract::{Path, State},
-    http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, header::AUTHORIZATION},
+    http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header::AUTHORIZATION},
     response::{IntoResponse, Response},
     routing::post,
 };
@@ -37,7 +37,9 @@ use tokio::{
 
 /// A gateway answers within 5 s.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(6);
-const PASSED_HEADERS: [HeaderName; 2] = [AUTHORIZATION, HeaderName::from_static("last-event-id")];
+/// These speak of the connection to the front. All other headers are passed on, as any may change what a request does.
+const OWN_HEADERS: [&str; 8] =
+    ["host", "connection", "keep-alive", "te", "transfer-encoding", "upgrade", "expect", "content-length"];
 /// More clicks than anybody makes while one is carried out.
 const COMMANDS_MAX: usize = 64;
 
@@ -123,9 +125,7 @@ async fn pass_on(
     body: Bytes,
 ) -> Response {
     let path = uri.path_and_query().map(|path| path.as_str()).filter(|path| path.starts_with('/'));
-    let headers = HeaderMap::from_iter(
-        PASSED_HEADERS.into_iter().filter_map(|name| Some((name.clone(), headers.remove(name)?))),
-    );
+    OWN_HEADERS.into_iter().for_each(|name| _ = headers.remove(name));
     let (gateways, first) = (&front.manifest.gateways, front.preferred.load(Ordering::Relaxed));
     for place in (first..).take(gateways.len()).map(|place| place % gateways.len()) {
         let request =

@@ -24,7 +24,7 @@ type Series<'a> = Reference<&'a str>;
 fn series(reference: &Reference) -> (Series<'_>, u64) {
     match reference.borrowed() {
         Reference::Stream(stream, first) => (Reference::Stream(stream, 1), first),
-        id @ Reference::Id(..) => (id, 1),
+        id => (id.plain(), 1),
     }
 }
 

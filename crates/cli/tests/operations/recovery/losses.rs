@@ -115,7 +115,7 @@ fn an_overruled_tail_gives_way_to_a_newer_log_and_is_never_called_certain() {
     until("the links are cut", || cluster.nodes().into_iter().all(has_taken));
 
     deposed.transactions.swap(COMMON, COMMON + 1);
-    let stream = stranded.client.stream("desk", COMMON as u64 + 1);
+    let stream = stranded.client.fresh_stream("desk", COMMON as u64 + 1);
     let durable = || cluster.metric(leader, "log_durable_index").unwrap();
     for transaction in &deposed.transactions[COMMON..][..OVERRULED_REQUESTS] {
         stranded.threads.block_on(async { stream.submit_then([transaction].into_iter().collect(), drop) });

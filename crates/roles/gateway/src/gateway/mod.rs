@@ -184,6 +184,11 @@ impl<Ticket> Gateway<Ticket> {
         self.clock.now(now)
     }
 
+    /// Whether it is in touch with the cluster, and has learnt of every change to the keys that it has heard of.
+    pub fn has_all_keys(&self, now: Time) -> bool {
+        self.cluster.is_connected(now) && !self.keys.is_older_than(self.cluster.progress.keys_version)
+    }
+
     fn is_connected(&self, now: Time) -> bool {
         self.cluster.is_connected(now) && self.keys.keyring().is_some()
     }

@@ -55,6 +55,36 @@ fn only_the_very_same_transactions_are_replayed_however_old_the_id_is() {
 }
 
 #[test]
+fn a_sender_is_told_where_its_own_request_was_cut_and_no_other() {
+    let send = |scene: &mut Scene, id, piece_of: Option<u32>, marks: &[u64]| {
+        let Call::Submit(mut request) = submission(7, None, marks.iter().copied()) else { unreachable!() };
+        let (broker, id) = (BrokerId(7), RequestId::new(NOW, id));
+        request.reference =
+            Some(piece_of.map_or(Reference::Id(broker, id), |whole| Reference::Piece(broker, id, whole)));
+        scene.ask(0, Call::Submit(request)).map(drop).map_err(|it| (it.code, it.fits))
+    };
+    let scene = &mut scene();
+    let conflict = |fits| Err((Code::IdConflict, fits));
+    send(scene, ID, Some(4), &[10, 11]).unwrap();
+    send(scene, ID + 1, None, &[20, 21, 22]).unwrap();
+    for (id, piece_of, marks, told) in [
+        (ID, Some(4), &[10, 11][..], Ok(())),
+        (ID, Some(4), &[10], conflict(Some(2))),
+        (ID, Some(4), &[10, 11, 12], conflict(Some(2))),
+        (ID, None, &[10, 11, 12, 13], conflict(Some(2))),
+        (ID, None, &[10, 99, 12, 13], conflict(None)),
+        (ID, None, &[10, 11], conflict(None)),
+        (ID, None, &[10, 11, 12, 13, 14], conflict(None)),
+        (ID, Some(5), &[10, 11], conflict(None)),
+        (ID + 1, Some(3), &[20], conflict(Some(3))),
+        (ID + 1, Some(4), &[20], conflict(None)),
+        (ID + 1, Some(4), &[20, 21, 22], conflict(None)),
+    ] {
+        assert_eq!(send(scene, id, piece_of, marks), told, "{marks:?} of {piece_of:?}");
+    }
+}
+
+#[test]
 fn an_old_id_is_said_to_have_expired_only_if_the_history_shows_it() {
     let scene = &mut scene();
     submit(scene, ID, &[10]).unwrap();

@@ -40,7 +40,7 @@ pub(crate) fn key_for(reference: Reference<&str>) -> Key {
         Reference::Stream(stream, number) => {
             (hash(stream.name.as_bytes()), number.min(i64::MAX as u64).cast_signed())
         }
-        Reference::Id(_, id) => (id.made_at_ms().cast_signed(), hash(&id.0)),
+        Reference::Id(_, id) | Reference::Piece(_, id, _) => (id.made_at_ms().cast_signed(), hash(&id.0)),
     }
 }
 

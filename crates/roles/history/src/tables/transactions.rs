@@ -34,6 +34,7 @@ const COLUMNS: &[Column] = &[
     // Whose stream or id it is. That is the venue if it submitted for another broker.
     Column::nullable("stream_broker", Kind::Repeating),
     Column::nullable("number", Kind::Scattered),
+    Column::nullable("piece_of", Kind::Repeating),
     Column::nullable("member", Kind::Repeating),
     Column::nullable("charge", Kind::Scattered),
     // A movement's asset, who gives it, who gets it, the quantity that the transaction states, and its price.
@@ -52,7 +53,7 @@ const COLUMNS: &[Column] = &[
     // Why a rule stopped it.
     Column::nullable("reason", Kind::Text),
 ];
-type Table = Rows<14, 7>;
+type Table = Rows<15, 7>;
 
 pub(crate) fn key(first: Seq) -> String {
     file_key("transactions", first)
@@ -63,7 +64,7 @@ pub(crate) fn open(files: &ParquetFiles, first: Seq) -> io::Result<FileReader> {
 }
 
 pub(crate) struct Writer {
-    file: FileWriter<14, 7>,
+    file: FileWriter<15, 7>,
     group_rows: usize,
     /// The streams that occur in the row group that is being filled.
     streams: HashMap<BrokerId, HashMap<String, ByteArray>>,
@@ -97,7 +98,7 @@ impl Writer {
                     known.entry(name.to_owned()).or_insert(name.into()).clone()
                 }));
             }
-            Some(Reference::Id(broker, new)) => {
+            Some(Reference::Id(broker, new) | Reference::Piece(broker, new, _)) => {
                 self.id.take_if(|last| (last.0, last.1) != (broker, new));
                 is_first = self.id.is_none();
                 id = Some(
@@ -140,6 +141,7 @@ impl Writer {
                 .as_ref()
                 .and_then(Reference::stream)
                 .map_or(NULL, |(_, number)| number.cast_signed()),
+            entry.reference.and_then(|reference| reference.piece_of()).map_or(NULL, i64::from),
             member,
             charge,
             asset,
@@ -193,7 +195,7 @@ fn movement_from(op: &str, [asset, from, to, quantity, price]: [i64; 5]) -> Opti
 
 /// The entry that a row was made from.
 fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
-    let [seq, time, date, by, amount, stream_broker, number, member, charge, movement @ ..] =
+    let [seq, time, date, by, amount, stream_broker, number, piece_of, member, charge, movement @ ..] =
         rows.numbers_at(row);
     let [op, status, stream, text, members, id, reason] =
         rows.texts.each_ref().map(|column| column[row].as_ref().and_then(|text| text.as_utf8().ok()));
@@ -216,7 +218,8 @@ fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
     let (broker, number) = (BrokerId(stream_broker as u16), number.cast_unsigned());
     let reference = match (stream, id) {
         (Some(name), _) => Some(Reference::Stream(StreamId { broker, name }, number)),
-        (_, Some(id)) => Some(Reference::Id(broker, id.parse().ok()?)),
+        (_, Some(id)) if piece_of == NULL => Some(Reference::Id(broker, id.parse().ok()?)),
+        (_, Some(id)) => Some(Reference::Piece(broker, id.parse().ok()?, piece_of as u32)),
         _ => None,
     };
     Some(Entry {

@@ -200,3 +200,36 @@ fn what_is_behind_a_reported_overload_is_not_sent_round_and_round() {
     assert_eq!((attempts, told.len()), (5_000, 5_000));
     assert!(told.iter().all(|(_, result)| result.as_ref().unwrap_err().code == Code::Overloaded));
 }
+
+#[test]
+fn after_a_crash_nothing_is_called_refused_until_a_request_has_proved_to_be_new() {
+    // The sender that crashed had one request applied. The last request here is refused, or cannot be sent at all.
+    for (earlier, is_sent, expected) in [
+        (0, false, Code::OutcomeUnknown),
+        (0, true, Code::OutcomeUnknown),
+        (1, true, Code::OutcomeUnknown),
+        (2, true, Code::Halted),
+    ] {
+        let (mut pipeline, now) = (Pipeline::new(1, OnRefusal::Report).repeating(true), Instant::now());
+        let (mut log, (done, told)) = (vec![marked(0)], std::sync::mpsc::channel());
+        for request in 0..=earlier {
+            let (done, transactions) = (done.clone(), vec![marked(request)]);
+            pipeline.push(
+                None,
+                transactions.iter().collect(),
+                Box::new(move |it| done.send(it).unwrap()),
+                now,
+            );
+            if is_sent {
+                pipeline.poll(now, &mut |first, _, _| first);
+                let attempt = Attempt { id: request + 1, first: request + 1, transactions };
+                let answer =
+                    if request < earlier { serve(&mut log, &attempt) } else { Err(Code::Halted.because("")) };
+                pipeline.answer(attempt.first, attempt.id, answer, now);
+                pipeline.poll(now, &mut |_, _, _| panic!("nothing is left to send"));
+            }
+        }
+        pipeline.expire(now);
+        assert_eq!(told.try_iter().last().unwrap().unwrap_err().code, expected, "after {earlier}");
+    }
+}

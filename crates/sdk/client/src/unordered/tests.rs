@@ -1,9 +1,6 @@
 //! Requests against a venue that loses, delays, reorders and refuses their copies, lets ids expire, and has some split.
 
-use std::{
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::sync::{Arc, Mutex};
 
 use keelhaul_clearing::{Amount, AssetId, BrokerId, Operation, Outcome, Price, Seq, Status};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -22,37 +19,39 @@ fn marked(mark: u64) -> Transaction {
 #[derive(Default)]
 struct Venue {
     log: Vec<Transaction>,
-    /// Each id's first transaction, or `None` if it has expired.
-    ids: BTreeMap<RequestId, Option<u64>>,
+    /// Each id's first transaction and their count, or `None` if it has expired.
+    ids: BTreeMap<RequestId, Option<(u64, usize)>>,
 }
 
 impl Venue {
     fn serve(
         &mut self,
-        id: RequestId,
+        label: Label,
         transactions: &Packed<Transaction>,
         is_old: bool,
     ) -> Result<Results, Failure> {
-        let replayed = self.ids.contains_key(&id);
-        let first = *self.ids.entry(id).or_insert((!is_old).then_some(self.log.len() as u64 + 1));
-        let first = first.ok_or_else(|| Code::Expired.because(""))?;
+        assert_eq!(label.piece_of.map_or(transactions.len() as u64, u64::from), SIZE);
+        let replayed = self.ids.contains_key(&label.id);
+        let new = (!is_old).then_some((self.log.len() as u64 + 1, transactions.len()));
+        let (first, count) =
+            self.ids.entry(label.id).or_insert(new).ok_or_else(|| Code::Expired.because(""))?;
         if !replayed {
             self.log.extend(transactions.iter());
         }
-        assert!(transactions.iter().eq(self.log[first as usize - 1..][..transactions.len()].iter().cloned()));
+        assert!(
+            transactions.iter().zip(&self.log[first as usize - 1..][..count]).all(|(sent, it)| sent == *it)
+        );
+        if count != transactions.len() {
+            return Err(Code::IdConflict.because("").with_fits(count as u32));
+        }
         let outcome = Outcome { status: Status::Ok, amount: Amount(0) };
-        Ok(Results {
-            reasons: Default::default(),
-            outcomes: (first..).take(transactions.len()).map(|seq| (Seq(seq), outcome)).collect(),
-            replayed,
-            maybe_replayed: false,
-            warning: None,
-        })
+        let outcomes = (first..).take(count).map(|seq| (Seq(seq), outcome)).collect();
+        Ok(Results { outcomes, replayed, ..Results::default() })
     }
 }
 
-fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration) -> (Vec<Transaction>, Told) {
-    let (mut rng, mut requests) = (StdRng::seed_from_u64(seed), Unordered::new(on_refusal));
+fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration, ids_expire: bool) -> (Vec<Transaction>, Told) {
+    let (mut rng, mut requests) = (StdRng::seed_from_u64(seed), Unordered::new(on_refusal, timeout));
     let (mut venue, mut network, mut attempts) = (Venue::default(), Vec::new(), 0);
     let (told, mut now) = (Arc::new(Mutex::new(Told::new())), Instant::now());
     for step in 0.. {
@@ -90,7 +89,7 @@ fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration) -> (Vec<Transaction>
                     Err(Code::OutcomeUnknown.because(""))
                 }
                 11..16 if transactions.len() > 1 => Err(Code::TooLarge.because("").with_fits(1)),
-                choice => venue.serve(id, &transactions, choice == 16),
+                choice => venue.serve(id, &transactions, ids_expire && choice == 16),
             };
             requests.answer(key, attempt, answer, now);
         }
@@ -109,7 +108,7 @@ fn places(log: &[Transaction], request: u64) -> Vec<Seq> {
 fn nothing_is_applied_twice_and_a_refused_request_never() {
     let (mut refused, mut unknown) = (0, 0);
     for (seed, timeout_ms) in (0..300).flat_map(|seed| [(seed, 200), (seed, 15)]) {
-        let (log, told) = run(seed, OnRefusal::Report, Duration::from_millis(timeout_ms));
+        let (log, told) = run(seed, OnRefusal::Report, Duration::from_millis(timeout_ms), true);
         assert_eq!(told.len() as u64, REQUESTS);
         for (request, result) in told {
             let places = places(&log, request);
@@ -118,7 +117,12 @@ fn nothing_is_applied_twice_and_a_refused_request_never() {
                 Ok(results) => {
                     assert!(!results.replayed && results.iter().map(|it| it.0).eq(places), "seed {seed}")
                 }
-                Err(failure) if failure.code == Code::OutcomeUnknown => unknown += 1,
+                Err(Failure { progress: Some(progress), .. }) => {
+                    let confirmed: Vec<_> = progress.confirmed.iter().map(|it| it.0).collect();
+                    assert!(places.starts_with(&confirmed), "seed {seed}");
+                    assert!(progress.refusal.is_none() || places == confirmed, "seed {seed}");
+                    unknown += 1;
+                }
                 Err(_) => {
                     assert_eq!(places, [], "seed {seed}");
                     refused += 1;
@@ -132,10 +136,33 @@ fn nothing_is_applied_twice_and_a_refused_request_never() {
 #[test]
 fn with_retries_every_request_is_applied_once() {
     for seed in 0..300 {
-        let (log, told) = run(seed, OnRefusal::Retry, Duration::from_secs(3600));
+        let (log, told) = run(seed, OnRefusal::Retry, Duration::from_secs(3600), false);
         assert_eq!((log.len() as u64, told.len() as u64), (REQUESTS * SIZE, REQUESTS));
         for (request, result) in told {
             assert!(result.unwrap().iter().map(|it| it.0).eq(places(&log, request)), "seed {seed}");
         }
     }
+}
+
+#[test]
+fn an_id_that_expires_is_replaced_only_if_it_has_grown_old_by_waiting() {
+    let (timeout, start) = (Duration::from_secs(120), Instant::now());
+    let (mut requests, (done, told)) =
+        (Unordered::new(OnRefusal::Retry, timeout), std::sync::mpsc::channel());
+    let done = Box::new(move |result| done.send(result).unwrap());
+    requests.push(None, [marked(0)].iter().collect(), done, start + timeout);
+    let mut expire = |now| {
+        let mut sent = Vec::new();
+        requests.poll(now, &mut |key, label, _| {
+            sent.push((key, label.unwrap().id));
+            key
+        });
+        let [(key, id)] = sent[..] else { panic!("one copy goes") };
+        requests.answer(key, key, Err(Code::Expired.because("")), now);
+        id
+    };
+    let later = start + RequestId::AGE_MAX;
+    assert_ne!(expire(later), expire(later));
+    let failure = told.try_recv().unwrap().unwrap_err();
+    assert!(failure.code == Code::Expired && failure.message.contains("clock"), "{failure}");
 }

@@ -47,7 +47,8 @@ pub async fn open(
         let batch = loop {
             // The fetch outlives a heartbeat, as it would lose its place in the queues if it began again.
             let Ok((follower, stretch)) = timeout_at(feed.heartbeat_due, &mut fetching).await else {
-                break Ok(rpc::LogReply { entries: Vec::new(), next: feed.next.0 });
+                let caught_up = feed.caller.service.live_log().ends_before(feed.next).then_some(true);
+                break Ok(rpc::LogReply { entries: Vec::new(), next: feed.next.0, caught_up });
             };
             let batch = stretch.map(|stretch| feed.take_batch(stretch));
             // Entries that are at hand need no waiting, so a feed that is far behind could keep a thread to itself.
@@ -97,6 +98,6 @@ impl Feed {
             entries.push(entry);
             self.next = Seq(seq.0 + 1);
         }
-        rpc::LogReply { entries, next: self.next.0 }
+        rpc::LogReply { entries, next: self.next.0, caught_up: None }
     }
 }

@@ -59,7 +59,7 @@ pub async fn log(caller: &Caller, request: rpc::LogRequest) -> Result<rpc::LogRe
     let end = executed(&caller.service, Seq(start)).await?;
     let service = &caller.with_permit(Work::Lookup).await?;
     let limit = request.limit.unwrap_or(LIMIT_DEFAULT).min(PAGE_ENTRIES_MAX) as usize;
-    let reply = rpc::LogReply { entries: Vec::new(), next: start };
+    let reply = rpc::LogReply { entries: Vec::new(), next: start, caught_up: None };
     // Most pages are far from full, so once it is made only its real size counts.
     let _room = caller.quota.memory.reserve(PAGE_BYTES_MAX)?;
     let mut page = Page { reply, limit, size_bytes: 0, is_full: limit == 0 };
@@ -179,7 +179,7 @@ pub async fn by_id(caller: &Caller, request: rpc::RequestLookup) -> Result<rpc::
         // Most requests are short, and an archive's own files give a long one whole.
         let count = if shown.is_empty() { LIMIT_DEFAULT } else { REQUEST_TRANSACTIONS_MAX as u64 };
         let bundles = fetch::bundles(service, from, count, from).await?;
-        let is_own = |entry: &Entry| entry.reference == Some(reference.borrowed());
+        let is_own = |entry: &Entry| entry.reference.map(Reference::plain) == Some(reference.borrowed());
         let own: Vec<_> = entries::entries_from(&bundles, from).take_while(is_own).collect();
         if own.is_empty() && shown.is_empty() {
             return Err(lost());

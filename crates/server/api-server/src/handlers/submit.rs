@@ -77,10 +77,19 @@ pub fn id_of(mut id: Option<String>, headers: &HeaderMap) -> Result<Option<Strin
     Ok(id)
 }
 
-/// Whatever form the transactions came in, they are encoded afresh, so that only canonical bytes reach the log.
+/// Checks a request by its contents and its broker alone, so a refusal holds for every copy.
 pub fn pack(
+    access: WriteAccess,
+    request: SubmitRequest,
+    transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
+) -> Result<CheckedRequest, Failure> {
+    check_and_pack(access, request, transactions).map_err(Failure::for_good)
+}
+
+/// Whatever form the transactions came in, they are encoded afresh, so that only canonical bytes reach the log.
+fn check_and_pack(
     WriteAccess { broker, key }: WriteAccess,
-    SubmitRequest { id, stream, first, legs, dry_run, packed, .. }: SubmitRequest,
+    SubmitRequest { id, piece_of, stream, first, legs, dry_run, packed, .. }: SubmitRequest,
     transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
 ) -> Result<CheckedRequest, Failure> {
     let reference = match (id, stream, first) {
@@ -123,6 +132,19 @@ pub fn pack(
     if transactions.bytes().len() > REQUEST_BYTES_MAX {
         return Err(too_large());
     }
+    let reference = match (reference, piece_of) {
+        (reference, None) => reference,
+        (Some(Reference::Id(broker, id)), Some(whole))
+            if (transactions.len() + 1..=REQUEST_TRANSACTIONS_MAX).contains(&(whole as usize)) =>
+        {
+            Some(Reference::Piece(broker, id, whole))
+        }
+        _ => {
+            let message =
+                "field `piece_of` needs an `id`, and must be over the length of `txs` and at most 8,000";
+            return Err(Code::Malformed.because(message));
+        }
+    };
     let (wants_legs, is_dry_run) = (legs == Some(true), dry_run == Some(true));
     let (submission, packed) = (
         Submission { broker, key, reference, transactions, wants_legs },

@@ -58,6 +58,7 @@ fn events(batch: Result<rpc::LogReply, Failure>) -> Vec<u8> {
     let write = || {
         let mut text = Vec::new();
         match batch {
+            Ok(batch) if batch.caught_up() => writeln!(text, ": next {}\n: caught up\n", batch.next)?,
             Ok(batch) if batch.entries.is_empty() => writeln!(text, ": next {}\n", batch.next)?,
             Ok(batch) => {
                 for entry in &batch.entries {

@@ -45,8 +45,8 @@ pub async fn body<T: DeserializeOwned + Send + 'static>(
         return Err(Code::Malformed.because("this call takes no query parameter"));
     }
     let is_quick = bytes.len() <= QUICK_BYTES_MAX;
-    let body = if is_quick { parse(&bytes)? } else { caller.quota.compute(move || parse(&bytes)).await? };
-    Ok((caller, body))
+    let body = if is_quick { parse(&bytes) } else { caller.quota.compute(move || parse(&bytes)).await };
+    Ok((caller, body.map_err(Failure::for_good)?))
 }
 
 fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {

@@ -10,7 +10,6 @@ import keelhaul.KeelhaulException.Refused;
 import keelhaul.v1.KeelhaulGrpc;
 import keelhaul.v1.QueryReply;
 import keelhaul.v1.QueryRequest;
-import keelhaul.v1.RequestLookup;
 import keelhaul.v1.Statement;
 import keelhaul.v1.StatementRequest;
 import keelhaul.v1.SubmitReply;
@@ -50,12 +49,14 @@ public final class Client implements AutoCloseable {
     private SubmitReply send(Request request, boolean wasSent) throws Refused, OutcomeUnknown, PartlyApplied {
         long deadline = deadline();
         SubmitReply.Builder all = SubmitReply.newBuilder().setReplayed(true);
-        boolean isInDoubt = wasSent, mayBeCut = wasSent;
+        boolean isInDoubt = wasSent;
         for (int size = request.txs().size(); ; ) {
             int offset = all.getResultsCount(), left = request.txs().size() - offset, count = Math.min(size, left);
-            String id = request.pieceId(offset).toString();
-            var piece = SubmitRequest.newBuilder().setId(id).setLegs(request.legs());
+            var piece = SubmitRequest.newBuilder().setId(request.pieceId(offset).toString()).setLegs(request.legs());
             piece.addAllTxs(request.txs().subList(offset, offset + count));
+            if (count < request.txs().size()) {
+                piece.setPieceOf(request.txs().size());
+            }
             var call = new Call<>(gateways, KeelhaulGrpc.getSubmitMethod(), piece.build(), isInDoubt);
             SubmitReply reply = call.run(deadline);
             if (reply != null) {
@@ -65,33 +66,24 @@ public final class Client implements AutoCloseable {
                     return all.build();
                 }
                 isInDoubt = wasSent;
+                deadline = deadline();
                 continue;
             }
             Failure failure = call.failure();
-            mayBeCut |= failure.fits() > 0;
-            // Another copy may have been cut differently, and then its cut stands.
-            boolean isConflict = mayBeCut && failure.code().equals("id_conflict");
-            size = isConflict ? appliedSize(id, request) : failure.fits();
-            isInDoubt = isConflict || call.isInDoubt();
+            size = failure.fits();
             if (size > 0 && size != count && size <= left) {
+                // If another copy was cut elsewhere, its cut stands, and its sender may have gone on.
+                wasSent |= failure.code().equals("id_conflict");
+                isInDoubt = wasSent || call.isInDoubt();
                 continue;
             }
-            if (!failure.isRefusal() || isInDoubt && !failure.isFinal()) {
-                throw new OutcomeUnknown(failure, request);
+            if (!failure.isRefusal() || call.isInDoubt() && !failure.isFinal()) {
+                throw new OutcomeUnknown(failure, request, all.getResultsList());
             }
             if (offset > 0) {
                 throw new PartlyApplied(failure, all.getResultsList());
             }
             throw new Refused(failure);
-        }
-    }
-
-    private int appliedSize(String id, Request request) throws OutcomeUnknown {
-        try {
-            return read(KeelhaulGrpc.getGetRequestMethod(), RequestLookup.newBuilder().setId(id).build()).getEntriesCount();
-        } catch (Refused refusal) {
-            String why = "its id was used, and the venue cannot say for what: " + refusal.getMessage();
-            throw new OutcomeUnknown(Failure.unknown(why), request);
         }
     }
 

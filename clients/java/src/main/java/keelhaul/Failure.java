@@ -6,18 +6,18 @@ import java.time.Duration;
 import java.util.Set;
 
 /** Why one copy of a request failed. With {@code too_large}, the first {@code fits} transactions would be taken. */
-record Failure(String code, String message, Duration retryAfter, int fits) {
+record Failure(String code, String message, Duration retryAfter, int fits, boolean blamesContents) {
     /** A code that is not listed here promises nothing. */
     private static final Set<String> REFUSALS = Set.of(
             "malformed", "too_large", "unauthenticated", "forbidden", "not_found", "pruned", "id_conflict", "expired",
             "overloaded", "settlement_backlog", "unavailable", "halted", "storage_full");
 
     static Failure unknown(String message) {
-        return new Failure("outcome_unknown", message, Duration.ZERO, 0);
+        return new Failure("outcome_unknown", message, Duration.ZERO, 0, false);
     }
 
     static Failure unavailable(String message) {
-        return new Failure("unavailable", message, Duration.ZERO, 0);
+        return new Failure("unavailable", message, Duration.ZERO, 0, false);
     }
 
     /** Reads a failed call's trailers. Its status would not do: {@code UNAVAILABLE} may be a broken connection too. */
@@ -27,7 +27,8 @@ record Failure(String code, String message, Duration retryAfter, int fits) {
             return unknown(status.getCode() + ", " + status.getDescription());
         }
         Duration retryAfter = Duration.ofMillis(number(trailers, "keelhaul-retry-after-ms"));
-        return new Failure(code, status.getDescription(), retryAfter, number(trailers, "keelhaul-fits"));
+        boolean isFinal = "true".equals(trailers.get(key("keelhaul-final")));
+        return new Failure(code, status.getDescription(), retryAfter, number(trailers, "keelhaul-fits"), isFinal);
     }
 
     static Metadata.Key<String> key(String name) {
@@ -55,6 +56,6 @@ record Failure(String code, String message, Duration retryAfter, int fits) {
 
     /** Whether it holds for every copy of the request, and not only for the one that was refused. */
     boolean isFinal() {
-        return code.equals("expired") || code.equals("id_conflict");
+        return blamesContents || code.equals("expired") || code.equals("id_conflict");
     }
 }

@@ -21,6 +21,8 @@ public final class Feed implements AutoCloseable {
     private final Gateways gateways;
     private int place;
     private long next;
+    /** When to give up, unless a gateway shows that it can serve the feed. A mere heartbeat does not. */
+    private long deadline;
     private Iterator<LogEntry> batch = Collections.emptyIterator();
     private ClientCall<?, ?> call;
     private BlockingQueue<Event<LogReply>> events;
@@ -37,16 +39,17 @@ public final class Feed implements AutoCloseable {
      * @throws Refused if the key is refused, or all gateways fail for the timeout. A later call tries again.
      */
     public LogEntry next() throws Refused, InterruptedException {
-        for (long heard = gateways.now(); !batch.hasNext(); ) {
+        deadline = Long.MAX_VALUE;
+        while (!batch.hasNext()) {
             Failure failure = receive();
             if (failure == null) {
-                heard = gateways.now();
                 continue;
             }
             close();
             place = (place + 1) % gateways.count();
             boolean mayPass = failure.isFault() || failure.isOverload();
-            if (!mayPass || gateways.now() - heard > gateways.options.timeout().toNanos()) {
+            deadline = Math.min(deadline, gateways.now() + gateways.options.timeout().toNanos());
+            if (!mayPass || gateways.now() > deadline) {
                 throw new Refused(failure);
             }
             TimeUnit.NANOSECONDS.sleep(Math.max(failure.retryAfter().toNanos(), Call.PAUSE_MIN));
@@ -66,6 +69,9 @@ public final class Feed implements AutoCloseable {
             return event == null ? Failure.unavailable("the feed fell silent") : event.failure();
         }
         batch = event.reply().getEntriesList().iterator();
+        if (event.reply().getCaughtUp() || event.reply().getNext() > next) {
+            deadline = Long.MAX_VALUE;
+        }
         next = event.reply().getNext();
         call.request(1);
         return null;

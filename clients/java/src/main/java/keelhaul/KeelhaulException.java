@@ -36,15 +36,22 @@ public abstract sealed class KeelhaulException extends Exception {
     /** The request may have been sequenced, or may yet be. {@link Client#resend} finds out. */
     public static final class OutcomeUnknown extends KeelhaulException {
         private final transient Request request;
+        private final transient List<TransactionResult> applied;
 
-        OutcomeUnknown(Failure failure, Request request) {
+        OutcomeUnknown(Failure failure, Request request, List<TransactionResult> applied) {
             super("outcome_unknown", "it may have been sequenced (" + failure.code() + ": " + failure.message() + ")");
             this.request = request;
+            this.applied = List.copyOf(applied);
         }
 
         /** The request, with its id. */
         public Request request() {
             return request;
+        }
+
+        /** The results so far, if it went in pieces. */
+        public List<TransactionResult> applied() {
+            return applied;
         }
     }
 

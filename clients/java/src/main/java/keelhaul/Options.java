@@ -14,7 +14,7 @@ import java.util.Map;
  * @param gateways URLs, such as {@code https://gateway-1:7400}
  * @param key the broker's API key
  * @param ca the certificate, in PEM, of the authority to trust for https; or null, to trust the system's
- * @param timeout how long a call may take in all
+ * @param timeout how long a call may take in all, or each piece of one
  * @param reportsOverload whether a refusal such as {@code overloaded} fails a call at once, instead of being waited out
  */
 public record Options(List<String> gateways, String key, String ca, Duration timeout, boolean reportsOverload) {
