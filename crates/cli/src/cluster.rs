@@ -1,6 +1,9 @@
 //! How the commands that talk to a cluster find it, and as whom they act.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use keelhaul_clearing::{Amount, BrokerId, Movement, Operation, Outcome, Seq, Status, Transaction};
@@ -35,6 +38,15 @@ pub struct Freshness {
 }
 
 impl ClusterArgs {
+    pub fn path(&self) -> &Path {
+        &self.cluster
+    }
+
+    /// Whether the user has said as whom to act.
+    pub fn is_key_chosen(&self) -> bool {
+        self.key.is_some() || self.acting_as.is_some()
+    }
+
     pub fn manifest(&self) -> anyhow::Result<Manifest> {
         Ok(Manifest::read(&self.cluster)?)
     }

@@ -3,11 +3,11 @@
 use std::{
     fs::{File, Permissions},
     io::{self, BufReader, BufWriter, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use keelhaul_clearing::{Transaction, files};
 use tempfile::TempPath;
@@ -54,8 +54,35 @@ pub fn progress_bar(total: Option<u64>) -> ProgressBar {
 /// The transactions in a file, with errors that name it.
 pub fn read_transactions(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Transaction>>> {
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    let lines = files::read_transactions(BufReader::with_capacity(BUFFER_BYTES, file));
-    Ok(lines.map(|line| line.with_context(|| path.display().to_string())))
+    Ok(read_lines(file, path).map(|line| line.map(|(_, transaction)| transaction)))
+}
+
+/// The same for a file that is open, with the number of each one's line.
+pub fn read_lines(file: File, path: &Path) -> impl Iterator<Item = anyhow::Result<(u64, Transaction)>> {
+    let lines = files::read_lines(BufReader::with_capacity(BUFFER_BYTES, file));
+    lines.map(|line| line.with_context(|| path.display().to_string()))
+}
+
+/// Fails if one of a command's outputs would overwrite one of its inputs, or another output.
+pub fn ensure_apart<'a>(
+    inputs: impl IntoIterator<Item = &'a Path>,
+    outputs: impl IntoIterator<Item = &'a Path>,
+) -> anyhow::Result<()> {
+    // Many may share a pipe or a terminal. A file that does not exist yet has only its path.
+    let identity = |path: &Path| match path.metadata() {
+        Ok(file) => file.is_file().then(|| Ok((file.dev(), file.ino()))),
+        Err(_) => std::path::absolute(path).ok().map(Err),
+    };
+    let mut taken: Vec<_> = inputs.into_iter().filter_map(identity).collect();
+    for (path, file) in outputs.into_iter().filter_map(|path| Some((path, identity(path)?))) {
+        ensure!(
+            !taken.contains(&file),
+            "this command uses {} already: write to another file",
+            path.display()
+        );
+        taken.push(file);
+    }
+    Ok(())
 }
 
 /// A file whose errors name it.

@@ -35,3 +35,16 @@ fn a_malformed_line_is_a_failure_that_names_the_line_and_spoils_no_file() {
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8(output.stderr).unwrap().contains("malformed.jsonl: line 1: "));
 }
+
+#[test]
+fn it_overwrites_neither_its_input_nor_one_output_with_another() {
+    let directory = tempfile::tempdir().unwrap();
+    let lines = read_to_string(format!("{VECTORS}/basic.jsonl")).unwrap();
+    std::fs::write(directory.path().join("file"), &lines).unwrap();
+    for outputs in ["--results ./file", "--legs out --balances out"] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+        command.current_dir(&directory).args(["replay", "file"]).args(outputs.split(' '));
+        assert!(!command.output().unwrap().status.success(), "{outputs}");
+    }
+    assert_eq!(read_to_string(directory.path().join("file")).unwrap(), lines);
+}

@@ -79,6 +79,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         (None, _, Some(path)) if path.exists() => Audit::resume(&mut ledger, path)?,
         _ => Audit::start(&mut ledger)?,
     };
+    crate::output::ensure_apart([&*args.ledger.cluster], args.transactions.as_deref())?;
     let create =
         |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
     let out = args.transactions.as_ref().map(create).transpose()?;

@@ -111,6 +111,8 @@ struct Split {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let inputs = args.split.merge.iter().chain(&args.file).chain([&args.cluster]);
+    crate::output::ensure_apart(inputs.map(PathBuf::as_path), args.split.record.as_deref())?;
     let (record, trials) = match args.seconds.filter(|_| args.split.merge.is_empty()) {
         Some(seconds) => offer(&args, seconds)?,
         None => (merge(&args.split.merge)?, Vec::new()),

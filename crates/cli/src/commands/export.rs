@@ -11,7 +11,7 @@ use tokio::task::block_in_place;
 
 use crate::{
     cluster::{ClusterArgs, Freshness},
-    output::{Output, progress_bar},
+    output::{Output, ensure_apart, progress_bar},
 };
 
 const PAGE_ENTRIES: u64 = 32_768;
@@ -42,6 +42,7 @@ enum What {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    ensure_apart([args.cluster.path()], [&*args.out])?;
     args.cluster.run(async |client, status| {
         // Not from the status, which is old on the small side of a partition.
         let mut last = Seq(client.query_at(&[], args.freshness.min_seq).await?.seq);

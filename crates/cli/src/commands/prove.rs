@@ -13,7 +13,10 @@ use keelhaul_manifest::Manifest;
 use keelhaul_protocol::settlement::BatchNumber;
 
 use super::verify::Claim;
-use crate::{ledger::LedgerArgs, output::Output};
+use crate::{
+    ledger::LedgerArgs,
+    output::{Output, ensure_apart},
+};
 
 /// Several times the 2 s in which a batch is sealed and gets its state root.
 const ROOT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -50,6 +53,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    ensure_apart([&*args.ledger.cluster], args.out.as_deref())?;
     let mut ledger = args.ledger.client()?;
     let (batch, amount, proof) = match args.batch {
         Some(batch) => past_proof(&args, BatchNumber(batch), &mut ledger)?,

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use keelhaul_clearing::{Outcome, Seq, Transaction, View, files};
 use keelhaul_state::Serial;
 
-use crate::output::{Output, read_transactions};
+use crate::output::{Output, ensure_apart, read_transactions};
 
 /// Transactions parsed before any is executed, so that their accounts can be fetched ahead.
 const CHUNK_TRANSACTIONS: usize = 1024;
@@ -27,6 +27,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let outputs = [&args.results, &args.balances, &args.legs];
+    ensure_apart([&*args.file], outputs.into_iter().filter_map(Option::as_deref))?;
     let mut transactions = read_transactions(&args.file)?;
     let mut results = args.results.as_deref().map(Output::replace).transpose()?;
     let balances = args.balances.as_deref().map(Output::replace).transpose()?;

@@ -4,22 +4,25 @@
 //! So a second run goes on where the first stopped. It sends the applied transactions again first, which gives their
 //! results, and lets the venue compare them before anything new is sent.
 
+mod earlier_runs;
+mod input;
+
 use std::{
     collections::VecDeque,
-    fs::File,
-    io,
-    path::{Path, PathBuf},
+    ops::RangeInclusive,
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, anyhow, ensure};
-use keelhaul_clearing::{Operation, Packed, Packer, Status, Transaction, files};
-use keelhaul_client::{Code, Stream};
-use tempfile::NamedTempFile;
+use earlier_runs::Run;
+use input::{Line, Snapshot, Survey};
+use keelhaul_clearing::{BrokerId, Operation, Packed, Packer, Status, Transaction, files};
+use keelhaul_client::{Client, Code, Stream};
 
 use crate::{
     cluster::ClusterArgs,
-    output::{Output, progress_bar, read_transactions},
+    output::{Output, ensure_apart, progress_bar},
 };
 
 const REQUESTS_IN_FLIGHT: usize = 6;
@@ -47,29 +50,71 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    // A pipe can be read only once, so to be known by its contents it must be copied.
-    let copy = (!args.file.is_file() && args.stream.is_none()).then(|| copy(&args.file)).transpose()?;
-    let path = copy.as_ref().map_or(&*args.file, NamedTempFile::path);
-    // A malformed line is best found before anything is sent.
-    let (total, own_name) = path.is_file().then(|| survey(read_transactions(path)?)).transpose()?.unzip();
-    let name = args.stream.or(own_name).expect("what has no name was copied to a file");
-    let mut transactions = read_transactions(path)?.inspect(warn_of_uncapped_rule()).fuse();
-    let output = args.results.as_deref().map(Output::create).transpose()?;
-    args.cluster.run(async |client, _| {
-        let (applied, began) = (client.stream_next(&name).await? - 1, Instant::now());
-        let mut sender = Sender { stream: client.stream(&name, 1), progress: progress_bar(total), output, succeeded: 0 };
-        sender.send(transactions.by_ref().take(applied as usize), |_, _| REQUEST_TRANSACTIONS_MAX).await?;
-        let count = sender.progress.position();
-        ensure!(count == applied, "stream {name} has applied {applied} transactions, and this file has only {count}");
-        sender.send(transactions, next_size).await?;
-        sender.progress.finish_and_clear();
-        let (confirmed, seconds) = (sender.progress.position(), began.elapsed().as_secs_f64());
-        say!("Confirmed {confirmed} transactions in {seconds:.1} s; {} were ok.", sender.succeeded);
-        if applied > 0 {
-            say!("The first {applied} had been applied before. To apply a file anew, give it a new name with --stream.");
-        }
+    ensure_apart([&*args.file, args.cluster.path()], args.results.as_deref())?;
+    if let Some(name) = args.stream.as_ref().filter(|_| !args.file.is_file()) {
+        // A pipe that has a name is sent as it comes.
+        let pipe = input::open(&args.file)?;
+        return args.cluster.run(async |client, status| {
+            let lines = input::lines(pipe, &args.file, BrokerId(status.broker.try_into()?));
+            apply(&args, &client, name, lines, None, || {}).await
+        });
+    }
+    let snapshot = Snapshot::take(&args.file)?;
+    args.cluster.run(async |client, status| {
+        let broker = BrokerId(status.broker.try_into()?);
+        // A line that is malformed or forbidden is best found before anything is sent.
+        let survey = Survey::of(snapshot.lines(broker)?)?;
+        let run = Run::begin(&args, &survey, &client, broker).await?;
+        let ensure_current = || if args.stream.is_some() { Ok(()) } else { snapshot.ensure_current(&survey) };
+        ensure_current()?;
+        let (name, lines) = (run.stream(), snapshot.lines(broker)?);
+        apply(&args, &client, name, lines, Some(survey.count), || run.leave_note()).await?;
+        ensure_current().with_context(|| format!("to apply only what is new, give --stream {name}"))?;
+        run.finish();
         Ok(())
     })
+}
+
+/// Applies those of the lines that the stream lacks, once the others have proved to be the ones that it has.
+async fn apply(
+    args: &Args,
+    client: &Client,
+    name: &str,
+    lines: impl Iterator<Item = Line>,
+    total: Option<u64>,
+    before_new_lines: impl FnOnce(),
+) -> anyhow::Result<()> {
+    let mut lines = lines.inspect(warn_of_uncapped_rule()).fuse();
+    let (applied, began) = (client.stream_next(name).await? - 1, Instant::now());
+    let output = args.results.as_deref().map(Output::create).transpose()?;
+    let (stream, progress) = (client.fresh_stream(name, 1), progress_bar(total));
+    let mut sender = Sender { stream, progress, output, succeeded: 0 };
+    let sent = async {
+        sender.send(lines.by_ref().take(applied as usize), |_, _| REQUEST_TRANSACTIONS_MAX).await?;
+        let count = sender.progress.position();
+        ensure!(
+            count == applied,
+            "the stream has applied {applied} transactions, and this file has only {count}"
+        );
+        before_new_lines();
+        sender.send(lines, next_size).await
+    };
+    let (sent, confirmed) = (sent.await, sender.progress.position());
+    sender.progress.finish_and_clear();
+    sent.with_context(|| {
+        let applied = applied.max(confirmed);
+        format!(
+            "stopped with at least {applied} transactions applied (to go on from there, give --stream {name})"
+        )
+    })?;
+    let seconds = began.elapsed().as_secs_f64();
+    say!("Confirmed {confirmed} transactions in {seconds:.1} s; {} were ok.", sender.succeeded);
+    if applied > 0 {
+        say!(
+            "The first {applied} had been applied before. To apply a file anew, give it a new name with --stream."
+        );
+    }
+    Ok(())
 }
 
 struct Sender<'a> {
@@ -83,27 +128,27 @@ impl Sender<'_> {
     /// Sends the stream's next transactions, and waits for all their results.
     async fn send(
         &mut self,
-        mut transactions: impl Iterator<Item = anyhow::Result<Transaction>>,
+        mut lines: impl Iterator<Item = Line>,
         next_size: fn(usize, Duration) -> usize,
     ) -> anyhow::Result<()> {
         let (mut in_flight, mut size) = (VecDeque::new(), REQUEST_TRANSACTIONS_MIN);
         loop {
             while in_flight.len() < REQUESTS_IN_FLIGHT
-                && let Some(request) = next_request(&mut transactions, size)?
+                && let Some((numbers, request)) = next_request(&mut lines, size)?
             {
-                in_flight.push_back((Instant::now(), self.stream.submit(request)));
+                in_flight.push_back((Instant::now(), numbers, self.stream.submit(request)));
             }
-            let Some((sent_at, results)) = in_flight.pop_front() else { return Ok(()) };
-            let confirmed = self.progress.position();
+            let Some((sent_at, numbers, results)) = in_flight.pop_front() else { return Ok(()) };
             let results = results.await.map_err(|failure| {
+                let (first, last) = numbers.into_inner();
                 // The requests in flight beside a conflict fail with it, as their cause.
                 if failure.to_string().contains(Code::StreamConflict.name()) {
                     return anyhow!(
-                        "stream_conflict: this file differs from what was applied under its name, somewhere after its \
-                         first {confirmed} transactions: undo the change, or put what is new in another file"
+                        "stream_conflict: this file differs from what was applied under its name, at line {first} or \
+                         later: undo the change, or put what is new in another file"
                     );
                 }
-                anyhow!(failure).context(format!("stopped after {confirmed} confirmed transactions"))
+                anyhow!(failure).context(format!("lines {first} to {last}"))
             })?;
             size = next_size(size, sent_at.elapsed());
             self.progress.inc(results.len() as u64);
@@ -116,46 +161,33 @@ impl Sender<'_> {
 }
 
 /// It warns only once, since a file may set a rule on thousands of assets.
-fn warn_of_uncapped_rule() -> impl FnMut(&anyhow::Result<Transaction>) {
+fn warn_of_uncapped_rule() -> impl FnMut(&Line) {
     let mut has_warned = false;
     move |line| {
-        if !has_warned && let Some(warning) = line.as_ref().ok().and_then(|it| it.operation.warning()) {
+        if !has_warned && let Some(warning) = line.as_ref().ok().and_then(|(_, it)| it.operation.warning()) {
             remark!("warning: {warning}");
             has_warned = true;
         }
     }
 }
 
-fn copy(pipe: &Path) -> anyhow::Result<NamedTempFile> {
-    let mut copy = NamedTempFile::new().context("cannot make a temporary file")?;
-    let copied = File::open(pipe).and_then(|mut pipe| io::copy(&mut pipe, &mut copy));
-    copied.map(|_| copy).with_context(|| format!("cannot read {}", pipe.display()))
-}
-
-/// Counts the transactions, and names a stream after them. How they are spelled or spaced does not matter.
-fn survey(transactions: impl Iterator<Item = anyhow::Result<Transaction>>) -> anyhow::Result<(u64, String)> {
-    let (mut transactions, mut count, mut hasher) = (transactions.fuse(), 0, blake3::Hasher::new());
-    while let Some(request) = next_request(&mut transactions, REQUEST_TRANSACTIONS_MAX)? {
-        count += request.len() as u64;
-        hasher.update(request.bytes());
-    }
-    Ok((count, format!("file-{}", &hasher.finalize().to_hex()[..32])))
-}
-
+/// The next transactions, and the numbers of their lines.
 fn next_request(
-    transactions: &mut impl Iterator<Item = anyhow::Result<Transaction>>,
+    lines: &mut impl Iterator<Item = Line>,
     size: usize,
-) -> anyhow::Result<Option<Packed<Transaction>>> {
-    let mut packer = Packer::default();
-    for transaction in transactions.take(size) {
-        let transaction = transaction?;
+) -> anyhow::Result<Option<(RangeInclusive<u64>, Packed<Transaction>)>> {
+    let (mut packer, mut first, mut last) = (Packer::default(), None, 0);
+    for line in lines.take(size) {
+        let transaction;
+        (last, transaction) = line?;
+        first.get_or_insert(last);
         packer.push(&transaction);
         // Only modules are large enough to make a request too large.
         if matches!(transaction.operation, Operation::InstallRule { .. }) {
             break;
         }
     }
-    Ok(Some(packer.take()).filter(|request| !request.is_empty()))
+    Ok(first.map(|first| (first..=last, packer.take())))
 }
 
 fn next_size(size: usize, delay: Duration) -> usize {

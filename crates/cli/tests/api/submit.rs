@@ -73,3 +73,62 @@ async fn under_one_name_a_file_may_grow_but_its_applied_lines_may_not_change() {
     venue.run("submit file --stream tuesday --cluster cluster.json");
     assert_eq!(venue.broker(1, 0).balance(10).await, "986");
 }
+
+fn payment(by: u16, amount: u64) -> String {
+    format!(r#"{{"op":"transfer","by":{by},"from":10,"to":11,"asset":1,"amount":{amount}}}"#)
+}
+
+/// The name that an error offers for `--stream`.
+fn offered(said: &str) -> &str {
+    let (_, offer) =
+        said.split_once("give --stream ").unwrap_or_else(|| panic!("no way on is offered: {said}"));
+    offer.split(['.', ':', ')', '\n']).next().unwrap()
+}
+
+#[tokio::test]
+async fn a_file_that_is_mended_or_grows_or_comes_with_another_key_is_not_paid_twice() {
+    let venue = Venue::funded().await;
+    let submit = |words: &str| format!("submit {words} --cluster cluster.json");
+    let paid = async || 1000 - venue.broker(1, 0).balance(10).await.as_str().unwrap().parse::<u64>().unwrap();
+    let [one, two, forbidden] = [payment(1, 1), payment(1, 2), payment(2, 2)];
+
+    venue.write("file", &[&[&*one; 500][..], &["", &forbidden]].concat());
+    assert!(venue.refusal(&submit("file --as 1")).contains("line 502"));
+    venue.write("file", &[&one, &two]);
+    assert!(venue.refusal(&submit("file --as 1 --results ./file")).contains("another file"));
+    assert_eq!(paid().await, 0);
+
+    // This run stops once its lines are applied, for it cannot write their results.
+    let name = offered(&venue.refusal(&submit("file --as 1 --results /dev/full"))).to_owned();
+    venue.write("file", &[&two, &two]);
+    venue.write("mended", &[&one, &two, &two]);
+    for run in ["file --as 1", "mended --as 1", "mended"] {
+        assert_eq!(offered(&venue.refusal(&submit(run))), name);
+    }
+    venue.run(&submit(&format!("mended --as 1 --stream {name}")));
+    venue.run(&submit("mended --as 1"));
+    assert_eq!(paid().await, 5);
+
+    // Nothing is unfinished now, so these are new files.
+    venue.write("others", &[&one]);
+    for (first, second) in [("file --as 1", "file"), ("others", "others --as 1")] {
+        venue.run(&submit(first));
+        assert!(venue.refusal(&submit(second)).contains("was submitted with broker"));
+    }
+    assert_eq!(paid().await, 10);
+
+    // The results do not fit in the pipe, so the command is held in the middle of the file.
+    let lines = vec![payment(1, 5_000) + "\n"; 20_000].concat();
+    fs::write(venue.dir.path().join("growing"), &lines).unwrap();
+    let (before, mut command) =
+        (venue.executed().await, venue.command(&submit("growing --results /dev/stdout")));
+    let running = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    until(async || (venue.executed().await > before).then_some(())).await;
+    fs::write(venue.dir.path().join("growing"), lines + &one).unwrap();
+    let output = running.wait_with_output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && said.contains("has changed"), "{said}");
+    assert_eq!(offered(&venue.refusal(&submit("growing"))), offered(&said));
+    venue.run(&submit(&format!("growing --stream {}", offered(&said))));
+    assert_eq!((venue.executed().await, paid().await), (before + 20_001, 11));
+}

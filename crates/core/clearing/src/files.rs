@@ -71,7 +71,12 @@ fn write_columns(out: &mut impl Write, first: u64, second: &str, amount: Amount)
 }
 
 /// Reads a transactions file. Blank lines are skipped, but count towards the line numbers.
-pub fn read_transactions(mut reader: impl BufRead) -> impl Iterator<Item = Result<Transaction, FileError>> {
+pub fn read_transactions(reader: impl BufRead) -> impl Iterator<Item = Result<Transaction, FileError>> {
+    read_lines(reader).map(|line| line.map(|(_, transaction)| transaction))
+}
+
+/// The same, with the number of each transaction's line.
+pub fn read_lines(mut reader: impl BufRead) -> impl Iterator<Item = Result<(u64, Transaction), FileError>> {
     let (mut text, mut line) = (Vec::new(), 0);
     std::iter::from_fn(move || {
         let parsed = loop {
@@ -87,6 +92,6 @@ pub fn read_transactions(mut reader: impl BufRead) -> impl Iterator<Item = Resul
                 Ok(_) => break json::parse(text.trim_ascii_end(), None),
             }
         };
-        Some(parsed.map_err(|fault| FileError::Line { line, fault }))
+        Some(parsed.map(|transaction| (line, transaction)).map_err(|fault| FileError::Line { line, fault }))
     })
 }

@@ -1,0 +1,110 @@
+//! The file to be submitted. It is copied once, so that what is sent is just what was checked and named.
+
+use std::{
+    fs::File,
+    io::{self, Seek},
+    path::Path,
+    time::SystemTime,
+};
+
+use anyhow::{Context, ensure};
+use keelhaul_clearing::{BrokerId, Packer, Transaction};
+
+use crate::output::read_lines;
+
+/// A transaction, and the number of its line.
+pub type Line = anyhow::Result<(u64, Transaction)>;
+
+/// A file or a pipe, as it was when the command began.
+pub struct Snapshot<'a> {
+    path: &'a Path,
+    stamp: Option<(u64, SystemTime)>,
+    copy: File,
+}
+
+/// What a whole reading shows.
+pub struct Survey {
+    pub count: u64,
+    /// A stream's name, made from the transactions. How they are spelled or spaced does not matter.
+    pub name: String,
+    pub first: Option<Transaction>,
+    /// The broker whose key could submit it all, besides the venue's.
+    pub owner: Option<BrokerId>,
+}
+
+impl<'a> Snapshot<'a> {
+    pub fn take(path: &'a Path) -> anyhow::Result<Self> {
+        let (stamp, mut copy) = (stamp(path), tempfile::tempfile().context("cannot make a temporary file")?);
+        io::copy(&mut open(path)?, &mut copy)
+            .with_context(|| format!("cannot copy {} to a temporary file", path.display()))?;
+        Ok(Self { path, stamp, copy })
+    }
+
+    /// Reads it from the start. That ends any earlier reading.
+    pub fn lines(&self, broker: BrokerId) -> anyhow::Result<impl Iterator<Item = Line>> {
+        let mut copy = self.copy.try_clone()?;
+        copy.rewind()?;
+        Ok(lines(copy, self.path, broker))
+    }
+
+    /// Fails if the file now holds other transactions, as it would then be known by another name.
+    pub fn ensure_current(&self, survey: &Survey) -> anyhow::Result<()> {
+        if stamp(self.path).is_none_or(|now| Some(now) == self.stamp) {
+            return Ok(());
+        }
+        let now = Survey::of(read_lines(open(self.path)?, self.path));
+        ensure!(
+            now.is_ok_and(|now| now.name == survey.name),
+            "{} has changed since this command read it: is it still being written?",
+            self.path.display()
+        );
+        Ok(())
+    }
+}
+
+impl Survey {
+    pub fn of(lines: impl Iterator<Item = Line>) -> anyhow::Result<Self> {
+        let (mut count, mut first, mut owner) = (0, None, None);
+        let (mut packer, mut hasher) = (Packer::default(), blake3::Hasher::new());
+        for line in lines {
+            let (_, transaction) = line?;
+            count += 1;
+            packer.push(&transaction);
+            hasher.update(packer.take().bytes());
+            if first.is_none() {
+                (owner, first) = (Some(transaction.by), Some(transaction.clone()));
+            }
+            owner = owner.filter(|&owner| owner != BrokerId::VENUE && may_submit(owner, &transaction));
+        }
+        Ok(Self { count, name: format!("file-{}", &hasher.finalize().to_hex()[..32]), first, owner })
+    }
+}
+
+pub fn open(path: &Path) -> anyhow::Result<File> {
+    File::open(path).with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// The lines of a file. One that the venue would not take with this broker's key is an error.
+pub fn lines(file: File, path: &Path, broker: BrokerId) -> impl Iterator<Item = Line> {
+    read_lines(file, path).map(move |line| {
+        let (number, transaction) = line?;
+        ensure!(
+            may_submit(broker, &transaction),
+            "{}: line {number}: forbidden: broker {broker}'s key may not submit `{}` by broker {}",
+            path.display(),
+            transaction.operation.name(),
+            transaction.by
+        );
+        Ok((number, transaction))
+    })
+}
+
+fn may_submit(broker: BrokerId, transaction: &Transaction) -> bool {
+    broker == BrokerId::VENUE || (transaction.by == broker && !transaction.operation.is_venue_only())
+}
+
+/// A pipe has none, nor has a file that is gone.
+fn stamp(path: &Path) -> Option<(u64, SystemTime)> {
+    let file = path.metadata().ok().filter(|file| file.is_file())?;
+    Some((file.len(), file.modified().ok()?))
+}
