@@ -69,20 +69,20 @@ async fn losing_one_answer(gateway: &str, word: String) -> String {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_revocation_whose_answer_is_lost_is_not_said_to_have_failed() {
     let venue = Venue::empty();
-    for revokes_itself in [false, true] {
-        let added = venue.broker(0, 0).post("/v1/keys", json!({"broker": 0})).await.unwrap();
-        let [id, key] = ["id", "key"].map(|field| added[field].as_str().unwrap());
-        let gateways = vec![losing_one_answer(&venue.manifest.gateways[0], id.into()).await];
-        let options = Options::new(gateways, if revokes_itself { key } else { &venue.manifest.keys[&0] });
-        let client =
-            Client::new(Options { on_refusal: OnRefusal::Retry, timeout: TIMEOUT, ..options }).unwrap();
-        let told = client.revoke_key(id).await.map(|key| key.id).map_err(|failure| failure.code);
-        if revokes_itself {
-            // The second copy is `unauthenticated`, unless it is quicker than the news.
-            assert!(told == Err(Code::OutcomeUnknown) || told == Ok(id.into()), "{told:?}");
-        } else {
-            assert_eq!(told, Ok(id.into()));
-            assert_eq!(client.revoke_key(&"0".repeat(id.len())).await.unwrap_err().code, Code::NotFound);
-        }
-    }
+    let added = venue.broker(0, 0).post("/v1/keys", json!({"broker": 1})).await.unwrap();
+    let id = added["id"].as_str().unwrap();
+    let revoke = async |gateways| {
+        let options = Options {
+            gateways,
+            on_refusal: OnRefusal::Retry,
+            timeout: TIMEOUT,
+            ..Options::of(&venue.manifest)
+        };
+        Client::new(options).unwrap().revoke_key(id).await.map(drop).map_err(|failure| failure.code)
+    };
+    let told = revoke(vec![losing_one_answer(&venue.manifest.gateways[0], id.into()).await]).await;
+    assert!(matches!(told, Ok(()) | Err(Code::OutcomeUnknown)), "{told:?}");
+    // A gateway that is down leaves no doubt.
+    let gateways = [vec!["http://127.0.0.1:1".into(); 20], venue.manifest.gateways[..1].to_vec()].concat();
+    assert_eq!(revoke(gateways).await, Err(Code::NotFound));
 }

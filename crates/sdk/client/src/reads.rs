@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    error::Error,
     sync::atomic::{AtomicUsize, Ordering},
     time::{Duration, Instant},
 };
@@ -15,7 +16,7 @@ use keelhaul_clearing::{
 use keelhaul_public_types::BatchNumber;
 use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
 use tokio::time::timeout;
-use tonic::{Request, Response};
+use tonic::{ConnectError, Request, Response};
 
 use crate::{
     Client, Code, Failure, OnRefusal,
@@ -199,22 +200,8 @@ impl Client {
 
     /// For the venue: revokes the key with this id.
     pub async fn revoke_key(&self, id: &str) -> Result<rpc::Key, Failure> {
-        // A second copy of the call finds the key gone, which it can tell from a mistyped id only by this.
-        let key = self.keys().await?.into_iter().find(|key| key.id.eq_ignore_ascii_case(id));
-        let key = key.ok_or_else(|| Code::NotFound.because("no key in force has this id"))?;
         let request = rpc::RevokeKeyRequest { id: id.to_owned() };
-        let revoke = |mut rpc: Rpc, request| {
-            let key = key.clone();
-            async move {
-                match rpc.revoke_key(request).await {
-                    Err(status) if rpc::failure_of(&status).is_some_and(|it| it.code == Code::NotFound) => {
-                        Ok(Response::new(key))
-                    }
-                    answer => answer,
-                }
-            }
-        };
-        self.change(request, revoke).await
+        self.change(request, |mut rpc, request| async move { rpc.revoke_key(request).await }).await
     }
 
     /// For the venue: every key in force.
@@ -222,7 +209,7 @@ impl Client {
         Ok(call!(self, HEDGE_DELAY, list_keys, rpc::ListKeysRequest {})?.keys)
     }
 
-    /// A call that changes something. It is refused only if every copy was.
+    /// A call that changes something. It is refused only if every copy was, or reached no gateway.
     async fn change<Message: Clone, Reply, Call: Future<Output = Result<Response<Reply>, tonic::Status>>>(
         &self,
         message: Message,
@@ -232,7 +219,10 @@ impl Client {
         let counted = |rpc, request| {
             unrefused.fetch_add(1, Ordering::Relaxed);
             method(rpc, request).inspect_err(|status| {
-                if rpc::failure_of(status).is_some_and(|it| it.code != Code::OutcomeUnknown) {
+                let mut causes = std::iter::successors(status.source(), |&cause| cause.source());
+                if rpc::failure_of(status).is_some_and(|it| it.code != Code::OutcomeUnknown)
+                    || causes.any(|cause| cause.is::<ConnectError>())
+                {
                     unrefused.fetch_sub(1, Ordering::Relaxed);
                 }
             })
@@ -240,7 +230,9 @@ impl Client {
         self.call(SLOW_CALL_HEDGE_DELAY, message, counted).await.map_err(|failure| {
             match unrefused.load(Ordering::Relaxed) {
                 0 => failure,
-                _ => Code::OutcomeUnknown.because(format_args!("the change may have been made ({failure})")),
+                _ => Code::OutcomeUnknown.because(format_args!(
+                    "a copy whose answer was lost may have made this change (another got {failure})"
+                )),
             }
         })
     }
