@@ -264,7 +264,26 @@ impl Log {
     pub fn truncate(&mut self, index: u64) -> io::Result<()> {
         assert!(index > self.committed, "a committed entry is never dropped");
         self.tail_cache.drop_last(self.last_index + 1 - index);
-        self.cut(index)
+        let kept = self.segment_of(index - 1).filter(|_| index - 1 > self.metadata.pruned.index);
+        match kept.map(|name| Segment::read(&mut self.disk, name)).transpose()? {
+            Some(segment) if segment.end_index() < index => self.cut_beyond_lost_header(segment, index),
+            _ => self.cut(index),
+        }
+    }
+
+    /// Raft relies on the entries before `end`, so those that the file no longer shows become holes.
+    fn cut_beyond_lost_header(&mut self, segment: Segment, end: u64) -> io::Result<()> {
+        for name in self.segments.split_off(&end).into_values().rev() {
+            self.disk.remove(&name.text())?;
+        }
+        self.metadata.save(&mut self.disk)?;
+        self.loaded.clear();
+        self.holes.retain(|&hole| hole < end);
+        // The file's length is not known until it is repaired, so the next entry goes into another.
+        (self.last_index, self.last_segment_bytes) = (end - 1, u64::MAX);
+        self.disk.truncate(&segment.name.text(), segment.offset(end))?;
+        self.disk.sync(&segment.name.text())?;
+        self.inspect(segment.name).map(drop)
     }
 
     /// Forgets committed entries up to here. A restart may bring back those whose file is still in use.
