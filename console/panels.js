@@ -45,10 +45,11 @@ export function health({ nodes, halted }) {
 
 export function showStages(status) {
   const stage = ([name, meaning], place) => {
-    const behind = BigInt(status.sequenced) - BigInt(status[name]);
-    const lag = place === 0 ? "" : behind === 0n ? "level" : `${whole(behind)} behind`;
+    const isKnown = name in status;
+    const behind = BigInt(status.sequenced) - BigInt(status[name] ?? 0);
+    const lag = place === 0 || !isKnown ? "" : behind === 0n ? "level" : `${whole(behind)} behind`;
     const heading = html("h3", {}, name, html("small", {}, lag));
-    const number = html("b", { id: `stage-${name}` }, whole(status[name]));
+    const number = html("b", { id: `stage-${name}` }, isKnown ? whole(status[name]) : "unknown");
     return html("li", {}, heading, number, html("span", { class: "quiet" }, meaning));
   };
   update(byId("stages"), Object.entries(STAGES).map(stage));

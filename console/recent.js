@@ -63,9 +63,9 @@ async function fetchBatches(latest) {
 }
 
 function batchRow({ number, first, last, root }, status) {
-  const stage = ["final", "published", "anchored"].find((name) => BigInt(last) <= BigInt(status[name]));
+  const stage = ["final", "published", "anchored"].find((name) => BigInt(last) <= BigInt(status[name] ?? 0));
   const count = whole(BigInt(last) - BigInt(first) + 1n);
-  return [link(`batch ${number}`, whole(number)), html("span", { class: "hash" }, root.slice(0, 12)), stage ?? "executed", count];
+  return [link(`batch ${number}`, whole(number)), html("span", { class: "hash" }, root.slice(0, 12)), stage ?? ("final" in status ? "executed" : "unknown"), count];
 }
 
 export async function showRecent(status) {

@@ -1632,12 +1632,13 @@ type StatusReply struct {
 	Sequenced uint64 `protobuf:"varint,2,opt,name=sequenced,proto3" json:"sequenced,omitempty"`
 	// Has its result.
 	Executed uint64 `protobuf:"varint,3,opt,name=executed,proto3" json:"executed,omitempty"`
-	// Its batch's header is on the base ledger.
-	Anchored uint64 `protobuf:"varint,4,opt,name=anchored,proto3" json:"anchored,omitempty"`
+	// Its batch's header is on the base ledger. This and the next two are left out by a gateway that has not been able to
+	// look there since it started.
+	Anchored *uint64 `protobuf:"varint,4,opt,name=anchored,proto3,oneof" json:"anchored,omitempty"`
 	// Its batch's transactions are there too.
-	Published uint64 `protobuf:"varint,5,opt,name=published,proto3" json:"published,omitempty"`
+	Published *uint64 `protobuf:"varint,5,opt,name=published,proto3,oneof" json:"published,omitempty"`
 	// Published, and deeper than any rewrite.
-	Final uint64 `protobuf:"varint,6,opt,name=final,proto3" json:"final,omitempty"`
+	Final *uint64 `protobuf:"varint,6,opt,name=final,proto3,oneof" json:"final,omitempty"`
 	// It is in the object store's Parquet files.
 	Stored uint64 `protobuf:"varint,30,opt,name=stored,proto3" json:"stored,omitempty"`
 	// Every running archive has seen it in the store's backup, so it would survive the loss of every disk.
@@ -1718,22 +1719,22 @@ func (x *StatusReply) GetExecuted() uint64 {
 }
 
 func (x *StatusReply) GetAnchored() uint64 {
-	if x != nil {
-		return x.Anchored
+	if x != nil && x.Anchored != nil {
+		return *x.Anchored
 	}
 	return 0
 }
 
 func (x *StatusReply) GetPublished() uint64 {
-	if x != nil {
-		return x.Published
+	if x != nil && x.Published != nil {
+		return *x.Published
 	}
 	return 0
 }
 
 func (x *StatusReply) GetFinal() uint64 {
-	if x != nil {
-		return x.Final
+	if x != nil && x.Final != nil {
+		return *x.Final
 	}
 	return 0
 }
@@ -2035,7 +2036,7 @@ func (x *TransactionRequest) GetSeq() uint64 {
 type TransactionReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Entry *LogEntry              `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	// `executed`, `anchored`, `published` or `final`.
+	// `executed`, `anchored`, `published` or `final`, or `unknown` while the status leaves those stages out.
 	Stage string `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Its batch, once that has a root.
 	Batch         *uint64 `protobuf:"varint,3,opt,name=batch,proto3,oneof" json:"batch,omitempty"`
@@ -2150,7 +2151,7 @@ type Batch struct {
 	Root             string                 `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	TransactionsHash string                 `protobuf:"bytes,8,opt,name=transactions_hash,json=transactionsHash,proto3" json:"transactions_hash,omitempty"`
 	ResultsHash      string                 `protobuf:"bytes,9,opt,name=results_hash,json=resultsHash,proto3" json:"results_hash,omitempty"`
-	// `executed`, `anchored`, `published` or `final`.
+	// `executed`, `anchored`, `published` or `final`, or `unknown` while the status leaves those stages out.
 	Stage         string `protobuf:"bytes,10,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2947,27 +2948,31 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\a_memberB\t\n" +
 	"\a_reasonB\x05\n" +
 	"\x03_id\"\x0f\n" +
-	"\rStatusRequest\"\xa9\x05\n" +
+	"\rStatusRequest\"\xdd\x05\n" +
 	"\vStatusReply\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelhaul.v1.NodeStatusR\x05nodes\x12\x1c\n" +
 	"\tsequenced\x18\x02 \x01(\x04R\tsequenced\x12\x1a\n" +
-	"\bexecuted\x18\x03 \x01(\x04R\bexecuted\x12\x1a\n" +
-	"\banchored\x18\x04 \x01(\x04R\banchored\x12\x1c\n" +
-	"\tpublished\x18\x05 \x01(\x04R\tpublished\x12\x14\n" +
-	"\x05final\x18\x06 \x01(\x04R\x05final\x12\x16\n" +
+	"\bexecuted\x18\x03 \x01(\x04R\bexecuted\x12\x1f\n" +
+	"\banchored\x18\x04 \x01(\x04H\x00R\banchored\x88\x01\x01\x12!\n" +
+	"\tpublished\x18\x05 \x01(\x04H\x01R\tpublished\x88\x01\x01\x12\x19\n" +
+	"\x05final\x18\x06 \x01(\x04H\x02R\x05final\x88\x01\x01\x12\x16\n" +
 	"\x06stored\x18\x1e \x01(\x04R\x06stored\x12\x1b\n" +
 	"\tbacked_up\x18( \x01(\x04R\bbackedUp\x12#\n" +
 	"\rbacklog_bytes\x18\a \x01(\x04R\fbacklogBytes\x120\n" +
 	"\x14backlog_budget_bytes\x18\b \x01(\x04R\x12backlogBudgetBytes\x12,\n" +
-	"\x0fbacklog_seconds\x18\t \x01(\x04H\x00R\x0ebacklogSeconds\x88\x01\x01\x12\x1a\n" +
+	"\x0fbacklog_seconds\x18\t \x01(\x04H\x03R\x0ebacklogSeconds\x88\x01\x01\x12\x1a\n" +
 	"\brewrites\x18\n" +
 	" \x01(\x04R\brewrites\x12\x1b\n" +
-	"\x06halted\x18\v \x01(\x04H\x01R\x06halted\x88\x01\x01\x12-\n" +
-	"\x05batch\x18\f \x01(\v2\x12.keelhaul.v1.BatchH\x02R\x05batch\x88\x01\x01\x121\n" +
+	"\x06halted\x18\v \x01(\x04H\x04R\x06halted\x88\x01\x01\x12-\n" +
+	"\x05batch\x18\f \x01(\v2\x12.keelhaul.v1.BatchH\x05R\x05batch\x88\x01\x01\x121\n" +
 	"\ahottest\x18\r \x03(\v2\x17.keelhaul.v1.HotAccountR\ahottest\x12\x16\n" +
 	"\x06broker\x18\x0e \x01(\rR\x06broker\x12\x1b\n" +
-	"\x06outage\x18\x0f \x01(\tH\x03R\x06outage\x88\x01\x01\x12#\n" +
-	"\rfeature_level\x18\x1f \x01(\rR\ffeatureLevelB\x12\n" +
+	"\x06outage\x18\x0f \x01(\tH\x06R\x06outage\x88\x01\x01\x12#\n" +
+	"\rfeature_level\x18\x1f \x01(\rR\ffeatureLevelB\v\n" +
+	"\t_anchoredB\f\n" +
+	"\n" +
+	"_publishedB\b\n" +
+	"\x06_finalB\x12\n" +
 	"\x10_backlog_secondsB\t\n" +
 	"\a_haltedB\b\n" +
 	"\x06_batchB\t\n" +

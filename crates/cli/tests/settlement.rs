@@ -67,7 +67,7 @@ impl Venue {
 
     fn wait_until_final(&self) {
         let status = || self.runtime.block_on(self.client.status());
-        until("all is final", || status().is_ok_and(|status| status.r#final == self.submitted));
+        until("all is final", || status().is_ok_and(|status| status.r#final() == self.submitted));
     }
 
     /// Runs a command in the test's folder, knowing the ledger's addresses and nothing else.

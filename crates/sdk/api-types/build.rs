@@ -6,15 +6,16 @@ use prost::Message;
 
 /// Sequence numbers and amounts in answers are strings, as a JSON number cannot hold them all.
 const DECIMALS: &str = "TransactionResult.amount QueryReply.seq LogReply.next
-    LogEntry.seq LogEntry.amount StatusReply.sequenced StatusReply.executed StatusReply.anchored
-    StatusReply.published StatusReply.final StatusReply.stored StatusReply.backed_up
+    LogEntry.seq LogEntry.amount StatusReply.sequenced StatusReply.executed
+    StatusReply.stored StatusReply.backed_up
     Batch.first Batch.last ProofReply.amount
     Leg.amount Statement.from Statement.to StatementLine.seq StatementLine.amount AccountRecord.seq
     AuthorityRecord.used AssetRecord.supply AssetsReply.seq";
 
 /// The same, for those that are left out when absent.
 const OPTIONAL_DECIMALS: &str =
-    "Statement.next AuthorityRecord.limit AssetRecord.price AssetRecord.param AssetRecord.charge_max";
+    "Statement.next AuthorityRecord.limit AssetRecord.price AssetRecord.param AssetRecord.charge_max
+    StatusReply.anchored StatusReply.published StatusReply.final";
 
 /// What only gRPC carries.
 const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed

@@ -50,6 +50,8 @@ impl Node for Echo {
         Ok(Time::MAX)
     }
 
+    fn reconfigure(&mut self, _: &Topology) {}
+
     fn report(&self) -> Report {
         Report::default()
     }

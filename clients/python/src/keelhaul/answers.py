@@ -142,9 +142,10 @@ class Status:
 
     sequenced: int
     executed: int
-    anchored: int
-    published: int
-    final: int
+    anchored: int | None
+    """This and the next two are None at a gateway that has not been able to look at the base ledger since it started."""
+    published: int | None
+    final: int | None
     backed_up: int
     stored: int
     backlog_bytes: int
@@ -221,9 +222,10 @@ def balances(body: dict[str, Any]) -> Balances:
 
 
 def status(body: dict[str, Any]) -> Status:
-    names = ("sequenced", "executed", "anchored", "published", "final", "backed_up", "stored", "backlog_bytes")
+    names = ("sequenced", "executed", "backed_up", "stored", "backlog_bytes")
     nodes = [
         Node(node["name"], node["role"], node["up"], node["ready"], node["leader"], node["metrics"])
         for node in body["nodes"]
     ]
-    return Status(**{name: int(body[name]) for name in names}, nodes=nodes)
+    settled = {name: _optional(body.get(name)) for name in ("anchored", "published", "final")}
+    return Status(**{name: int(body[name]) for name in names}, **settled, nodes=nodes)

@@ -67,15 +67,17 @@ fn print_nodes(nodes: &[NodeStatus], feature_level: u32) {
 
 fn print_stages(status: &StatusReply) {
     let stages = [
-        ("sequenced", status.sequenced),
-        ("executed", status.executed),
+        ("sequenced", Some(status.sequenced)),
+        ("executed", Some(status.executed)),
         ("anchored", status.anchored),
         ("published", status.published),
         ("final", status.r#final),
-        ("backed up", status.backed_up),
-        ("stored", status.stored),
+        ("backed up", Some(status.backed_up)),
+        ("stored", Some(status.stored)),
     ];
-    stages.iter().for_each(|&(stage, seq)| say!("{stage:<10} {}", HumanCount(seq)));
+    for (stage, seq) in stages {
+        say!("{stage:<10} {}", seq.map_or_else(|| "unknown".to_owned(), |seq| HumanCount(seq).to_string()));
+    }
     let (backlog, budget) = (HumanBytes(status.backlog_bytes), HumanBytes(status.backlog_budget_bytes));
     let drain =
         status.backlog_seconds.map(|seconds| format!(", about {seconds} s to drain")).unwrap_or_default();

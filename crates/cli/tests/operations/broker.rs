@@ -119,7 +119,7 @@ impl Broker {
             "balances differ"
         );
 
-        until("the last batch is anchored", || self.connection.status().anchored == self.last.0);
+        until("the last batch is anchored", || self.connection.status().anchored() == self.last.0);
         let mut batch = None;
         until("its header can be read", || {
             batch = threads.block_on(client.transaction(self.last)).unwrap().batch;

@@ -90,7 +90,7 @@ impl Filler {
 
     fn assert_goes_on(&mut self) {
         until("the brake releases", || self.submit().is_ok());
-        until("all is final", || self.watcher.status().r#final >= self.acknowledged);
+        until("all is final", || self.watcher.status().r#final() >= self.acknowledged);
         assert_eq!(self.watcher.status().sequenced, self.acknowledged, "what was refused is not in the log");
     }
 }

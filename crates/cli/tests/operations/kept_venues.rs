@@ -37,7 +37,7 @@ fn export(dir: &TempDir, what: &str, to: &str) {
 fn await_settlement(connection: &Connection) {
     until("all is final and stored", || {
         let status = connection.status();
-        status.executed > 0 && (status.r#final, status.stored) == (status.executed, status.executed)
+        status.executed > 0 && (status.r#final(), status.stored) == (status.executed, status.executed)
     });
 }
 

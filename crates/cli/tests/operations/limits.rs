@@ -92,7 +92,7 @@ fn the_backlog_brake_engages_and_releases_by_itself() {
     until("the brake engages", || submit() == Err(Code::SettlementBacklog));
     posters.iter().for_each(|&id| cluster.resume(id).unwrap());
     until("the brake releases", || submit().is_ok());
-    until("all is final", || watcher.status().r#final >= acknowledged);
+    until("all is final", || watcher.status().r#final() >= acknowledged);
     assert_eq!(watcher.status().sequenced, acknowledged, "what was refused is not in the log");
 }
 

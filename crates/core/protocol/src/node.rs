@@ -43,7 +43,8 @@ pub trait Node {
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal>;
 
     /// Learns that nodes were added or removed. Only sequencers, archives and ledgers never are.
-    fn reconfigure(&mut self, _topology: &Topology) {}
+    /// It has no default, as a node that forgot it would never tell a new one anything.
+    fn reconfigure(&mut self, topology: &Topology);
 
     /// Describes the node for status pages, metrics and health checks.
     fn report(&self) -> Report;

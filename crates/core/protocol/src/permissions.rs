@@ -16,7 +16,7 @@ use crate::{
     Role::{self, Archive, Executor, Gateway, Ledger, Poster, Referee, Resolver, Sequencer},
     api::REQUEST_BYTES_MAX,
     archive::{ArchiveMessage, Lookup},
-    ledger::LedgerMessage,
+    ledger::{LedgerMessage, Request},
     log::{Bundle, LogMessage, Reference, STREAM_NAME_BYTES_MAX},
     results::ResultMessage,
     speculation::{SpeculationMessage, Traces},
@@ -57,7 +57,7 @@ impl Message {
             Self::ForkCheck(_) => link.is(&[Poster], &[Gateway]),
             Self::KeysVersion(_) => link.is(&[Gateway], &[Gateway]),
             Self::Superseded(_) => link.is(&[Archive, Sequencer], &[Sequencer]),
-            Self::Room(_) => link.is(&[Sequencer, Archive], &[Gateway]),
+            Self::Room(_) => link.is(&[Sequencer, Archive], &[Gateway]) || link.is(&[Sequencer], &[Archive]),
             Self::Report(_) => link.is(&Role::ALL, &[Gateway]),
         }
     }
@@ -181,8 +181,12 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
 
 fn permits_ledger(message: &LedgerMessage, link: Link) -> bool {
     match message {
+        LedgerMessage::Request {
+            request: Request::Head | Request::Entries { .. } | Request::Notes { .. },
+            ..
+        } => link.is(&[Poster, Referee, Gateway], &[Ledger]),
         LedgerMessage::Request { .. } => link.is(&[Poster, Referee], &[Ledger]),
-        LedgerMessage::Response { .. } => link.is(&[Ledger], &[Poster, Referee, Ledger]),
+        LedgerMessage::Response { .. } => link.is(&[Ledger], &[Poster, Referee, Ledger, Gateway]),
         LedgerMessage::Forward { .. }
         | LedgerMessage::ConfirmLeader { .. }
         | LedgerMessage::LeaderConfirmed { .. } => link.is(&[Ledger], &[Ledger]),

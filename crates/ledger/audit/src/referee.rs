@@ -270,6 +270,9 @@ impl Node for Referee {
         assert!(self.page.back().map(|entry| entry.height) <= finalized, "only what is final is judged");
     }
 
+    /// It speaks only to the ledgers, which never change.
+    fn reconfigure(&mut self, _: &Topology) {}
+
     fn report(&self) -> Report {
         let obstacle = self.too_old.filter(|_| self.open.last() > Some(&self.auditor.verified.batch));
         let upheld = self.decided.values().filter(|&&is_upheld| is_upheld).count();

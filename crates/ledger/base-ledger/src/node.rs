@@ -129,7 +129,7 @@ impl Ledger {
             settings,
             slot: topology.slot,
             peers: topology.of(Role::Ledger).filter(|&peer| peer != id).collect(),
-            disk_watch: DiskWatch::new(&*disk, None),
+            disk_watch: DiskWatch::new(&*disk),
             state: StateMachine::open(disk.share())?,
             replica: Replica::open(id, topology, log_settings(), disk)?,
             leadership: None,
@@ -355,7 +355,7 @@ impl Node for Ledger {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        self.disk_watch.advance(0, io);
+        self.disk_watch.advance(0, [], io);
         let wake = self.replica.advance(io)?;
         self.track_leadership(io);
         let has_applied = self.apply(io)?;
@@ -376,6 +376,9 @@ impl Node for Ledger {
         assert!(self.forwarded.len() <= FORWARDED_MAX);
         assert!(self.leadership.as_ref().is_none_or(|leadership| leadership.queue.len() <= QUEUED_MAX));
     }
+
+    /// It knows only its peers, which never change, and otherwise answers whoever asks.
+    fn reconfigure(&mut self, _: &Topology) {}
 
     fn report(&self) -> Report {
         let head = self.head();

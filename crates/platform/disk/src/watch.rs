@@ -1,7 +1,7 @@
-//! Watches how much room is left on a node's disk, and warns the gateways before it runs out.
+//! Watches how much room is left on a node's disk, and warns other nodes before it runs out.
 
 use keelhaul_protocol::{
-    Io, Message, NodeId, Report, Role, Room, Topology,
+    Io, Message, NodeId, Report, Room,
     timing::{DISK_CHECK_PERIOD, Periodic},
 };
 
@@ -13,34 +13,40 @@ const RESERVE_BYTES_MAX: u64 = 1 << 30;
 /// One node's watch on its disk.
 pub struct DiskWatch {
     disk: Box<dyn Disk>,
-    gateways: Vec<NodeId>,
     timer: Periodic,
     free_bytes: u64,
     reserve_bytes: u64,
     room: Room,
+    is_exhausted: bool,
 }
 
 impl DiskWatch {
-    /// A watch that warns a topology's gateways, or with `None` only the operator.
-    pub fn new(disk: &dyn Disk, topology: Option<&Topology>) -> Self {
+    /// A watch that has had its first look.
+    pub fn new(disk: &dyn Disk) -> Self {
         let mut watch = Self {
             disk: disk.share(),
-            gateways: topology.into_iter().flat_map(|topology| topology.of(Role::Gateway)).collect(),
             timer: Periodic::new(DISK_CHECK_PERIOD),
             free_bytes: u64::MAX,
             reserve_bytes: 0,
             room: Room::Enough,
+            is_exhausted: false,
         };
         watch.measure(0);
         watch
     }
 
-    /// Looks again if that is due. The reserve grows by `needed_bytes`, which the node must write before it can delete.
-    pub fn advance(&mut self, needed_bytes: u64, io: &mut dyn Io) {
+    /// Looks again if that is due, and warns `audience` while room is short. The reserve grows by `needed_bytes`, which the
+    /// node must write before it can delete.
+    pub fn advance(
+        &mut self,
+        needed_bytes: u64,
+        audience: impl IntoIterator<Item = NodeId>,
+        io: &mut dyn Io,
+    ) {
         if self.timer.due(io.now()) {
             self.measure(needed_bytes);
             if self.room != Room::Enough {
-                self.gateways.iter().for_each(|&gateway| io.send(gateway, Message::Room(self.room)));
+                io.send_each(audience, Message::Room(self.room));
             }
         }
     }
@@ -48,7 +54,9 @@ impl DiskWatch {
     fn measure(&mut self, needed_bytes: u64) {
         // A disk that cannot be measured will soon fail in a way that matters more.
         let Ok(Space { free_bytes, total_bytes }) = self.disk.space() else { return };
-        let reserve_bytes = (total_bytes / 4).min(RESERVE_BYTES_MAX) + needed_bytes;
+        let reserve_bytes = (total_bytes / 4).min(RESERVE_BYTES_MAX);
+        self.is_exhausted = free_bytes < reserve_bytes / 4;
+        let reserve_bytes = reserve_bytes + needed_bytes;
         // Refusals must not start and stop all the time.
         let margin_bytes = if self.room == Room::Enough { 0 } else { reserve_bytes / 8 };
         let room = match free_bytes {
@@ -69,10 +77,26 @@ impl DiskWatch {
         self.free_bytes / 2 < self.reserve_bytes
     }
 
+    /// Whether the disk has less than its reserve.
+    pub fn is_low(&self) -> bool {
+        self.room != Room::Enough
+    }
+
+    /// Whether so much can be written.
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.free_bytes > bytes
+    }
+
+    /// Whether the node must take in nothing more, whatever the gateways do. A write that found no room would wait for it,
+    /// and keep the node from ever making any.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exhausted
+    }
+
     /// Adds the disk to a node's report.
     pub fn report(&self, report: Report) -> Report {
         report
-            .not_ready_if(self.room != Room::Enough, "its disk is nearly full")
+            .not_ready_if(self.is_low(), "its disk is nearly full")
             .gauge("disk_free_bytes", "Room left on the disk of the data folder.", self.free_bytes)
             .gauge("disk_reserve_bytes", "The room below which the disk counts as full.", self.reserve_bytes)
     }

@@ -42,6 +42,8 @@ impl Node for Listener {
         Ok(Time::MAX)
     }
 
+    fn reconfigure(&mut self, _: &Topology) {}
+
     fn report(&self) -> Report {
         Report::default()
     }

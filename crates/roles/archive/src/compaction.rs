@@ -56,16 +56,17 @@ impl Compactor {
         if let Some(Err(ReadError::Fatal(error))) = self.task.abandon() { Err(error) } else { Ok(()) }
     }
 
-    /// Keeps the work going, and at the end hands over the durable checkpoint.
+    /// Keeps the work going, and at the end hands over the durable checkpoint. One that `is_urgent` waits for no more blocks.
     pub fn advance(
         &mut self,
         storage: &mut Storage,
         files: &mut Files,
+        is_urgent: bool,
         now: Time,
     ) -> Result<Option<Manifest>, ReadError> {
         let Some(made) = self.task.poll(now) else {
             if !self.task.is_busy() && now >= self.retry_at {
-                self.start_if_due(storage, files);
+                self.start_if_due(storage, files, is_urgent);
             }
             return Ok(None);
         };
@@ -82,7 +83,7 @@ impl Compactor {
     }
 
     /// A checkpoint is taken at the latest end of a segment that is durable and has its root.
-    fn start_if_due(&mut self, storage: &mut Storage, files: &Files) {
+    fn start_if_due(&mut self, storage: &mut Storage, files: &Files, is_urgent: bool) {
         let is_ready = |end: Position| end.index <= storage.durable && end.batch <= storage.batches.rooted();
         let ready_count = storage.candidates.partition_point(|registry| is_ready(registry.position()));
         let Some(passed_count) = ready_count.checked_sub(1) else { return };
@@ -91,7 +92,8 @@ impl Compactor {
         let covered = base.position.index..end.index;
         let segments = || storage.finished.iter().filter(|segment| covered.contains(&segment.start.index));
         let block_bytes: u64 = segments().map(Segment::block_bytes).sum();
-        let is_due = block_bytes >= (base.state().end * BLOCKS_PER_STATE).min(BLOCK_BYTES_MAX)
+        let is_due = is_urgent
+            || block_bytes >= (base.state().end * BLOCKS_PER_STATE).min(BLOCK_BYTES_MAX)
             || end.batch.0 - base.position.batch.0 >= storage.settings.segment_batches;
         if is_due && !covered.is_empty() && storage.checkpoints.all().count() == 1 {
             let writes_bytes: u64 = segments().map(|segment| segment.end.writes_offset).sum();

@@ -254,6 +254,10 @@ impl Node for Executor {
         held.inspect(|held| held.check_invariants());
     }
 
+    fn reconfigure(&mut self, topology: &Topology) {
+        self.resolvers = topology.of(Role::Resolver).collect();
+    }
+
     fn report(&self) -> Report {
         let (counts, held) = (&self.context.counts, self.shard_follower.loaded());
         let is_current = self.catch_up.is_current();

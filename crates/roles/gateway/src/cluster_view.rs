@@ -1,15 +1,16 @@
 //! What a gateway has heard of the rest of the cluster.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_clearing::Seq;
+use keelhaul_poster::Observer;
 use keelhaul_protocol::{
-    NodeId, Report, Role, Time, Topology,
+    Io, NodeId, Report, Role, Time, Topology,
     api::Failure,
     archive::{ArchiveStatus, Limits},
     log::{LogIndex, SequencerStatus},
     results::Progress,
-    settlement::SettlementProgress,
+    settlement::{ForkCheck, SettlementProgress},
     timing::{FAILOVER_MAX, REPORT_TIMEOUT, RESOLVER_TIMEOUT, SEQUENCER_PING_TIMEOUT},
 };
 use tracing::{info, warn};
@@ -25,6 +26,8 @@ use crate::{
 /// A full backlog must drain to this share of its budget before transactions are taken again, so that refusals do not
 /// start and stop all the time.
 const RELEASE_PERCENT: u64 = 90;
+/// A poster that follows the ledger speaks at least twice in this time.
+const POSTER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct ClusterView {
@@ -36,7 +39,10 @@ pub(crate) struct ClusterView {
     catch_up_to: Option<LogIndex>,
     connected_at: Time,
     logged_outage: Option<String>,
-    settled: SettlementProgress,
+    settled: Option<SettlementProgress>,
+    poster_heard_at: Time,
+    /// Present while the posters are silent.
+    pub observer: Option<Observer>,
     pub fork_guard: ForkGuard,
     pub disk_brake: DiskBrake,
     archives: BTreeMap<NodeId, (ArchiveStatus, Time)>,
@@ -99,9 +105,30 @@ impl ClusterView {
     }
 
     pub fn on_settled(&mut self, settled: SettlementProgress) {
-        if settled.revision >= self.settled.revision {
-            self.settled = settled;
+        if self.settled.as_ref().is_none_or(|known| settled.revision >= known.revision) {
+            self.settled = Some(settled);
         }
+    }
+
+    pub fn on_posters_check(&mut self, check: ForkCheck, now: Time) {
+        (self.poster_heard_at, self.observer) = (now, None);
+        self.fork_guard.on_check(check);
+    }
+
+    /// Reads the base ledger itself while no poster says what is there. Returns when to be called again.
+    pub fn observe_ledger(&mut self, gateway: NodeId, io: &mut dyn Io) -> Time {
+        if self.topology.of(Role::Ledger).next().is_none() {
+            return Time::MAX;
+        }
+        let begins_at = self.poster_heard_at + POSTER_TIMEOUT;
+        if io.now() < begins_at {
+            return begins_at;
+        }
+        let observer = self.observer.get_or_insert_with(|| Observer::new(gateway, &self.topology));
+        let (wake, settled, check) = (observer.advance(io), observer.progress(), observer.fork_check());
+        settled.into_iter().for_each(|settled| self.on_settled(settled));
+        check.into_iter().for_each(|check| self.fork_guard.on_check(check));
+        wake
     }
 
     /// The backlog is what the archive that has come furthest says it is.
@@ -144,7 +171,7 @@ impl ClusterView {
     pub fn backlog(&self) -> Backlog {
         Backlog {
             bytes: self.backlog_bytes,
-            published: self.settled.published,
+            published: self.settled.as_ref().map_or(Seq(0), |settled| settled.published),
             executed: self.progress.executed,
             limits: self.limits,
         }

@@ -1,8 +1,9 @@
 //! Keeps a gateway from serving a history that the base ledger contradicts.
 //!
 //! If every disk of the venue is put back to an earlier copy, nothing inside the cluster can tell: only the base
-//! ledger remembers more. The posters compare the two. A gateway that has just started waits for their finding
-//! before it serves, unless the ledger is out of reach, because an outage of the ledger must not stop the venue.
+//! ledger remembers more. The posters compare the two, or the gateway itself while they are silent. A gateway that has
+//! just started waits for the finding before it serves,
+//! unless the ledger is out of reach, because an outage of the ledger must not stop the venue.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -21,7 +22,7 @@ pub(crate) struct ForkGuard {
     ledger_replicas: usize,
     /// Whether the wait that follows a start is over.
     has_started: bool,
-    /// The posters' latest finding.
+    /// The latest finding.
     check: Option<ForkCheck>,
     /// Proof that history was lost. It stands until this gateway restarts.
     fork: Option<String>,
@@ -95,9 +96,7 @@ impl ForkGuard {
                 self.anchored
             )),
             _ if self.has_started => None,
-            _ => {
-                Some("waiting for a poster to check this venue's history against the base ledger".to_owned())
-            }
+            _ => Some("waiting for this venue's history to be checked against the base ledger".to_owned()),
         };
     }
 
@@ -110,7 +109,7 @@ impl ForkGuard {
         let replicas_up = self.ledger_heard_at.values().filter(|heard_at| is_recent(heard_at)).count();
         let has_leader = self.ledger_leader_heard_at.as_ref().is_some_and(is_recent);
         let is_ledger_up = has_leader || replicas_up == self.ledger_replicas;
-        // If another gateway serves, then this is no cold start, and the posters are merely down.
+        // If another gateway serves, then this is no cold start, and the archives are merely down.
         let is_warm_start = self.ready_gateway_heard_at.as_ref().is_some_and(is_recent);
         now >= LEDGER_TIMEOUT && (is_warm_start || (!is_ledger_up && self.check.is_none()))
     }

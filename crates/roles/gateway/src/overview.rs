@@ -21,8 +21,8 @@ pub struct Overview {
     pub outage: Option<String>,
     /// The furthest that a resolver has come.
     pub progress: Progress,
-    /// The latest view of the base ledger.
-    pub settled: SettlementProgress,
+    /// The latest view of the base ledger, unless the gateway has had none since it started.
+    pub settled: Option<SettlementProgress>,
     /// The last batch whose root is known.
     pub rooted: BatchNumber,
     /// The last transaction that is in the object store.

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     Hash, Time,
     keys::HaltOrder,
     ledger::{self, Author, EntryRef, Head, Height, PAGE_NOTES_MAX, Reply, Request, Response},
-    settlement::BatchNumber,
+    settlement::{BatchNumber, SettlementProgress},
 };
 
 use keelhaul_ledger_format::{Notice, Payload, Watermarks};
@@ -24,6 +24,22 @@ pub(crate) struct LedgerView {
     pub finalized: Watermarks,
     pub included: Watermarks,
     pub tip: Watermarks,
+}
+
+impl LedgerView {
+    /// The stages. How fast the backlog drains is known only to whoever compresses it.
+    pub fn progress(&self) -> SettlementProgress {
+        SettlementProgress {
+            revision: self.head.revision,
+            anchored: self.included.anchored.seq,
+            published: self.included.published.seq,
+            finalized: self.finalized.published.seq,
+            // A poster that restarts compresses the whole segment again, so archives keep it from its start.
+            released: self.finalized.segment.after.seq,
+            drain_bytes_per_second: 0,
+            rewrites: self.head.rewrites,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -48,9 +64,9 @@ pub(crate) struct LedgerWatcher {
 }
 
 impl LedgerWatcher {
-    /// Takes in any answer, however late.
-    pub fn receive(&mut self, response: Response, now: Time) {
-        let Response { head, reply } = response;
+    /// Takes in any answer, however late, and says whether it has shown something more to read.
+    pub fn receive(&mut self, response: Response, now: Time) -> bool {
+        let (Response { head, reply }, unread) = (response, self.next_request());
         match reply {
             Reply::Entries(entries) => entries.iter().for_each(|entry| self.remember(entry)),
             Reply::Notes(notes) => notes.iter().for_each(|note| self.read_note(note)),
@@ -67,6 +83,7 @@ impl LedgerWatcher {
             }
             self.view = Some(view);
         }
+        self.next_request().is_some_and(|next| Some(next) != unread)
     }
 
     /// What must be read before anything may be posted.

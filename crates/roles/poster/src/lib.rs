@@ -9,11 +9,14 @@
 //! | `feeds` | fetches headers and transactions from the archives, and compresses the transactions |
 //! | `schedule` | decides when in a slot to post |
 //! | `poster` | joins these, and tells the cluster how far settlement has come |
+//! | `observer` | joins the first two alone, for a gateway that hears no poster |
 
 mod feeds;
 mod fork_check;
 mod ledger_watcher;
+mod observer;
 mod poster;
 mod schedule;
 
+pub use observer::Observer;
 pub use poster::Poster;

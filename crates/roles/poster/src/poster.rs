@@ -143,12 +143,13 @@ impl Poster {
         if !is_due && !has_changed {
             return;
         }
-        if let Some(check) = self.fork_checker.result() {
-            io.send_each(self.topology.of(Role::Gateway), Message::ForkCheck(check));
-        }
         if let Some(message) = self.progress.clone().map(Message::Settlement) {
             io.send_each(self.topology.of(Role::Gateway), message.clone());
             io.send_each(self.topology.of(Role::Archive), message);
+        }
+        // This lets a gateway start, so it comes after the stages.
+        if let Some(check) = self.fork_checker.result() {
+            io.send_each(self.topology.of(Role::Gateway), Message::ForkCheck(check));
         }
     }
 
@@ -166,17 +167,8 @@ impl Poster {
 }
 
 fn progress(view: &LedgerView, encoder: &BodyEncoder, slot: Duration) -> SettlementProgress {
-    SettlementProgress {
-        revision: view.head.revision,
-        anchored: view.included.anchored.seq,
-        published: view.included.published.seq,
-        finalized: view.finalized.published.seq,
-        // A poster that restarts compresses the whole segment again, so archives keep it from its start.
-        released: view.finalized.segment.after.seq,
-        drain_bytes_per_second: (ENTRY_BYTES_MAX as f64 / slot.as_secs_f64() * encoder.compression_ratio())
-            .ceil() as u64,
-        rewrites: view.head.rewrites,
-    }
+    let drain_rate = ENTRY_BYTES_MAX as f64 / slot.as_secs_f64() * encoder.compression_ratio();
+    SettlementProgress { drain_bytes_per_second: drain_rate.ceil() as u64, ..view.progress() }
 }
 
 impl Node for Poster {
@@ -185,12 +177,10 @@ impl Node for Poster {
             Message::Ledger(LedgerMessage::Response { id, response }) => {
                 self.appends += u64::from(matches!(response.reply, Reply::Accepted(_)));
                 self.appends_rejected += u64::from(matches!(response.reply, Reply::Rejected(_)));
-                let unread = self.watcher.next_request();
-                self.watcher.receive(response, io.now());
+                let has_more_to_read = self.watcher.receive(response, io.now());
                 if let Some(view) = &self.watcher.view {
                     self.catch_up.hear(view.tip.cursor.offset, io.now());
                 }
-                let has_more_to_read = self.watcher.next_request().is_some_and(|next| Some(next) != unread);
                 self.ledger.on_response(id, has_more_to_read);
             }
             Message::Archive(ArchiveMessage::LookupResult { id, result }) => {
@@ -233,6 +223,10 @@ impl Node for Poster {
         if let Some(LedgerView { finalized, included, tip, .. }) = &self.watcher.view {
             assert!([finalized, included, tip].is_sorted_by_key(|marks| marks.cursor.offset));
         }
+    }
+
+    fn reconfigure(&mut self, topology: &Topology) {
+        self.topology = topology.clone();
     }
 
     fn report(&self) -> Report {

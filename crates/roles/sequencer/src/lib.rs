@@ -21,7 +21,7 @@ use keelhaul_protocol::{
     keys::HaltKeys,
     log::{Command, LogIndex, LogMessage, OutageKind, Proposal, SequencerStatus},
     timing::log_limited,
-    timing::{CatchUp, Periodic, SEQUENCER_STATUS_PERIOD},
+    timing::{CatchUp, DISK_CHECK_PERIOD, Periodic, SEQUENCER_STATUS_PERIOD},
 };
 pub use keelhaul_replicated_log::Settings;
 use keelhaul_replicated_log::{
@@ -74,7 +74,7 @@ impl Sequencer {
         halt_keys: impl Into<HaltKeys>,
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
-        let disk_watch = DiskWatch::new(&*disk, Some(topology));
+        let disk_watch = DiskWatch::new(&*disk);
         let clocks = Clocks::new(id, topology, disk.share());
         let mut replica = Replica::open(id, topology, settings, disk)?;
         Ok(Self {
@@ -142,7 +142,6 @@ impl Sequencer {
             LogMessage::AskClock(asked_at) => self.clocks.answer(from, asked_at, io),
             LogMessage::Clock(asked_at, reading) => self.clocks.hear(from, asked_at, reading, io),
             LogMessage::Witness { held, store_end } => self.witnesses.hear(from, held, store_end),
-            LogMessage::Release(through) => self.release(from, through)?,
             _ => {}
         }
         Ok(())
@@ -238,6 +237,9 @@ impl Sequencer {
 impl Node for Sequencer {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
+            Message::Log(LogMessage::Release(through)) => self.release(from, through),
+            // With a full disk it only prunes, and seems paused to the others.
+            _ if self.disk_watch.is_exhausted() => Ok(()),
             Message::Consensus(bytes) => self.replica.receive(from, &bytes, io),
             Message::Log(message) => self.on_log_message(from, message, io),
             _ => Ok(()),
@@ -245,7 +247,12 @@ impl Node for Sequencer {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        self.disk_watch.advance(0, io);
+        let audience = self.topology.of(Role::Gateway).chain(self.topology.of(Role::Archive));
+        self.disk_watch.advance(0, audience, io);
+        if self.disk_watch.is_exhausted() {
+            self.replica.finish_writes()?;
+            return Ok(io.now() + DISK_CHECK_PERIOD);
+        }
         self.track_leadership(io.now())?;
         self.inbox.expire(io.now());
         self.clocks.advance(self.leadership.is_some(), io);

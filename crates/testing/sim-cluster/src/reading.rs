@@ -113,6 +113,7 @@ fn export(question: &Question, replies: &[Reply], last: &StatePage) -> Next {
 
 /// The stages are heard of from different nodes, and a later one proves those before it.
 fn stages(Overview { progress, settled, .. }: &Overview) -> Stages {
+    let settled = settled.clone().unwrap_or_default();
     let executed = progress.executed.max(settled.anchored);
     Stages {
         sequenced: progress.sequenced.max(executed),

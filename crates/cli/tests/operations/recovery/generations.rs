@@ -55,7 +55,7 @@ fn a_live_venue_is_not_disturbed_by_rehearsals_and_is_replaced_only_if_it_is_tak
         });
         let _stop = stop;
         until("rehearsals have met a snapshot", || {
-            let anchored = watcher.status().anchored;
+            let anchored = watcher.status().anchored();
             [&venue.dir, &spare].map(|dir| recover(dir, "")).iter().all(|report| {
                 assert!(kept(report) >= anchored && !report.to_string().contains("damaged"));
                 report["executed_after"] != 0

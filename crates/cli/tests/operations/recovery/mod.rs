@@ -103,7 +103,7 @@ impl Venue {
             until("the log is pruned", || {
                 watcher.metric("sequencer-0", "log_pruned_index") > began_at.max(1)
             });
-            let anchored = watcher.status().anchored;
+            let anchored = watcher.status().anchored();
             drop((cluster, stop));
             anchored
         });
@@ -149,7 +149,7 @@ impl Venue {
         until("all is final and stored", || {
             let status = connection.status();
             assert!(status.sequenced <= kept);
-            (status.r#final, status.stored) == (kept, kept)
+            (status.r#final(), status.stored) == (kept, kept)
         });
         assert_eq!(connection.threads.block_on(connection.client.stream_next("desk")), Ok(kept + 1));
         let mut serial = Serial::new();
@@ -184,7 +184,9 @@ fn condition<'a>(report: &'a Value, name: &str) -> &'a str {
 
 /// Waits until the backup, the tables and the base ledger have the transactions up to one.
 fn await_settlement(connection: &Connection, last: u64) {
-    until("all is final and stored", || connection.status().r#final.min(connection.status().stored) == last);
+    until("all is final and stored", || {
+        connection.status().r#final().min(connection.status().stored) == last
+    });
 }
 
 fn copy(from: &Path, to: &Path) {

@@ -14,7 +14,7 @@ fn it_refuses_to_contradict_the_ledger_and_changes_nothing() {
     assert!(failure(&mut recover_command(&venue.dir, " --confirm")).contains("stop the venue"));
     let connection = Connection::new(&running.manifest());
     let last = (0..50).map(|_| venue.submit(&connection, 8_000)).max();
-    until("more is anchored than published", || Some(connection.status().anchored) == last);
+    until("more is anchored than published", || Some(connection.status().anchored()) == last);
     drop(running);
     venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
     fs::remove_dir_all(venue.path("store")).unwrap();

@@ -230,6 +230,11 @@ impl Replica {
         self.member.log_mut().prune(through.min(self.committed()).0)
     }
 
+    /// Makes the changes to its files that wait for the next [`advance`](Self::advance), for a host that will not call that soon.
+    pub fn finish_writes(&mut self) -> Result<(), Fatal> {
+        self.member.log_mut().write_through()
+    }
+
     /// The latest term that this replica knows of.
     pub fn term(&self) -> u64 {
         self.member.raft.term

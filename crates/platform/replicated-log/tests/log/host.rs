@@ -72,6 +72,8 @@ impl Node for Host {
         Ok(due.saturating_sub(self.lag))
     }
 
+    fn reconfigure(&mut self, _: &keelhaul_protocol::Topology) {}
+
     fn report(&self) -> Report {
         self.replica.report()
     }

@@ -14,7 +14,8 @@ use keelhaul_protocol::{
     results::ResultMessage,
     settlement::SettlementProgress,
     timing::{
-        ARCHIVE_HEARTBEAT_PERIOD, ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS, CatchUp, Periodic, log_limited,
+        ARCHIVE_HEARTBEAT_PERIOD, ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS, CatchUp, Periodic, REPORT_TIMEOUT,
+        log_limited,
     },
 };
 use keelhaul_store::VenueStore;
@@ -42,6 +43,8 @@ pub struct Archive {
     topology: Topology,
     files: Files,
     disk_watch: DiskWatch,
+    /// When a sequencer last said that it is short of room.
+    log_cramped_at: Option<Time>,
     storage: Storage,
     peers: Peers,
     block_fetcher: BlockFetcher,
@@ -80,7 +83,7 @@ impl Archive {
         disk: Box<dyn Disk>,
         store: VenueStore,
     ) -> io::Result<Self> {
-        let disk_watch = DiskWatch::new(&*disk, Some(topology));
+        let disk_watch = DiskWatch::new(&*disk);
         let mut files = Files::new(disk);
         let mut storage = Storage::open(&mut files, settings, Time::ZERO)?;
         storage.batches.votes.note_sole_voters(topology);
@@ -90,6 +93,7 @@ impl Archive {
             compactor: Compactor::new(&files),
             files,
             disk_watch,
+            log_cramped_at: None,
             storage,
             peers: Peers::default(),
             block_fetcher: BlockFetcher::new(id, topology),
@@ -202,7 +206,11 @@ impl Archive {
     fn run_timers(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = io.now();
         // The next checkpoint is written before the last is deleted.
-        self.disk_watch.advance(self.storage.checkpoints.newest.state().end, io);
+        self.disk_watch.advance(
+            self.storage.checkpoints.newest.state().end,
+            self.topology.of(Role::Gateway),
+            io,
+        );
         let writing_due = self.storage.write_behind(&mut self.files, now)?;
         let has_changed = self.catch_up.review(now, |&committed| self.storage.durable >= committed);
         if has_changed {
@@ -264,6 +272,19 @@ impl Archive {
         Ok(())
     }
 
+    /// Whether a disk waits to be pruned. That takes a checkpoint and a snapshot, which are then due at once: the
+    /// traffic that would make them due is being refused.
+    fn is_pressed(&self, now: Time) -> bool {
+        self.disk_watch.is_low() || self.log_cramped_at.is_some_and(|at| now < at + REPORT_TIMEOUT)
+    }
+
+    fn fetch_blocks(&mut self, io: &mut dyn Io) -> Time {
+        if self.disk_watch.is_exhausted() {
+            return Time::MAX;
+        }
+        self.block_fetcher.advance(self.storage.position().index, &self.peers, io)
+    }
+
     /// Answers some requests, and says when there may be more.
     fn serve(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let in_peers = self.peers.statuses().map(|(_, peer)| (peer.stored.seq, peer.rooted));
@@ -290,6 +311,9 @@ impl Archive {
     fn back_up(&mut self, now: Time) -> Result<Time, Fatal> {
         let reviewed = self.backup.review(&self.storage, &mut self.files, &self.peers, now);
         self.tolerate(reviewed)?;
+        if self.is_pressed(now) {
+            self.backup.hasten_snapshot(self.storage.checkpoints.newest.position.index);
+        }
         self.backup.advance(&self.storage, &self.files, &self.peers, now)
     }
 
@@ -329,7 +353,9 @@ impl Archive {
 
     /// Works towards the next checkpoint, and says when to look again.
     fn compact(&mut self, now: Time) -> Result<Time, Fatal> {
-        let made = self.compactor.advance(&mut self.storage, &mut self.files, now);
+        let has_room = self.disk_watch.has_room_for(self.storage.checkpoints.newest.state().end);
+        let is_urgent = has_room && self.is_pressed(now);
+        let made = self.compactor.advance(&mut self.storage, &mut self.files, is_urgent, now);
         if let Some(manifest) = self.tolerate(made)?.flatten() {
             let (seq, bytes) = (manifest.position.seq.0, manifest.state().end);
             tracing::info!(seq, bytes, "made a checkpoint");
@@ -354,6 +380,10 @@ impl Node for Archive {
             }
             Message::Archive(message) => self.handle_message(from, message, io),
             Message::Settlement(settlement) => self.on_settlement(settlement),
+            Message::Room(_) => {
+                self.log_cramped_at = Some(io.now());
+                Ok(())
+            }
             Message::Log(LogMessage::Status(SequencerStatus { head, pruned, .. })) => {
                 self.log_pruned = self.log_pruned.max(Some(pruned));
                 // A log that ends before the backup does is not the whole of it.
@@ -376,7 +406,7 @@ impl Node for Archive {
         let due = [
             mending_due,
             self.serve(io)?,
-            self.block_fetcher.advance(self.storage.position().index, &self.peers, io),
+            self.fetch_blocks(io),
             self.run_timers(io)?,
             self.compact(now)?,
             self.keep_history(io)?,

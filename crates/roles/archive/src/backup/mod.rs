@@ -150,6 +150,11 @@ impl Backup {
         self.lag = self.waiting.front().map_or(Duration::ZERO, |&(_, since)| now - since);
     }
 
+    /// Has the checkpoint at this entry stored as a snapshot, due or not.
+    pub fn hasten_snapshot(&mut self, checkpoint: LogIndex) {
+        self.snapshots.hasten(checkpoint);
+    }
+
     /// Keeps the workers going, and says when to be called again.
     pub fn advance(
         &mut self,

@@ -52,6 +52,8 @@ pub(crate) struct SnapshotUploader {
     pub newest: Position,
     /// A snapshot that is damaged, until a fresh one is stored.
     damaged: Option<LogIndex>,
+    /// A full disk waits for a snapshot that goes this far.
+    wanted: LogIndex,
     backoff: Backoff,
     retry_at: Time,
     stored_count: u64,
@@ -62,13 +64,31 @@ impl SnapshotUploader {
     pub fn new(store: VenueStore) -> Self {
         let task = Task::new("snapshots", store.is_simulated());
         let backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
-        let (considered, newest, damaged, retry_at, stored_count, failure_count) = Default::default();
-        Self { store, task, considered, newest, damaged, backoff, retry_at, stored_count, failure_count }
+        let (considered, newest, damaged, wanted, retry_at, stored_count, failure_count) = Default::default();
+        Self {
+            store,
+            task,
+            considered,
+            newest,
+            damaged,
+            wanted,
+            backoff,
+            retry_at,
+            stored_count,
+            failure_count,
+        }
     }
 
     /// Has a fresh snapshot stored, due or not, in place of one that is damaged.
     pub fn replace(&mut self, damaged: LogIndex) {
         (self.damaged, self.considered) = (Some(damaged), LogIndex(0));
+    }
+
+    /// Has the checkpoint at this entry stored, due or not, unless the store has it.
+    pub fn hasten(&mut self, checkpoint: LogIndex) {
+        if checkpoint > self.wanted {
+            (self.wanted, self.considered) = (checkpoint, LogIndex(0));
+        }
     }
 
     /// Takes in the job's result, if it has one.
@@ -107,9 +127,12 @@ impl SnapshotUploader {
         let is_new = checkpoint.batch.is_some() && index > self.considered;
         if !self.task.is_busy() && may_upload && is_new && now >= self.retry_at {
             self.considered = index;
-            // An earlier snapshot is of no use: it is damaged, or the archive lacks the blocks that follow it.
+            // An earlier snapshot is of no use: it is damaged, it frees too little, or the archive lacks the blocks that follow it.
             let replaced = self.damaged.filter(|&damaged| damaged <= index);
-            let useful_from = replaced.map_or(LogIndex(0), LogIndex::next).max(storage.writes_floor);
+            let useful_from = replaced
+                .map_or(LogIndex(0), LogIndex::next)
+                .max(storage.writes_floor)
+                .max(self.wanted.min(index));
             let (store, checkpoint) = (self.store.clone(), checkpoint.clone());
             // A real disk keeps the file open, so the upload goes on even if the checkpoint is replaced meanwhile.
             let mut files = files.share();

@@ -90,6 +90,8 @@ impl Node for StandIn {
         Ok(io.now() + TICK)
     }
 
+    fn reconfigure(&mut self, _: &Topology) {}
+
     fn report(&self) -> Report {
         Report::default()
     }
@@ -120,6 +122,8 @@ impl Node for Probe {
         ARCHIVES.into_iter().for_each(|index| io.send(archive(index), leading.clone()));
         Ok(io.now() + SEQUENCER_STATUS_PERIOD)
     }
+
+    fn reconfigure(&mut self, _: &Topology) {}
 
     fn report(&self) -> Report {
         Report::default()

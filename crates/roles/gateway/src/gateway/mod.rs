@@ -238,6 +238,9 @@ impl<Ticket> Gateway<Ticket> {
 impl<Ticket> Node for Gateway<Ticket> {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         let now = io.now();
+        if let Some(observer) = &mut self.cluster.observer {
+            observer.receive(&message, now);
+        }
         match message {
             Message::Log(message) => self.on_log_message(from, message, io),
             Message::Results(ResultMessage::Results(answers)) => {
@@ -258,7 +261,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             }
             Message::Archive(message) => self.on_archive_message(from, message, io),
             Message::Settlement(settled) => self.cluster.on_settled(settled),
-            Message::ForkCheck(check) => self.cluster.fork_guard.on_check(check),
+            Message::ForkCheck(check) => self.cluster.on_posters_check(check, now),
             Message::KeysVersion(version) => self.cluster.on_keys_version(from, version),
             Message::Room(room) => self.cluster.disk_brake.on_warning(from, room, now),
             Message::Report(report) => self.cluster.on_report(from, report, now),
@@ -268,6 +271,7 @@ impl<Ticket> Node for Gateway<Ticket> {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let observer_due = self.cluster.observe_ledger(self.id, io);
         self.cluster.fork_guard.update(io.now());
         self.is_ready = self.is_connected(io.now());
         self.cluster.log_outage(io.now());
@@ -279,9 +283,9 @@ impl<Ticket> Node for Gateway<Ticket> {
             self.review(io);
         }
         self.advance_admission(io);
-        let ping_due = self.cluster.sequencers.ping(io);
+        let cluster_due = self.cluster.sequencers.ping(io).min(observer_due);
         let proposer_due = self.advance_proposer(io);
-        Ok(proposer_due.min(ping_due).min(self.admission.due()).min(self.advance_requests(io)))
+        Ok(proposer_due.min(cluster_due).min(self.admission.due()).min(self.advance_requests(io)))
     }
 
     fn check_invariants(&self) {

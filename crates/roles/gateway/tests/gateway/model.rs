@@ -298,6 +298,8 @@ impl Node for Part {
         Ok(now + Duration::from_millis(1))
     }
 
+    fn reconfigure(&mut self, _: &Topology) {}
+
     fn report(&self) -> Report {
         Report::default()
     }

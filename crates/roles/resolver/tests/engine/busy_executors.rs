@@ -87,6 +87,8 @@ impl Node for Timed {
         Ok(self.slice_end.map_or(wake, |end| end.min(wake)))
     }
 
+    fn reconfigure(&mut self, _: &keelhaul_protocol::Topology) {}
+
     fn report(&self) -> Report {
         self.executor.report()
     }

@@ -47,6 +47,8 @@ impl Node for Liar {
         self.0.advance(&mut LyingIo(io))
     }
 
+    fn reconfigure(&mut self, _: &keelhaul_protocol::Topology) {}
+
     fn report(&self) -> Report {
         self.0.report()
     }

@@ -99,6 +99,8 @@ impl Node for Feeder {
         Ok(self.retry_at)
     }
 
+    fn reconfigure(&mut self, _: &Topology) {}
+
     fn report(&self) -> Report {
         Report::default()
     }

@@ -119,7 +119,7 @@ pub async fn transaction(
     let header = service.look_up(Lookup::HeaderOf(seq)).await?.unwrap_header_of();
     Ok(rpc::TransactionReply {
         entry: Some(entry),
-        stage: stage(seq, &service.overview().await?.settled).to_owned(),
+        stage: stage(seq, service.overview().await?.settled.as_ref()).to_owned(),
         batch: header.map(|header| header.number.0),
     })
 }

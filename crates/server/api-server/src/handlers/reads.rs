@@ -96,7 +96,7 @@ pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::P
         amount: amount.0,
         batch: batch.0,
         proof: hex::encode(postcard::to_stdvec(&proof).expect("encoding into memory cannot fail")),
-        header: Some(super::status::describe(&header, &service.overview().await?.settled)),
+        header: Some(super::status::describe(&header, service.overview().await?.settled.as_ref())),
     })
 }
 

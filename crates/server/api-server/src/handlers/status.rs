@@ -42,29 +42,30 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
         timeout(READ_BARRIER_TIMEOUT, executed(&caller.service, Seq(0))).await.ok().and_then(Result::ok);
     let service = &caller.with_permit(STATUS_WORK).await?;
     let overview = service.overview().await?;
-    let (progress, settled) = (&overview.progress, &overview.settled);
+    let (progress, settled) = (&overview.progress, overview.settled.as_ref());
     let header = timeout(HEADER_WAIT_MAX, header(service, overview.rooted)).await.ok().and_then(Result::ok);
     // The stages are heard of from different nodes. A later one proves all that come before it.
-    let published = settled.published.max(settled.finalized);
-    let anchored = settled.anchored.max(published);
+    let published = settled.map(|it| it.published.max(it.finalized));
+    let anchored = settled.map(|it| it.anchored).max(published);
     let in_store = overview.stored.max(overview.backed_up);
-    let executed = progress.executed.max(anchored).max(in_store).max(reached.unwrap_or_default());
+    let executed =
+        progress.executed.max(anchored.unwrap_or_default()).max(in_store).max(reached.unwrap_or_default());
     let hottest = progress.hottest.iter().filter(|_| broker == BrokerId::VENUE);
     Ok(rpc::StatusReply {
         nodes: overview.nodes.into_iter().map(describe_node).collect(),
         sequenced: progress.sequenced.max(executed).0,
         executed: executed.0,
-        anchored: anchored.0,
-        published: published.0,
-        r#final: settled.finalized.0,
+        anchored: anchored.map(|seq| seq.0),
+        published: published.map(|seq| seq.0),
+        r#final: settled.map(|it| it.finalized.0),
         stored: overview.stored.0,
         backed_up: overview.backed_up.0,
         backlog_bytes: overview.backlog_bytes,
         backlog_budget_bytes: overview.backlog_budget_bytes,
-        backlog_seconds: overview.backlog_bytes.checked_div(settled.drain_bytes_per_second),
+        backlog_seconds: settled.and_then(|it| overview.backlog_bytes.checked_div(it.drain_bytes_per_second)),
         outage: overview.outage,
         broker: broker.0.into(),
-        rewrites: settled.rewrites,
+        rewrites: settled.map_or(0, |it| it.rewrites),
         feature_level: progress.feature_level.0.into(),
         halted: progress.halted.map(|batch| batch.0),
         batch: header.flatten().map(|header| describe(&header, settled)),
@@ -79,7 +80,7 @@ pub async fn batch(caller: &Caller, request: rpc::BatchRequest) -> Result<rpc::B
     let rooted = caller.service.overview().await?.rooted;
     let header = header(&caller.with_permit(Work::Lookup).await?, number).await?;
     if let Some(header) = header {
-        return Ok(describe(&header, &caller.service.overview().await?.settled));
+        return Ok(describe(&header, caller.service.overview().await?.settled.as_ref()));
     }
     // That one archive lacks it proves nothing, if that archive is behind or this side is cut off.
     if (1..=rooted.0).contains(&number.0) {
@@ -98,13 +99,14 @@ pub async fn header(service: &Service, number: BatchNumber) -> Result<Option<Hea
 }
 
 /// The stage of a transaction that is executed.
-pub fn stage(seq: Seq, settled: &SettlementProgress) -> &'static str {
+pub fn stage(seq: Seq, settled: Option<&SettlementProgress>) -> &'static str {
+    let Some(settled) = settled else { return "unknown" };
     let stages =
         [(settled.finalized, "final"), (settled.published, "published"), (settled.anchored, "anchored")];
     stages.into_iter().find(|&(last, _)| seq <= last).map_or("executed", |(_, name)| name)
 }
 
-pub fn describe(header: &Header, settled: &SettlementProgress) -> rpc::Batch {
+pub fn describe(header: &Header, settled: Option<&SettlementProgress>) -> rpc::Batch {
     rpc::Batch {
         number: header.number.0,
         first: header.first.0,

@@ -54,13 +54,14 @@ impl Snapshots {
             return Err(Code::Overloaded.because("too many snapshots are being downloaded"));
         };
         let overview = self.service.overview().await?;
+        let settled = overview.settled.ok_or_else(|| {
+            Code::Unavailable.because("this gateway has not yet heard which batches are on the base ledger")
+        })?;
         // The permit goes with the work, which goes on even if the request is given up.
         let work = spawn_blocking(move || {
             let _permit = permit;
             let mut found = store.newest_through(through.min(overview.rooted))?;
-            while let Some(early) =
-                found.take_if(|manifest| manifest.header.last > overview.settled.published)
-            {
+            while let Some(early) = found.take_if(|manifest| manifest.header.last > settled.published) {
                 found = store.newest_through(BatchNumber(early.batch().0.saturating_sub(1)))?;
             }
             read(&store, found)

@@ -175,7 +175,7 @@ impl Trial {
                         None => {}
                     },
                     (_, Ok(Reply::Overview(overview))) => {
-                        self.finalized = self.finalized.max(overview.settled.finalized)
+                        self.finalized = self.finalized.max(overview.settled.unwrap_or_default().finalized)
                     }
                     (_, Ok(_)) => service.longest_read = service.longest_read.max(now - sent_at),
                     (Call::Submit(_), Err(failure)) => {

@@ -289,7 +289,7 @@ impl Run {
             match [Call::Barrier, Call::Overview].map(|call| run.cluster.call_and_wait(call)) {
                 [Ok(Reply::Reached(reached)), Ok(Reply::Overview(overview))] => {
                     end = reached;
-                    let settled = overview.settled;
+                    let settled = overview.settled.unwrap_or_default();
                     (settled.finalized < end).then(|| format!("the log ends at {end}, but {settled:?}"))
                 }
                 [barrier, _] => Some(format!("{barrier:?}")),

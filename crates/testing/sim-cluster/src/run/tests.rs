@@ -1,5 +1,7 @@
 //! Faults that a seed reaches too seldom, dealt by hand to the same cluster and held to the same checks.
 
+mod upkeep;
+
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{NodeId, api::Code};
 use keelhaul_store::Condition;

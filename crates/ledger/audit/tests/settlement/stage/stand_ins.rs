@@ -101,6 +101,8 @@ impl Node for StandIn {
         Ok(io.now() + Duration::from_secs(3600))
     }
 
+    fn reconfigure(&mut self, _: &keelhaul_protocol::Topology) {}
+
     fn report(&self) -> Report {
         Report::default()
     }

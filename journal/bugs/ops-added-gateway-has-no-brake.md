@@ -1,0 +1,11 @@
+# A gateway that was added had no brake, and filled the sequencers' disks
+
+**How it showed.** A third gateway joined a running venue, and was healthy. It said that `final` was 0. With the store away it took transactions until every sequencer's disk was full, and the venue stayed down after the store came back.
+
+**Cause.** `Node::reconfigure` did nothing by default. Posters, executors and the watch on each disk kept the nodes that they had started with. And a write that finds no room waits for it, so a full sequencer never came to prune.
+
+**Fix.** Every node must now implement `reconfigure`, and the watch on a disk keeps no list. Under a quarter of its reserve, a sequencer or an archive takes in nothing more and only prunes, whatever the gateways do.
+
+**Test.** In [`upkeep.rs`](../../crates/testing/sim-cluster/src/run/tests/upkeep.rs): `a_gateway_that_is_added_hears_the_posters_and_brakes_for_full_disks`, `a_resolver_that_is_added_hears_the_executors` and `disks_that_fill_without_any_brake_are_pruned_when_the_store_is_back`.
+
+**Cost.** A sequencer or archive drops out with up to 256 MiB still free, where it used to go on to the last byte.
