@@ -221,8 +221,8 @@ pub struct Rehearsed {
 pub enum ReadResult {
     /// In the order asked; `None` where there is no such account.
     Accounts(Vec<Option<Holdings>>),
-    /// The stream's next number.
-    Stream(u64),
+    /// The stream's next number, and whether it may have used more, in a stretch that was recovered without its streams.
+    Stream(u64, bool),
     /// The precedent, and the last transaction that was sequenced when that was found.
     Precedent(Option<Precedent>, Seq),
     /// The version, and each changed key's id and grant; `None` if it is revoked.

@@ -205,13 +205,13 @@ impl Registry {
                     return Err(Disposition::Repeat(Precedent::Stream { next }));
                 }
                 unless_halted?;
-                if number > next {
-                    return Err(Disposition::OutOfOrder { next });
-                }
                 if self.streams.orphans.may_repeat(key, number, transactions) {
                     return Err(Disposition::MayRepeat);
                 }
-                self.streams.advance(stream.broker, key, next, transactions.len() as u64)
+                if number > next {
+                    return Err(Disposition::OutOfOrder { next });
+                }
+                self.streams.advance(key, number, transactions.len() as u64)
             }
         }
     }
@@ -246,6 +246,11 @@ impl Registry {
     /// The number that a stream expects next.
     pub fn stream_next(&self, stream: &StreamId) -> u64 {
         self.streams.next(StreamKey::of(stream))
+    }
+
+    /// Whether a stream may be further than that, as it may have been used in a stretch that lost its streams.
+    pub fn is_stream_in_doubt(&self, stream: &StreamId) -> bool {
+        self.streams.orphans.is_in_doubt(StreamKey::of(stream))
     }
 
     /// The batch whose challenge was upheld.

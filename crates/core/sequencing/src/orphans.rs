@@ -1,24 +1,40 @@
 //! The *orphans*: transactions that a recovery took from the base ledger, which does not say what streams they were on.
 //!
-//! A stream that was last used among them expects too low a number, and a resend would be applied a second time. Nobody
-//! knows which streams those are, and even one that seems new may be one. But such a resend begins with an orphan, so a
-//! request is refused if it does, until its stream has passed every number that the gap can have used.
+//! A stream that was last used among them expects too low a number. So each stream of a broker that has orphans is *in
+//! doubt*, unless a later entry shows where it stands. One that was open before takes nothing more. One that seems new
+//! may have been opened among them, but to refuse all of those would leave the broker no stream at all. A resend begins
+//! with an orphan, so a request is refused if it does, until its stream has passed every number that the gap can have used.
 //!
 //! The orphans are kept in a Bloom filter, of which only the words that are not zero take room. However many there are,
 //! it stays under 80 MB and misses none. It only takes more and more other transactions for orphans.
 
-use keelhaul_clearing::{Packed, Transaction};
+use std::collections::BTreeMap;
+
+use keelhaul_clearing::{BrokerId, Packed, Transaction};
+use serde::{Deserialize, Serialize};
 
 use crate::{StreamKey, paged_map::PagedMap};
 
 const WORD_COUNT: u32 = 1 << 23;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// The large maps are not serialized with the rest, since a checkpoint holds them in pages.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Orphans {
+    #[serde(skip)]
     pub words: PagedMap<u32, u32>,
-    /// Each stream that was used after the last orphan, with a number of it that no orphan can have reached.
-    pub used_since: PagedMap<StreamKey, u64>,
-    pub count: u64,
+    #[serde(skip)]
+    pub uses: PagedMap<StreamKey, Use>,
+    /// How many may have been on each broker's streams. The venue may submit for anyone.
+    counts: BTreeMap<BrokerId, u64>,
+}
+
+/// A stream's first use after some orphans.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Use {
+    /// How many its broker had by then.
+    orphan_count: u64,
+    /// A number of the stream that none of them can have reached.
+    beyond: u64,
 }
 
 /// The place of a transaction's word, and its bits in that.
@@ -33,19 +49,35 @@ impl Orphans {
     pub fn add(&mut self, transaction: &Transaction) {
         let (place, bits) = locate(transaction);
         self.words.insert(place, self.words.get(place).unwrap_or(0) | bits);
-        (self.used_since, self.count) = (PagedMap::default(), self.count + 1);
+        *self.counts.entry(BrokerId::VENUE).or_default() += 1;
+        *self.counts.entry(transaction.by).or_default() += u64::from(transaction.by != BrokerId::VENUE);
     }
 
-    /// Notes a use of a stream that expected `next`.
-    pub fn note_used(&mut self, stream: StreamKey, next: u64) {
-        if self.count > 0 && self.used_since.get(stream).is_none() {
-            self.used_since.insert(stream, next + self.count);
+    /// Notes a use of a stream from `number` on, when it expected `next`.
+    pub fn note_used(&mut self, stream: StreamKey, next: u64, number: u64) {
+        let Some(&orphan_count) = self.counts.get(&stream.broker()) else { return };
+        // Only a sender that was told of the gap's numbers can have skipped them.
+        if number > next {
+            self.uses.insert(stream, Use { orphan_count, beyond: number });
+        } else if self.is_in_doubt(stream) {
+            self.uses.insert(stream, Use { orphan_count, beyond: next + orphan_count });
         }
     }
 
-    /// Whether a request that has the number which its stream expects may have been applied all the same.
+    /// Whether a stream may have been used by orphans, and was not used since.
+    pub fn is_in_doubt(&self, stream: StreamKey) -> bool {
+        let is_later = |&count| self.uses.get(stream).is_none_or(|it| it.orphan_count < count);
+        self.counts.get(&stream.broker()).is_some_and(is_later)
+    }
+
+    /// Whether a request may have been applied, though its number is not below the one that its stream expects.
     pub fn may_repeat(&self, stream: StreamKey, number: u64, transactions: &Packed<Transaction>) -> bool {
-        self.used_since.get(stream).is_none_or(|beyond| number < beyond) && self.has_first_of(transactions)
+        match self.is_in_doubt(stream) {
+            true => number > 1 || self.has_first_of(transactions),
+            false => {
+                self.uses.get(stream).is_some_and(|it| number < it.beyond) && self.has_first_of(transactions)
+            }
+        }
     }
 
     /// Whether a request begins with an orphan.
@@ -54,13 +86,13 @@ impl Orphans {
             let (place, bits) = locate(&transaction);
             self.words.get(place).is_some_and(|word| word & bits == bits)
         };
-        self.count > 0 && transactions.iter().next().is_some_and(is_orphan)
+        !self.counts.is_empty() && transactions.iter().next().is_some_and(is_orphan)
     }
 }
 
 #[test]
 fn among_a_million_none_is_missed_and_few_others_are_taken_for_one() {
-    use keelhaul_clearing::{BrokerId, Date, Operation};
+    use keelhaul_clearing::{Date, Operation};
     let numbered = |number: u32| Transaction {
         by: BrokerId((number % 1_000) as u16),
         operation: Operation::SetDate { date: Date((number / 1_000) as _) },

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Registry, StreamKey,
     ids::{Bucket, BucketKey, Suffix},
+    orphans::Use,
 };
 
 /// At under 50 bytes an entry, a page has at most 200 KB.
@@ -23,9 +24,9 @@ enum Page {
     Streams(Vec<(StreamKey, u64)>),
     /// Some of one bucket, with its base.
     Ids(BucketKey, Seq, Vec<(Suffix, u32)>),
-    /// Some words of the filter, with the count of all orphans.
-    Orphans(u64, Vec<(u32, u32)>),
-    UsedSinceOrphans(Vec<(StreamKey, u64)>),
+    /// Some words of the filter.
+    Orphans(Vec<(u32, u32)>),
+    UsesAfterOrphans(Vec<(StreamKey, Use)>),
 }
 
 impl Registry {
@@ -37,15 +38,14 @@ impl Registry {
             std::mem::take(&mut self.ids.buckets).into_iter().flat_map(|(key, Bucket { base, offsets })| {
                 in_pages(offsets.into_entries()).map(move |offsets| Page::Ids(key, base, offsets))
             });
-        let orphans = std::mem::take(&mut self.streams.orphans);
+        let orphans = in_pages(std::mem::take(&mut self.streams.orphans.words).into_entries());
+        let uses = in_pages(std::mem::take(&mut self.streams.orphans.uses).into_entries());
         let pages = std::iter::once(Page::Head(Box::new(self)))
             .chain(keys.map(Page::Keys))
             .chain(streams.map(Page::Streams))
             .chain(ids)
-            .chain(
-                in_pages(orphans.words.into_entries()).map(move |words| Page::Orphans(orphans.count, words)),
-            )
-            .chain(in_pages(orphans.used_since.into_entries()).map(Page::UsedSinceOrphans));
+            .chain(orphans.map(Page::Orphans))
+            .chain(uses.map(Page::UsesAfterOrphans));
         pages.map(|page| postcard::to_stdvec(&page).expect("encoding into memory cannot fail").into())
     }
 
@@ -62,12 +62,11 @@ impl Registry {
                     self.ids.buckets.entry(key).or_insert(Bucket { base, offsets: Default::default() });
                 offsets.into_iter().for_each(|(suffix, offset)| bucket.offsets.insert(suffix, offset));
             }
-            Page::Orphans(count, words) => {
-                self.streams.orphans.count = count;
+            Page::Orphans(words) => {
                 words.into_iter().for_each(|(place, word)| self.streams.orphans.words.insert(place, word))
             }
-            Page::UsedSinceOrphans(streams) => {
-                streams.into_iter().for_each(|(key, end)| self.streams.orphans.used_since.insert(key, end))
+            Page::UsesAfterOrphans(uses) => {
+                uses.into_iter().for_each(|(key, it)| self.streams.orphans.uses.insert(key, it))
             }
         }
         Ok(())

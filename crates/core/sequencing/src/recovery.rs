@@ -47,14 +47,7 @@ impl Registry {
     fn assume_used(&mut self, reference: &Reference, first: Seq, count: u32) {
         match *reference {
             Reference::Stream(ref stream, number) => {
-                let key = StreamKey::of(stream);
-                let next = self.streams.next(key);
-                let skipped = number.saturating_sub(next);
-                _ = self.streams.advance(stream.broker, key, next, skipped + u64::from(count));
-                // Only a sender that was told of the gap's numbers can have skipped them.
-                if skipped > 0 && self.streams.orphans.count > 0 {
-                    self.streams.orphans.used_since.insert(key, number);
-                }
+                _ = self.streams.advance(StreamKey::of(stream), number, count.into());
             }
             Reference::Id(broker, id) | Reference::Piece(broker, id, _) => self.ids.assume(broker, id, first),
         }

@@ -26,15 +26,18 @@ impl StreamKey {
         bytes[2..].copy_from_slice(&blake3::hash(stream.name.as_bytes()).as_bytes()[..14]);
         Self(bytes)
     }
+
+    pub(crate) fn broker(self) -> BrokerId {
+        BrokerId(u16::from_be_bytes([self.0[0], self.0[1]]))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Streams {
     opened: BTreeMap<BrokerId, u32>,
-    /// These two are not serialized with the rest, since a checkpoint holds them in pages.
+    /// Not serialized with the rest, since a checkpoint holds it in pages.
     #[serde(skip)]
     pub next: PagedMap<StreamKey, u64>,
-    #[serde(skip)]
     pub orphans: Orphans,
 }
 
@@ -43,14 +46,9 @@ impl Streams {
         self.next.get(key).unwrap_or(1)
     }
 
-    /// Uses `count` numbers from the one that the stream expects, and opens the stream if that is 1.
-    pub fn advance(
-        &mut self,
-        broker: BrokerId,
-        key: StreamKey,
-        next: u64,
-        count: u64,
-    ) -> Result<(), Disposition> {
+    /// Uses `count` numbers from `number` on, and opens the stream if it is new.
+    pub fn advance(&mut self, key: StreamKey, number: u64, count: u64) -> Result<(), Disposition> {
+        let (broker, next) = (key.broker(), self.next(key));
         if next == 1 {
             let opened = self.opened.entry(broker).or_default();
             if *opened == STREAMS_PER_BROKER_MAX {
@@ -58,8 +56,8 @@ impl Streams {
             }
             *opened += 1;
         }
-        self.next.insert(key, next + count);
-        self.orphans.note_used(key, next);
+        self.next.insert(key, number + count);
+        self.orphans.note_used(key, next, number);
         Ok(())
     }
 }

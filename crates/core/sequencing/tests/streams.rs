@@ -161,8 +161,13 @@ fn a_transaction_that_lost_its_stream_is_refused_on_any_that_was_not_used_since(
     registry = through_a_checkpoint(&registry);
     assert!(matches!(submit(&mut registry, 1, 10, 1), Sequenced { .. }));
     lose(&mut registry, 2);
+    assert!(
+        matches!(submit(&mut registry, 1, 11, 1), Sequenced { .. }),
+        "it cannot have had another broker's"
+    );
+    lose(&mut registry, 1);
     assert_eq!(
-        submit(&mut registry, 1, 11, 1),
+        submit(&mut registry, 1, 12, 1),
         Disposition::MayRepeat,
         "a later gap casts doubt on it again"
     );

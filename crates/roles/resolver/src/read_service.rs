@@ -186,7 +186,10 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, runner: &mut Runner,
             ReadResult::DryRun(rehearse(reader, transactions, *wants_legs, &pipeline.state, runner, io))
         }
         Read::Accounts(accounts) => find_accounts(reader, accounts, pipeline),
-        Read::Stream(stream) => ReadResult::Stream(pipeline.registry.stream_next(stream)),
+        Read::Stream(stream) => ReadResult::Stream(
+            pipeline.registry.stream_next(stream),
+            pipeline.registry.is_stream_in_doubt(stream),
+        ),
         Read::Rules => {
             let catalog = pipeline.state.catalog();
             let with_rules = catalog.assets().filter(|(_, asset)| asset.rule != RuleId::NONE);

@@ -56,7 +56,7 @@ pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
             let balances = found.iter().cloned().map(|held| held.map(|it| it.balances).unwrap_or_default());
             Observation::Accounts(*seq, balances.collect())
         }
-        [Reply::Found(_, ReadResult::Stream(next))] => Observation::Stream(*next),
+        [Reply::Found(_, ReadResult::Stream(next, _))] => Observation::Stream(*next),
         [Reply::Lookup(LookupResult::Entries(bundles))] => {
             let &Question::Log(from) = question else { panic!("entries answer a question about the log") };
             Observation::Log(log_from(from, bundles).collect())

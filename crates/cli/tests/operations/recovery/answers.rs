@@ -155,3 +155,33 @@ fn a_reference_from_a_gap_is_not_denied_and_to_ask_for_it_harms_no_archive() {
         assert_eq!(desk.cluster.metric(crate::node(archive), "damaged_files_total").unwrap(), 0.0);
     }
 }
+
+#[test]
+fn a_stream_that_a_gap_may_have_used_says_so_and_all_others_go_on() {
+    let venue = Venue::new();
+    let before = |desk: &Desk| {
+        desk.pay(2, on("idle", 1), &[1]);
+        desk.pay(1, on("busy", 1), &[1]);
+        desk.pay(1, on("desk", 1), &[2])
+    };
+    let in_gap = |desk: &Desk| {
+        desk.pay(1, on("late", 1), &[3, 4]);
+        desk.pay(1, on("desk", 2), &[5, 6])
+    };
+    let desk = with_gap(&venue, before, in_gap, |desk| desk.pay(1, on("busy", 2), &[7]));
+
+    for path in ["streams/desk", "streams/desk/2", "streams/late/1"] {
+        desk.assert_unknown(path, None);
+    }
+    for (stream, first, amount) in [("desk", 2, 8), ("desk", 4, 8), ("late", 1, 3), ("late", 3, 8)] {
+        desk.assert_unknown("transactions", Some(payments(1, on(stream, first), &[amount])));
+    }
+    assert_eq!(desk.pay(1, on("desk", 1), &[2])["replayed"], true);
+    for (broker, stream, next) in [(2, "idle", 2), (1, "busy", 3), (1, "new", 1), (1, "new", 2)] {
+        assert_eq!(
+            desk.insist(broker, &format!("streams/{stream}"), None)["next"].to_string().trim_matches('"'),
+            next.to_string()
+        );
+        desk.pay(broker, on(stream, next), &[100 + next]);
+    }
+}

@@ -223,7 +223,7 @@ impl<Ticket> Gateway<Ticket> {
             }
             Disposition::MayRepeat => Code::Unavailable.because(
                 "these numbers may have been applied, in a stretch that was recovered without its streams, and to wait will \
-                 not help: look for the transactions in /v1/log, and send only those that are not there, with an id",
+                 not help: look for the transactions in /v1/log, and send only those that are not there, with an id or on a new stream",
             ),
             Disposition::TooManyStreams => Code::Forbidden.because("this broker may open no more streams"),
             Disposition::IdAhead => {

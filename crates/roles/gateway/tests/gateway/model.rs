@@ -182,7 +182,7 @@ impl Model {
 
     fn find(&self, read: &Read) -> ReadResult {
         match read {
-            Read::Stream(stream) => ReadResult::Stream(self.registry.stream_next(stream)),
+            Read::Stream(stream) => ReadResult::Stream(self.registry.stream_next(stream), false),
             Read::Rules => ReadResult::Rules(1, RULES.to_vec()),
             Read::Precedent(reference) => {
                 ReadResult::Precedent(self.registry.precedent(reference), self.registry.position().seq)

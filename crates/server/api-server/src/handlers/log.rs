@@ -159,11 +159,15 @@ async fn find(service: &Service, reference: &Reference, min_seq: Seq) -> Result<
 }
 
 pub async fn by_reference(caller: &Caller, request: rpc::ReferenceRequest) -> Result<rpc::LogEntry, Failure> {
-    let reference = Reference::Stream(stream_id(caller.broker, request.stream)?, request.number);
+    let stream = stream_id(caller.broker, request.stream)?;
+    let reference = Reference::Stream(stream.clone(), request.number);
     let min_seq = executed(&caller.service, Seq(0)).await?;
     let service = &caller.with_permit(Work::Lookup).await?;
-    let not_found = || Code::NotFound.because(format_args!("this stream has no number {}", request.number));
-    let (seq, _) = find(service, &reference, min_seq).await?.ok_or_else(not_found)?;
+    let Some((seq, _)) = find(service, &reference, min_seq).await? else {
+        let (_, is_in_doubt) = service.read(Read::Stream(stream), Some(min_seq)).await?.1.unwrap_stream();
+        let not_found = Code::NotFound.because(format_args!("this stream has no number {}", request.number));
+        return Err(if is_in_doubt && request.number > 0 { lost() } else { not_found });
+    };
     // A broker sees what was submitted with its key, but the entry may no longer say so.
     entry(service, caller, seq).await?.ok_or_else(lost)
 }

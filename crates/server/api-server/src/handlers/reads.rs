@@ -70,7 +70,15 @@ pub async fn stream(caller: &Caller, request: rpc::StreamRequest) -> Result<rpc:
     let broker = caller.broker;
     let read = Read::Stream(stream_id(broker, request.name)?);
     let service = caller.with_permit(Work::ReadingLatest(1)).await?;
-    Ok(rpc::StreamReply { next: service.read(read, None).await?.1.unwrap_stream() })
+    let (next, is_in_doubt) = service.read(read, None).await?.1.unwrap_stream();
+    // A name that the venue does not know can be opened, or the broker would have no stream left.
+    if is_in_doubt && next > 1 {
+        return Err(Code::Unavailable.because(format_args!(
+            "this stream may have used numbers from {next} on, in a stretch that was recovered without its streams, and to \
+             wait will not help: look for its transactions in /v1/log, and go on with a new stream"
+        )));
+    }
+    Ok(rpc::StreamReply { next })
 }
 
 pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::ProofReply, Failure> {
