@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    io::{Write, stderr},
     path::{Path, PathBuf},
     process::Command,
     thread::sleep,
@@ -18,6 +17,7 @@ use crate::{
     broker::Connection,
     gateways::each_gateway_alone,
     limits::{ballast, start_with},
+    programs::skip,
     stores::health,
     until,
 };
@@ -59,8 +59,7 @@ fn may_mount() -> bool {
     let dir = TempDir::new().unwrap();
     let may = SmallDisk::mount(dir.path(), 1).is_some();
     if !may {
-        // Unlike `eprintln!`, this shows though the test passes.
-        _ = writeln!(stderr(), "SKIPPED a test of full disks, as this user may not mount a file system");
+        skip("full disks", "this user may not mount a file system");
     }
     may
 }

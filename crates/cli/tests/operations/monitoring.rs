@@ -66,7 +66,10 @@ fn a_node_stops_on_sigterm_even_as_process_1() {
     const IN_OWN_NAMESPACE: [&str; 4] = ["--map-root-user", "--pid", "--fork", "--kill-child"];
     let probe = Command::new("unshare").args(IN_OWN_NAMESPACE).arg("true").status();
     if !probe.is_ok_and(|status| status.success()) {
-        return eprintln!("Skipped, as this system does not let a user make a namespace of processes.");
+        return crate::programs::skip(
+            "a node as process 1",
+            "this user may not make a namespace of processes",
+        );
     }
     let dir = TempDir::new().unwrap();
     let host = format!("127.{}.{}.1", rand::random_range(1..=255), rand::random::<u8>());

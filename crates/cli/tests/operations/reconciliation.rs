@@ -24,7 +24,7 @@ use crate::{
     PROGRAM,
     broker::Connection,
     process::{Running, keelhaul},
-    programs::find_or_skip,
+    programs::{find_or_skip, skip},
     until,
 };
 
@@ -397,8 +397,7 @@ fn check_with_duckdb(dir: &TempDir, store: &Path) {
     let has_duckdb =
         Command::new("python3").args(["-c", "import duckdb"]).output().is_ok_and(|it| it.status.success());
     if !has_duckdb {
-        find_or_skip(&["Python's duckdb"], "reading the store with DuckDB");
-        return;
+        return skip("reading the store with DuckDB", "Python lacks duckdb");
     }
     let script = r#"
 import duckdb, re, sys
