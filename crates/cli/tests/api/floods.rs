@@ -6,7 +6,7 @@ use keelhaul_client::rpc::{
     InstallRule, Submission, Submissions, SubmitRequest, Transaction, Transfer, answer, failure_of,
     keelhaul_client::KeelhaulClient, transaction::Operation,
 };
-use keelhaul_protocol::api::Code;
+use keelhaul_protocol::{NodeId, Role, api::Code};
 use reqwest::Method;
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -98,4 +98,24 @@ async fn a_message_of_more_submissions_than_may_queue_is_sequenced_whole_and_in_
         Some(seqs)
     });
     assert!(seqs.await.into_iter().eq((1..=COUNT).map(|id| (id, 4 + id))));
+}
+
+/// An executor proves nothing between two seals, so proofs wait just as long while a majority is away.
+#[tokio::test]
+async fn proofs_that_must_wait_do_not_hold_up_the_same_brokers_queries() {
+    let venue = Venue::funded().await;
+    let (broker, mut proofs) = (venue.broker(1, 0), JoinSet::new());
+    broker.get("/v1/proof?account=10&asset=1").await.unwrap();
+    venue.cluster.pause(NodeId { role: Role::Executor, index: 0 }).unwrap();
+    for _ in 0..10 {
+        let broker = broker.clone();
+        proofs.spawn(async move {
+            broker.call_once(Method::GET, "/v1/proof?account=10&asset=1", String::new()).await
+        });
+    }
+    while proofs.try_join_next().is_none() {
+        let query = json!({"accounts": vec![10; 1_024], "min_seq": 4}).to_string();
+        let answer = broker.call_once(Method::POST, "/v1/query", query).await;
+        assert!(!matches!(answer, Err(Refused(429, ..))), "{answer:?}");
+    }
 }

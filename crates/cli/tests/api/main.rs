@@ -5,7 +5,9 @@ mod books;
 mod contract;
 mod description;
 mod faults;
+mod feeds;
 mod floods;
+mod frames;
 #[path = "../common/gateways.rs"]
 mod gateways;
 mod ids;

@@ -18,7 +18,7 @@ use tonic::{
 use crate::{Caller, Refused, TIMEOUT, Venue, transfer, until};
 
 /// A new read-only key of broker 1's at the first gateway, and its id.
-async fn read_only_key(venue: &Venue, valid_for_seconds: Option<u32>) -> (Caller, String) {
+pub async fn read_only_key(venue: &Venue, valid_for_seconds: Option<u32>) -> (Caller, String) {
     let wish = json!({"broker": 1, "read_only": true, "valid_for_seconds": valid_for_seconds});
     let made = venue.broker(0, 0).post("/v1/keys", wish).await.unwrap();
     let text = |field: &Value| field.as_str().unwrap().to_owned();
@@ -28,7 +28,7 @@ async fn read_only_key(venue: &Venue, valid_for_seconds: Option<u32>) -> (Caller
 }
 
 /// A connection on which no answer's body can arrive.
-async fn deaf_client(caller: &Caller) -> KeelhaulClient<Channel> {
+pub async fn deaf_client(caller: &Caller) -> KeelhaulClient<Channel> {
     let endpoint = Endpoint::from_shared(caller.url.clone()).unwrap().initial_stream_window_size(0);
     KeelhaulClient::new(endpoint.connect().await.unwrap())
 }

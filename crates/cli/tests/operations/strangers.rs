@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    process::Command,
 };
 
 use keelhaul_node::{Config, Options};
@@ -15,7 +16,9 @@ use tempfile::TempDir;
 use crate::{
     TIMEOUT,
     broker::{Broker, Connection},
-    node, start, until,
+    node,
+    process::Running,
+    start, until,
 };
 
 /// Each is followed by noise: nothing, a frame, a huge frame, TLS, HTTP/2, and HTTP/1.1 twice.
@@ -82,6 +85,34 @@ fn a_crowd_of_idle_connections_is_thinned_and_keeps_no_broker_out() {
     crowd[0].set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_eq!(crowd[0].read(&mut [0]).unwrap(), 0);
     Broker::new(&manifest).trade_during(|_| {});
+}
+
+#[test]
+fn a_crowd_of_idle_connections_leaves_a_node_with_few_open_files_enough_for_itself() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let dir = TempDir::new().unwrap();
+    let mut cluster = start(&dir, Options::default());
+    let (id, nodes) = (node("sequencer-0"), cluster.manifest().nodes);
+    let entry = nodes.iter().find(|entry| entry.name == "sequencer-0").unwrap();
+    cluster.kill(id).unwrap();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", "ulimit -n 1024; exec \"$@\" 2>>\"$0\""]);
+    let mut cramped = Running::start(shell.arg(cluster.log_path(id)).args(&entry.command));
+    let connect = || TcpStream::connect(entry.url.trim_start_matches("http://"));
+    until("it listens", || connect().is_ok());
+
+    let mut crowd: Vec<_> = (0..1_500).map(|_| connect().unwrap()).collect();
+    let last = crowd.last_mut().unwrap();
+    last.set_read_timeout(Some(TIMEOUT)).unwrap();
+    last.write_all(b"GET /health HTTP/1.1\r\nhost: a\r\n\r\n").unwrap();
+    last.read_exact(&mut [0]).unwrap();
+    let is_open = |mut socket: &TcpStream| {
+        socket.set_nonblocking(true).unwrap();
+        !matches!(socket.read(&mut [0]), Ok(0))
+    };
+    until("half of its files are its own", || crowd.iter().filter(|socket| is_open(socket)).count() <= 512);
+    assert!(!cramped.has_ended());
 }
 
 #[test]

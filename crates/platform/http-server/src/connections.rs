@@ -1,12 +1,13 @@
 //! Who holds how much of a port, and whose connection is closed when that is too much.
 //!
-//! An idle connection is never timed out, as brokers keep theirs open all day. And a connection that is in use is closed
-//! only as a last resort: an ordinary client opens one for each call that finds none idle, so any short delay makes its
-//! pool grow for a moment.
+//! An idle connection is never timed out, as brokers keep theirs open all day. And a call is never broken to make room:
+//! an ordinary client opens a connection for each call that finds none idle, so any delay makes its pool grow. In a
+//! crowded port a connection is *dismissed*, which ends it with its next answer, and in a full one the first call of a
+//! new connection is refused.
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::Hash,
     net::SocketAddr,
     sync::{
@@ -23,7 +24,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Share,
     metered::Meter,
-    scheduler::{Task, lock, move_current},
+    scheduler::{Task, lock, move_current, shed_current},
 };
 
 /// A connection is idle once it has had no request for one such period. A request that is sent just as its connection
@@ -31,6 +32,8 @@ use crate::{
 pub(crate) const IDLE_PERIOD: Duration = Duration::from_secs(5);
 /// Connections that are in use may pass their budget by this factor.
 const SURGE_FACTOR: usize = 3;
+/// A dismissed connection is closed when so many periods have ended: one to make a call in, and one for its answer.
+const LEAVING_PERIODS_MAX: u8 = 3;
 
 /// Whose key a connection has shown: a broker's number, which is 0 for the venue.
 pub type Owner = u16;
@@ -55,6 +58,28 @@ pub struct Budgets {
     /// The same for each owner. It is above a broker's quota at the API, which refuses requests and closes nothing.
     #[default(384 << 20)]
     pub owner_bytes: usize,
+    /// How many of the process's open files may be connections to this port.
+    #[default(1 << 20)]
+    pub files: usize,
+    /// A client whose machine takes nothing for this long is gone.
+    #[default(Duration::from_secs(60))]
+    pub silence: Duration,
+}
+
+impl Budgets {
+    /// The most connections of strangers. One file is left over, for the newcomer who pushes others out.
+    pub(crate) fn strangers_max(&self) -> usize {
+        (SURGE_FACTOR * self.stranger_connections).min(self.files - self.owned_max() - 1)
+    }
+
+    fn owned_max(&self) -> usize {
+        (SURGE_FACTOR * self.owned_connections).min(self.files / 5 * 3)
+    }
+
+    /// A port with more owned connections than this is crowded. The rest of its room is for those that are leaving.
+    fn kept_max(&self) -> usize {
+        self.owned_max() / 4 * 3
+    }
 }
 
 /// One client's connection. A request to a [`Router`](axum::Router) carries its own as an extension.
@@ -69,6 +94,9 @@ pub(crate) struct Record {
     pub open_requests: AtomicUsize,
     /// Whether it was opened, or finished a request, in this [`IDLE_PERIOD`].
     pub was_used: AtomicBool,
+    /// Whether it speaks HTTP/2.
+    pub is_multiplexed: AtomicBool,
+    is_dismissed: AtomicBool,
     held_bytes: AtomicUsize,
     pub meter: Meter,
     /// Of its task, for when that must stop.
@@ -78,11 +106,12 @@ pub(crate) struct Record {
 
 impl Connection {
     /// Notes that the running request has shown a valid key, and moves it to one of that owner's shares. For the
-    /// connection the first owner counts, as a proxy may carry the requests of several.
+    /// connection the first owner counts, as a proxy may carry the requests of several. If the port has no room for
+    /// another connection of that owner's, the request is [shed](crate::is_shed).
     pub fn identify(&self, owner: Owner, share: fn(Owner) -> Share) {
-        if self.0.owner.set(owner).is_ok() {
-            self.0.task.place().share = Share::Calls(owner);
-            self.0.table.promote(self);
+        if self.owner().is_none() && !self.0.table.promote(self, owner) {
+            self.dismiss();
+            shed_current();
         }
         move_current(|place| place.share = share(owner));
     }
@@ -116,14 +145,27 @@ impl Connection {
         self.0.task.is_cancelled()
     }
 
-    /// Whether it is to close once it has answered what it has taken.
+    /// Whether it is to close once it has answered what it has taken. Only HTTP/2 can say so between two calls, without
+    /// breaking one that is on its way.
     pub(crate) fn is_stopping(&self) -> bool {
-        self.0.table.is_stopping.load(Relaxed)
+        self.0.table.is_stopping.load(Relaxed) || self.is_dismissed() && self.0.is_multiplexed.load(Relaxed)
     }
 
-    /// 0 if it is idle, and 2 if it has a request open.
+    pub(crate) fn is_dismissed(&self) -> bool {
+        self.0.is_dismissed.load(Relaxed)
+    }
+
+    fn dismiss(&self) {
+        self.0.is_dismissed.store(true, Relaxed);
+        if self.is_stopping() {
+            self.0.waker.wake();
+        }
+    }
+
+    /// 0 if it is idle, and 2 if it has a request open, or waits to be read.
     fn activity(&self) -> u8 {
-        if self.0.open_requests.load(Relaxed) > 0 { 2 } else { self.0.was_used.load(Relaxed).into() }
+        let is_in_use = self.0.open_requests.load(Relaxed) > 0 || self.0.task.is_queued();
+        if is_in_use { 2 } else { self.0.was_used.load(Relaxed).into() }
     }
 }
 
@@ -144,6 +186,15 @@ struct Open {
     next_number: u64,
     strangers: Table,
     owned: Table,
+    pools: FxHashMap<Owner, Pool>,
+}
+
+/// The numbers of one owner's connections.
+#[derive(Default)]
+struct Pool {
+    kept: BTreeSet<u64>,
+    /// Those that are dismissed, and how many periods have ended since.
+    leaving: BTreeMap<u64, u8>,
 }
 
 impl Connections {
@@ -154,9 +205,9 @@ impl Connections {
     /// Takes in a newcomer, which `task` will serve.
     pub fn admit(self: &Arc<Self>, address: SocketAddr, task: Arc<Task>) -> Connection {
         let mut open = self.lock();
-        let budget = self.budgets.stranger_connections;
-        if open.strangers.len() >= SURGE_FACTOR * budget {
-            let excess = open.excess_strangers((SURGE_FACTOR - 1) * budget);
+        let most = self.budgets.strangers_max();
+        if open.strangers.len() >= most {
+            let excess = open.excess_strangers(most - most / SURGE_FACTOR);
             excess.iter().for_each(|it| open.evict(it.0.number, "too many connections have shown no key"));
         }
         let number = open.next_number;
@@ -168,6 +219,8 @@ impl Connections {
             task,
             open_requests: AtomicUsize::new(0),
             was_used: AtomicBool::new(true),
+            is_multiplexed: AtomicBool::new(false),
+            is_dismissed: AtomicBool::new(false),
             held_bytes: AtomicUsize::new(0),
             meter: Meter::default(),
             waker: AtomicWaker::new(),
@@ -197,20 +250,33 @@ impl Connections {
         for connection in strangers.iter().chain(&owned).filter(|connection| connection.activity() == 0) {
             open.evict(connection.0.number, "it is idle, and the port has too many connections");
         }
+        open.review_leaving(self.budgets.kept_max());
         open.all().for_each(|connection| connection.0.was_used.store(false, Relaxed));
     }
 
-    fn promote(&self, connection: &Connection) {
-        let (mut open, budget) = (self.lock(), self.budgets.owned_connections);
-        // It may have been evicted while its request was on the way.
-        let Some(connection) = open.remove(connection.0.number) else { return };
-        open.owned.insert(connection.0.number, connection);
-        if open.owned.len() > SURGE_FACTOR * budget {
-            // Some room is made at once, as finding whom to close takes milliseconds.
-            for connection in open.excess_owned(SURGE_FACTOR * budget - budget / 8) {
-                open.evict(connection.0.number, "the port is full, and its broker has the most connections");
-            }
+    /// Makes a stranger's connection an owner's, and says whether there was room. The last eighth of the room is for
+    /// owners who have not been asked to give any up.
+    fn promote(&self, connection: &Connection, owner: Owner) -> bool {
+        let (mut open, number) = (self.lock(), connection.0.number);
+        // It may have been evicted while its request was on the way, or another request may have been quicker.
+        if !open.strangers.contains_key(&number) {
+            return true;
         }
+        let (most, kept_max) = (self.budgets.owned_max(), self.budgets.kept_max());
+        let is_shrinking = open.pools.get(&owner).is_some_and(|pool| !pool.leaving.is_empty());
+        if open.owned.len() >= if is_shrinking { most - most / 8 } else { most } {
+            log_limited!(warn, broker = owner, "refused a call: the port has no room for its connection");
+            return false;
+        }
+        connection.0.owner.set(owner).expect("a stranger's connection has no owner");
+        connection.0.task.place().share = Share::Calls(owner);
+        open.strangers.remove(&number);
+        open.owned.insert(number, connection.clone());
+        open.pools.entry(owner).or_default().kept.insert(number);
+        if open.owned.len() > kept_max && open.kept_count() > kept_max {
+            open.dismiss_one(owner, number);
+        }
+        true
     }
 
     /// Summing what all connections hold is too slow for every request, so budgets may be passed by an eighth of
@@ -265,7 +331,49 @@ impl Open {
     }
 
     fn remove(&mut self, number: u64) -> Option<Connection> {
-        self.strangers.remove(&number).or_else(|| self.owned.remove(&number))
+        let connection = self.strangers.remove(&number).or_else(|| self.owned.remove(&number))?;
+        if let Some(pool) = connection.owner().and_then(|owner| self.pools.get_mut(&owner)) {
+            pool.kept.remove(&number);
+            pool.leaving.remove(&number);
+        }
+        Some(connection)
+    }
+
+    fn kept_count(&self) -> usize {
+        self.pools.values().map(|pool| pool.kept.len()).sum()
+    }
+
+    /// Dismisses the connection that an owner has just opened, which is sure to have an answer coming. But if another
+    /// owner keeps over twice as many, it is the newest of those.
+    fn dismiss_one(&mut self, owner: Owner, opened: u64) {
+        let largest = self.pools.iter().max_by_key(|(_, pool)| pool.kept.len());
+        let largest = largest.filter(|(_, pool)| pool.kept.len() > 2 * self.pools[&owner].kept.len());
+        let newest = largest.and_then(|(&other, pool)| Some((other, *pool.kept.last()?)));
+        let (owner, number) = newest.unwrap_or((owner, opened));
+        let pool = self.pools.get_mut(&owner).expect("it has a connection");
+        pool.kept.remove(&number);
+        pool.leaving.insert(number, 0);
+        self.owned[&number].dismiss();
+    }
+
+    /// Keeps the dismissed connections after all, as far as there is room by now. Closes those that will not leave.
+    fn review_leaving(&mut self, kept_max: usize) {
+        let (mut room, mut overdue) = (kept_max.saturating_sub(self.kept_count()), Vec::new());
+        for Pool { kept, leaving } in self.pools.values_mut() {
+            leaving.retain(|&number, periods| {
+                let connection = &self.owned[&number];
+                *periods += 1;
+                if room > 0 {
+                    room -= 1;
+                    connection.0.is_dismissed.store(false, Relaxed);
+                    kept.insert(number);
+                } else if connection.activity() == 0 || *periods == LEAVING_PERIODS_MAX {
+                    overdue.push(number);
+                }
+                !kept.contains(&number)
+            });
+        }
+        overdue.into_iter().for_each(|it| self.evict(it, "the port is crowded, and it was asked to leave"));
     }
 
     fn evict(&mut self, number: u64, cause: &str) {

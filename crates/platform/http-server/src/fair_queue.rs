@@ -5,7 +5,8 @@
 //!
 //! Within a share, work that is under way goes before new requests, so a backlog stands in one place, where its age is
 //! known. New requests that have missed the deadline are marked to be shed. A stall of the process does not count
-//! towards it, as no client is to blame for that.
+//! towards it, as no client is to blame for that. Work that never ends, as a busy connection's, goes before a late
+//! request only once.
 //!
 //! Two things cannot be shared by taking turns: the network, and a thread during one long step. Those are counted in a
 //! token bucket for each share, and a share that has emptied its bucket is held back.
@@ -37,13 +38,15 @@ const STEP_TIME_SAMPLES: u32 = 64;
 const STALL_MIN: Duration = Duration::from_millis(50);
 /// A shorter backlog is served about as soon as it could be refused.
 const SHED_BACKLOG_MIN: usize = 64;
-/// However many requests are late, a share gets to serve one step after shedding this many.
+/// However many requests are late, a share gets to serve one after shedding this many.
 const SHED_IN_A_ROW_MAX: u32 = 4;
+/// The newcomers may be every broker at once, so they weigh as much as one in so many of the shares that wait.
+const NEWCOMERS_PART: usize = 2;
 
 /// Whose work a step is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Share {
-    /// Connections that have made no request yet.
+    /// Connections that have made no request yet. Nothing of theirs is shed, as nobody knows who is to blame for the wait.
     Newcomers,
     /// Those that have shown no key.
     Strangers,
@@ -55,6 +58,8 @@ pub enum Share {
     History(Owner),
     /// Its feeds, which must not delay either.
     Feeds(Owner),
+    /// Work for which several owners may be waiting, and which none of them must be able to slow.
+    Common,
 }
 
 /// A step that may run now. It must be given back to [`FairQueue::finish`].
@@ -85,6 +90,8 @@ struct Account<Step> {
     paid_up_at: Instant,
     running: usize,
     shed_in_a_row: u32,
+    /// How many of the steps under way still go before the next late request.
+    ahead: usize,
 }
 
 pub(crate) struct FairQueue<Step> {
@@ -122,6 +129,7 @@ impl<Step> FairQueue<Step> {
             account.served = account.served.max(self.virtual_clock);
             self.waiting.insert((account.rank(), share));
         }
+        let is_new = is_new && share != Share::Newcomers;
         (if is_new { &mut account.new } else { &mut account.under_way }).push_back((since, step));
     }
 
@@ -202,7 +210,8 @@ impl<Step> FairQueue<Step> {
         self.mean_step_time = (self.mean_step_time * (STEP_TIME_SAMPLES - 1) + time) / STEP_TIME_SAMPLES;
         self.limited_threads += usize::from(is_limited);
         account.running -= 1;
-        account.uncharged += time;
+        let weight = if share == Share::Newcomers { self.waiting.len() / NEWCOMERS_PART } else { 1 };
+        account.uncharged += time / weight.max(1) as u32;
         if account.uncharged < QUANTUM && !account.is_empty() {
             return;
         }
@@ -218,7 +227,7 @@ impl<Step> FairQueue<Step> {
     /// Takes from a share's bucket. The shares that are held back divide one bucket's refill among them.
     pub fn spend(&mut self, share: Share, time: Duration, now: Instant) {
         // The venue must be able to stop an abuse, and a newcomer may be any broker.
-        if matches!(share, Share::Calls(0) | Share::Newcomers) {
+        if matches!(share, Share::Calls(0) | Share::Newcomers | Share::Common) {
             return;
         }
         let debt = self.accounts.get(&share).map_or(Duration::ZERO, |account| account.debt(now));
@@ -231,8 +240,9 @@ impl<Step> FairQueue<Step> {
 
 impl<Step> Account<Step> {
     fn new(now: Instant) -> Self {
-        let (under_way, new, served, uncharged, is_hurried) = Default::default();
-        Self { under_way, new, served, uncharged, is_hurried, paid_up_at: now, running: 0, shed_in_a_row: 0 }
+        let (under_way, new, served, uncharged, is_hurried, running, shed_in_a_row, ahead) =
+            Default::default();
+        Self { under_way, new, served, uncharged, is_hurried, paid_up_at: now, running, shed_in_a_row, ahead }
     }
 
     /// The lower this is, the sooner it is served.
@@ -251,16 +261,24 @@ impl<Step> Account<Step> {
     /// A step, and whether its request is to be shed.
     ///
     /// If requests come faster than they can be refused, then first in, first out would serve none in time. So while
-    /// the oldest is late it is the newest that is served.
+    /// the oldest is late, a share goes in rounds: it sheds a few, runs the steps that are under way by then, and serves
+    /// the newest request.
     fn pop(&mut self, now: Instant) -> ((Instant, Step), bool) {
-        let oldest = self.new.front().filter(|_| self.new.len() >= SHED_BACKLOG_MIN);
-        let waited = oldest.map_or(Duration::ZERO, |&(since, _)| now.saturating_duration_since(since));
-        let is_shed = waited > QUEUE_DEADLINE && self.shed_in_a_row < SHED_IN_A_ROW_MAX;
-        self.shed_in_a_row = if is_shed { self.shed_in_a_row + 1 } else { 0 };
-        let step = match is_shed {
-            true => self.new.pop_front(),
-            false if waited > QUEUE_DEADLINE => self.under_way.pop_front().or_else(|| self.new.pop_back()),
-            false => self.under_way.pop_front().or_else(|| self.new.pop_front()),
+        let waited = self.new.front().map(|&(since, _)| now.saturating_duration_since(since));
+        let (is_late, is_long) = (waited > Some(QUEUE_DEADLINE), self.new.len() >= SHED_BACKLOG_MIN);
+        let is_shed = is_late && is_long && self.shed_in_a_row < SHED_IN_A_ROW_MAX;
+        if is_shed || !is_late {
+            self.ahead = self.under_way.len();
+            self.shed_in_a_row = if is_shed { self.shed_in_a_row + 1 } else { 0 };
+        }
+        let step = if is_shed {
+            self.new.pop_front()
+        } else if self.ahead > 0 && !self.under_way.is_empty() {
+            self.ahead -= 1;
+            self.under_way.pop_front()
+        } else {
+            (self.shed_in_a_row, self.ahead) = (0, self.under_way.len());
+            if is_late && is_long { self.new.pop_back() } else { self.new.pop_front() }
         };
         (step.expect("a waiting share has a step"), is_shed)
     }

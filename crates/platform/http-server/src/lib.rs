@@ -15,12 +15,14 @@ mod connections;
 mod fair_queue;
 mod listener;
 mod metered;
+mod read_ahead;
 mod scheduler;
 
 pub use coalesced::Coalesced;
 pub use connections::{Budgets, Connection, Owner};
 pub use fair_queue::Share;
 pub use listener::{Routes, Unsent, serve};
-pub use scheduler::{hurry_next_step, is_shed, lock, spawn, waiting_since};
+pub use read_ahead::BodyReader;
+pub use scheduler::{hurry_next_step, is_shed, lock, spawn, spawn_in, waiting_since};
 /// Once cancelled, it tells a listener and its routes to take nothing new.
 pub use tokio_util::sync::CancellationToken as Stopping;

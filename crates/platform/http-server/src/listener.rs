@@ -4,6 +4,7 @@ use std::{
     convert::Infallible,
     future::poll_fn,
     io,
+    mem::replace,
     pin::pin,
     sync::Arc,
     task::Poll,
@@ -11,23 +12,33 @@ use std::{
 };
 
 use axum::{BoxError, Router, response::Response};
-use hyper::{Request, Version, body::Incoming, rt::Executor, service::service_fn};
+use hyper::{
+    Request, Version,
+    body::Incoming,
+    header::{CONNECTION, HeaderValue},
+    rt::Executor,
+    service::service_fn,
+};
 use hyper_util::{rt::TokioIo, server::conn::auto::Builder};
+use keelhaul_timing::QUEUE_DEADLINE;
 use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
+    sync::Semaphore,
     task::yield_now,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
+use tokio_util::io::InspectReader;
 use tower_service::Service;
 
 use crate::{
     Share, Stopping,
     connections::{Budgets, Connection, Connections, IDLE_PERIOD},
     metered::{MeteredSocket, OpenRequest},
+    read_ahead::ReadAhead,
     scheduler::{Scheduler, waiting_since},
 };
 
@@ -35,15 +46,15 @@ use crate::{
 /// has open at one of two gateways, when each call takes 200 ms.
 const STREAMS_PER_CONNECTION_MAX: u32 = 4096;
 /// Bounds a request's headers, and so what a stranger can make a node hold.
-const HTTP1_BUFFER_BYTES: usize = 64 << 10;
+pub(crate) const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 /// The largest usual request crosses without waiting for the window to open.
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
 /// What a socket may have queued beyond what is in flight.
 #[cfg(target_os = "linux")]
 const UNSENT_IN_KERNEL_BYTES_MAX: u32 = 128 << 10;
-/// Finds connections whose client is gone.
-const KEEPALIVE: Duration = Duration::from_secs(30);
+/// At most so many connections are accepted and not yet begun. Others wait in the kernel, where nothing pushes them out.
+const UNBEGUN_CONNECTIONS_MAX: usize = 1024;
 /// Every call is answered in a quarter of this. The rest is for clients that read slowly.
 const STOPPING_TIME_MAX: Duration = Duration::from_secs(20);
 /// When accepting fails the process is probably out of files, and trying again at once would spin.
@@ -60,6 +71,11 @@ pub trait Routes: Send + Sync + 'static {
         request: Request<Incoming>,
         connection: &Connection,
     ) -> impl Future<Output = (Response, Unsent)> + Send;
+
+    /// Whether a request's body is a stream of any number of messages. It then comes with a [`BodyReader`](crate::BodyReader).
+    fn is_stream(&self, _request: &Request<Incoming>) -> bool {
+        false
+    }
 
     /// A task that is in nobody's share. It runs only when the port looks at its sockets, as after each turn, so
     /// it finds together all that the turn has left for it. It must be quick.
@@ -92,16 +108,22 @@ pub async fn serve(
     scheduler.runtime.spawn(async move { own_routes.between_turns().await });
     tokio::spawn(async move {
         loop {
+            let began = Instant::now();
             sleep(IDLE_PERIOD).await;
-            watched.close_idle_excess();
+            // After a standstill, a connection may only seem idle because nobody has looked at its socket yet.
+            if began.elapsed() < IDLE_PERIOD + QUEUE_DEADLINE {
+                watched.close_idle_excess();
+            }
         }
     });
+    let unbegun = Arc::new(Semaphore::new(UNBEGUN_CONNECTIONS_MAX.min(budgets.strangers_max().div_ceil(8))));
+    // An evicted connection keeps its file until its task is dropped.
+    let files = Arc::new(Semaphore::new(budgets.files));
     loop {
-        let accepted = tokio::select! {
-            biased;
-            () = stopping.cancelled() => break,
-            accepted = listener.accept() => accepted,
-        };
+        let take =
+            async |places: &Arc<Semaphore>| places.clone().acquire_owned().await.expect("it is never closed");
+        let accept = async { (take(&unbegun).await, take(&files).await, listener.accept().await) };
+        let Some((place, file, accepted)) = stopping.run_until_cancelled(accept).await else { break };
         let Ok((socket, address)) = accepted else {
             sleep(PAUSE).await;
             continue;
@@ -113,10 +135,12 @@ pub async fn serve(
             connection.0.waker.register(&poll_fn(|context| Poll::Ready(context.waker().clone())).await);
             // It may have been closed since this step began, when nobody could wake it.
             yield_now().await;
-            if let Err(error) = serve_socket(socket, tls, routes, &connection).await {
+            drop(place);
+            if let Err(error) = serve_socket(socket, budgets.silence, tls, routes, &connection).await {
                 tracing::debug!(%address, %error, "an HTTP connection failed");
             }
             connections.remove(&connection);
+            drop(file);
         });
     }
     drop(listener);
@@ -136,6 +160,7 @@ pub async fn serve(
 
 async fn serve_socket(
     socket: TcpStream,
+    silence: Duration,
     tls: Option<Arc<ServerConfig>>,
     routes: Arc<impl Routes>,
     connection: &Connection,
@@ -143,31 +168,41 @@ async fn serve_socket(
     // From now on the port's threads watch it.
     let socket = TcpStream::from_std(socket.into_std()?)?;
     socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    let keepalive = TcpKeepalive::new().with_time(silence / 2).with_interval(silence / 2);
+    SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    // No probes are sent while anything is unacknowledged, as a feed's heartbeats are once its client is gone.
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(&socket).set_tcp_user_timeout(Some(silence));
     // Unread answers must wait where they are counted, and not in the kernel. Not every kernel has the option.
     #[cfg(target_os = "linux")]
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_IN_KERNEL_BYTES_MAX);
+    let meter = connection.clone();
+    let socket = InspectReader::new(socket, move |bytes| meter.note_received(bytes.len()));
     match tls {
-        Some(tls) => {
-            serve_requests(TlsAcceptor::from(tls).accept(socket).await?, true, routes, connection).await
-        }
-        None => serve_requests(socket, false, routes, connection).await,
+        Some(tls) => serve_requests(TlsAcceptor::from(tls).accept(socket).await?, routes, connection).await,
+        None => serve_requests(socket, routes, connection).await,
     }
 }
 
 async fn serve_requests(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    is_encrypted: bool,
     routes: Arc<impl Routes>,
     connection: &Connection,
 ) -> Result<(), BoxError> {
-    let socket = MeteredSocket { socket, connection: connection.clone() };
-    let service = service_fn(move |request: Request<Incoming>| {
-        let (open_request, routes) =
-            (OpenRequest::new(connection.clone(), request.version() == Version::HTTP_2), routes.clone());
+    let read_ahead = Arc::<ReadAhead>::default();
+    let socket = MeteredSocket { socket, connection: connection.clone(), read_ahead: read_ahead.clone() };
+    let service = service_fn(|mut request: Request<Incoming>| {
+        let is_multiplexed = request.version() == Version::HTTP_2;
+        let (open_request, routes) = (OpenRequest::new(connection.clone(), is_multiplexed), routes.clone());
+        if routes.is_stream(&request) {
+            request.extensions_mut().insert(read_ahead.add_reader());
+        }
         async move {
-            open_request.begin(is_encrypted);
-            let (response, unsent) = routes.answer(request, &open_request.connection).await;
+            open_request.begin();
+            let (mut response, unsent) = routes.answer(request, &open_request.connection).await;
+            if !is_multiplexed && open_request.connection.is_dismissed() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             Ok::<_, Infallible>(response.map(|body| open_request.answer(body, unsent)))
         }
     });
@@ -181,13 +216,17 @@ async fn serve_requests(
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     let mut serving = pin!(server.serve_connection(TokioIo::new(socket), service));
-    let stopping = poll_fn(|_| if connection.is_stopping() { Poll::Ready(()) } else { Poll::Pending });
-    tokio::select! {
-        biased;
-        ending = &mut serving => return ending,
-        () = stopping => serving.as_mut().graceful_shutdown(),
-    }
-    serving.await
+    let mut is_stopping = false;
+    let step = poll_fn(|context| {
+        let mut ending = serving.as_mut().poll(context);
+        if ending.is_pending() && connection.is_stopping() && !replace(&mut is_stopping, true) {
+            serving.as_mut().graceful_shutdown();
+            ending = serving.as_mut().poll(context);
+        }
+        read_ahead.end_step(context.waker());
+        ending
+    });
+    step.await
 }
 
 /// Gives the streams of HTTP/2 to the scheduler.

@@ -8,7 +8,10 @@
 use std::{
     io,
     pin::Pin,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
 };
 
@@ -19,6 +22,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::{
     Connection, Share, Unsent,
+    listener::{HTTP1_BUFFER_BYTES, STREAM_WINDOW_BYTES},
+    read_ahead::ReadAhead,
     scheduler::{self, Place, move_current},
 };
 
@@ -29,11 +34,13 @@ const FRAME_BYTES: usize = 2 << 10;
 /// A stranger who sends or fetches this much at once is among the [`Share::BulkStrangers`].
 const BULK_BYTES: usize = 8 << 10;
 
-/// What a connection holds until its socket is next flushed.
+/// What the libraries may hold for a connection.
 #[derive(Default)]
 pub(crate) struct Meter {
-    /// What a stranger has sent since it last had no request open. The library may still hold any of it.
+    /// What the client has sent since the last of its open requests ended.
     received_bytes: AtomicUsize,
+    /// What is held for that. As much of it as fits in the buffers stays for good, since they do not shrink.
+    input_bytes: AtomicUsize,
     /// What is held for the headers of answers, until the socket has taken all that was written to it.
     unflushed_bytes: AtomicUsize,
 }
@@ -44,11 +51,31 @@ impl Connection {
         account.fetch_add(bytes, Relaxed);
     }
 
+    /// Counts what is read from the socket, beneath any TLS, as half a handshake takes memory too.
+    pub(crate) fn note_received(&self, bytes: usize) {
+        let meter = &self.0.meter;
+        // The bodies of an owner's requests are counted where they are served, against its quota.
+        let most = if self.owner().is_some() { HTTP1_BUFFER_BYTES } else { usize::MAX };
+        let input = (meter.received_bytes.fetch_add(bytes, Relaxed) + bytes).min(most);
+        if let Some(more @ 1..) = input.checked_sub(meter.input_bytes.fetch_max(input, Relaxed)) {
+            self.hold(more);
+        }
+    }
+
+    /// Counts all that a client may send to one call unread, until the result is dropped. It is for a call that is in no
+    /// quota, and goes on reading while it answers.
+    pub fn hold_window(&self) -> impl Send + Sync + use<> {
+        self.hold(STREAM_WINDOW_BYTES as usize);
+        Window(self.clone())
+    }
+
     fn note_flush(&self) {
-        let mut released = self.0.meter.unflushed_bytes.swap(0, Relaxed);
-        // An owner's requests are counted where they are served, against its quota.
+        let meter = &self.0.meter;
+        let mut released = meter.unflushed_bytes.swap(0, Relaxed);
         if self.0.open_requests.load(Relaxed) == 0 || self.owner().is_some() {
-            released += self.0.meter.received_bytes.swap(0, Relaxed);
+            meter.received_bytes.fetch_min(HTTP1_BUFFER_BYTES, Relaxed);
+            released +=
+                meter.input_bytes.fetch_min(HTTP1_BUFFER_BYTES, Relaxed).saturating_sub(HTTP1_BUFFER_BYTES);
         }
         if released > 0 {
             self.release(released);
@@ -71,11 +98,17 @@ impl Connection {
     }
 }
 
+struct Window(Connection);
+
+impl Drop for Window {
+    fn drop(&mut self) {
+        self.0.release(STREAM_WINDOW_BYTES as usize);
+    }
+}
+
 /// Counts a request from its arrival until the last of its answer has been handed to the library.
 pub(crate) struct OpenRequest {
     pub connection: Connection,
-    /// With HTTP/1.1 a request has no task but its connection's.
-    is_multiplexed: bool,
 }
 
 impl OpenRequest {
@@ -83,17 +116,13 @@ impl OpenRequest {
         connection.0.open_requests.fetch_add(1, Relaxed);
         connection.hold(REQUEST_BYTES);
         connection.0.task.place().is_new = false;
-        Self { connection, is_multiplexed }
+        connection.0.is_multiplexed.store(is_multiplexed, Relaxed);
+        Self { connection }
     }
 
     /// Called in the request's first step. From here on a newcomer is a stranger, unless it shows a key.
-    pub fn begin(&self, is_encrypted: bool) {
-        let mut is_newcomer = false;
-        move_current(|place| (is_newcomer, place.is_new) = (place.share == Share::Newcomers, false));
-        // What it has waited behind are handshakes, and refusing it would shorten none of them.
-        if is_newcomer && is_encrypted {
-            scheduler::spare_current();
-        }
+    pub fn begin(&self) {
+        move_current(|place| place.is_new = false);
         self.connection.move_share(Share::Newcomers, Share::Strangers);
     }
 
@@ -107,12 +136,15 @@ impl Drop for OpenRequest {
     fn drop(&mut self) {
         let connection = &self.connection;
         connection.0.was_used.store(true, Relaxed);
-        connection.0.open_requests.fetch_sub(1, Relaxed);
+        if connection.0.open_requests.fetch_sub(1, Relaxed) == 1 {
+            connection.0.meter.received_bytes.store(0, Relaxed);
+        }
         connection.release(REQUEST_BYTES);
         let mut place = connection.0.task.place();
         *place = Place {
             share: connection.owner().map_or(place.share, Share::Calls),
-            is_new: !self.is_multiplexed,
+            // With HTTP/1.1 a request has no task but its connection's.
+            is_new: !connection.0.is_multiplexed.load(Relaxed),
         };
     }
 }
@@ -169,10 +201,11 @@ impl Drop for UnsentPiece {
     }
 }
 
-/// A socket, above any TLS, that tells the meter what is read and when all is written.
+/// A socket, above any TLS, that tells of what is read and of when all is written.
 pub(crate) struct MeteredSocket<S> {
     pub socket: S,
     pub connection: Connection,
+    pub read_ahead: Arc<ReadAhead>,
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
@@ -181,13 +214,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (Self { socket, connection }, before) = (&mut *self, buffer.filled().len());
-        ready!(Pin::new(socket).poll_read(context, buffer))?;
-        let bytes = buffer.filled().len() - before;
-        connection.count_bytes(bytes);
-        if connection.owner().is_none() {
-            connection.hold_in(&connection.0.meter.received_bytes, bytes);
+        let (Self { socket, connection, read_ahead }, before) = (&mut *self, buffer.filled().len());
+        if read_ahead.is_paused() {
+            return Poll::Pending;
         }
+        ready!(Pin::new(socket).poll_read(context, buffer))?;
+        connection.count_bytes(buffer.filled().len() - before);
+        read_ahead.note(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
 }

@@ -64,7 +64,12 @@ fn with_current<T>(read: impl FnOnce(&mut Step) -> T) -> Option<T> {
 
 /// Spawns a task in the share of the one that is running.
 pub fn spawn(future: impl Future<Output = ()> + Send + 'static) {
-    match with_current(|step| (step.task.scheduler.task(step.task.place().share, false), step.since)) {
+    spawn_in(with_current(|step| step.task.place().share).unwrap_or(Share::Common), future);
+}
+
+/// Spawns a task in any share.
+pub fn spawn_in(share: Share, future: impl Future<Output = ()> + Send + 'static) {
+    match with_current(|step| (step.task.scheduler.task(share, false), step.since)) {
         Some((task, since)) => task.start(since, future),
         None => drop(tokio::spawn(future)),
     }
@@ -86,9 +91,9 @@ pub fn hurry_next_step() {
     with_current(|step| step.task.is_hurried.store(true, Relaxed));
 }
 
-/// Has the running step's request served, however long it has waited.
-pub(crate) fn spare_current() {
-    with_current(|step| step.is_shed = false);
+/// Has the running step's request refused, however soon it has come to be run.
+pub(crate) fn shed_current() {
+    with_current(|step| step.is_shed = true);
 }
 
 /// Counts bytes that the running step receives or sends.
@@ -109,6 +114,7 @@ pub(crate) struct Task {
     is_cancelled: Arc<AtomicBool>,
     /// Whether its next step gets a head start.
     is_hurried: AtomicBool,
+    is_queued: AtomicBool,
 }
 
 /// Where a task queues when it is next woken.
@@ -131,6 +137,7 @@ impl Task {
             scheduler,
             place: place.into(),
             is_cancelled: self.is_cancelled.clone(),
+            is_queued: false.into(),
             is_hurried: false.into(),
         })
     }
@@ -144,6 +151,11 @@ impl Task {
         self.is_cancelled.load(Relaxed)
     }
 
+    /// Whether it has something to do, and waits for its turn.
+    pub fn is_queued(&self) -> bool {
+        self.is_queued.load(Relaxed)
+    }
+
     pub fn start(self: Arc<Self>, since: Instant, future: impl Future<Output = ()> + Send + 'static) {
         let task = self.clone();
         let queue = move |runnable| task.queue(runnable, Instant::now());
@@ -154,6 +166,7 @@ impl Task {
 
     fn queue(self: &Arc<Self>, runnable: Runnable, since: Instant) {
         let Place { share, is_new } = *self.place();
+        self.is_queued.store(true, Relaxed);
         let mut state = lock(&self.scheduler.state);
         state.queue.push(share, is_new, since, (runnable, self.clone()));
         if self.is_hurried.swap(false, Relaxed) {
@@ -206,6 +219,7 @@ impl Scheduler {
             scheduler: self.clone(),
             place,
             is_cancelled: Arc::default(),
+            is_queued: false.into(),
             is_hurried: false.into(),
         })
     }
@@ -239,6 +253,7 @@ impl Scheduler {
                 state.queue.next(now).inspect_err(|_| state.has_news = false)?;
             drop(state);
 
+            task.is_queued.store(false, Relaxed);
             let runnable = Some(runnable).filter(|_| !task.is_cancelled());
             CURRENT.set(Some(Step { task, since, is_shed, bytes: 0, payer: claim.share }));
             // This gives the step tokio's budget, so that it ends even if its socket is always ready.

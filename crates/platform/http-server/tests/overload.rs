@@ -28,19 +28,74 @@ fn start(routes: Router, budgets: Budgets) -> SocketAddr {
 
 /// Sends one request on each of so many connections, and returns the answers' statuses.
 async fn ask_at_once(address: SocketAddr, count: usize) -> Vec<String> {
-    let (mut pool, mut statuses) = (Vec::new(), Vec::new());
+    ask_on_each(&mut connect(address, count).await, "/").await
+}
+
+async fn connect(address: SocketAddr, count: usize) -> Vec<TcpStream> {
+    let mut pool = Vec::new();
     for _ in 0..count {
         pool.push(TcpStream::connect(address).await.unwrap());
     }
-    for socket in &mut pool {
-        socket.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
-    }
-    for socket in &mut pool {
-        let mut start = [0; "HTTP/1.1 200".len()];
-        socket.read_exact(&mut start).await.expect("the connection is not closed");
-        statuses.push(String::from_utf8_lossy(&start[9..]).into_owned());
+    pool
+}
+
+async fn ask_on_each(pool: &mut [TcpStream], path: &str) -> Vec<String> {
+    send_on_each(pool, path).await;
+    let mut statuses = Vec::new();
+    for socket in pool {
+        statuses.push(read_head(socket).await[9..12].to_owned());
     }
     statuses
+}
+
+async fn send_on_each(pool: &mut [TcpStream], path: &str) {
+    for socket in pool {
+        socket.write_all(format!("GET {path} HTTP/1.1\r\nhost: a\r\n\r\n").as_bytes()).await.unwrap();
+    }
+}
+
+/// No answer here has a body.
+async fn read_head(socket: &mut TcpStream) -> String {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        let byte = tokio::time::timeout(Duration::from_secs(60), socket.read_u8()).await;
+        head.push(byte.expect("an answer comes").expect("the connection is not closed"));
+    }
+    String::from_utf8(head).unwrap()
+}
+
+#[tokio::test]
+async fn every_call_is_answered_however_far_pools_grow_past_the_budgets() {
+    const CALLS: u16 = 120;
+    let (arrivals, all_there) = tokio::sync::watch::channel(0);
+    let delayed = async move |Extension(connection): Extension<Connection>| {
+        std::thread::sleep(Duration::from_millis(1));
+        connection.identify(1 + *arrivals.borrow() % 4, Share::Calls);
+        arrivals.send_modify(|count| *count += 1);
+        if is_shed() {
+            return StatusCode::TOO_MANY_REQUESTS;
+        }
+        all_there.clone().wait_for(|&count| count == CALLS).await.unwrap();
+        StatusCode::OK
+    };
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut pool = connect(listener.local_addr().unwrap(), CALLS.into()).await;
+    send_on_each(&mut pool, "/").await;
+    let budgets = Budgets { stranger_connections: 16, owned_connections: 16, ..Budgets::default() };
+    tokio::spawn(serve(
+        listener,
+        || None,
+        Router::new().route("/", get(delayed)),
+        budgets,
+        Default::default(),
+    ));
+    let (mut served, mut kept) = (0, 0);
+    for socket in pool.iter_mut().rev() {
+        let head = read_head(socket).await;
+        served += usize::from(head.starts_with("HTTP/1.1 200"));
+        kept += usize::from(!head.contains("connection: close"));
+    }
+    assert!(served >= 42 && kept == 36, "{served} were served, and {kept} kept");
 }
 
 #[tokio::test]
@@ -57,16 +112,26 @@ async fn a_pool_that_grows_past_the_budget_during_a_delay_loses_no_request() {
     assert_eq!(ask_at_once(address, 40).await, ["200"; 40]);
 }
 
+async fn slow_unless_shed() -> StatusCode {
+    if is_shed() {
+        return StatusCode::TOO_MANY_REQUESTS;
+    }
+    std::thread::sleep(Duration::from_millis(10));
+    StatusCode::OK
+}
+
+#[tokio::test]
+async fn the_first_requests_of_new_connections_are_not_shed() {
+    let address = start(Router::new().route("/", get(slow_unless_shed)), Budgets::default());
+    assert_eq!(ask_at_once(address, 120).await, ["200"; 120]);
+}
+
 #[tokio::test]
 async fn requests_that_wait_in_their_sockets_past_the_deadline_are_marked_to_be_shed() {
-    let slow = async || {
-        if is_shed() {
-            return StatusCode::TOO_MANY_REQUESTS;
-        }
-        std::thread::sleep(Duration::from_millis(10));
-        StatusCode::OK
-    };
-    let statuses = ask_at_once(start(Router::new().route("/", get(slow)), Budgets::default()), 400).await;
+    let address = start(Router::new().route("/", get(slow_unless_shed)), Budgets::default());
+    let mut pool = connect(address, 400).await;
+    ask_on_each(&mut pool, "/nothing").await;
+    let statuses = ask_on_each(&mut pool, "/").await;
     let shed = statuses.iter().filter(|status| *status == "429").count();
     assert!((100..400).contains(&shed), "{shed}");
 }

@@ -12,10 +12,12 @@ use std::{
 use axum::{Extension, Router, body::Bytes, response::Response, routing::get};
 use hyper::{Request, body::Incoming};
 use keelhaul_http_server::{Budgets, Connection, Routes, Share, Unsent, serve};
+use rustls::ServerConfig;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::timeout,
+    task::JoinSet,
+    time::{sleep, timeout},
 };
 
 const PAGE_BYTES: usize = 1 << 20;
@@ -113,6 +115,61 @@ async fn a_crowd_of_strangers_pushes_out_its_oldest_and_no_broker() {
     }
     assert!(timeout(TIMEOUT, strangers[0].read_u8()).await.unwrap().is_err());
     ask(&mut broker, "/", PAGE_BYTES).await;
+}
+
+/// Sends an opening of 60 kB on each of 100 connections, which is six times the budget, and waits until one is closed.
+async fn assert_counted(tls: Option<Arc<ServerConfig>>, first_path: Option<&str>, opening: &[u8]) {
+    let key = async |Extension(connection): Extension<Connection>| connection.identify(7, Share::Calls);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, routes) = (listener.local_addr().unwrap(), Router::new().route("/key", get(key)));
+    let budgets = Budgets { stranger_bytes: 1 << 20, owner_bytes: 1 << 20, ..Budgets::default() };
+    tokio::spawn(serve(listener, move || tls.clone(), routes, budgets, Default::default()));
+    let mut closings = JoinSet::new();
+    for _ in 0..100 {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        if let Some(path) = first_path {
+            ask(&mut socket, path, 0).await;
+        }
+        _ = socket.write_all(opening).await;
+        closings.spawn(async move { socket.read_u8().await });
+    }
+    assert!(timeout(TIMEOUT, closings.join_next()).await.expect("all are open").unwrap().unwrap().is_err());
+}
+
+#[tokio::test]
+async fn unfinished_headers_count_against_a_stranger_and_against_an_owner() {
+    let headers = [&b"GET / HTTP/1.1\r\nx: "[..], &[b'a'; 60_000]].concat();
+    tokio::join!(assert_counted(None, None, &headers), assert_counted(None, Some("/key"), &headers));
+}
+
+#[tokio::test]
+#[expect(deprecated, reason = "the nodes use ring too")]
+async fn an_unfinished_handshake_counts() {
+    let made = rcgen::generate_simple_self_signed(["a".to_owned()]).unwrap();
+    let server = ServerConfig::builder().with_no_client_auth();
+    let server = server.with_single_cert(vec![made.cert.into()], made.signing_key.into()).unwrap();
+    // Four records of 15,000 bytes, which begin a greeting of 65,000.
+    let mut records = [&[22, 3, 1, 0x3a, 0x98][..], &[0; 15_000]].concat().repeat(4);
+    records[5..9].copy_from_slice(&[1, 0, 0xfd, 0xe8]);
+    assert_counted(Some(Arc::new(server)), None, &records).await;
+}
+
+/// A machine that has vanished takes nothing either.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_answer_of_which_nothing_is_taken_any_more_is_given_up() {
+    let (listener, kept) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(()));
+    let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let budgets = Budgets { silence: Duration::from_secs(2), ..Budgets::default() };
+    tokio::spawn(serve(listener, || None, Keeper(kept.clone()), budgets, Default::default()));
+    socket.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
+    socket.readable().await.unwrap();
+    let let_go = async {
+        while Arc::strong_count(&kept) > 2 {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(TIMEOUT, let_go).await.unwrap();
 }
 
 /// Answers with a page, and wants its own count of references raised until that has left.

@@ -161,6 +161,10 @@ impl Routes for Api {
         }
     }
 
+    fn is_stream(&self, request: &Request<Incoming>) -> bool {
+        request.uri().path().strip_prefix(grpc::PREFIX) == Some(grpc::SESSION)
+    }
+
     fn between_turns(&self) -> impl Future<Output = ()> + Send {
         lock(&self.gateway).take().expect("it is served only once")
     }

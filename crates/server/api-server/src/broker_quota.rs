@@ -26,6 +26,8 @@ use crate::{
 
 /// Accounts that one broker may be reading at once with `min_seq`, and as many again without. A larger query goes alone.
 const ACCOUNTS_MAX: u32 = 1_024;
+/// Each is asked of every executor.
+const PROOFS_MAX: u32 = 8;
 /// Two, so that one long search of the log does not shut out the same broker's other lookups.
 const LOOKUPS_MAX: u32 = 2;
 /// Every feed is sent its own copy of the broker's entries.
@@ -44,6 +46,8 @@ pub enum Work {
     /// The same, but of the latest state. Such a read holds its permit while it waits for a majority of the sequencers,
     /// so it must not take one from the reads that need none.
     ReadingLatest(usize),
+    /// A proof. It waits for the next seal, and so for a majority too.
+    Proving,
     /// Questions to the archives, one after another.
     Lookup,
     /// Keeping a thread busy.
@@ -74,6 +78,7 @@ pub struct BrokerQuota {
     pub answering: Mutex<Vec<Answering>>,
     reading: Arc<Semaphore>,
     reading_latest: Arc<Semaphore>,
+    proofs: Arc<Semaphore>,
     lookups: Arc<Semaphore>,
     threads: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
@@ -88,6 +93,7 @@ impl BrokerQuota {
             answering: Mutex::default(),
             reading: permits(ACCOUNTS_MAX),
             reading_latest: permits(ACCOUNTS_MAX),
+            proofs: permits(PROOFS_MAX),
             lookups: permits(LOOKUPS_MAX),
             threads: permits(1),
             feeds: permits(FEEDS_MAX),
@@ -101,6 +107,7 @@ impl BrokerQuota {
         let (permits, count) = match work {
             Work::Reading(accounts) => (&self.reading, count_for(accounts)),
             Work::ReadingLatest(accounts) => (&self.reading_latest, count_for(accounts)),
+            Work::Proving => (&self.proofs, 1),
             Work::Lookup => (&self.lookups, 1),
             Work::Computing => (&self.threads, 1),
             Work::Listening => (&self.feeds, 1),

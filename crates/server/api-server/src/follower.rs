@@ -10,12 +10,13 @@
 use std::{sync::Arc, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_http_server::{Share, spawn_in};
 use keelhaul_protocol::{
     api::{Code, Failure},
     timing::FAILOVER_MAX,
 };
 use tokio::{
-    sync::watch,
+    sync::{oneshot, watch},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -93,7 +94,15 @@ async fn next_stretch(service: &Service, from: Seq) -> Result<Stretch, Failure> 
     {
         overview.outage.map_or(Ok(()), |outage| Err(Code::Unavailable.because(outage)))?;
     }
-    fetch::stretch_of(service, entries_from(&bundles, from).collect(), from).await
+    vouch(service, fetch::stretch_of(service, entries_from(&bundles, from).collect(), from).await?).await
+}
+
+/// Passes a stretch on only if this gateway hears of the keys that were revoked before its end.
+async fn vouch(service: &Service, stretch: Stretch) -> Result<Stretch, Failure> {
+    if stretch.len() > 0 {
+        service.ensure_informed(Seq(stretch.end().0 - 1)).await?;
+    }
+    Ok(stretch)
 }
 
 /// One broker's way through the log.
@@ -129,25 +138,49 @@ impl Follower {
         Ok(stretch)
     }
 
+    /// A feed runs only while its listener reads, and while its broker's share is not held back. So a task of its own
+    /// queues for the permit and the turn, and holds them.
     async fn fetch(&mut self, from: Seq) -> Result<Arc<Stretch>, Failure> {
-        // A broker's followers queue behind each other before they queue behind other brokers'.
-        let service = loop {
-            match self.service.with_permit(self.broker, Work::Lookup).await {
-                Ok(service) => break service,
-                Err(_) => sleep(RETRY_PAUSE).await,
-            }
-        };
-        let log = service.live_log();
-        let executed = Seq(log.shared().next.0 - 1);
-        let from = self.skipper.skip(&service, from, executed).await;
-        let behind = log.shared().next.0 - from.0;
-        let _turn = log.turns[usize::from(behind > NEAR_ENTRIES)].lock().await;
-        // Those ahead in the queue have often just fetched it.
-        if let Some(stretch) = log.find(from) {
-            return Ok(stretch);
-        }
-        let stretch = Arc::new(with_retries(|| fetch::stretch(&service, from, behind)).await?);
-        log.shared().fetched.push(stretch.clone(), FETCHED_ENTRIES);
-        Ok(stretch)
+        let (service, broker, mut skipper) = (self.service.clone(), self.broker, self.skipper);
+        let (mut done, outcome) = oneshot::channel();
+        spawn_in(Share::Common, async move {
+            let stretch = tokio::select! {
+                biased;
+                () = done.closed() => return,
+                stretch = fetch_in_turn(&service, broker, &mut skipper, from) => stretch,
+            };
+            _ = done.send((stretch, skipper));
+        });
+        let stretch;
+        (stretch, self.skipper) = outcome.await.expect("the task goes on for as long as this waits");
+        stretch
     }
+}
+
+async fn fetch_in_turn(
+    service: &Service,
+    broker: BrokerId,
+    skipper: &mut Skipper,
+    from: Seq,
+) -> Result<Arc<Stretch>, Failure> {
+    // A broker's followers queue behind each other before they queue behind other brokers'.
+    let service = loop {
+        match service.with_permit(broker, Work::Lookup).await {
+            Ok(service) => break service,
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    };
+    let log = service.live_log();
+    let executed = Seq(log.shared().next.0 - 1);
+    let from = skipper.skip(&service, from, executed).await;
+    let behind = log.shared().next.0 - from.0;
+    let _turn = log.turns[usize::from(behind > NEAR_ENTRIES)].lock().await;
+    // Those ahead in the queue have often just fetched it.
+    if let Some(stretch) = log.find(from) {
+        return Ok(stretch);
+    }
+    let attempt = || async { vouch(&service, fetch::stretch(&service, from, behind).await?).await };
+    let stretch = Arc::new(with_retries(attempt).await?);
+    log.shared().fetched.push(stretch.clone(), FETCHED_ENTRIES);
+    Ok(stretch)
 }

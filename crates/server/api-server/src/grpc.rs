@@ -7,17 +7,19 @@
 use std::{convert::Infallible, sync::Arc};
 
 use axum::{
-    Router,
+    Extension, Router,
     body::Body,
     http::{HeaderMap, HeaderValue, Request, header::CONTENT_TYPE},
+    middleware::{Next, from_fn},
     response::Response,
 };
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use http_body::Frame;
-use http_body_util::StreamBody;
+use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Incoming;
 use keelhaul_api_types::{self as rpc, DESCRIPTORS, status_of};
+use keelhaul_http_server::{BodyReader, Connection};
 use keelhaul_protocol::api::{Code, Failure};
 use prost::Message;
 use tonic::{Status, metadata::GRPC_CONTENT_TYPE, server::NamedService};
@@ -26,6 +28,8 @@ use crate::{body, caller::Caller, handlers, memory::Reservation, session};
 
 /// What the path of each call that needs a key begins with.
 pub const PREFIX: &str = "/keelhaul.v1.Keelhaul/";
+/// The one call whose request is a stream.
+pub const SESSION: &str = "Session";
 /// Reflection and health need no key, and a request for them holds only a name.
 pub const OPEN_MESSAGE_BYTES_MAX: usize = 4 << 10;
 /// The largest packed request, and room for others beside it.
@@ -35,10 +39,11 @@ const HEAD_BYTES: usize = 5;
 
 /// Runs a call. It fails only before any of its answer is sent.
 pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Response, Failure> {
-    let ((head, mut body), memory) = (request.into_parts(), &caller.memory);
+    let ((mut head, mut body), memory) = (request.into_parts(), &caller.memory);
     let method = &head.uri.path()[PREFIX.len()..];
-    if method == "Session" {
-        let answers = session::open(caller, Messages { body, buffer: BytesMut::new() })?;
+    if method == SESSION {
+        let reader = head.extensions.remove().expect("the port was told that it is a stream");
+        let answers = session::open(caller, Messages { body, reader, buffer: BytesMut::new() })?;
         return Ok(respond_each(answers, caller.clone()));
     }
     let mut bytes = body::read(&mut body, HEAD_BYTES + MESSAGE_BYTES_MAX, memory).await?;
@@ -102,6 +107,7 @@ fn length(bytes: &[u8]) -> Result<Option<usize>, Failure> {
 /// The messages of a stream from the client.
 pub struct Messages {
     body: Incoming,
+    reader: Arc<BodyReader>,
     buffer: BytesMut,
 }
 
@@ -113,7 +119,9 @@ impl Messages {
             if let Some(length) = length(&self.buffer)?.filter(|&length| length <= self.buffer.len()) {
                 return Ok(Some(self.buffer.split_to(length).freeze().split_off(HEAD_BYTES)));
             }
-            let Ok(Some(piece)) = body::next_piece(&mut self.body).await else { return Ok(None) };
+            let Ok(Some(piece)) = self.reader.read(body::next_piece(&mut self.body)).await else {
+                return Ok(None);
+            };
             memory.grow_to(self.buffer.len() + piece.len())?;
             self.buffer.extend_from_slice(&piece);
         }
@@ -163,6 +171,21 @@ pub fn reflection() -> Router {
     Router::new()
         .route_service(&path_of(&current), current.max_decoding_message_size(OPEN_MESSAGE_BYTES_MAX))
         .route_service(&path_of(&older), older.max_decoding_message_size(OPEN_MESSAGE_BYTES_MAX))
+        .route_layer(from_fn(hold_window))
+}
+
+/// Reflection stops reading its questions while its answers are unread, and it is in no broker's quota.
+async fn hold_window(
+    Extension(connection): Extension<Connection>,
+    request: Request<Body>,
+    next: Next,
+) -> Response {
+    let window = connection.hold_window();
+    let keep = move |frame| {
+        let _held = &window;
+        frame
+    };
+    next.run(request).await.map(|body| Body::new(body.map_frame(keep)))
 }
 
 pub fn path_of<Server: NamedService>(_: &Server) -> String {

@@ -158,6 +158,12 @@ impl Service {
         Ok(self.call(Call::Read { reader: self.reader, read, min_seq }).await?.unwrap_found())
     }
 
+    /// Fails unless a resolver answers that has come this far. Only from one does a gateway hear that a key is revoked,
+    /// so it must not show what it gets from an archive without this.
+    pub async fn ensure_informed(&self, through: Seq) -> Result<(), Failure> {
+        self.read(Read::Accounts(Vec::new()), Some(through)).await.map(drop)
+    }
+
     pub async fn look_up(&self, lookup: Lookup) -> Result<LookupResult, Failure> {
         match self.call(Call::Lookup(lookup)).await?.unwrap_lookup() {
             LookupResult::Pruned(kept) => {

@@ -21,6 +21,7 @@ const WAIT_MAX: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILURE: Duration = WAIT_MAX.saturating_mul(10);
 
 /// One reader's use of the index.
+#[derive(Clone, Copy)]
 pub struct Skipper {
     broker: BrokerId,
     /// Whether the last stretch had nothing for the broker. One that finds something in each never asks.

@@ -61,6 +61,19 @@ pub fn retry_until_released<T, E>(mut attempt: impl FnMut() -> Result<T, E>) -> 
     }
 }
 
+/// How many of this process's open files may be connections to its HTTP port. It keeps the others for its own work.
+pub fn files_for_clients() -> anyhow::Result<usize> {
+    const LIMIT_MIN: usize = 1024;
+    const KEPT_MAX: usize = 4096;
+
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20) as usize;
+    anyhow::ensure!(
+        limit >= LIMIT_MIN,
+        "a node needs {LIMIT_MIN} open files, and may have {limit}: raise `ulimit -Hn`"
+    );
+    Ok(limit - KEPT_MAX.min(limit / 2))
+}
+
 /// Lets this process have as many connections as the system allows. It should be called before any thread is started.
 pub fn allow_many_open_files() -> std::io::Result<()> {
     /// A gateway's budgets allow nearly this many.

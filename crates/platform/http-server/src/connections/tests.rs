@@ -13,6 +13,7 @@ impl Port {
             owned_connections: 8,
             stranger_bytes: 800,
             owner_bytes: 2000,
+            ..Budgets::default()
         };
         Self(Connections::new(budgets), Scheduler::start(1).unwrap())
     }
@@ -118,4 +119,38 @@ async fn a_closed_connections_requests_are_dropped_although_their_share_stays_he
     assert!(
         tokio::time::timeout(Duration::from_secs(60), dropped).await.expect("it is still queued").is_err()
     );
+}
+
+#[tokio::test]
+async fn a_broker_that_fills_the_port_and_will_not_leave_keeps_no_other_out() {
+    let port = Port::new();
+    let connect = |owner| {
+        let connection = port.connect(1, Some(owner));
+        connection.0.open_requests.store(1, Relaxed);
+        connection
+    };
+    let mut others = Vec::new();
+    for _ in 0..2 {
+        (0..30).for_each(|_| drop(connect(1)));
+        others.extend([2, 3, 4].map(connect));
+        (0..LEAVING_PERIODS_MAX).for_each(|_| port.0.close_idle_excess());
+    }
+    assert!(others.iter().all(|it| it.owner().is_some() && !it.is_dismissed() && !it.is_evicted()));
+}
+
+#[tokio::test]
+async fn a_connection_that_waits_to_be_read_is_not_idle() {
+    let port = Port::new();
+    let pool: Vec<_> = (0..12).map(|_| port.connect(1, Some(1))).collect();
+    let (resume, resumed) = std::sync::mpsc::channel::<()>();
+    let (begun, has_begun) = tokio::sync::oneshot::channel::<()>();
+    port.1.task(Share::Strangers, false).start(Instant::now(), async move {
+        drop(begun);
+        _ = resumed.recv();
+    });
+    _ = has_begun.await;
+    pool.iter().for_each(|connection| connection.0.task.clone().start(Instant::now(), async {}));
+    port.let_all_fall_idle();
+    assert!(!pool.iter().any(Connection::is_evicted));
+    drop(resume);
 }

@@ -235,3 +235,30 @@ fn steps_can_be_taken_out_of_a_share_that_is_held_back() {
     assert_eq!(port.run(STEP).step, 0);
     assert_eq!(port.queue.next(port.now).err(), Some(None));
 }
+
+/// A busy connection of HTTP/2 is such work, and so is a busy session.
+#[test]
+fn work_that_never_ends_leaves_late_requests_their_turns() {
+    for (backlog, served) in [(10, 10), (10_000, 1000)] {
+        let mut port = Port::new(1);
+        port.ask(Share::Calls(1), backlog);
+        port.queue.push(Share::Calls(1), false, port.now, u32::MAX);
+        let is_served = |_: &u32| {
+            let Turn { step, is_shed, .. } = port.run(STEP);
+            if step == u32::MAX {
+                port.queue.push(Share::Calls(1), false, port.now, step);
+            }
+            step != u32::MAX && !is_shed
+        };
+        assert!((0..10_000).filter(is_served).count() >= served);
+    }
+}
+
+#[test]
+fn newcomers_have_a_third_of_the_time_beside_any_number_of_brokers() {
+    let mut port = Port::new(1);
+    (1..=200).for_each(|broker| port.ask(Share::Calls(broker), 50));
+    port.ask(Share::Newcomers, 9000);
+    let steps = (0..9000).filter(|_| port.run(STEP).claim.share == Share::Newcomers).count();
+    assert!((2800..3200).contains(&steps), "{steps}");
+}

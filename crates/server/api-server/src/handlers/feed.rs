@@ -9,10 +9,11 @@ use keelhaul_protocol::api::Failure;
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    broker_quota::{Permit, Work},
+    broker_quota::Work,
     caller::{Caller, Form, KEY_CHECK_PERIOD},
     entries::{Stretch, size_bytes},
     follower::Follower,
+    service::Service,
 };
 
 /// A quiet feed says this often that it is alive, and checks its key whenever it says anything.
@@ -25,7 +26,7 @@ struct Feed {
     form: Form,
     next: Seq,
     heartbeat_due: Instant,
-    _permit: Permit,
+    with_permit: Service,
 }
 
 /// Batches of entries without end, unless one is a failure. A batch may be empty, and then only shows progress.
@@ -39,8 +40,9 @@ pub async fn open(
         form: if request.packed { Form::Packed } else { caller.form },
         next: Seq(request.from.max(1)),
         heartbeat_due: Instant::now(),
-        _permit: caller.quota.permit(Work::Listening).await?,
+        with_permit: caller.with_permit(Work::Listening).await?,
     };
+    feed.with_permit.ensure_informed(Seq(0)).await?;
     let fetch = Box::pin(fetch(Follower::new(&caller.service, caller.broker), feed.next));
     Ok(stream::unfold(Some((feed, fetch)), async |state| {
         let (mut feed, mut fetching) = state?;

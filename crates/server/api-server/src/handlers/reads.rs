@@ -16,8 +16,6 @@ use crate::{broker_quota::Work, caller::Caller, service::stream_id};
 
 /// A resolver reads between two transactions, so a query must not keep it long.
 const QUERY_ACCOUNTS_MAX: usize = 10_000;
-/// A proof is asked of every executor.
-const PROOF_WORK: Work = Work::Reading(128);
 
 /// The same words for another's account as for none, so that a broker cannot learn which exist.
 pub fn not_carried(account: u32) -> Failure {
@@ -85,7 +83,7 @@ pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::P
     let rpc::ProofRequest { account, asset } = request;
     let executed = caller.service.overview().await?.progress.executed;
     query(caller, rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0) }).await?;
-    let service = &caller.with_permit(PROOF_WORK).await?;
+    let service = &caller.with_permit(Work::Proving).await?;
     let (batch, path) = service.call(Call::Prove(AccountId(account), AssetId(asset))).await?.unwrap_path();
     if batch.0 == 0 {
         return Err(Code::Unavailable.because("no batch has been sealed yet"));
@@ -110,8 +108,7 @@ pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::P
 
 pub async fn state(caller: &Caller, request: rpc::StateRequest) -> Result<rpc::StateReply, Failure> {
     caller.require_venue()?;
-    // A gateway that is cut off from the resolvers may not know that this key is revoked.
-    caller.service.read(Read::Accounts(Vec::new()), Some(Seq(0))).await?;
+    caller.service.ensure_informed(Seq(0)).await?;
     let cursor = (!request.cursor.is_empty()).then(|| postcard::from_bytes(&request.cursor)).transpose();
     let cursor = cursor.map_err(|_| Code::Malformed.because("field `cursor` is not from a reply"))?;
     let page = caller.service.call(Call::State(cursor)).await?.unwrap_state();

@@ -109,7 +109,7 @@ impl Process {
         tracing::info!(node = %id, port, http_port = self.config.http_port, tls = tls().is_some(), "started");
 
         let threads = if id.role == Role::Gateway { cores().min(GATEWAY_THREADS_MAX) } else { 1 };
-        let budgets = Budgets { threads, ..Budgets::default() };
+        let budgets = Budgets { threads, files: crate::files::files_for_clients()?, ..Budgets::default() };
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             if id.role == Role::Gateway {
                 self.stop_in_order_on_sigterm()?;

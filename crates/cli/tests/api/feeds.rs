@@ -1,0 +1,70 @@
+//! A feed depends on no other listener, and shows nothing that its key may have lost the right to see.
+
+use keelhaul_client::rpc::{FeedRequest, keelhaul_client::KeelhaulClient};
+use keelhaul_node::{Cut, Faults};
+use keelhaul_protocol::{NodeId, Role};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::{
+    Caller, Venue,
+    memory::{deaf_client, read_only_key},
+    transfer, until,
+};
+
+/// The first entry of one batch, if it has any.
+async fn poll(caller: &Caller, from: u64) -> Option<Value> {
+    let batch = caller.call_once(Method::GET, &format!("/v1/feed/next?from={from}"), String::new()).await;
+    batch.ok()?["entries"].get(0).cloned()
+}
+
+#[tokio::test]
+async fn a_listener_that_stops_reading_amid_a_fetch_holds_up_no_other() {
+    let venue = Venue::funded().await;
+    let (deaf, other) = (venue.broker(1, 0), venue.broker(2, 0));
+    // While anybody listens, the gateway knows where the log ends, and a new feed's first step is to fetch the past.
+    let mut client = KeelhaulClient::connect(other.url.clone()).await.unwrap();
+    let from = |from| FeedRequest { from, packed: false };
+    let mut live = until(async || client.feed(other.grpc(from(5))).await.ok()).await.into_inner();
+    live.message().await.unwrap();
+    live.message().await.unwrap();
+
+    let archives: Vec<_> = venue.cluster.nodes().into_iter().filter(|id| id.role == Role::Archive).collect();
+    archives.iter().for_each(|&id| venue.cluster.pause(id).unwrap());
+    let (mut client, mut unread) = (deaf_client(&deaf).await, Vec::new());
+    for _ in 0..3 {
+        unread.push(until(async || client.feed(deaf.grpc(from(1))).await.ok()).await);
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(1_200)).await;
+    archives.iter().for_each(|&id| venue.cluster.resume(id).unwrap());
+
+    until(async || poll(&other, 1).await).await;
+    deaf.get("/v1/log").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_gateway_that_cannot_hear_of_a_revocation_gives_no_feed_an_entry() {
+    let mut venue = Venue::funded().await;
+    let (caller, key_id) = read_only_key(&venue, None).await;
+    let (revoked, payer) = (Caller { key: caller.key, ..venue.broker(1, 1) }, venue.broker(1, 0));
+    payer.submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap();
+    until(async || poll(&revoked, 5).await).await;
+    let mut client = KeelhaulClient::connect(revoked.url.clone()).await.unwrap();
+    let request = || revoked.grpc(FeedRequest { from: 6, packed: false });
+    let mut open = until(async || client.feed(request()).await.ok()).await.into_inner();
+
+    let gateway = NodeId { role: Role::Gateway, index: 1 };
+    let resolvers = venue.cluster.nodes().into_iter().filter(|node| node.role == Role::Resolver);
+    let cuts = resolvers.map(|from| Cut { from, to: gateway }).collect();
+    venue.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap();
+    until(async || (!venue.cluster.is_ready(gateway)).then_some(())).await;
+    venue.broker(0, 0).call(Method::DELETE, &format!("/v1/keys/{key_id}"), String::new()).await.unwrap();
+    payer.submit("desk", 2, json!([transfer(10, 11, 7)])).await.unwrap();
+
+    while let Ok(batch) = open.message().await {
+        assert_eq!(batch.unwrap().entries, []);
+    }
+    for from in [5, 6, 6] {
+        assert_eq!(poll(&revoked, from).await, None);
+    }
+}
