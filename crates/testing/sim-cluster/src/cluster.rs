@@ -216,6 +216,14 @@ impl Cluster {
         self.connections.values().flat_map(|it| std::mem::take(&mut it.borrow_mut().replies)).collect()
     }
 
+    /// Leaves the replies to other calls for those who made them.
+    pub fn take_reply(&mut self, call_id: CallId) -> Option<Result<Reply, Failure>> {
+        let take = |it: &Rc<RefCell<Connection>>| {
+            it.borrow_mut().replies.extract_if(.., |reply| reply.0 == call_id).next()
+        };
+        self.connections.values().find_map(take).map(|(_, reply)| reply)
+    }
+
     /// Asks a replica of the ledger. The answer may come later, or never.
     pub fn ask_ledger(&mut self, replica: NodeId, author: Author, request: Request) -> Receiver<Response> {
         let (sender, answer) = mpsc::sync_channel(1);

@@ -27,7 +27,7 @@ impl Cluster {
         let deadline = self.world.now() + TIMEOUT;
         while self.world.now() < deadline {
             self.world.run_for(Duration::from_millis(1));
-            if let Some((_, reply)) = self.take_replies().into_iter().find(|reply| reply.0 == TICKET) {
+            if let Some(reply) = self.take_reply(TICKET) {
                 return reply.map_err(|error| failure(error.to_string()));
             }
         }
