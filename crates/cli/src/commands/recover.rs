@@ -4,17 +4,17 @@ use std::path::PathBuf;
 
 use anyhow::bail;
 
-const OLD_VENUE: &str = "Make sure that no broker can reach the old nodes. If they run and cannot reach the store, they \
-                         do not learn of a recovery, and go on acknowledging.";
+const OLD_VENUE: &str = "Make sure that no broker can reach the old nodes. If they run out of reach of both the store \
+                         and this machine, they do not learn of a recovery, and go on acknowledging.";
 
 /// Checks that the venue could be brought back after a disaster, or brings it back
 ///
 /// It rebuilds the venue from the store, the base ledger and the data folders that survive under DIR, and says what it
 /// would keep. That changes nothing, so beside a live venue it is a rehearsal, and a check of the backup.
 ///
-/// With --confirm it then waits for the venue's lease to run out, shuts the old nodes out of the store, and makes the
-/// sequencers' and the archives' folders anew. It fails rather than contradict the base ledger, or drop anything that
-/// is known to have been committed. If it is interrupted, run it again.
+/// With --confirm it then waits for the venue's lease to run out, sees that no old sequencer answers, shuts the old nodes
+/// out of the store, and makes the sequencers' and the archives' folders anew. It fails rather than contradict the base
+/// ledger, or drop anything that is known to have been committed. If it is interrupted, run it again.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that `up` or `init` was given, or one with a copy of its plan.json
@@ -23,7 +23,7 @@ pub struct Args {
     /// Recover the venue
     #[arg(long)]
     confirm: bool,
-    /// Do so even if it still runs somewhere, and lose what it acknowledges until it learns of this
+    /// Do so even if it still runs somewhere: stop its sequencers, and lose what only its own disks hold
     #[arg(long, requires = "confirm")]
     take_over: bool,
     /// Print JSON

@@ -85,7 +85,8 @@ pub(crate) fn manifest_key(batch: BatchNumber) -> String {
 
 /// The batch whose manifest has this key.
 pub(crate) fn batch_of(key: &str) -> Option<BatchNumber> {
-    key.rsplit_once('/')?.1.strip_suffix(".json")?.parse().ok().map(BatchNumber)
+    let batch = BatchNumber(key.rsplit_once('/')?.1.strip_suffix(".json")?.parse().ok()?);
+    (manifest_key(batch) == key).then_some(batch)
 }
 
 pub(crate) fn parts_folder(batch: BatchNumber) -> String {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use keelhaul_clearing::{Amount, Authority, Packer, Shard, View, Write};
 use keelhaul_protocol::settlement::{BatchNumber, Header};
 use keelhaul_state::State;
-use keelhaul_store::{Object, SharedStore, Store};
+use keelhaul_store::{Object, SharedStore, Store, VenueStore, if_intact};
 
 use crate::{
     Chunk, Manifest, PART_BYTES, PART_BYTES_MAX, Part, invalid,
@@ -104,14 +104,15 @@ fn is_sound(write: &Write, state: &State) -> bool {
     }
 }
 
-/// Deletes the snapshots whose manifests are damaged, or whose headers are not wanted.
-pub fn retain(store: &dyn Store, is_wanted: impl Fn(&Header) -> bool) -> io::Result<()> {
+/// Sets aside the snapshots whose manifests are damaged, or whose headers are not wanted.
+pub fn retain(store: &VenueStore, is_wanted: impl Fn(&Header) -> bool) -> io::Result<()> {
     for Object { key, .. } in store.list(MANIFESTS_FOLDER)? {
-        let is_kept = Manifest::decode(&store.get(&key)?).is_ok_and(|manifest| is_wanted(&manifest.header));
+        let manifest = if_intact(store.get(&key).and_then(|json| Manifest::decode(&json)))?;
+        let is_kept = manifest.is_some_and(|manifest| is_wanted(&manifest.header));
         if let Some(batch) = batch_of(&key).filter(|_| !is_kept) {
             // The manifest goes first, so that an interruption leaves no snapshot that lacks parts.
-            store.delete(&key)?;
-            store.list(&parts_folder(batch))?.iter().try_for_each(|part| store.delete(&part.key))?;
+            store.set_aside(&key)?;
+            store.list(&parts_folder(batch))?.iter().try_for_each(|part| store.set_aside(&part.key))?;
         }
     }
     Ok(())

@@ -6,7 +6,7 @@ use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard,
 use keelhaul_protocol::settlement::{BatchNumber, Header};
 use keelhaul_snapshot::{Chunk, Manifest, SnapshotSource, Writer, read_state, retain};
 use keelhaul_state::{Serial, State};
-use keelhaul_store::{MemoryStore, SharedStore};
+use keelhaul_store::{MemoryStore, SharedStore, VenueStore};
 use proptest::prelude::*;
 
 fn write(store: &SharedStore, batch: u64, chunks: &[Chunk]) -> Manifest {
@@ -46,7 +46,8 @@ fn the_state_comes_back() {
 
 #[test]
 fn the_newest_snapshot_through_a_batch_is_found_across_folders() {
-    let store = empty_store();
+    let venue = VenueStore::simulated(&MemoryStore::default());
+    let store: SharedStore = Arc::new(venue.clone());
     for batch in [5, 999_999, 3_000_000] {
         write(&store, batch, &[Chunk::Catalog(Packed::default())]);
     }
@@ -55,7 +56,7 @@ fn the_newest_snapshot_through_a_batch_is_found_across_folders() {
         [4, 5, 999_998, 2_999_999, 9_000_000].map(found),
         [None, Some(5), Some(5), Some(999_999), Some(3_000_000)]
     );
-    retain(&*store, |header| header.number <= BatchNumber(5)).unwrap();
+    retain(&venue, |header| header.number <= BatchNumber(5)).unwrap();
     assert_eq!((found(9_000_000), store.list("snapshots").unwrap().len()), (Some(5), 2));
 }
 

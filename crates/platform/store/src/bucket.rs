@@ -1,6 +1,7 @@
 //! A store on S3: the `object_store` library behind a blocking interface.
 
 use std::{
+    error::Error,
     io,
     ops::Range,
     sync::{Arc, OnceLock, mpsc},
@@ -9,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     path::Path as Key,
     prefix::PrefixStore,
@@ -17,11 +18,13 @@ use object_store::{
 use store_http as _;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Object, SharedStore, Store};
+use crate::{Object, SharedStore, Store, listing, unreadable};
 
 /// Callers try again themselves, and must learn soon that the store is away.
 const RETRIES_MAX: usize = 2;
 const RETRY_TIME_MAX: Duration = Duration::from_secs(3);
+/// These statuses tell of load, or of a server that is out of reach, and nothing of the object that was asked for.
+const BUSY_STATUSES: [u16; 5] = [408, 429, 502, 503, 504];
 
 struct Bucket {
     objects: Arc<dyn ObjectStore>,
@@ -43,6 +46,7 @@ pub fn open(
     _ = provider.install_default();
     let retry = RetryConfig { max_retries: RETRIES_MAX, retry_timeout: RETRY_TIME_MAX, ..Default::default() };
     let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    builder = builder.with_http_connector(listing::Connector);
     if let Some(endpoint) = endpoint {
         builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
     }
@@ -69,7 +73,15 @@ impl Bucket {
         let request = request(self.objects.clone(), Key::parse(key).map_err(io::Error::other)?);
         let (sender, answer) = mpsc::sync_channel(1);
         self.runtime.spawn(async move { drop(sender.send(request.await)) });
-        Ok(answer.recv().map_err(io::Error::other)??)
+        answer.recv().map_err(io::Error::other)?.map_err(classify)
+    }
+}
+
+fn classify(error: object_store::Error) -> io::Error {
+    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+    match causes.find_map(|cause| cause.downcast_ref::<RetryError>()?.status()).map(u16::from) {
+        Some(status) if status != 404 && !BUSY_STATUSES.contains(&status) => unreadable(error),
+        _ => error.into(),
     }
 }
 
@@ -109,7 +121,8 @@ impl Store for Bucket {
             while let Some(folder) = folders.pop() {
                 let level = objects.list_with_delimiter(Some(&folder)).await?;
                 found.extend(level.objects);
-                folders.extend(level.common_prefixes);
+                let inner = level.common_prefixes.into_iter();
+                folders.extend(inner.filter(|inner| inner.parts().count() < listing::PARTS_MAX));
             }
             Ok(found)
         })?;

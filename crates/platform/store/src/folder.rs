@@ -14,8 +14,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use rustix::io::Errno;
 
-use crate::{Object, Store, venue::OWNER_FOLDER};
+use crate::{Object, Store, listing, unreadable, venue::OWNER_FOLDER};
 
 /// A folder leaves a twentieth of its file system free, up to a limit. The nodes' own files may share the disk, and
 /// they matter more: the store can wait, but the log cannot.
@@ -71,22 +72,45 @@ impl Folder {
         Err(io::Error::new(ErrorKind::StorageFull, reason))
     }
 
-    /// Adds the objects at or below a path, of which there are none if it has been deleted meanwhile.
-    fn gather(&self, path: &Path, objects: &mut Vec<Object>) -> io::Result<()> {
-        unless_missing(fs::metadata(path).and_then(|found| {
-            if found.is_dir() {
-                return fs::read_dir(path)?.try_for_each(|entry| self.gather(&entry?.path(), objects));
-            }
-            let key = path
-                .strip_prefix(&self.0)
-                .ok()
-                .filter(|key| found.is_file() && !key.starts_with(DRAFTS_FOLDER));
-            objects.extend(
-                key.and_then(Path::to_str).map(|key| Object { key: key.to_owned(), size: found.len() }),
-            );
-            Ok(())
-        }))
+    /// As [`Self::with_file`], and tells a failure of the file from one of this process or of the way to the folder.
+    fn read<T>(&self, key: &str, call: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        let mut is_unreadable = false;
+        let answer =
+            self.with_file(key, |path| call(path).inspect_err(|error| is_unreadable = is_of_file(error)));
+        answer.map_err(|error| if is_unreadable { unreadable(error) } else { error })
     }
+
+    /// Adds the objects below a folder, of which there are none if it has been deleted meanwhile.
+    fn gather(&self, folder: &Path, objects: &mut Vec<Object>) -> io::Result<()> {
+        let take = |entry: io::Result<fs::DirEntry>| {
+            let entry = entry?;
+            let (key, path) = (folder.join(entry.file_name()), entry.path());
+            if !entry.file_name().to_str().is_some_and(listing::is_part) || key.starts_with(DRAFTS_FOLDER) {
+                return Ok(());
+            }
+            let size = match fs::metadata(path) {
+                Ok(found) if found.is_file() => found.len(),
+                Ok(found) if found.is_dir() && key.iter().count() < listing::PARTS_MAX => {
+                    return self.gather(&key, objects);
+                }
+                // One bad file must not hide the others. Whoever reads it learns what is wrong.
+                Err(error) if is_of_file(&error) && !entry.file_type()?.is_dir() => 0,
+                other => return unless_missing(other.map(drop)),
+            };
+            objects.push(Object { key: key.to_string_lossy().into_owned(), size });
+            Ok(())
+        };
+        unless_missing(fs::read_dir(self.0.join(folder)).and_then(|mut entries| entries.try_for_each(take)))
+    }
+}
+
+/// A bad sector, a wrong checksum, or something in the file's place that cannot be read as one.
+fn is_of_file(error: &io::Error) -> bool {
+    let of_file = [Errno::IO, Errno::BADMSG, Errno::ACCESS, Errno::ISDIR, Errno::NOTDIR, Errno::LOOP];
+    // Linux has a code of its own for a file system that finds its structures corrupt.
+    #[cfg(target_os = "linux")]
+    let of_file = [&of_file[..], &[Errno::UCLEAN]].concat();
+    Errno::from_io_error(error).is_some_and(|code| of_file.contains(&code))
 }
 
 impl Store for Folder {
@@ -99,22 +123,22 @@ impl Store for Folder {
     }
 
     fn get(&self, key: &str) -> io::Result<Bytes> {
-        self.with_file(key, |path| fs::read(path).map(Bytes::from))
+        self.read(key, |path| fs::read(path).map(Bytes::from))
     }
 
     fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.with_file(key, |path| File::open(path)?.read_exact_at(&mut bytes, range.start))?;
+        self.read(key, |path| File::open(path)?.read_exact_at(&mut bytes, range.start))?;
         Ok(bytes.into())
     }
 
     fn size(&self, key: &str) -> io::Result<u64> {
-        self.with_file(key, |path| Ok(path.metadata()?.len()))
+        self.read(key, |path| Ok(path.metadata()?.len()))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
         let mut objects = Vec::new();
-        self.with_file(folder, |path| self.gather(path, &mut objects))?;
+        self.with_file(folder, |_| self.gather(Path::new(folder), &mut objects))?;
         objects.sort_unstable_by(|left, right| left.key.cmp(&right.key));
         Ok(objects)
     }
@@ -129,7 +153,9 @@ impl Store for Folder {
 }
 
 fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
-    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    let is_missing =
+        |error: &io::Error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
+    outcome.or_else(|error| if is_missing(&error) { Ok(()) } else { Err(error) })
 }
 
 fn place(root: &Path, path: &Path, bytes: &[u8], if_present: IfPresent) -> io::Result<bool> {

@@ -9,6 +9,7 @@
 
 mod bucket;
 mod folder;
+mod listing;
 mod location;
 mod memory;
 mod venue;
@@ -56,7 +57,8 @@ pub trait Store: Send + Sync {
     }
     /// An object's size in bytes.
     fn size(&self, key: &str) -> io::Result<u64>;
-    /// Every object at any depth under a folder, such as `snapshots`, in order of key.
+    /// Every object at any depth under a folder, such as `snapshots`, in order of key. What has no valid key is left
+    /// out. Anyone who can write to the store may have made the others, so a name proves nothing.
     fn list(&self, folder: &str) -> io::Result<Vec<Object>>;
     /// Deletes an object, if it exists.
     fn delete(&self, key: &str) -> io::Result<()>;
@@ -98,7 +100,23 @@ pub fn in_parallel<'a, K: Sync, T: Send>(
     })
 }
 
-/// Whether a read failed because the object is damaged, cut short or missing, and not because the store did.
+/// The store has answered a read, but with a failure of that object, such as a bad sector.
+#[derive(Debug, derive_more::Display)]
+struct Unreadable(String);
+
+impl std::error::Error for Unreadable {}
+
+/// It counts as damage only once a [`VenueStore`] has found that other objects can be read.
+fn unreadable(cause: impl ToString) -> io::Error {
+    io::Error::other(Unreadable(cause.to_string()))
+}
+
+/// Whether a read failed on an object that is there, and that may yet be intact on its medium.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<Unreadable>())
+}
+
+/// Whether a read failed because the object is damaged, unreadable, cut short or missing, and not because the store did.
 pub fn is_damage(error: &io::Error) -> bool {
     matches!(
         error.kind(),

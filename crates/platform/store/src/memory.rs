@@ -1,11 +1,15 @@
 //! A store in memory, for simulations and tests.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{Object, Store};
+use crate::{Object, Store, listing, unreadable};
 
 /// How a [`MemoryStore`] behaves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,6 +28,7 @@ pub enum Condition {
 #[derive(Debug, Default)]
 struct Contents {
     objects: BTreeMap<String, Bytes>,
+    unreadable: BTreeSet<String>,
     condition: Condition,
     write_count: u32,
 }
@@ -44,6 +49,11 @@ impl MemoryStore {
         self.contents.lock().condition = condition;
     }
 
+    /// Makes every read of an object fail, as on a bad sector, until it is replaced or deleted.
+    pub fn make_unreadable(&self, key: &str) {
+        self.contents.lock().unreadable.insert(key.to_owned());
+    }
+
     /// Adds an empty object, whatever the condition.
     pub(crate) fn plant(&self, key: String) {
         self.contents.lock().objects.insert(key, Bytes::new());
@@ -55,6 +65,11 @@ impl MemoryStore {
             return Err(failure(io::ErrorKind::ConnectionRefused));
         }
         Ok(contents)
+    }
+
+    fn find(&self, key: &str) -> io::Result<Bytes> {
+        let missing = || io::Error::new(io::ErrorKind::NotFound, format!("the store has no {key}"));
+        self.reach()?.objects.get(key).cloned().ok_or_else(missing)
     }
 
     fn write(&self, key: &str, bytes: Bytes, may_replace: bool) -> io::Result<bool> {
@@ -72,6 +87,7 @@ impl MemoryStore {
         let is_written = may_replace || !contents.objects.contains_key(key);
         if is_written {
             contents.objects.insert(key.to_owned(), bytes);
+            contents.unreadable.remove(key);
         }
         if is_answer_lost { Err(failure(io::ErrorKind::TimedOut)) } else { Ok(is_written) }
     }
@@ -87,12 +103,15 @@ impl Store for MemoryStore {
     }
 
     fn get(&self, key: &str) -> io::Result<Bytes> {
-        let missing = || io::Error::new(io::ErrorKind::NotFound, format!("the store has no {key}"));
-        self.reach()?.objects.get(key).cloned().ok_or_else(missing)
+        let bytes = self.find(key)?;
+        if self.contents.lock().unreadable.contains(key) {
+            return Err(unreadable("a simulated bad sector"));
+        }
+        Ok(bytes)
     }
 
     fn size(&self, key: &str) -> io::Result<u64> {
-        Ok(self.get(key)?.len() as u64)
+        Ok(self.find(key)?.len() as u64)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
@@ -100,6 +119,7 @@ impl Store for MemoryStore {
         let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
         let contents = self.reach()?;
         let inside = contents.objects.range(prefix.clone()..).take_while(|(key, _)| key.starts_with(&prefix));
+        let inside = inside.filter(|(key, _)| listing::is_below(key, folder));
         Ok(inside.map(|(key, bytes)| Object { key: key.clone(), size: bytes.len() as u64 }).collect())
     }
 

@@ -15,9 +15,13 @@ use std::{
 
 use bytes::Bytes;
 
-use crate::{MemoryStore, Object, SharedStore, Store, in_parallel};
+use crate::{
+    MemoryStore, Object, SharedStore, Store, Unreadable, if_intact, in_parallel, is_damage, is_unreadable,
+    listing,
+};
 
 pub(crate) const OWNER_FOLDER: &str = "owner";
+const SET_ASIDE_FOLDER: &str = "set-aside";
 /// A generation is marked this many times, so that the loss of one object does not disown the store.
 const MARK_COPIES: u32 = 2;
 
@@ -146,6 +150,14 @@ impl VenueStore {
         })
     }
 
+    /// Takes an object out of use, and keeps what can be read of it under `set-aside/GENERATION/`.
+    pub fn set_aside(&self, key: &str) -> io::Result<()> {
+        if let Some(bytes) = if_intact(self.get(key))? {
+            self.put(&format!("{SET_ASIDE_FOLDER}/{}/{key}", self.owner.generation), bytes)?;
+        }
+        self.delete(key)
+    }
+
     /// What is stored for an object of the [private](Self::private) view.
     pub fn with_proof(&self, name: &str, bytes: &[u8]) -> Bytes {
         [bytes, &self.prove(name, bytes)].concat().into()
@@ -157,7 +169,7 @@ impl VenueStore {
             return Ok(Standing::Superseded(successor));
         }
         let (mut newest, mut other) = (None, None);
-        for Object { key, .. } in self.objects.list(OWNER_FOLDER)? {
+        for Object { key, .. } in self.list_valid(OWNER_FOLDER)? {
             let mut parts = key[OWNER_FOLDER.len() + 1..].split('.');
             let (venue, generation) = (parts.next(), parts.next().and_then(|it| it.parse().ok()));
             match generation.filter(|&it| self.marks(it).any(|mark| mark == key)) {
@@ -230,13 +242,37 @@ impl VenueStore {
         self.check().map(|()| answer)
     }
 
-    fn read<T>(&self, call: impl FnOnce(&dyn Store) -> io::Result<T>) -> io::Result<T> {
-        let answer = call(&*self.objects);
-        let is_missing = answer.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
-        if is_missing || self.successor.get().is_some() {
+    /// An object is damaged if it fails twice, and the store can be read after each time.
+    fn read<T>(&self, call: impl Fn(&dyn Store) -> io::Result<T>) -> io::Result<T> {
+        let has_failed_alone =
+            |answer: &io::Result<T>| answer.as_ref().is_err_and(is_unreadable) && self.answers();
+        let mut answer = call(&*self.objects);
+        if has_failed_alone(&answer) {
+            answer = call(&*self.objects);
+            if has_failed_alone(&answer) {
+                let damage = |error: io::Error| {
+                    io::Error::new(io::ErrorKind::InvalidData, Unreadable(error.to_string()))
+                };
+                answer = answer.map_err(damage);
+            }
+        }
+        if answer.as_ref().is_err_and(is_damage) || self.successor.get().is_some() {
             self.check()?;
         }
         answer
+    }
+
+    /// Whether the store is in reach just now, so that one of its marks can be read.
+    pub fn answers(&self) -> bool {
+        let marks = self.list_valid(OWNER_FOLDER).unwrap_or_default();
+        marks.iter().any(|mark| self.objects.get(&mark.key).is_ok())
+    }
+
+    /// Callers take keys apart, so they get only valid ones, whatever a server has answered.
+    fn list_valid(&self, folder: &str) -> io::Result<Vec<Object>> {
+        let mut objects = self.objects.list(folder)?;
+        objects.retain(|object| listing::is_below(&object.key, folder));
+        Ok(objects)
     }
 }
 
@@ -258,7 +294,7 @@ impl Store for VenueStore {
     }
 
     fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
-        self.read(|objects| objects.get_range(key, range))
+        self.read(|objects| objects.get_range(key, range.clone()))
     }
 
     fn size(&self, key: &str) -> io::Result<u64> {
@@ -266,7 +302,7 @@ impl Store for VenueStore {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
-        let objects = self.objects.list(folder)?;
+        let objects = self.list_valid(folder)?;
         self.check().map(|()| objects)
     }
 

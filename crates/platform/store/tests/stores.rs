@@ -1,15 +1,20 @@
 //! Every kind of store keeps the same contract.
 
 use std::{
-    io::{self, ErrorKind},
+    io::{self, BufRead, BufReader, ErrorKind, Write},
+    net::TcpListener,
     path::Path,
+    process::Command,
     sync::Barrier,
     thread,
     time::Duration,
 };
 
 use bytes::Bytes;
-use keelhaul_store::{Condition, Location, MemoryStore, Owner, SharedStore, Store, VenueStore, make};
+use keelhaul_store::{
+    Condition, Location, MemoryStore, Owner, SharedStore, Standing, Store, VenueStore, is_damage,
+    is_unreadable, make,
+};
 
 fn marked_folder(path: &Path) -> SharedStore {
     let store = make(&Location::Folder(path.to_owned())).unwrap();
@@ -152,4 +157,97 @@ fn the_draft_of_a_writer_that_was_killed_is_never_listed_and_is_removed_once_it_
     store.put("a/1", Bytes::new()).unwrap();
     assert_eq!(store.list("").unwrap().len(), 2);
     assert_eq!(drafts.map(|path| path.exists()), [false, true]);
+}
+
+#[test]
+fn a_file_that_cannot_be_read_is_damage_unless_the_whole_store_fails() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = VenueStore::new(make(&Location::Folder(folder.path().to_owned())).unwrap(), owner());
+    store.found().unwrap();
+    store.put("a/0", "intact".into()).unwrap();
+    // A link to itself fails as a bad inode does, even to say how large the file is.
+    std::os::unix::fs::symlink("1", folder.path().join("a/1")).unwrap();
+    std::fs::create_dir(folder.path().join("a/2")).unwrap();
+    std::fs::write(folder.path().join("a/line\nbreak"), "").unwrap();
+    assert_eq!(keys(&store, "a"), ["a/0", "a/1"]);
+    for error in [store.get("a/1"), store.get_range("a/1", 0..1), store.get("a/2")].map(Result::unwrap_err) {
+        assert!(is_damage(&error) && is_unreadable(&error), "{error}");
+    }
+    store.put("a/1", "mended".into()).unwrap();
+    assert_eq!(store.get("a/1").unwrap(), "mended");
+
+    let memory = MemoryStore::default();
+    let store = VenueStore::simulated(&memory);
+    store.put("a/0", "intact".into()).unwrap();
+    keys(&memory, "").iter().for_each(|key| memory.make_unreadable(key));
+    assert!(!is_damage(&store.get("a/0").unwrap_err()));
+}
+
+fn owner() -> Owner {
+    Owner { venue: "simulated".to_owned(), generation: 0, key: [0; 32] }
+}
+
+fn keys(store: &dyn Store, folder: &str) -> Vec<String> {
+    store.list(folder).unwrap().into_iter().map(|object| object.key).collect()
+}
+
+/// Plays a bucket that has empty objects under these keys, and answers a read of `…/fails-STATUS` with that status.
+fn serve_bucket(keys: Vec<String>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let answer = move |target: &str| {
+        let Some((_, prefix)) = target.split_once("prefix=") else {
+            return (target.split_once("fails-").map_or("200", |it| it.1).to_owned(), String::new());
+        };
+        let prefix = prefix.replace("%2F", "/");
+        let entries = keys.iter().filter_map(|key| key.strip_prefix(&prefix)).map(|rest| match rest.split_once('/') {
+            Some((inner, _)) => format!("<CommonPrefixes><Prefix>{prefix}{inner}/</Prefix></CommonPrefixes>"),
+            None => format!(
+                "<Contents><Key>{prefix}{rest}</Key><Size>0</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+            ),
+        });
+        ("200".to_owned(), format!("<ListBucketResult>{}</ListBucketResult>", entries.collect::<String>()))
+    };
+    thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let lines = BufReader::new(&socket).lines().map(Result::unwrap);
+            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            let (status, body) = answer(head[0].split(' ').nth(1).unwrap());
+            let fields = "Connection: close\r\nETag: \"0\"\r\nLast-Modified: Fri, 01 Jan 2027 00:00:00 GMT";
+            _ = write!(
+                socket,
+                "HTTP/1.1 {status} \r\n{fields}\r\nContent-Length: {}\r\n\r\n{body}",
+                body.len()
+            );
+        }
+    });
+    endpoint
+}
+
+/// A bucket's settings come from the environment, so the test runs itself again with its own.
+#[test]
+fn a_bucket_lists_only_valid_keys_and_tells_a_bad_object_from_a_busy_server() {
+    if std::env::var_os("AWS_SKIP_SIGNATURE").is_none() {
+        let mut again = Command::new(std::env::current_exe().unwrap());
+        let output =
+            again.arg(thread::current().name().unwrap()).env("AWS_SKIP_SIGNATURE", "true").output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        return assert!(said.contains("ok. 1 passed"), "{said}");
+    }
+    let memory = MemoryStore::default();
+    VenueStore::simulated(&memory);
+    let mut names = [keys(&memory, ""), vec!["backup/0/a/1".to_owned()]].concat();
+    for folder in ["", "owner/", "backup/", "backup/0/", "backup/0/a/"] {
+        names.extend(
+            ["", "/", "/1", " ", "..", "./1", "a&#9;b", "&#1;", "é"].map(|odd| format!("{folder}{odd}")),
+        );
+    }
+    let endpoint = serve_bucket(names.iter().map(|name| format!("venue/{name}")).collect());
+    let location = format!("s3://bucket/venue?endpoint={endpoint}&region=any").parse().unwrap();
+    let store = VenueStore::new(keelhaul_store::open(&location).unwrap(), owner());
+    assert_eq!(store.standing().unwrap(), Standing::Ours);
+    assert_eq!([keys(&*store.backup(), ""), keys(&*store.backup(), "a")], [["a/1"]; 2]);
+    let verdicts =
+        [403, 500, 429, 503].map(|status| is_damage(&store.get(&format!("a/fails-{status}")).unwrap_err()));
+    assert_eq!(verdicts, [true, true, false, false]);
 }

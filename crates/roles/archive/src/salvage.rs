@@ -2,12 +2,16 @@
 //!
 //! Either may have holes anywhere, so neither is read as an archive would read it. Every record that is intact is given
 //! out with its place in the log, and it is for the caller to join them.
+//!
+//! Archives write nothing of an entry before it is committed. So whatever has a checksum or a proof, and names a
+//! transaction, is a *sign* that the log went so far, even if it holds none.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
 };
 
+use bytes::Bytes;
 use keelhaul_clearing::{Packed, Packer, Seq, Shard, Transaction, View, Write};
 use keelhaul_disk::{Disk, SimulatedDisk, record};
 use keelhaul_protocol::{
@@ -42,8 +46,10 @@ pub struct Remains {
     pub end: Position,
     /// What is wrong with it, in words.
     pub flaws: Vec<String>,
-    /// The last transaction that a piece of the backup says had been backed up. The piece itself may hold only headers.
-    pub(crate) once_held: Seq,
+    /// A piece after the last intact one that cannot be read, and so may hold later entries.
+    pub unreadable_end: Option<String>,
+    /// The last transaction of which it has a sign, and the file or the object with that sign.
+    pub last_sign: (Seq, String),
     pub(crate) checkpoints: Vec<Position>,
     /// Its history in parts that are read at once, each with its last entry.
     pub(crate) parts: Vec<(Position, Part)>,
@@ -64,8 +70,9 @@ pub(crate) enum Part {
 
 impl Remains {
     pub(crate) fn new(origin: Origin) -> Self {
-        let (batches, start, end, flaws, once_held, checkpoints, parts, cursor) = Default::default();
-        Self { batches, start, end, flaws, once_held, checkpoints, parts, origin, cursor }
+        let (batches, start, end, flaws, unreadable_end, last_sign, checkpoints, parts, cursor) =
+            Default::default();
+        Self { batches, start, end, flaws, unreadable_end, last_sign, checkpoints, parts, origin, cursor }
     }
 
     /// Reads through the folder of an archive that is not running.
@@ -74,7 +81,7 @@ impl Remains {
         let mut remains = Self::new(Origin::Folder(Files::new(disk)));
         let names = files.disk.list()?;
         let named = names.iter().filter_map(|name| records::parse_name(name));
-        let segments = named.filter(|(kind, _)| *kind == "history").map(|(_, index)| index);
+        let segments = named.clone().filter(|(kind, _)| *kind == "history").map(|(_, index)| index);
         for (file, segment) in segments.map(|index| (ArchiveFile::History(index), index)) {
             let bytes = read_whole(&mut files, file)?;
             if remains.start.is_some() && remains.end.index < segment {
@@ -82,20 +89,69 @@ impl Remains {
             }
             remains.take_history(span_of(&decode_history(segment, 0, &bytes)));
             remains.parts.push((remains.end, Part::File(segment)));
-            remains.check_records(file, &bytes);
+            if !remains.check_records(file, &bytes) {
+                let found = all_values(file, 0, &bytes).filter_map(|(value, _)| decode_entry(segment, value));
+                remains.note_sign(found.last().map_or(Seq(0), |last| last.end.seq), &records::name(file));
+            }
         }
         let headers = read_whole(&mut files, ArchiveFile::Headers)?;
-        remains.take_headers(0, &headers);
+        remains.take_headers(0, &headers, &records::name(ArchiveFile::Headers));
         remains.check_records(ArchiveFile::Headers, &headers);
         for name in names.iter().filter(|name| name.starts_with(MANIFEST) && !name.ends_with(".new")) {
-            match files.load::<Manifest>(name)? {
+            let manifest = files.load::<Manifest>(name)?;
+            manifest.iter().filter_map(|it| it.batch).for_each(|batch| remains.take_batch(batch, name));
+            match manifest {
                 Some(manifest) if files.is_intact(manifest.state())? => {
                     remains.checkpoints.push(manifest.position)
                 }
                 _ => remains.flaws.push(format!("the checkpoint of {name} is damaged")),
             }
         }
+        for (kind, index) in named.filter(|&(kind, _)| kind != "history") {
+            remains.note_file(kind, index, &mut files)?;
+        }
+        let (shown, held) = (remains.last_shown(), remains.end.seq);
+        if shown > held {
+            remains.flaws.push(format!("its history ends at transaction {held}, but once reached {shown}"));
+        }
         Ok(remains)
+    }
+
+    /// Looks for signs in a file of writes, or in a state file that has lost its manifest.
+    fn note_file(&mut self, kind: &str, index: LogIndex, files: &mut Files) -> io::Result<()> {
+        let (writes, state) = (ArchiveFile::Writes(index), ArchiveFile::State(index));
+        if kind == "writes" {
+            self.note_writes(writes, 0, &read_whole(files, writes)?, &records::name(writes));
+        } else if kind == "state"
+            && index > self.end.index
+            && self.checkpoints.iter().all(|it| it.index < index)
+        {
+            let bytes = read_whole(files, state)?;
+            let pages = all_values(state, 0, &bytes)
+                .filter_map(|(value, _)| postcard::from_bytes::<Bytes>(value).ok());
+            pages.for_each(|page| self.note_registry(index, &page, &records::name(state)));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn note_sign(&mut self, seq: Seq, place: &str) {
+        if seq > self.last_sign.0 {
+            self.last_sign = (seq, place.to_owned());
+        }
+    }
+
+    /// Each record of writes begins with the log's position after it.
+    pub(crate) fn note_writes(&mut self, file: ArchiveFile, offset: u64, bytes: &[u8], place: &str) {
+        let ends = all_values(file, offset, bytes).filter_map(|(value, _)| postcard::from_bytes(value).ok());
+        self.note_sign(ends.last().map_or(Seq(0), |end: Position| end.seq), place);
+    }
+
+    /// The first page of the registry at an entry has the log's position there.
+    pub(crate) fn note_registry(&mut self, index: LogIndex, page: &[u8], place: &str) {
+        let mut registry = Registry::default();
+        if registry.load_page(page).is_ok() && registry.position().index == index {
+            self.note_sign(registry.position().seq, place);
+        }
     }
 
     /// Reads through the backup of a generation, and lists its snapshots.
@@ -103,16 +159,18 @@ impl Remains {
         backup::survey(store)
     }
 
-    /// A record that is cut short is no damage. It is what a loss of power leaves, and nothing depends on it.
-    fn check_records(&mut self, file: ArchiveFile, bytes: &[u8]) {
+    /// Says whether a file is intact. A record that is cut short is no damage: it is what a loss of power leaves.
+    fn check_records(&mut self, file: ArchiveFile, bytes: &[u8]) -> bool {
         let rest = &bytes[records::intact_bytes(file, 0, bytes)..];
-        if record::parse(rest).err() != Some(record::RecordError::Truncated) {
+        let is_intact = record::parse(rest).err() == Some(record::RecordError::Truncated);
+        if !is_intact {
             self.flaws.push(format!(
                 "{} is damaged at offset {}",
                 records::name(file),
                 bytes.len() - rest.len()
             ));
         }
+        is_intact
     }
 
     pub(crate) fn take_history(&mut self, span: Option<(Seq, Position)>) {
@@ -121,10 +179,16 @@ impl Remains {
         self.end = std::cmp::max_by_key(end, self.end, |end| end.index);
     }
 
-    pub(crate) fn take_headers(&mut self, offset: u64, bytes: &[u8]) {
-        let batches =
-            intact_values(ArchiveFile::Headers, offset, bytes).filter_map(|it| postcard::from_bytes(it).ok());
-        self.batches.extend(batches.map(|batch: Batch| (batch.header.number, batch)));
+    pub(crate) fn take_headers(&mut self, offset: u64, bytes: &[u8], place: &str) {
+        let values = all_values(ArchiveFile::Headers, offset, bytes);
+        values
+            .filter_map(|(value, _)| postcard::from_bytes(value).ok())
+            .for_each(|it| self.take_batch(it, place));
+    }
+
+    pub(crate) fn take_batch(&mut self, batch: Batch, place: &str) {
+        self.note_sign(batch.header.last, place);
+        self.batches.insert(batch.header.number, batch);
     }
 
     /// How far it reaches, in words, unless it holds nothing.
@@ -134,10 +198,9 @@ impl Remains {
         (!is_empty).then_some(holds)
     }
 
-    /// The last transaction that it holds or once held. A header counts for nothing, since it holds no transaction,
-    /// and one that was written just before a crash may be ahead of those.
+    /// The last transaction that it holds, or has a sign of.
     pub fn last_shown(&self) -> Seq {
-        self.checkpoints.iter().map(|position| position.seq).fold(self.end.seq.max(self.once_held), Seq::max)
+        self.end.seq.max(self.last_sign.0)
     }
 
     /// Where it has checkpoints or snapshots.
@@ -206,29 +269,35 @@ fn read_checkpoint(manifest: &Manifest, files: &mut Files) -> Result<(State, Reg
     Ok((state, manifest.read_registry(files)?))
 }
 
-/// The values of the intact records in bytes that were read at `offset`. It steps over a damaged one whose size is known.
-fn intact_values(file: ArchiveFile, offset: u64, bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let mut passed = 0;
+/// The value of each intact record in bytes that were read at `offset`, and whether sizes alone led to it.
+///
+/// After a damaged size it tries every byte. What it finds so may be an imitation inside somebody's transaction.
+fn all_values(file: ArchiveFile, offset: u64, bytes: &[u8]) -> impl Iterator<Item = (&[u8], bool)> {
+    let (mut passed, mut is_in_step) = (0, true);
     let runs = std::iter::from_fn(move || {
-        let rest = bytes.get(passed..).filter(|rest| record::size(rest).is_ok())?;
+        let skipped = (passed..bytes.len()).position(|place| record::size(&bytes[place..]).is_ok())?;
+        (passed, is_in_step) = (passed + skipped, is_in_step && skipped == 0);
+        let rest = &bytes[passed..];
         let intact = &rest[..records::intact_bytes(file, offset + passed as u64, rest)];
-        passed += intact.len().max(record::size(rest).ok()?);
-        Some(records::values(intact))
+        passed += intact.len().max(if is_in_step { record::size(rest).ok()? } else { 1 });
+        Some(records::values(intact).zip(std::iter::repeat(is_in_step)))
     });
     runs.flatten()
 }
 
-/// The entries in bytes of a history file, without its footer.
+/// The entries in bytes of a history file, without its footer, and only as far as they are sure to be its own.
 pub(crate) fn decode_history(segment: LogIndex, offset: u64, bytes: &[u8]) -> Vec<HistoryRecord> {
-    let decode = |value| match postcard::take_from_bytes::<HistoryRecord>(value) {
-        Ok((record, []))
-            if record.end.index > segment && record.end.seq.0 >= record.outcomes.len() as u64 =>
-        {
-            Some(record)
-        }
-        _ => None,
-    };
-    intact_values(ArchiveFile::History(segment), offset, bytes).filter_map(decode).collect()
+    let values = all_values(ArchiveFile::History(segment), offset, bytes);
+    values
+        .take_while(|&(_, is_in_step)| is_in_step)
+        .filter_map(|(value, _)| decode_entry(segment, value))
+        .collect()
+}
+
+fn decode_entry(segment: LogIndex, value: &[u8]) -> Option<HistoryRecord> {
+    let (record, rest) = postcard::take_from_bytes::<HistoryRecord>(value).ok()?;
+    (rest.is_empty() && record.end.index > segment && record.end.seq.0 >= record.outcomes.len() as u64)
+        .then_some(record)
 }
 
 /// A recovery's ways to make records. Their places in the log count for nothing, as the new backup gives them others.

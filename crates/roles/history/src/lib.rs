@@ -40,6 +40,7 @@ use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     chain::another_history,
     history::{ExecutedBundle, StatementQuery},
+    timing::log_limited,
 };
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore};
 pub use readers::Asker;
@@ -96,6 +97,13 @@ impl Historian {
     fn unconfirmed(&self) -> Option<(Seq, Hash)> {
         let last = self.writer.catalog()?.runs.last().map(|run| (run.span.last, run.last_entry));
         last.filter(|&(seq, _)| last != self.confirmed && seq >= self.held.start)
+    }
+
+    /// The key of the file that storing must go on from, if the store lacks it and the archive has pruned its rows.
+    fn missing_file(&self) -> Option<String> {
+        let next = Seq(self.writer.catalog()?.stored().0 + 1);
+        (next < self.held.start && !self.writer.has_unfinished_range())
+            .then(|| tables::transactions::key(next))
     }
 
     fn has_room(&self) -> bool {
@@ -179,6 +187,13 @@ impl Historian {
             self.writer.refresh_soon();
         }
         self.writer.poll(&mut self.tail, now);
+        if let Some(key) = self.missing_file() {
+            log_limited!(
+                error,
+                key,
+                "nothing can be stored until this file is put back, or the venue is recovered"
+            );
+        }
         let is_confirmed = self.unconfirmed().is_none();
         let ranges = std::iter::successors(Some(self.writer.stored()), |end| range_end(Seq(end.0 + 1)));
         let ends =
@@ -239,7 +254,7 @@ impl Historian {
             .gauge(
                 "history_lost_files",
                 "Those that this archive cannot make again.",
-                self.checker.lost.len(),
+                self.checker.lost.union(&self.missing_file().into_iter().collect()).count(),
             )
             .counter("history_merges_total", "Merges of the index's runs.", self.merger.merge_count)
             .counter(

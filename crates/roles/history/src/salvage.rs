@@ -4,12 +4,12 @@ use std::{collections::BTreeSet, io};
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::history::ExecutedBundle;
-use keelhaul_store::{Object, Store, VenueStore, if_intact, in_parallel};
+use keelhaul_store::{Object, Store, VenueStore, if_intact, in_parallel, is_unreadable};
 
 use crate::{
-    index::{FOLDER, MANIFESTS, Span},
+    index::{FOLDER, MANIFESTS, Span, catalog},
     parquet_file::ParquetFiles,
-    tables::{first_of, transactions},
+    tables::{first_of, legs, transactions},
 };
 
 /// The files of `transactions/`, as they were when they were listed.
@@ -23,18 +23,27 @@ pub struct Tables {
     last_intact: Seq,
     /// The first transaction of each stretch that is missing or damaged.
     holes: Vec<Seq>,
+    /// The first transaction of each file after the last intact one that cannot be read.
+    unreadable: Vec<Seq>,
+    /// The last transaction that `legs/` or the index has a sign of, and the object with that sign.
+    pub last_sign: (Seq, String),
 }
 
 impl Tables {
     /// Lists the files, and finds where they end.
     pub fn open(store: &VenueStore) -> io::Result<Self> {
+        let files = ParquetFiles::new(store.clone());
+        // These are made from the transactions, so beside a live venue they are read first.
+        let last_sign = last_in_legs(&files)?.max(last_in_index(&files)?);
         let objects = store.list("transactions")?;
         let firsts =
             objects.iter().filter_map(|object| first_of(&object.key)).filter(|first| first.0 > 0).collect();
-        let (last, last_intact, holes) = Default::default();
-        let mut tables = Self { files: ParquetFiles::new(store.clone()), firsts, last, last_intact, holes };
+        let (last, last_intact, holes, unreadable) = Default::default();
+        let mut tables = Self { files, firsts, last, last_intact, holes, unreadable, last_sign };
         for &first in tables.firsts.iter().rev() {
-            let Some(file) = if_intact(transactions::open(&tables.files, first))? else { continue };
+            let opened = transactions::open(&tables.files, first);
+            tables.unreadable.extend(opened.as_ref().is_err_and(is_unreadable).then_some(first));
+            let Some(file) = if_intact(opened)? else { continue };
             let last = Seq(first.0 + file.row_count() - 1);
             tables.last = tables.last.max(last);
             if if_intact(tables.files.check(&file.key))?.is_some() {
@@ -50,6 +59,11 @@ impl Tables {
         self.last
     }
 
+    /// The key of a file that cannot be read, and is named after a later transaction than this one.
+    pub fn unreadable_after(&self, seq: Seq) -> Option<String> {
+        self.unreadable.iter().copied().find(|&first| first > seq).map(transactions::key)
+    }
+
     /// Reads every file that holds a transaction after this one, and returns the first of each stretch that is lost.
     pub fn check(&mut self, after: Seq) -> io::Result<&[Seq]> {
         let skipped = self.firsts.partition_point(|first| first.0 <= after.0 + 1).saturating_sub(1);
@@ -59,11 +73,29 @@ impl Tables {
             files.check(&transactions::key(first)).and_then(|_| transactions::open(files, first))
         };
         for (&first, file) in firsts.iter().zip(in_parallel(&files.store, firsts, check)) {
+            let file = if_intact(file)?;
+            // An object that is named after a row of the file before is a stray, and no hole.
+            if file.is_none() && next > Some(first) {
+                continue;
+            }
             self.holes.extend(next.filter(|&next| next < first));
-            next = if_intact(file)?.map(|file| Seq(first.0 + file.row_count()));
+            next = file.map(|file| Seq(first.0 + file.row_count()));
             self.holes.extend(next.is_none().then_some(first));
         }
         Ok(&self.holes)
+    }
+
+    /// The transaction up to which the index will reach after a [trim](Self::trim). The archives make the rest again
+    /// from the files, and cannot get past a hole.
+    pub fn indexed(&self) -> io::Result<Seq> {
+        let (manifests, mut indexed) = (self.files.store.private(), Seq(0));
+        for span in catalog::list_runs(&self.files.store)? {
+            let is_next = span.first.0 == indexed.0 + 1 && span.last <= self.last_intact;
+            if is_next && if_intact(manifests.get(&span.manifest_key()))?.is_some() {
+                indexed = span.last;
+            }
+        }
+        Ok(indexed)
     }
 
     /// The transaction up to which no hole was found after `after`.
@@ -75,14 +107,14 @@ impl Tables {
             .fold(self.last_intact, Seq::min)
     }
 
-    /// Deletes all that was made from transactions after the last intact file, so that the archives store those again.
+    /// Sets aside all that was made from transactions after the last intact file, so that the archives store those again.
     /// A recovery may give them other times, and end their files elsewhere.
     pub fn trim(&self, store: &VenueStore) -> io::Result<()> {
         for folder in [MANIFESTS, FOLDER, "legs", "transactions"] {
             for Object { key, .. } in store.list(folder)? {
                 let reach = Span::of_key(&key).map(|span| span.last).or(first_of(&key));
                 if reach > Some(self.last_intact) {
-                    store.delete(&key)?;
+                    store.set_aside(&key)?;
                 }
             }
         }
@@ -112,12 +144,36 @@ impl Tables {
 
     /// Some transactions from `first` to `last`. There are none if `first` is missing or damaged.
     pub fn read(&self, first: Seq, last: Seq) -> io::Result<Vec<ExecutedBundle>> {
-        let Some(&start) = self.firsts[..self.firsts.partition_point(|&start| start <= first)].last() else {
-            return Ok(Vec::new());
-        };
+        let mut starts = self.firsts[..self.firsts.partition_point(|&start| start <= first)].iter().rev();
+        let file = starts.find_map(|&start| if_intact(transactions::open(&self.files, start)).transpose());
         let limit = (last.0 + 1).saturating_sub(first.0) as usize;
-        let read =
-            transactions::open(&self.files, start).and_then(|file| transactions::read(&file, first, limit));
+        let read = file.transpose()?.map_or(Ok(Vec::new()), |file| transactions::read(&file, first, limit));
         Ok(if_intact(read)?.unwrap_or_default())
     }
+}
+
+fn last_in_legs(files: &ParquetFiles) -> io::Result<(Seq, String)> {
+    for first in files.store.list("legs")?.iter().rev().filter_map(|object| first_of(&object.key)) {
+        if let Some(last) = if_intact(legs::last_shown(files, first))? {
+            return Ok((last, legs::key(first)));
+        }
+    }
+    Ok(Default::default())
+}
+
+/// Each object of the index is named after its run, and its proof covers that name.
+fn last_in_index(files: &ParquetFiles) -> io::Result<(Seq, String)> {
+    let objects = files.store.list(FOLDER)?.into_iter();
+    let mut claims: Vec<_> = objects.filter_map(|it| Some((Span::of_key(&it.key)?.last, it.key))).collect();
+    claims.sort_unstable();
+    for (last, key) in claims.into_iter().rev() {
+        let proven = match key.starts_with(MANIFESTS) {
+            true => files.store.private().get(&key).map(drop),
+            false => files.open(key.clone(), &[]).map(drop),
+        };
+        if if_intact(proven)?.is_some() {
+            return Ok((last, key));
+        }
+    }
+    Ok(Default::default())
 }

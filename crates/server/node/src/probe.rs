@@ -1,6 +1,10 @@
 //! Asking a node something over HTTP.
 
-use std::{net::ToSocketAddrs, thread, time::Duration};
+use std::{
+    net::{TcpStream, ToSocketAddrs},
+    thread,
+    time::Duration,
+};
 
 use keelhaul_runtime::Tls;
 use reqwest::blocking::{Client, RequestBuilder};
@@ -10,6 +14,12 @@ use crate::Config;
 
 /// A paused node takes the connection and then says nothing.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// Whether anything takes connections at a node's HTTP port.
+pub fn is_in_reach(config: &Config) -> bool {
+    let mut addresses = config.http_address().to_socket_addrs().into_iter().flatten();
+    addresses.any(|address| TcpStream::connect_timeout(&address, ANSWER_TIME_MAX).is_ok())
+}
 
 /// The body of a successful answer to a `GET`.
 pub fn get(config: &Config, path: &str) -> anyhow::Result<String> {

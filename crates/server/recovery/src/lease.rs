@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     timing::{LEASE_RENEWAL_PERIOD, Periodic},
 };
-use keelhaul_store::{Standing, Store, VenueStore};
+use keelhaul_store::{Standing, Store, VenueStore, if_intact};
 
 const FOLDER: &str = "leases";
 const POLL_PERIOD: Duration = Duration::from_millis(20);
@@ -49,7 +49,13 @@ impl<N> Leaseholder<N> {
         &mut self.node
     }
 
-    fn successor(&self) -> Option<u32> {
+    /// Stops it for good, as the store would if it were in reach.
+    pub fn give_way_to(&mut self, generation: u32) {
+        self.learn(Standing::Superseded(generation));
+    }
+
+    /// The generation for which it has stopped, if it has.
+    pub fn successor(&self) -> Option<u32> {
         match self.standing {
             Some(Standing::Superseded(generation)) => Some(generation),
             _ => None,
@@ -75,7 +81,7 @@ impl<N> Leaseholder<N> {
         let (store, id) = (self.store.clone(), self.id);
         self.worker.start(move || {
             let key = format!("{FOLDER}/{}/{id}", store.generation());
-            match store.put(&key, nonce.to_le_bytes().to_vec().into()) {
+            match store.private().put(&key, nonce.to_le_bytes().to_vec().into()) {
                 Ok(()) => Ok(Standing::Ours),
                 // A store that is full still says whose it is.
                 Err(_) => store.standing(),
@@ -87,7 +93,7 @@ impl<N> Leaseholder<N> {
 impl<N: Node> Node for Leaseholder<N> {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
-            Message::Superseded(generation) => self.learn(Standing::Superseded(generation)),
+            Message::Superseded(generation) => self.give_way_to(generation),
             _ if self.successor().is_some() => {}
             _ => self.node.receive(from, message, io)?,
         }
@@ -137,10 +143,11 @@ impl<N: Node> Node for Leaseholder<N> {
 pub struct Leases(BTreeMap<String, Vec<u8>>);
 
 impl Leases {
-    /// Reads those of every generation.
+    /// Reads the intact ones of every generation.
     pub fn read(store: &VenueStore) -> io::Result<Self> {
-        let read = |key: String| store.get(&key).map(|nonce| (key, nonce.to_vec()));
-        store.list(FOLDER)?.into_iter().map(|object| read(object.key)).collect::<Result<_, _>>().map(Self)
+        let objects = store.private();
+        let read = |key: String| if_intact(objects.get(&key).map(|nonce| (key, nonce.to_vec()))).transpose();
+        objects.list(FOLDER)?.into_iter().filter_map(|it| read(it.key)).collect::<Result<_, _>>().map(Self)
     }
 
     /// A node that has renewed its lease since an earlier reading.

@@ -34,6 +34,7 @@ use keelhaul_store::VenueStore;
 pub use crate::{
     lease::{Leaseholder, Leases},
     ledger::StoppedLedger,
+    lineage::unused_generation,
     logs::write_log,
     report::{Bridged, Condition, Kept, Report, Source},
 };

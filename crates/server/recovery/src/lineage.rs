@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
 use keelhaul_protocol::archive::Position;
-use keelhaul_store::{Standing, VenueStore};
+use keelhaul_store::{Object, Standing, VenueStore, if_intact};
 use serde::{Deserialize, Serialize};
 
 use crate::{Kept, Leases, Sources};
@@ -34,7 +34,7 @@ fn newest_known(sources: &Sources) -> u32 {
 }
 
 /// A number that no recovery has used, finished or not.
-pub(crate) fn unused_generation(sources: &Sources) -> anyhow::Result<u32> {
+pub fn unused_generation(sources: &Sources) -> anyhow::Result<u32> {
     let marked = marked_generation(&sources.store)?.unwrap_or(0);
     Ok(Lineage::read(sources)?.generation.max(marked) + 1)
 }
@@ -55,13 +55,12 @@ impl Lineage {
     pub fn read(sources: &Sources) -> anyhow::Result<Self> {
         let store = sources.store.for_reading(0);
         let objects = store.private();
-        let finished =
-            objects.list(FOLDER)?.into_iter().filter_map(|it| it.key.rsplit('/').next()?.parse().ok());
-        // A generation that has run counts even if its lineage is lost. Names prove nothing, but the marks do.
-        let (leases, marked) =
-            (Leases::read(&store)?, marked_generation(&sources.store)?.unwrap_or(u32::MAX));
-        let shown = finished.chain(leases.generations()).filter(|&generation| generation <= marked);
-        let generation = shown.fold(newest_known(sources), u32::max);
+        // A generation that has run counts even if its lineage is lost.
+        let mut generation = Leases::read(&store)?.generations().fold(newest_known(sources), u32::max);
+        for Object { key, .. } in objects.list(FOLDER)? {
+            let finished = if_intact(objects.get(&key))?.and_then(|_| key.rsplit('/').next()?.parse().ok());
+            generation = generation.max(finished.unwrap_or(0));
+        }
         let stored = match objects.get(&format!("{FOLDER}/{generation}")) {
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
                 // There is no telling what an earlier recovery lost.

@@ -34,6 +34,8 @@ pub(crate) struct Log {
     pub name: String,
     node: NodeId,
     pub stopped: StoppedLog,
+    /// Whether it was read through, and no damage was found.
+    pub is_intact: bool,
     /// The last entry before it left the history that is kept.
     left_after: Option<LogIndex>,
 }
@@ -41,7 +43,7 @@ pub(crate) struct Log {
 impl Log {
     pub fn open(folder: &Folder) -> io::Result<Self> {
         let stopped = StoppedLog::open(folder.disk.share())?;
-        Ok(Self { name: folder.name.clone(), node: folder.node, stopped, left_after: None })
+        Ok(Self { name: folder.name.clone(), node: folder.node, stopped, is_intact: false, left_after: None })
     }
 
     /// An entry, unless it is pruned, damaged or beyond the end.
@@ -151,6 +153,16 @@ impl Logs {
         let mut nodes = BTreeSet::new();
         let shortest = holders.filter(|holder| nodes.insert(holder.node)).nth(self.majority - 1);
         log.stopped.committed().max(shortest.map_or(LogIndex(0), |it| it.stopped.last().1.min(last)))
+    }
+
+    /// Whether nothing can have been acknowledged after an entry: most logs survive, and the best of them ends there.
+    pub fn end_at(&self, last: LogIndex) -> bool {
+        let sound = self.logs.iter().filter(|log| log.is_intact && log.stopped.is_whole());
+        sound.map(|log| log.node).collect::<BTreeSet<_>>().len() >= self.majority
+            && self
+                .logs
+                .first()
+                .is_some_and(|best| best.left_after.is_none() && best.stopped.last().1 == last)
     }
 
     /// Fails if the logs show that a request was committed after the last entry that is kept.

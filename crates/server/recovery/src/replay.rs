@@ -6,7 +6,7 @@
 //! After that the registry is only a good guess, so a sequencer's raw entries cannot be interpreted, until a later
 //! checkpoint makes it exact again.
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber};
@@ -150,6 +150,9 @@ impl<'a, 'b> Replay<'a, 'b> {
 
     fn execute(mut self) -> anyhow::Result<Rebuilt> {
         loop {
+            if !self.is_exact {
+                self.adopt_registry()?;
+            }
             let next = self.reached.index.next();
             match self.survey.first_record(|end| end.index >= next)? {
                 Some(record) if record.end.index == next => {
@@ -163,7 +166,7 @@ impl<'a, 'b> Replay<'a, 'b> {
                     let entry = if may_follow { self.survey.logs.entry_after(self.reached)? } else { None };
                     if let Some((link, command)) = entry {
                         self.take_entry(link, command)?;
-                    } else if !self.bridge(later)? {
+                    } else if !self.adopt_registry()? && !self.bridge(later)? {
                         return self.finish();
                     }
                 }
@@ -241,8 +244,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.is_exact = false;
         let batch_end = self.survey.batch_end_from(Seq(seq.0 + u64::from(self.is_open_empty())));
         if batch_end == Some(seq) {
-            self.seal_executed()?;
-            return self.adopt_registry().map(|()| true);
+            return self.seal_executed().map(|()| true);
         }
         if let Some(record) = later.filter(|_| goal <= seq) {
             return self.take_record(record).map(|()| true);
@@ -278,10 +280,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let transactions =
             self.bodies.read(self.survey.ledger, sealed, seq, last).context("cannot read the base ledger")?;
         if transactions.is_empty() {
-            let (name, shown) = self.survey.last_shown();
-            bail!(
-                "there are transactions up to {shown} in {name}, but only those up to {seq} can be had without a gap"
-            );
+            return Err(self.survey.gap_after(seq));
         }
         self.note_bridged(Seq(seq.0 + transactions.len() as u64), true);
         let mut record = HistoryRecord::of_transactions(seq, self.registry.time(), transactions);
@@ -300,17 +299,20 @@ impl<'a, 'b> Replay<'a, 'b> {
         bridged.push(Bridged { first: before.map_or(first, |it| it.first), last, from_ledger });
     }
 
-    /// A checkpoint here knows all that the gap did to streams, ids and keys.
-    fn adopt_registry(&mut self) -> anyhow::Result<()> {
-        for (position, source) in self.survey.checkpoints() {
-            if position.seq == self.last_seq
-                && position.index > self.reached.index
-                && let Some((_, registry)) = self.survey.load(position, source)?
+    /// Goes on from a checkpoint after the batch that was just sealed, and says whether there was one. It knows all that
+    /// any gap before it did to streams, ids and keys.
+    fn adopt_registry(&mut self) -> anyhow::Result<bool> {
+        let Some(sealed) = self.sealed.last().filter(|_| self.is_open_empty()) else { return Ok(false) };
+        for (position, source) in self.survey.checkpoints_at(self.last_seq) {
+            if (position.index > self.reached.index || !self.is_exact && position == self.reached)
+                && let Some((mut state, registry)) = self.survey.load(position, source)?
+                && state.root() == sealed.header.root
             {
                 (self.registry, self.reached, self.is_exact) = (registry, position, true);
+                return Ok(true);
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     fn keep(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
@@ -370,6 +372,8 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.seal_executed()?;
         let last = self.last_seq;
         assert!(last >= self.survey.last_shown().1, "the pass ends only when no source shows more");
+        self.kept.is_end_known = self.survey.logs.end_at(self.reached.index);
+        self.survey.ensure_store_ends_by(last, self.kept.is_end_known)?;
 
         let Self { survey, mut registry, mut serial, sealed, .. } = self;
         let keys = keelhaul_archive::stored_keys(&survey.store).context("cannot read the store")?;

@@ -24,6 +24,8 @@ pub struct Kept {
     pub kept_through: u64,
     /// The last that is known to have been committed. Those after it come from the end of a sequencer's log.
     pub certain_through: u64,
+    /// Whether most sequencers' logs end there too. If not, later transactions may have been acknowledged.
+    pub is_end_known: bool,
     /// The last whose header is on the base ledger.
     pub anchored_through: u64,
     /// The checkpoint that it started from, after which it executed every transaction.
@@ -112,7 +114,7 @@ impl fmt::Display for Kept {
         let &Self { kept_through, certain_through, anchored_through, executed_after, .. } = self;
         writeln!(
             formatter,
-            "The history is whole up to transaction {kept_through}, with the state root {}.",
+            "The history has no gap up to transaction {kept_through}, with the state root {}.",
             self.root
         )?;
         writeln!(
@@ -120,6 +122,12 @@ impl fmt::Display for Kept {
             "It was executed again after transaction {executed_after}, and agrees with the base ledger, whose headers \
              reach {anchored_through}."
         )?;
+        if !self.is_end_known {
+            writeln!(
+                formatter,
+                "Without most sequencers' logs, nothing shows where it ended. Later transactions may have been acknowledged."
+            )?;
+        }
         if certain_through < kept_through {
             writeln!(
                 formatter,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_archive::{Batch, HistoryRecord, Remains};
 use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
@@ -39,6 +39,10 @@ pub(crate) struct Survey<'a> {
     /// Every header that any of them has. All are of one chain, which may have gaps beyond the ledger's end.
     pub batches: BTreeMap<BatchNumber, Batch>,
     batch_ends: Vec<Seq>,
+    /// The transaction up to which the index is whole.
+    indexed: Seq,
+    /// For each later generation that does not count, how far its backup reaches.
+    later_backups: Vec<(u32, Seq)>,
     pub authorizer: Authorizer,
 }
 
@@ -56,18 +60,17 @@ impl<'a> Survey<'a> {
             ),
             Err(error) => report.note("ledger", Condition::Missing, error),
         }
-        match lineage::marked_generation(&sources.store) {
-            Ok(Some(_)) => {}
-            Ok(None) => report.note("store", Condition::Damaged, "the marks of its owner are gone"),
-            Err(error) => {
-                report.note("store", Condition::Missing, format!("{error:#}"));
-                return Err(error);
-            }
+        let marked = lineage::marked_generation(&sources.store)
+            .inspect_err(|error| report.note("store", Condition::Missing, format!("{error:#}")))?;
+        if marked.is_none() {
+            report.note("store", Condition::Damaged, "the marks of its owner are gone");
         }
         let lineage = Lineage::read(sources).context("cannot read the store")?;
         let store = sources.store.for_reading(lineage.generation);
         let shown = anchors.as_ref().map_or(Seq(0), Anchors::last);
-        let (tables, backup) = survey_store(&store, shown, report).context("cannot read the store")?;
+        let (tables, indexed, backup) =
+            survey_store(&store, shown, report).context("cannot read the store")?;
+        let later_backups = survey_later_backups(&store, marked).context("cannot read the store")?;
 
         let (mut archives, mut logs, mut objection) =
             (vec![("the backup".to_owned(), backup)], Vec::new(), Ok(()));
@@ -94,6 +97,7 @@ impl<'a> Survey<'a> {
                     let holds =
                         format!("the log up to entry {last}, known to be committed up to {committed}");
                     report.note_flaws(&folder.name, (last > 0 || !flaws.is_empty()).then_some(holds), &flaws);
+                    log.is_intact = flaws.is_empty();
                     logs.push(log);
                 }
             }
@@ -111,6 +115,8 @@ impl<'a> Survey<'a> {
             logs: Logs::new(logs, sources.sequencer_count),
             batch_ends: batches.values().map(|batch| batch.header.last).collect(),
             batches,
+            indexed,
+            later_backups,
             authorizer: Authorizer::new(sources.initial_keys.clone()),
         })
     }
@@ -118,15 +124,21 @@ impl<'a> Survey<'a> {
     /// The checkpoints before which no header is missing, the newest first, each with the archive that has it.
     pub fn checkpoints(&self) -> Vec<(Position, usize)> {
         let chained = self.batches.keys().zip(1..).take_while(|(batch, number)| batch.0 == *number).count();
-        let all = self
-            .archives
-            .iter()
-            .zip(0..)
-            .flat_map(|((_, remains), place)| remains.checkpoints().iter().map(move |&it| (it, place)));
-        let mut usable: Vec<_> =
-            all.filter(|(position, _)| (1..=chained as u64).contains(&position.batch.0)).collect();
-        usable.sort_by_key(|&(position, place)| (std::cmp::Reverse(position.index), place));
-        usable
+        self.checkpoints_where(|position| position.batch.0 <= chained as u64)
+    }
+
+    /// The checkpoints after a transaction, the newest first, each with the archive that has it.
+    pub fn checkpoints_at(&self, seq: Seq) -> Vec<(Position, usize)> {
+        self.checkpoints_where(|position| position.seq == seq)
+    }
+
+    fn checkpoints_where(&self, is_wanted: impl Fn(&Position) -> bool) -> Vec<(Position, usize)> {
+        let of_archive =
+            |place: usize| self.archives[place].1.checkpoints().iter().map(move |&it| (it, place));
+        let mut found: Vec<_> = (0..self.archives.len()).flat_map(of_archive).collect();
+        found.retain(|(position, _)| is_wanted(position) && self.batches.contains_key(&position.batch));
+        found.sort_by_key(|&(position, place)| (std::cmp::Reverse(position.index), place));
+        found
     }
 
     /// Whether it has each of these batches, as it is.
@@ -150,7 +162,7 @@ impl<'a> Survey<'a> {
     pub fn needed_after(&self) -> Seq {
         let held_after =
             self.archives.iter().filter_map(|(_, remains)| remains.start).min().unwrap_or(Seq(u64::MAX));
-        self.anchors.needed_after.min(self.tables.whole_through(held_after))
+        self.anchors.needed_after.min(self.tables.whole_through(held_after.min(self.indexed)))
     }
 
     /// The earliest record in any archive whose end `is_wanted`. Each archive forgets those before.
@@ -203,48 +215,100 @@ impl<'a> Survey<'a> {
     /// The last transaction that any source but a sequencer's log shows to have been committed, and that source.
     pub fn last_shown(&self) -> (&str, Seq) {
         let archives = self.archives.iter().map(|(name, remains)| (name.as_str(), remains.last_shown()));
-        let all =
-            archives.chain([("the tables", self.tables.last()), ("the base ledger", self.anchors.last())]);
+        let in_tables = self.tables.last().max(self.tables.last_sign.0);
+        let all = archives.chain([("the tables", in_tables), ("the base ledger", self.anchors.last())]);
         all.max_by_key(|&(_, shown)| shown).expect("there are some")
+    }
+
+    /// Says why the history cannot end with a transaction, and names what shows that.
+    pub fn gap_after(&self, seq: Seq) -> anyhow::Error {
+        let (name, shown) = self.last_shown();
+        let archives = self.archives.iter().map(|(name, remains)| (name.as_str(), &remains.last_sign));
+        let signs = archives.chain([("the store", &self.tables.last_sign)]).filter(|(_, sign)| sign.0 > seq);
+        let signs: String = signs.map(|(name, (_, place))| format!("; see {place} in {name}")).collect();
+        anyhow!(
+            "there are transactions up to {shown} in {name}, but only those up to {seq} can be had without a gap{signs}"
+        )
+    }
+
+    /// Fails if the store may hold a later transaction than the last that is kept, where the pass could not read it.
+    pub fn ensure_store_ends_by(&self, last: Seq, is_end_known: bool) -> anyhow::Result<()> {
+        if let Some((generation, shown)) = self.later_backups.iter().find(|(_, shown)| *shown > last) {
+            bail!(
+                "there are transactions up to {shown} in backup/{generation}, but only those up to {last} in generation {}; \
+                 use the plan.json or the folders of that later recovery, or {WAY_OUT}",
+                self.lineage.generation
+            );
+        }
+        let unreadable = self.archives[0].1.unreadable_end.clone().or(self.tables.unreadable_after(last));
+        if let Some(key) = unreadable.filter(|_| !is_end_known) {
+            bail!(
+                "{key} in the store cannot be read, and may hold transactions after {last}; put it right, or {WAY_OUT}"
+            );
+        }
+        Ok(())
     }
 }
 
 /// Nothing is shown to the world before it is in the backup. So a backup that ends before that has lost its last pieces.
-fn survey_store(store: &VenueStore, anchored: Seq, report: &mut Report) -> anyhow::Result<(Tables, Remains)> {
+fn survey_store(
+    store: &VenueStore,
+    anchored: Seq,
+    report: &mut Report,
+) -> anyhow::Result<(Tables, Seq, Remains)> {
     let mut tables = Tables::open(store)?;
+    let (indexed, derived) = (tables.indexed()?, tables.last_sign.0);
     let mut backup = Remains::of_backup(store)?;
-    let shown = anchored.max(tables.last()).max(backup.last_shown());
+    let shown = anchored.max(tables.last()).max(derived).max(backup.last_shown());
     if backup.end.seq < shown {
         backup.flaws.push(format!("it ends at transaction {}, but once reached {shown}", backup.end.seq));
     }
     let if_young = |is_young: bool| is_young.then(|| "nothing yet".to_owned());
     report.note_flaws("backup", backup.describe().or(if_young(shown == Seq(0))), &backup.flaws);
 
-    // Older files cannot be mended any more, and to read them all would take as long as the venue is old.
-    let checked_after = backup.start.unwrap_or_default();
+    let backup_start = backup.start.unwrap_or_default();
     let flaws = keelhaul_archive::check_snapshots(store)?;
     let newest = backup.checkpoints().iter().map(|snapshot| snapshot.seq).max();
     let holds = newest.map(|seq| format!("the state after transaction {seq}")).or(flaws.first().cloned());
     report.note_flaws(
         "snapshots",
         holds.or(if_young(
-            checked_after == Seq(0) && store.generation() == 0 && (backup.start.is_some() || shown == Seq(0)),
+            backup_start == Seq(0) && store.generation() == 0 && (backup.start.is_some() || shown == Seq(0)),
         )),
         &flaws,
     );
 
+    // To read every file would take as long as the venue is old, and storing needs none that is in the index.
+    let checked_after = backup_start.min(indexed);
     let holes = tables.check(checked_after)?.iter();
-    let flaws: Vec<_> =
+    let mut flaws: Vec<_> =
         holes.map(|first| format!("the file from transaction {first} on is missing or damaged")).collect();
-    let holds =
-        (tables.last() > Seq(0) || !flaws.is_empty()).then(|| format!("transactions 1 to {}", tables.last()));
+    let last = tables.last();
+    flaws.extend(
+        (last < derived).then(|| format!("they end at transaction {last}, but once reached {derived}")),
+    );
+    let unread =
+        if checked_after > Seq(0) { format!(", checked after {checked_after}") } else { String::new() };
+    let holds = (last > Seq(0) || !flaws.is_empty()).then(|| format!("transactions 1 to {last}{unread}"));
     report.note_flaws("tables", holds.or(if_young(anchored == Seq(0))), &flaws);
 
     let keys = keelhaul_archive::stored_keys(store)?;
     let flaws: Vec<_> =
         keys.iter().filter_map(|it| Some(format!("{} is damaged", it.as_ref().err()?))).collect();
     report.note_flaws("keys", Some(format!("{} changes", keys.len())), &flaws);
-    Ok((tables, backup))
+    Ok((tables, indexed, backup))
+}
+
+/// A later generation is that of a recovery that was interrupted, or else one that has lost its lineage and its leases.
+fn survey_later_backups(store: &VenueStore, marked: Option<u32>) -> anyhow::Result<Vec<(u32, Seq)>> {
+    let mut backups = Vec::new();
+    for later in (store.generation() + 1..).map(|generation| store.for_reading(generation)) {
+        if Some(later.generation()) > marked && later.backup().list("")?.is_empty() {
+            break;
+        }
+        backups.push((later.generation(), Remains::of_backup(&later)?.last_shown()));
+    }
+    Ok(backups)
 }
 
 /// A generation may go on acknowledging after a recovery, if it cannot reach the store to learn of it.

@@ -1,5 +1,5 @@
 //! What operators and their scripts do to a store: they delete or spoil an object, copy one over another, or start an
-//! archive before the store is mounted.
+//! archive before the store is mounted. A bad sector makes an object unreadable.
 //!
 //! The archives can mend only what they hold. So an object is harmed only while most of them are healthy, and from then
 //! on they do not all lose their disks until they have had time to check the store.
@@ -24,7 +24,8 @@ const FOLDERS: [&str; 8] = [
     "legs",
     "transactions",
 ];
-const MISTAKES: [Mistake; 4] = [Mistake::Delete, Mistake::Flip, Mistake::CopyOver, Mistake::Unmount];
+const MISTAKES: [Mistake; 5] =
+    [Mistake::Delete, Mistake::Flip, Mistake::CopyOver, Mistake::Unmount, Mistake::BadSector];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Mistake {
@@ -32,6 +33,7 @@ enum Mistake {
     Flip,
     CopyOver,
     Unmount,
+    BadSector,
 }
 
 pub(crate) struct StoreMistakes {
@@ -84,7 +86,12 @@ impl StoreMistakes {
             *bytes.get_mut(bit / 8)? ^= 1 << (bit % 8);
         }
         cluster.is_store_harmed = true;
-        if mistake == Mistake::Delete { store.delete(key) } else { store.put(key, bytes.into()) }.ok()
+        match mistake {
+            Mistake::Delete => store.delete(key).ok()?,
+            Mistake::BadSector => store.make_unreadable(key),
+            _ => store.put(key, bytes.into()).ok()?,
+        }
+        Some(())
     }
 
     /// A store that nobody has harmed must never be taken for damaged.

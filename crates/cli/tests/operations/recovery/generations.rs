@@ -1,5 +1,7 @@
 //! A recovery beside a venue that lives, and one that is interrupted.
 
+use std::os::unix::fs::MetadataExt;
+
 use keelhaul_client::Code;
 use rustix::process::{Pid, WaitOptions, waitpid};
 
@@ -15,20 +17,25 @@ fn spare(venue: &Venue, store: &Path) -> TempDir {
     dir
 }
 
-/// A write that is inside the kernel would follow the folder to its new place, so the archives first come to a halt.
+/// A write that is inside the kernel would follow the folder to its new place, so its writers first come to a halt.
 fn take_store_away(venue: &Venue, cluster: &LocalCluster, to: &Path) {
-    for archive in cluster.manifest().nodes.iter().filter(|it| ARCHIVES.contains(&&*it.name)) {
-        cluster.pause(node(&archive.name)).unwrap();
-        let pid = Pid::from_raw(archive.pid.unwrap().cast_signed());
+    let writers = [ARCHIVES, SEQUENCERS].concat();
+    for writer in cluster.manifest().nodes.iter().filter(|it| writers.contains(&&*it.name)) {
+        cluster.pause(node(&writer.name)).unwrap();
+        let pid = Pid::from_raw(writer.pid.unwrap().cast_signed());
         assert!(waitpid(pid, WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());
     }
     fs::rename(venue.path("store"), to).unwrap();
-    ARCHIVES.into_iter().for_each(|name| cluster.resume(node(name)).unwrap());
+    writers.into_iter().for_each(|name| cluster.resume(node(name)).unwrap());
 }
 
 fn assert_stops_acknowledging(venue: &Venue, cluster: &LocalCluster) {
     let has_stopped = |name| health(cluster, name).contains("the venue was recovered");
     until("the old nodes learn of it", || SEQUENCERS.into_iter().chain(ARCHIVES).all(has_stopped));
+    assert_takes_nothing(venue, cluster);
+}
+
+fn assert_takes_nothing(venue: &Venue, cluster: &LocalCluster) {
     let (threads, manifest) = (Connection::new(&cluster.manifest()).threads, cluster.manifest());
     let answer = threads.block_on(async {
         let options = keelhaul_client::Options {
@@ -83,6 +90,55 @@ fn a_live_venue_is_not_disturbed_by_rehearsals_and_is_replaced_only_if_it_is_tak
 }
 
 #[test]
+fn a_venue_that_lives_without_its_store_is_found_by_its_sequencers_and_is_stopped_if_it_is_taken_over() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let (mut cluster, store) = (venue.start(), elsewhere.path().join("store"));
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 1_000));
+    take_store_away(&venue, &cluster, &store);
+    let spare = spare(&venue, &store);
+    let reason = failure(&mut recover_command(&spare, " --confirm"));
+    assert!(reason.contains("nothing was changed") && reason.contains("sequencer-0 answers"), "{reason}");
+
+    // Nobody without the plan can give that order.
+    let url = cluster.manifest().nodes.into_iter().find(|it| it.name == SEQUENCERS[0]).unwrap().url;
+    let forged = serde_json::json!({"generation": 1, "proof": ([0; 32])});
+    let order = reqwest::Client::new().post(format!("{url}/generation")).json(&forged);
+    assert_eq!(connection.threads.block_on(async { order.send().await }).unwrap().status(), 401);
+    venue.submit(&connection, REQUEST_SIZE);
+
+    let report = recover(&spare, " --confirm --take-over");
+    assert!(kept(&report) == 1_000 && report.to_string().contains("was stopped"));
+    let has_stopped =
+        |cluster: &LocalCluster, name| health(cluster, name).contains("the venue was recovered");
+    SEQUENCERS.into_iter().for_each(|name| cluster.kill(node(name)).unwrap());
+    for name in SEQUENCERS {
+        cluster.restart(node(name)).unwrap();
+        until("it remembers", || has_stopped(&cluster, name));
+    }
+    assert_takes_nothing(&venue, &cluster);
+}
+
+#[test]
+fn folders_on_another_file_system_are_left_there_and_the_recovery_finishes() {
+    let (venue, rescued) = (Venue::new(), TempDir::new_in("/dev/shm").unwrap());
+    assert_ne!(venue.dir.path().metadata().unwrap().dev(), rescued.path().metadata().unwrap().dev());
+    let cluster = venue.start();
+    let last = venue.submit(&Connection::new(&cluster.manifest()), 1_000);
+    drop(cluster);
+    // The nodes' own folders are there, and so is a copy of one.
+    copy(&venue.path("data"), &rescued.path().join("data"));
+    fs::remove_dir_all(venue.path("data")).unwrap();
+    std::os::unix::fs::symlink(rescued.path().join("data"), venue.path("data")).unwrap();
+    copy(&venue.path("data/sequencer-0"), &venue.path("data/saved"));
+    let old = contents(&venue.path("data/sequencer-1/disk"));
+    assert_eq!(kept(&recover(&venue.dir, " --confirm --take-over")), last);
+    assert!(contents(&venue.path("data/sequencer-1/recovery-1/disk")).into_values().eq(old.into_values()));
+    assert_eq!(kept(&recover(&venue.dir, "")), last);
+    venue.check(last);
+}
+
+#[test]
 fn a_second_recovery_does_not_discard_what_a_venue_acknowledged_while_it_could_not_reach_its_store() {
     let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
     let (mut cluster, store) = (venue.start(), elsewhere.path().join("store"));
@@ -96,7 +152,12 @@ fn a_second_recovery_does_not_discard_what_a_venue_acknowledged_while_it_could_n
     let connection = Connection::new(&cluster.manifest());
     await_settlement(&connection, venue.submit(&connection, 1_000));
     take_store_away(&venue, &cluster, &store);
-    assert_eq!(kept(&recover(&spare(&venue, &store), " --confirm")), 1_000);
+    // The spare machines have other addresses, so they do not reach the old sequencers either.
+    let spare = spare(&venue, &store);
+    let mut plan: Value = serde_json::from_slice(&fs::read(spare.path().join("plan.json")).unwrap()).unwrap();
+    SEQUENCERS.into_iter().for_each(|name| plan["members"][name]["place"]["host"] = "127.0.0.2".into());
+    fs::write(spare.path().join("plan.json"), plan.to_string()).unwrap();
+    assert_eq!(kept(&recover(&spare, " --confirm")), 1_000);
     (0..5).for_each(|_| _ = venue.submit(&connection, 1_000));
 
     let before = contents(&store);

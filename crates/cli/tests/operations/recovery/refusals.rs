@@ -52,6 +52,9 @@ fn it_refuses_to_end_before_the_rows_that_the_store_shows_or_what_a_log_has_comm
     assert!(venue.recovery_fails().contains("in the tables, but only those up to 0"));
 
     fs::remove_dir_all(venue.path("store/transactions")).unwrap();
+    assert!(venue.recovery_fails().contains("in the tables, but only those up to 0"));
+
+    ["store/legs", "store/index"].into_iter().for_each(|it| fs::remove_dir_all(venue.path(it)).unwrap());
     fs::rename(saved.path().join("full/sequencer-0"), venue.path("data/sequencer-0")).unwrap();
     assert!(venue.recovery_fails().contains("data/sequencer-0 shows that the log was committed"));
 }
@@ -60,10 +63,16 @@ fn it_refuses_to_end_before_the_rows_that_the_store_shows_or_what_a_log_has_comm
 #[test]
 fn it_refuses_to_drop_a_last_entry_that_most_logs_hold_though_a_gap_keeps_it_from_reading_them() {
     let (venue, away) = (Venue::new(), TempDir::new().unwrap());
+    // A restart brings back the pruned entries of a file that is still in use, so the files are small.
+    let settings = vec!["sequencer.segment_bytes=16384".to_owned()];
+    drop(start(&venue.dir, Options { settings, ..Options::default() }));
     venue.trade_and_die();
     // With slots so long, no seal follows the last request.
     let cluster = start(&venue.dir, Options { slot_ms: Some(600_000), ..Options::default() });
     let connection = Connection::new(&cluster.manifest());
+    until("every log is pruned", || {
+        SEQUENCERS.iter().all(|it| connection.metric(it, "log_pruned_index") > 1)
+    });
     let backed_up = venue.submit(&connection, REQUEST_SIZE);
     until("it is backed up", || connection.status().backed_up == backed_up);
     fs::rename(venue.path("store"), away.path().join("store")).unwrap();

@@ -3,6 +3,8 @@
 //! A check reads every piece in order, then the newest snapshot, and then every page of headers. What is missing or
 //! damaged it uploads again from the archive's files, except for a snapshot, which is replaced by a fresh one. On the
 //! way it deletes what the archive has pruned.
+//!
+//! A check may take hours, so it waits out an outage of the store where it stands, and no object can hold it up.
 
 use std::{io, sync::Arc};
 
@@ -14,7 +16,7 @@ use parking_lot::Mutex;
 use super::{
     JobError,
     layout::{self, PAGE_HEADERS, Piece, Place, Stretch},
-    snapshot::Snapshot,
+    snapshot::{self, Snapshot},
     upload::add_piece,
 };
 use crate::{
@@ -27,6 +29,8 @@ use crate::{
 const STEP_BYTES: usize = 400 << 10;
 /// A store may charge for each object, so none counts for less.
 const OBJECT_BYTES_MIN: usize = STEP_BYTES / 8;
+/// A step that fails so often while the store answers is given up until the next check.
+const TRIES_MAX: u32 = 4;
 
 /// What the archive and a check under way tell each other.
 #[derive(Default)]
@@ -86,6 +90,7 @@ impl BackupChecker {
             None => {
                 (self.notes.lock().hole_count, self.resume_at) = (0, now + PAUSE);
                 let check = Check {
+                    store: self.store.clone(),
                     backup: self.store.backup(),
                     files: files.share(),
                     notes: self.notes.clone(),
@@ -95,7 +100,7 @@ impl BackupChecker {
                     unreadable: Vec::new(),
                     read_bytes: 0,
                 };
-                self.task.start(check.run(self.store.clone(), snapshot));
+                self.task.start(check.run(snapshot));
             }
         }
         Ok(self.task.due(now))
@@ -115,6 +120,7 @@ impl BackupChecker {
 }
 
 struct Check {
+    store: VenueStore,
     backup: SharedStore,
     /// Each object gets a fresh handle, since an old one may reach a file that has been deleted and made anew.
     files: Files,
@@ -131,7 +137,7 @@ struct Check {
 }
 
 impl Check {
-    async fn run(mut self, store: VenueStore, snapshot: LogIndex) -> Result<(), JobError> {
+    async fn run(mut self, snapshot: LogIndex) -> Result<(), JobError> {
         // The pieces are needed only for the headers that follow the pages.
         let (end, page_count) = (Place::of(&self.end), self.end.headers.0 / PAGE_HEADERS);
         self.covered.headers = BatchNumber(page_count * PAGE_HEADERS);
@@ -144,33 +150,66 @@ impl Check {
         pieces.extract_if(.., is_unneeded).try_for_each(|place| self.backup.delete(&place.key()))?;
         Snapshot::delete_before(&*self.backup, self.covered.next.0)?;
         for place in pieces {
-            self.check_piece(place)?;
-            self.rest().await;
+            if self.step(&place.key(), |check| check.check_piece(place)).await?.is_none() {
+                self.cover(place);
+                self.unreadable.clear();
+            }
         }
         if !Place::of(&self.covered).covers(end) {
-            self.close_gap(end)?;
+            self.step(&end.key(), |check| check.close_gap(end)).await?;
         }
         // It may have been deleted since, if the archives have pruned beyond it.
+        let is_needed = |check: &mut Self| Ok(snapshot >= layout::start(&*check.backup)?);
         if snapshot > LogIndex(0)
-            && !self.is_intact(&store, snapshot).await?
-            && snapshot >= layout::start(&*self.backup)?
+            && self.is_damaged(snapshot).await?
+            && self.step("start", is_needed).await? == Some(true)
         {
             tracing::warn!("the newest snapshot is missing or damaged, so a fresh one will be stored");
             let mut notes = self.notes.lock();
             (notes.damage_count, notes.is_snapshot_damaged) = (notes.damage_count + 1, true);
         }
         for page in 0..page_count {
-            let (key, files) = (layout::page_key(page), &mut self.files.share());
-            match if_intact(self.backup.get(&key))? {
-                Some(bytes) => _ = Stretch::of_page(page, &bytes).compare(files)?,
-                None => self.note_damage(&key, layout::put_page(&*self.backup, page, files)?),
-            }
-            self.rest().await;
+            self.step(&layout::page_key(page), |check| check.check_page(page)).await?;
         }
         Ok(())
     }
 
-    /// Follows each object.
+    /// Deals with one object, and rests. It gives nothing if the store would not let it, which counts as a hole.
+    async fn step<T>(
+        &mut self,
+        key: &str,
+        call: impl Fn(&mut Self) -> Result<T, JobError>,
+    ) -> Result<Option<T>, JobError> {
+        let mut tries = 0;
+        loop {
+            let error = match call(self) {
+                Ok(value) => {
+                    self.rest().await;
+                    return Ok(Some(value));
+                }
+                Err(JobError::Store(error)) if error.kind() != io::ErrorKind::PermissionDenied => error,
+                // What was found so far says nothing of another store, so the next check begins afresh.
+                Err(error) => return Err(error),
+            };
+            tries += u32::from(self.store.answers());
+            if tries == TRIES_MAX {
+                tracing::error!(key, %error, "cannot check or mend an object of the backup");
+                self.notes.lock().hole_count += 1;
+                return Ok(None);
+            }
+            pause(STEP_PERIOD * (1 << tries)).await;
+        }
+    }
+
+    fn check_page(&mut self, page: u64) -> Result<(), JobError> {
+        let (key, files) = (layout::page_key(page), &mut self.files.share());
+        match if_intact(self.backup.get(&key))? {
+            Some(bytes) => _ = Stretch::of_page(page, &bytes).compare(files)?,
+            None => self.note_damage(&key, layout::put_page(&*self.backup, page, files)?),
+        }
+        Ok(())
+    }
+
     async fn rest(&mut self) {
         self.read_bytes += OBJECT_BYTES_MIN;
         if self.read_bytes >= STEP_BYTES {
@@ -248,16 +287,18 @@ impl Check {
         Ok(true)
     }
 
-    async fn is_intact(&mut self, store: &VenueStore, snapshot: LogIndex) -> io::Result<bool> {
-        let Some(snapshot) = Snapshot::get(&*self.backup, snapshot)? else { return Ok(false) };
+    async fn is_damaged(&mut self, index: LogIndex) -> Result<bool, JobError> {
+        let key = snapshot::key(index);
+        let found = self.step(&key, |check| Ok(Snapshot::get(&*check.backup, index)?)).await?;
+        let Some(Some(snapshot)) = found else { return Ok(found.is_some()) };
         for part in &snapshot.parts {
-            if snapshot.read(store, part)?.is_none() {
-                return Ok(false);
-            }
             self.read_bytes += keelhaul_snapshot::PART_BYTES;
-            self.rest().await;
+            if self.step(&key, |check| Ok(snapshot.read(&check.store, part)?.is_none())).await? == Some(true)
+            {
+                return Ok(true);
+            }
         }
-        snapshot.is_published(store)
+        Ok(self.step(&key, |check| Ok(snapshot.is_published(&check.store)?)).await? == Some(false))
     }
 
     fn note_damage(&self, key: &str, is_mended: bool) {

@@ -29,7 +29,9 @@ pub(super) fn download(
 ) -> Result<Option<Manifest>, JobError> {
     let backup = store.backup();
     let pieces = Place::list(&*backup)?;
-    let last_header = pieces.iter().map(|place| place.headers).max().unwrap_or_default();
+    let mut by_headers = pieces.clone();
+    by_headers.sort_by_key(|place| std::cmp::Reverse(place.headers));
+    let last_header = Piece::first_intact(&*backup, by_headers)?.map(|it| it.end.headers).unwrap_or_default();
     let mut download = Download {
         backup,
         files,
@@ -102,11 +104,9 @@ impl Download<'_> {
         wanted.retain(|&(segment, _)| segment >= snapshot);
         let read = |&start: &writes::Start| if_intact(backup.get(&writes::key(start)));
         for (&(segment, offset), bytes) in wanted.iter().zip(in_parallel(&*backup, &wanted, read)) {
-            self.write(&Stretch {
-                file: ArchiveFile::Writes(segment),
-                offset,
-                bytes: &bytes?.unwrap_or_default(),
-            })?;
+            if let Some(bytes) = bytes? {
+                self.write(&Stretch { file: ArchiveFile::Writes(segment), offset, bytes: &bytes })?;
+            }
         }
         Ok(())
     }

@@ -94,6 +94,14 @@ impl Piece {
         get(backup, &end.key())
     }
 
+    /// The first of some that is intact. Until a piece has been read, its key is only a claim.
+    pub fn first_intact(
+        backup: &dyn Store,
+        ends: impl IntoIterator<Item = Place>,
+    ) -> io::Result<Option<Self>> {
+        ends.into_iter().find_map(|end| Self::get(backup, end).transpose()).transpose()
+    }
+
     /// Its history and its headers, each with where it belongs in an archive's files.
     pub fn stretches(&self) -> [Stretch<'_>; 2] {
         let (segment, offset) = self.start.history;
@@ -141,9 +149,10 @@ pub(super) fn page_key(page: u64) -> String {
     format!("{HEADERS_FOLDER}/{page:010}")
 }
 
-/// How many pages the backup lists.
-pub(super) fn page_count(backup: &dyn Store) -> io::Result<u64> {
-    Ok(backup.list(HEADERS_FOLDER)?.len() as u64)
+/// The pages that the backup lists.
+pub(super) fn list_pages(backup: &dyn Store) -> io::Result<Vec<u64>> {
+    let parse = |key: &str| key.rsplit('/').next()?.parse().ok().filter(|&page| page_key(page) == key);
+    Ok(backup.list(HEADERS_FOLDER)?.iter().filter_map(|object| parse(&object.key)).collect())
 }
 
 /// Copies a page from an archive's file, and says whether it was intact there.

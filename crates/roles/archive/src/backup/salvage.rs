@@ -2,12 +2,14 @@
 
 use std::io;
 
-use keelhaul_protocol::{archive::Position, log::LogIndex};
-use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
+use bytes::Bytes;
+use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex};
+use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel, is_unreadable};
 
 use super::{
     layout::{self, PAGE_HEADERS, Piece, Place},
-    snapshot::Snapshot,
+    snapshot::{self, Snapshot},
+    writes,
 };
 use crate::{
     files::Files,
@@ -41,8 +43,11 @@ fn entries_of(piece: &Piece) -> Vec<HistoryRecord> {
 /// What is made from the backup is listed before it, so that beside a live venue the pieces reach at least as far.
 pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
     let (backup, mut remains) = (store.backup(), Remains::new(Origin::Backup(store.clone())));
-    remains.checkpoints = list_snapshots(&*backup)?;
+    let mut pages = layout::list_pages(&*backup)?;
+    survey_snapshots(&*backup, &mut remains)?;
+    survey_writes(&*backup, &mut remains)?;
     let (places, mut covered) = (Place::list(&*backup)?, (layout::start(&*backup)?, 0));
+    let (mut page_count, mut damaged_end) = (0, Vec::new());
     for pieces in places.chunks(PARALLEL_CALLS).map(|places| Pieces(places.to_vec())) {
         let read = |&end: &Place| {
             io::Result::Ok(Piece::get(&*backup, end)?.map(|it| (span_of(&entries_of(&it)), it)))
@@ -54,36 +59,64 @@ pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
                     remains.flaws.push(format!("{} is damaged", place.key()));
                 }
                 covered = covered.max(place.history);
+                damaged_end.push(place.key());
                 continue;
             };
             if piece.start.history > covered {
                 remains.flaws.push(format!("a piece is missing before {}", place.key()));
             }
             covered = covered.max(place.history);
-            remains.once_held = remains.once_held.max(piece.end.position.seq);
+            damaged_end.clear();
+            page_count = page_count.max(piece.end.headers.0 / PAGE_HEADERS);
+            // The piece itself may hold only headers.
+            remains.note_sign(piece.end.position.seq, &place.key());
             remains.take_history(span);
-            remains.take_headers(piece.stretches()[1].offset, &piece.headers);
+            remains.take_headers(piece.stretches()[1].offset, &piece.headers, &place.key());
         }
         remains.parts.push((remains.end, Part::Pieces(pieces)));
     }
 
+    remains.unreadable_end =
+        damaged_end.into_iter().find(|key| backup.get(key).is_err_and(|it| is_unreadable(&it)));
+
     // The pages may have outlived all the pieces.
-    let expected = places.iter().map(|place| place.headers.0 / PAGE_HEADERS).max().unwrap_or(0);
-    let pages: Vec<_> = (0..expected.max(layout::page_count(&*backup)?)).collect();
+    pages.retain(|&page| page >= page_count);
+    pages.splice(..0, 0..page_count);
     let read = |&page: &u64| if_intact(backup.get(&layout::page_key(page)));
     for (&page, bytes) in pages.iter().zip(in_parallel(&*backup, &pages, read)) {
         match bytes? {
-            Some(bytes) => remains.take_headers(layout::page_extent(page).offset, &bytes),
+            Some(bytes) => {
+                remains.take_headers(layout::page_extent(page).offset, &bytes, &layout::page_key(page))
+            }
             None => remains.flaws.push(format!("{} is missing or damaged", layout::page_key(page))),
         }
     }
     Ok(remains)
 }
 
-fn list_snapshots(backup: &dyn Store) -> io::Result<Vec<Position>> {
-    let snapshots =
-        Snapshot::list(backup)?.into_iter().filter_map(|index| Snapshot::get(backup, index).transpose());
-    snapshots.map(|snapshot| Ok(snapshot?.position)).collect()
+fn survey_snapshots(backup: &dyn Store, remains: &mut Remains) -> io::Result<()> {
+    for index in Snapshot::list(backup)? {
+        if let Some(Snapshot { position, batch, .. }) = Snapshot::get(backup, index)? {
+            remains.take_batch(batch, &snapshot::key(index));
+            remains.checkpoints.push(position);
+        }
+    }
+    let newest = remains.checkpoints.first().map(|position| position.index);
+    for (index, key) in Snapshot::list_registries(backup)?.into_iter().filter(|it| Some(it.0) > newest) {
+        let pages = layout::get::<Vec<Bytes>>(backup, &key)?;
+        pages.iter().flatten().for_each(|page| remains.note_registry(index, page, &key));
+    }
+    Ok(())
+}
+
+fn survey_writes(backup: &dyn Store, remains: &mut Remains) -> io::Result<()> {
+    for start @ (segment, offset) in writes::list(backup)?.into_iter().rev() {
+        if let Some(bytes) = if_intact(backup.get(&writes::key(start)))? {
+            remains.note_writes(ArchiveFile::Writes(segment), offset, &bytes, &writes::key(start));
+            break;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn download_snapshot(

@@ -49,7 +49,7 @@ pub(crate) enum Part {
 /// What a part holds: chunks of the state, or else pages of the registry.
 type Contents = (Vec<public::Chunk>, Vec<Bytes>);
 
-fn key(index: LogIndex) -> String {
+pub(super) fn key(index: LogIndex) -> String {
     format!("{FOLDER}/{:020}", index.0)
 }
 
@@ -61,7 +61,14 @@ fn index_of(key: &str) -> Option<LogIndex> {
 impl Snapshot {
     /// The entries at which snapshots were taken, the newest first.
     pub fn list(backup: &dyn Store) -> io::Result<Vec<LogIndex>> {
-        Ok(backup.list(FOLDER)?.iter().rev().filter_map(|object| index_of(&object.key)).collect())
+        let parse = |name: &str| index_of(name).filter(|&index| key(index) == name);
+        Ok(backup.list(FOLDER)?.iter().rev().filter_map(|object| parse(&object.key)).collect())
+    }
+
+    /// The objects with pages of a registry, each with the entry that it claims to be of, the newest first.
+    pub fn list_registries(backup: &dyn Store) -> io::Result<Vec<(LogIndex, String)>> {
+        let objects = backup.list(REGISTRY_FOLDER)?.into_iter().rev();
+        Ok(objects.filter_map(|object| Some((index_of(&object.key)?, object.key))).collect())
     }
 
     /// The description of the one that was taken at an entry, unless that is missing or damaged.

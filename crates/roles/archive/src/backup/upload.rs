@@ -52,8 +52,8 @@ pub(super) fn upload(
 
 /// What a damaged piece at the end held is uploaded again.
 fn find_end(backup: &dyn Store) -> io::Result<BackupEnd> {
-    let newest = Place::list(backup)?.into_iter().rev().find_map(|end| Piece::get(backup, end).transpose());
-    Ok(newest.transpose()?.map(|piece| piece.end).unwrap_or_default())
+    let newest = Piece::first_intact(backup, Place::list(backup)?.into_iter().rev())?;
+    Ok(newest.map(|piece| piece.end).unwrap_or_default())
 }
 
 /// Stores the piece that follows `before`, up to `until` at most, and says where it ends. There is none if the

@@ -25,7 +25,7 @@ pub(super) fn key((segment, offset): Start) -> String {
 pub(super) fn list(backup: &dyn Store) -> io::Result<Vec<Start>> {
     let parse = |key: &str| {
         let (segment, offset) = key.rsplit('/').next()?.split_once('-')?;
-        Some((LogIndex(segment.parse().ok()?), offset.parse().ok()?))
+        Some((LogIndex(segment.parse().ok()?), offset.parse().ok()?)).filter(|&start| self::key(start) == key)
     };
     Ok(backup.list(FOLDER)?.iter().filter_map(|object| parse(&object.key)).collect())
 }

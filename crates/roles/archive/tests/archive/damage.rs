@@ -136,6 +136,39 @@ fn any_object_that_is_harmed_is_noticed_and_the_backup_then_stands_in_for_every_
 }
 
 #[test]
+fn an_unreadable_object_is_stored_again_and_hides_no_damage_behind_it() {
+    let mut rig = backed_up_venue(600);
+    let pieces = keys(&rig, "backup/0/pieces");
+    rig.store.make_unreadable(&pieces[0]);
+    rig.store.make_unreadable(&keys(&rig, "backup/0/snapshots").pop().unwrap());
+    harm_object(&rig, Harm::Flip, &pieces[2], &pieces[2]);
+    rig.world.run_for(2 * A_WHILE);
+    assert!(total(&rig, "backup_damage_total") >= 3 && total(&rig, "backup_holes") == 0);
+    lose_every_disk(&mut rig);
+    rig.settle();
+    rig.examine(0).unwrap();
+}
+
+#[test]
+fn a_check_goes_on_after_each_outage_and_past_what_it_cannot_store_again() {
+    let mut rig = backed_up_venue(4000);
+    let before = total(&rig, "backup_checks_total");
+    for condition in [Condition::Away, Condition::Healthy].repeat(200) {
+        rig.store.set_condition(condition);
+        rig.world.run_for(Duration::from_millis(130));
+    }
+    assert!(total(&rig, "backup_checks_total") > before + 3);
+
+    let pieces = keys(&rig, "backup/0/pieces");
+    [0, 2].into_iter().for_each(|place| rig.store.delete(&pieces[place]).unwrap());
+    rig.store.set_condition(Condition::Full);
+    rig.world.run_for(3 * A_WHILE);
+    assert_eq!(rig.metric(0, "backup_holes"), 2);
+    rig.store.set_condition(Condition::Healthy);
+    rig.settle();
+}
+
+#[test]
 fn a_backup_that_is_lost_altogether_is_made_again() {
     let mut rig = backed_up_venue(600);
     ["backup", "snapshots"]

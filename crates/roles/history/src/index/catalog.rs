@@ -43,11 +43,8 @@ impl Catalog {
 
     /// What the store holds now. Only the manifests that are not in this catalog are read.
     pub fn refreshed(&self, store: &VenueStore) -> io::Result<Self> {
-        let mut spans: Vec<_> =
-            store.list(MANIFESTS)?.iter().filter_map(|it| Span::of_key(&it.key)).collect();
-        spans.sort_unstable_by_key(|span| (span.first, std::cmp::Reverse(span.last)));
         let mut fresh = Self::default();
-        for span in spans {
+        for span in list_runs(store)? {
             if span.first.0 != fresh.stored().0 + 1 {
                 continue;
             }
@@ -105,6 +102,14 @@ impl Catalog {
         }
         Ok(())
     }
+}
+
+/// The spans that manifests are named after, in order, and the longest first of those that begin together.
+pub(crate) fn list_runs(store: &VenueStore) -> io::Result<Vec<Span>> {
+    let parse = |key: &str| Span::of_key(key).filter(|span| span.manifest_key() == key);
+    let mut spans: Vec<_> = store.list(MANIFESTS)?.iter().filter_map(|it| parse(&it.key)).collect();
+    spans.sort_unstable_by_key(|span| (span.first, std::cmp::Reverse(span.last)));
+    Ok(spans)
 }
 
 /// Makes runs count. All their parts must be stored.

@@ -1,12 +1,14 @@
-//! The table `legs/`: one row for each leg, in the order in which they ran. Keelhaul itself never reads it.
+//! The table `legs/`: one row for each leg, in the order in which they ran. Keelhaul answers nothing from it.
+
+use std::io;
 
 use bytes::Bytes;
 use keelhaul_clearing::{AccountId, Seq, SettledLeg};
 use keelhaul_protocol::history::Entry;
-use keelhaul_store::VenueStore;
+use keelhaul_store::{VenueStore, if_intact};
 
 use super::{file_key, word};
-use crate::parquet_file::{Column, FileWriter, Kind, NULL};
+use crate::parquet_file::{Column, FileWriter, Kind, NULL, ParquetFiles};
 
 const COLUMNS: &[Column] = &[
     Column::new("seq", Kind::Rising),
@@ -24,6 +26,14 @@ const GROUP_ROWS: usize = 128 << 10;
 
 pub(crate) fn key(first: Seq) -> String {
     file_key("legs", first)
+}
+
+/// The last transaction that the file which begins with `first` has a sign of. It fails unless the footer is intact.
+pub(crate) fn last_shown(files: &ParquetFiles, first: Seq) -> io::Result<Seq> {
+    let file = files.open(key(first), COLUMNS)?;
+    let Some(group) = file.group_count().checked_sub(1) else { return Ok(first) };
+    let last = if_intact(file.read_group::<8, 1>(group))?.and_then(|rows| rows.numbers[0].last().copied());
+    Ok(Seq(last.unwrap_or(file.first_key(group).0).cast_unsigned()))
 }
 
 pub(crate) struct Writer {

@@ -19,7 +19,8 @@ fn file_key(table: &str, first: Seq) -> String {
 
 /// The first transaction of the file under a key, if that is one of either table's.
 pub(crate) fn first_of(key: &str) -> Option<Seq> {
-    key.rsplit_once('/')?.1.strip_suffix(".parquet")?.parse().ok().map(Seq)
+    let first = Seq(key.rsplit_once('/')?.1.strip_suffix(".parquet")?.parse().ok()?);
+    (key == transactions::key(first) || key == legs::key(first)).then_some(first)
 }
 
 fn word(text: &'static str) -> Option<ByteArray> {

@@ -59,7 +59,7 @@ fn any_file_that_is_harmed_is_made_again_and_meanwhile_gives_no_wrong_answer() {
     let (intact, expected) = (objects(&rig, ""), statement(&mut rig, 0, whole(AccountId(1), end)).unwrap());
     for folder in FOLDERS {
         let keys: Vec<_> = objects(&rig, folder).into_keys().collect();
-        for harm in ["flip", "flip near the end", "truncate", "delete", "copy", "swap"] {
+        for harm in ["flip", "flip near the end", "truncate", "delete", "copy", "swap", "bad sector"] {
             for is_asked in [false, true] {
                 let [key, other] = keys.choose_multiple_array(rng).unwrap();
                 println!("{harm} of {key}, asked: {is_asked}");
@@ -74,6 +74,7 @@ fn any_file_that_is_harmed_is_made_again_and_meanwhile_gives_no_wrong_answer() {
                 rig.store.put(&key, left.into()).unwrap();
                 match harm {
                     "delete" => rig.store.delete(&key).unwrap(),
+                    "bad sector" => rig.store.make_unreadable(&key),
                     "swap" => rig.store.put(&other, intact[&key].clone()).unwrap(),
                     _ => {}
                 }

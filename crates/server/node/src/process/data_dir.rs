@@ -17,6 +17,24 @@ const STAMP_PREFIX: &str = "owner.";
 /// Change it whenever the same log would give other files, as replicas repair each other byte for byte.
 const FORMAT: &str = ".format-3";
 
+/// An empty file too, whose name ends with a generation.
+const SUCCESSOR_PREFIX: &str = "superseded-by.";
+
+/// The generation that a recovery has ordered a node to give way to. A restart must not undo that.
+#[derive(Clone)]
+pub struct Successor(PathBuf);
+
+impl Successor {
+    pub fn save(&self, generation: u32) -> io::Result<()> {
+        File::create(self.0.join(format!("{SUCCESSOR_PREFIX}{generation}")))?;
+        File::open(&self.0)?.sync_all()
+    }
+
+    pub fn load(&self) -> io::Result<Option<u32>> {
+        Ok(names_after(SUCCESSOR_PREFIX, &self.0)?.iter().filter_map(|it| it.parse().ok()).max())
+    }
+}
+
 pub struct DataDir {
     path: PathBuf,
     _lock: File,
@@ -45,6 +63,10 @@ impl DataDir {
             "{} belongs to another node or cluster, or predates a recovery ({other}, not {owner}); give this node an empty folder, or the one that `keelhaul recover` made for it",
             path.display()
         )
+    }
+
+    pub fn successor(&self) -> Successor {
+        Successor(self.path.clone())
     }
 
     /// The role's own part of the folder.
@@ -76,12 +98,18 @@ fn owner(config: &Config) -> String {
 
 /// The name that a folder bears, if any. Several are joined into one that is no node's.
 pub fn read_stamp(path: &Path) -> io::Result<Option<String>> {
-    let mut stamps = Vec::new();
-    for file in fs::read_dir(path)? {
-        stamps.extend(file?.file_name().to_string_lossy().strip_prefix(STAMP_PREFIX).map(str::to_owned));
-    }
-    stamps.sort_unstable();
+    let stamps = names_after(STAMP_PREFIX, path)?;
     Ok((!stamps.is_empty()).then(|| stamps.join(" and ")))
+}
+
+/// The rest of each name in a folder that begins with `prefix`, in order.
+fn names_after(prefix: &str, path: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for file in fs::read_dir(path)? {
+        names.extend(file?.file_name().to_string_lossy().strip_prefix(prefix).map(str::to_owned));
+    }
+    names.sort_unstable();
+    Ok(names)
 }
 
 /// The node and the generation in such a name, unless it is of another venue or format.

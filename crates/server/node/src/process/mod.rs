@@ -4,6 +4,7 @@
 
 mod config_watcher;
 pub(crate) mod data_dir;
+pub(crate) mod generation_api;
 #[cfg(target_os = "linux")]
 mod kernel;
 mod logging;
@@ -141,7 +142,19 @@ impl Process {
         api: impl FnOnce(Handle<Leaseholder<N>>, Router) -> Router,
     ) -> anyhow::Result<()> {
         let (id, topology, store) = (self.config.name, self.config.topology(), self.config.open_store()?);
-        self.host(move || Ok(Leaseholder::new(open()?, id, &topology, store)), api)
+        let (venue, on_disk) = (self.config.venue.clone(), self.data.successor());
+        let (own_store, successor) = (store.clone(), on_disk.load()?);
+        let open = move || {
+            let mut host = Leaseholder::new(open()?, id, &topology, own_store);
+            successor.into_iter().for_each(|generation| host.give_way_to(generation));
+            Ok(host)
+        };
+        self.host(open, |handle, routes| match id.role {
+            Role::Sequencer => {
+                api(handle.clone(), routes.merge(generation_api::routes(handle, venue, store, on_disk)))
+            }
+            _ => api(handle, routes),
+        })
     }
 }
 

@@ -2,13 +2,15 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
+use anyhow::Context;
 use keelhaul_disk::FileDisk;
 use keelhaul_protocol::{NodeId, Role};
 use keelhaul_recovery::{Condition, Folder, Report};
+use rustix::fs::Access;
 
 use crate::{Config, Plan, process::data_dir};
 
@@ -103,4 +105,39 @@ impl Survivors {
 pub fn homes(plan: &Plan, id: NodeId) -> Vec<PathBuf> {
     let beside = (!plan.is_local).then(|| Config::default_data_dir(&plan.config_path(id)));
     [plan.dir.join(format!("data/{id}"))].into_iter().chain(beside).collect()
+}
+
+/// A recovery that could not make the new folders would fail only after it had taken the store.
+pub fn ensure_homes_are_writable(plan: &Plan) -> anyhow::Result<()> {
+    let nodes = [Role::Archive, Role::Sequencer].into_iter().flat_map(|role| plan.nodes(role));
+    nodes.flat_map(|id| homes(plan, id)).try_for_each(|home| {
+        let nearest = home.ancestors().find(|it| it.exists()).unwrap_or(&plan.dir);
+        rustix::fs::access(nearest, Access::WRITE_OK).with_context(|| {
+            format!("cannot write in {}; put a rescued folder elsewhere under the venue's", nearest.display())
+        })
+    })
+}
+
+/// Moves an old folder to `kept`, unless it is bound to another file system, where there may be no room for a copy.
+///
+/// It then stays, and its stamp shows later recoveries how old it is. If a node needs its place, its contents go into
+/// the folder `inside` it.
+pub fn move_away(path: &Path, kept: &Path, inside: Option<&Path>) -> io::Result<()> {
+    const BOUND: [ErrorKind; 4] = [
+        ErrorKind::CrossesDevices,
+        ErrorKind::ResourceBusy,
+        ErrorKind::ReadOnlyFilesystem,
+        ErrorKind::PermissionDenied,
+    ];
+    match fs::rename(path, kept) {
+        Err(error) if BOUND.contains(&error.kind()) => {}
+        other => return other,
+    }
+    let Some(kept) = inside.map(|inside| path.join(inside)) else { return Ok(()) };
+    fs::create_dir_all(&kept)?;
+    let mut entries = fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?;
+    entries.retain(|entry| entry.file_name() == "disk" || entry.path().is_file());
+    // The stamp goes last, or an interruption would leave a disk that passes for one of the new generation.
+    entries.sort_by_key(|entry| entry.file_name() != "disk");
+    entries.iter().try_for_each(|entry| fs::rename(entry.path(), kept.join(entry.file_name())))
 }

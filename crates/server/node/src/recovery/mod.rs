@@ -1,11 +1,13 @@
-//! `keelhaul recover` on a venue's folder: finding the sources, waiting for the lease, and giving the nodes new folders.
+//! `keelhaul recover` on a venue's folder: finding the sources, making sure that the old venue has stopped, and giving the nodes new folders.
 //!
 //! A recovery is complete once the store says so, which is before any folder is touched. So it may be interrupted at
 //! any point and run again, here or on another machine.
 
 mod folders;
+mod sequencers;
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     path::{Path, PathBuf},
     thread,
@@ -56,14 +58,20 @@ pub fn recover(dir: &Path, take_over: bool) -> anyhow::Result<(Report, PathBuf)>
         bail!("{id} is running on its folder: stop the venue first");
     }
     let (mut ledger, is_ledger_stopped) = open_ledger(&plan, &mut survivors)?;
-    let (mut sources, others) = (gather(&plan, survivors.folders, ledger.as_mut())?, survivors.others);
+    let (mut sources, mut others) = (gather(&plan, survivors.folders, ledger.as_mut())?, survivors.others);
     let (leases, read_at) = (Leases::read(&sources.store.for_reading(0)), Instant::now());
     let rehearsal = keelhaul_recovery::rehearse(&mut sources);
     if rehearsal.report.refusal.is_some() {
         return Ok((with_others(rehearsal.report, &others), dir));
     }
-    if !take_over {
-        await_expiry(&sources.store, &leases?, read_at).context("nothing was changed")?;
+    folders::ensure_homes_are_writable(&plan).context("nothing was changed")?;
+    if take_over {
+        let successor = (&sources.store, keelhaul_recovery::unused_generation(&sources)?);
+        sequencers::stop(&plan, &sequencers::find_living(&plan), successor, &mut others)?;
+    } else {
+        await_expiry(&sources.store, &leases?, read_at)
+            .and_then(|()| sequencers::ensure_none(&sequencers::find_living(&plan)))
+            .context("nothing was changed")?;
     }
 
     let unfinished = "the recovery is unfinished: run it again";
@@ -182,14 +190,15 @@ fn replace_folders(plan: &Plan, old: &[Folder], records: &Path, recovered: Recov
     let dir = &plan.dir;
     let nodes = || [Role::Archive, Role::Sequencer].into_iter().flat_map(|role| plan.nodes(role));
     let homes = || nodes().flat_map(|id| folders::homes(plan, id).into_iter().map(move |home| (id, home)));
-    for path in homes().map(|(_, home)| home).chain(old.iter().map(|folder| dir.join(&folder.name))) {
-        if path.exists() {
-            let name = path.strip_prefix(dir)?;
-            let kept = records.join(name.strip_prefix("data").unwrap_or(name));
-            fs::create_dir_all(kept.parent().unwrap_or(records))?;
-            fs::rename(&path, &kept)
-                .with_context(|| format!("cannot move {} to {}", path.display(), kept.display()))?;
-        }
+    let paths = homes().map(|(_, home)| home).chain(old.iter().map(|folder| dir.join(&folder.name)));
+    let mut moved = BTreeSet::new();
+    for path in paths.filter(|path| path.exists() && moved.insert(path.clone())) {
+        let name = path.strip_prefix(dir)?;
+        let kept = records.join(name.strip_prefix("data").unwrap_or(name));
+        fs::create_dir_all(kept.parent().unwrap_or(records))?;
+        let is_home = homes().any(|(_, home)| home == path);
+        folders::move_away(&path, &kept, is_home.then_some(records.strip_prefix(dir)?))
+            .with_context(|| format!("cannot move {} to {}", path.display(), kept.display()))?;
     }
     for (id, home) in homes() {
         let disk = DataDir::claim(&home, &plan.config(id))?.disk()?;

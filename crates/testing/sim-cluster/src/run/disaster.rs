@@ -45,9 +45,14 @@ impl Run {
         count(&mut self.coverage, format_args!("disaster: {loss:?}"), 1);
         let survivors = self.strike(loss)?;
         self.damage_backup().expect("the store works");
+        self.recover_from(&survivors)
+    }
+
+    /// Recovers the venue that has stopped, and lets its nodes start on their new disks.
+    pub(super) fn recover_from(&mut self, survivors: &[NodeId]) -> Result<(), Violation> {
         let mut last = None;
         // The second run has only what the first left in the store.
-        for survivors in [&survivors[..], &[]].into_iter().take(self.rng.random_range(1..=2)) {
+        for survivors in [survivors, &[]].into_iter().take(self.rng.random_range(1..=2)) {
             let (recovered, report) = self.with_sources(survivors, |sources| {
                 let rehearsal = keelhaul_recovery::rehearse(sources);
                 keelhaul_recovery::recover(sources, rehearsal)
@@ -144,7 +149,7 @@ impl Run {
         [Role::Sequencer, Role::Archive].map(|role| self.cluster.of(role)).concat()
     }
 
-    fn highest(&self, metric: &str) -> u64 {
+    pub(super) fn highest(&self, metric: &str) -> u64 {
         let reports = self.cluster.nodes().into_iter().map(|id| self.cluster.report(id));
         let has_it = |report: &keelhaul_protocol::Report| report.metrics.iter().any(|it| it.name == metric);
         reports.filter(has_it).map(|report| report.metric(metric)).max().unwrap_or(0)

@@ -9,6 +9,8 @@ mod disaster;
 mod gaps;
 mod mistakes;
 #[cfg(test)]
+mod remains;
+#[cfg(test)]
 mod tests;
 
 use std::{cell::RefCell, ops::Range, panic, rc::Rc, time::Duration};

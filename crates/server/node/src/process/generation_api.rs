@@ -1,0 +1,65 @@
+//! `POST /generation`, by which `keelhaul recover` finds a sequencer that lives without its store, and stops it.
+//!
+//! The body is an [`Order`], or `null`, and the answer is the sequencer's [`Life`]. An order is proven with the store's
+//! key, as the marks in the store are, since it says what they would. So a plan from before a rotation can give it too.
+
+use std::io;
+
+use axum::{Json, Router, http::StatusCode, routing::post};
+use keelhaul_protocol::Node;
+use keelhaul_recovery::Leaseholder;
+use keelhaul_runtime::Handle;
+use keelhaul_store::{Proof, VenueStore};
+use serde::{Deserialize, Serialize};
+
+use super::data_dir::Successor;
+
+pub const PATH: &str = "/generation";
+const PROOF_NAME: &str = "an order to give way";
+
+/// Has every earlier generation stop for good.
+#[derive(Serialize, Deserialize)]
+pub struct Order {
+    generation: u32,
+    proof: Proof,
+}
+
+impl Order {
+    pub fn new(store: &VenueStore, generation: u32) -> Self {
+        Self { generation, proof: store.prove(PROOF_NAME, &generation.to_le_bytes()) }
+    }
+
+    fn verify(&self, store: &VenueStore) -> io::Result<()> {
+        store.verify(PROOF_NAME, &self.generation.to_le_bytes(), &self.proof)
+    }
+}
+
+/// Whose a sequencer is, and whether it has stopped for good. None of it is a secret.
+#[derive(Serialize, Deserialize)]
+pub struct Life {
+    pub venue: String,
+    pub generation: u32,
+    pub has_stopped: bool,
+}
+
+pub fn routes<N: Node + 'static>(
+    handle: Handle<Leaseholder<N>>,
+    venue: String,
+    store: VenueStore,
+    on_disk: Successor,
+) -> Router {
+    let handler = async move |Json(order): Json<Option<Order>>| {
+        order.iter().try_for_each(|order| order.verify(&store)).map_err(|_| StatusCode::UNAUTHORIZED)?;
+        let successor = order.map(|order| order.generation).filter(|&it| it > store.generation());
+        // It stops even if its disk fails, but the caller must not then count on that.
+        let saved = successor.map_or(Ok(()), |generation| on_disk.save(generation));
+        let has_stopped = handle.call(move |host, _| {
+            successor.into_iter().for_each(|generation| host.give_way_to(generation));
+            host.successor().is_some()
+        });
+        let has_stopped =
+            has_stopped.await.ok().filter(|_| saved.is_ok()).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+        Ok::<_, StatusCode>(Json(Life { venue, generation: store.generation(), has_stopped }))
+    };
+    Router::new().route(PATH, post(handler))
+}
