@@ -47,6 +47,8 @@ func ReadClusterFile(path string, broker int) (Options, error) {
 		Gateways []string
 		Keys     map[int]string
 		CA       string
+		// It signs for no other node, while CA has every node's authority.
+		GatewayCA string `json:"gateway_ca"`
 	}
 	text, err := os.ReadFile(path)
 	if err == nil {
@@ -55,7 +57,7 @@ func ReadClusterFile(path string, broker int) (Options, error) {
 	if err == nil && cluster.Keys[broker] == "" {
 		err = fmt.Errorf("%s has no key of broker %d", path, broker)
 	}
-	return Options{Gateways: cluster.Gateways, Key: cluster.Keys[broker], CA: cluster.CA}, err
+	return Options{Gateways: cluster.Gateways, Key: cluster.Keys[broker], CA: cmp.Or(cluster.GatewayCA, cluster.CA)}, err
 }
 
 // Client keeps one connection to each gateway. Any number of goroutines may share it.

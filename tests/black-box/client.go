@@ -79,15 +79,10 @@ func newRun(path string) (*run, error) {
 		must(json.Unmarshal(secrets, &plan))
 		r.LedgerToken = plan.Secrets.LedgerToken
 	}
-	var fields map[string]any
-	if err := errors.Join(json.Unmarshal(text, &r.clusterFile), json.Unmarshal(text, &fields)); err != nil {
+	if err := json.Unmarshal(text, &r.clusterFile); err != nil {
 		return nil, err
 	}
-	for _, value := range fields { // the documents do not name the certificate's field
-		if pem, isText := value.(string); isText {
-			r.trust(pem)
-		}
-	}
+	r.trust(path)
 	r.client = &http.Client{Timeout: patience, Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		DialTLSContext:      r.dialTLS("http/1.1"),
@@ -105,9 +100,11 @@ func newRun(path string) (*run, error) {
 	return r, nil
 }
 
-// trust replaces the authorities, as a client does that is given a new `ca.pem`. It ignores a text without certificates.
-func (r *run) trust(pem string) {
-	if pool := x509.NewCertPool(); pool.AppendCertsFromPEM([]byte(pem)) {
+// trust takes the authorities of all nodes from a `cluster.json`, if it has any.
+func (r *run) trust(path string) {
+	var file struct{ CA string }
+	must(json.Unmarshal([]byte(readFile(path)), &file))
+	if pool := x509.NewCertPool(); pool.AppendCertsFromPEM([]byte(file.CA)) && !pool.Equal(r.authorities.Load()) {
 		r.authorities.Store(pool)
 	}
 }

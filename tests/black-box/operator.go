@@ -83,6 +83,7 @@ func install(n *node, venue, machine string) *process {
 func (o *operator) deploy() (fresh []*process) {
 	plan, err := o.initialise("venue", o.machines)
 	must(err)
+	o.trust(plan.path)
 	before := o.all
 	o.all = nil
 	for _, n := range plan.Nodes {

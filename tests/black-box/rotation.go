@@ -13,7 +13,7 @@ func (o *operator) rotate(flags ...string) {
 	const claim, line = "rotation: every node takes its new credentials as it runs", "took new credentials"
 	office := filepath.Join(*folder, "venue")
 	o.command(claim, 0, "", append([]string{"rotate", "--dir", office}, flags...)...)
-	o.trust(readFile(filepath.Join(office, "ca.pem")))
+	o.trust(o.path)
 	if *follow {
 		o.followLedger()
 	}

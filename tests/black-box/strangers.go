@@ -3,19 +3,23 @@ package main
 // "Between nodes" of docs/security.md, under load, on a cluster with TLS.
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
 	"io"
 	"net"
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
 
 const shutOut = "a stranger, or a node that is off the list, cannot join"
+
+var secret = regexp.MustCompile(`(?m)^secret = "(.*)"$`)
 
 // expectShutOut holds a running node against a member, which hears from its peers many times a second. Then it kills it.
 func (o *operator) expectShutOut(p *process, what string) {
@@ -37,7 +41,6 @@ func (o *operator) strangers() {
 	member := o.role("sequencer")[1]
 	place := *member.node
 	stranger := install(&place, "stranger", "stranger")
-	secret := regexp.MustCompile(`(?m)^secret = .*$`)
 	o.without("strangers", []*process{member}, func() {
 		for _, config := range []string{stranger.config, secret.ReplaceAllLiteralString(member.config, secret.FindString(stranger.config))} {
 			stranger.emptyDisk()
@@ -50,12 +53,11 @@ func (o *operator) strangers() {
 	o.handshakes(member, stranger)
 }
 
-// handshakes calls each other node with a member's certificate, which it must accept, and then in ways that it must not.
+// handshakes calls each other node with a member's key, which it must accept, and then in ways that it must not.
 func (o *operator) handshakes(member, stranger *process) {
-	const claim = "between nodes, TLS 1.3 and a certificate of the cluster's are required"
+	const claim = "between nodes, TLS 1.3 and a listed key are required"
 	accepted := func(p *process, version uint16, config string) bool {
-		_, pem, _ := strings.Cut(config, "certificate = ")
-		certificate, _ := tls.X509KeyPair([]byte(pem), []byte(pem)) // without one, none is shown
+		certificate := certificateOf(config)
 		connection, err := tls.Dial("tcp", p.Address, &tls.Config{InsecureSkipVerify: true, MaxVersion: version,
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }})
 		if err == nil { // in TLS 1.3 a refusal comes after the handshake
@@ -70,11 +72,25 @@ func (o *operator) handshakes(member, stranger *process) {
 		callers.Go(func() {
 			o.observe(claim, accepted(p, tls.VersionTLS13, member.config), "%s refuses a member", p.Name)
 			o.observe(claim, !accepted(p, tls.VersionTLS12, member.config), "%s accepts TLS 1.2", p.Name)
-			o.observe(claim, !accepted(p, tls.VersionTLS13, stranger.config), "%s accepts a foreign certificate", p.Name)
+			o.observe(claim, !accepted(p, tls.VersionTLS13, stranger.config), "%s accepts a foreign key", p.Name)
 			o.observe(claim, !accepted(p, tls.VersionTLS13, ""), "%s accepts no certificate at all", p.Name)
 		})
 	}
 	callers.Wait()
+}
+
+// certificateOf wraps the key in a node's file as that node would. Without a key it is empty, and none is shown.
+func certificateOf(config string) tls.Certificate {
+	found := secret.FindStringSubmatch(config)
+	if found == nil {
+		return tls.Certificate{}
+	}
+	seed, err := hex.DecodeString(found[1])
+	must(err)
+	key := ed25519.NewKeyFromSeed(seed)
+	signed, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key)
+	must(err)
+	return tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: key}
 }
 
 // knock sends noise to every node's port for peers, and holds more silent connections to the leader than it lets wait.

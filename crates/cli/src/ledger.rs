@@ -18,7 +18,7 @@ pub struct LedgerArgs {
     /// A replica of the base ledger; repeat it to name several [default: the cluster's]
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     ledger: Vec<String>,
-    /// The certificate, in PEM, of the authority to trust for an https ledger
+    /// The certificate, in PEM, of the authority to trust for an https ledger, and of any to trust for snapshots
     #[arg(long, value_name = "FILE")]
     ledger_ca: Option<PathBuf>,
     /// The cluster's file
@@ -29,14 +29,17 @@ pub struct LedgerArgs {
 impl LedgerArgs {
     /// A client that speaks as the public. With `--ledger`, the cluster's file is not read.
     pub fn client(&self) -> anyhow::Result<Client> {
-        let (urls, authority) = self.urls_and_authority()?;
+        let (urls, authority) = self.urls_and_authority(Manifest::ledger_authority)?;
         Ok(Client::new(urls, authority.as_deref())?)
     }
 
-    /// The snapshots in a store, or from a gateway whose certificate is from the same authority as the ledger's.
+    /// The snapshots in a store, or from a gateway whose authority is in the cluster's file or in that of `--ledger-ca`.
     pub fn snapshots(&self, url: &str) -> anyhow::Result<Box<dyn SnapshotSource>> {
         if url.starts_with("http://") || url.starts_with("https://") {
-            return Ok(Box::new(GatewaySnapshots::new(url, self.urls_and_authority()?.1.as_deref())?));
+            return Ok(Box::new(GatewaySnapshots::new(
+                url,
+                self.urls_and_authority(Manifest::gateway_authority)?.1.as_deref(),
+            )?));
         }
         let location: Location = url.parse().map_err(|error| anyhow!("{error}, or a gateway's URL"))?;
         // Opening a store makes its folder, and a mistyped one would look like a store without snapshots.
@@ -46,10 +49,13 @@ impl LedgerArgs {
         Ok(Box::new(keelhaul_store::open(&location)?))
     }
 
-    fn urls_and_authority(&self) -> anyhow::Result<(Vec<String>, Option<String>)> {
+    fn urls_and_authority(
+        &self,
+        authority_in: fn(&Manifest) -> Option<&str>,
+    ) -> anyhow::Result<(Vec<String>, Option<String>)> {
         let (urls, mut authority) = if self.ledger.is_empty() {
             let manifest = Manifest::read(&self.cluster).context("no --ledger was given")?;
-            (manifest.ledgers, manifest.ca)
+            (manifest.ledgers.clone(), authority_in(&manifest).map(str::to_owned))
         } else {
             (self.ledger.clone(), None)
         };

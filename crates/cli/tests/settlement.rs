@@ -223,7 +223,7 @@ fn an_upheld_challenge_halts_the_venue_after_the_halt_key_was_replaced() {
     let mut traffic = workload.traffic();
     venue.submit(workload.setup());
     for step in 1..=3 {
-        keelhaul_node::rotate(&venue.folder.path().join("venue"), false, None).unwrap();
+        keelhaul_node::rotate(&venue.folder.path().join("venue"), false, None, drop).unwrap();
         let log = |id| std::fs::read_to_string(venue.cluster.log_path(id)).unwrap();
         let has_taken = |id| log(id).matches("took new credentials").count() == step;
         until("every node has taken its file", || venue.cluster.nodes().into_iter().all(has_taken));

@@ -45,4 +45,4 @@ class BaseClient(ABC):
         key = cluster.get("keys", {}).get(str(broker))
         if key is None:
             raise ValueError(f"{path} has no key of broker {broker}")
-        return cls(cluster["gateways"], key, ca=cluster.get("ca"), **options)
+        return cls(cluster["gateways"], key, ca=cluster.get("gateway_ca", cluster.get("ca")), **options)

@@ -117,7 +117,8 @@ impl History<'_, '_> {
     /// Nothing is pruned before it is final. Results are not on the ledger, so they come from re-execution.
     fn export_final(&mut self) -> anyhow::Result<()> {
         let manifest = self.args.cluster.manifest()?;
-        let mut ledger = keelhaul_base_ledger::http::Client::new(manifest.ledgers, manifest.ca.as_deref())?;
+        let mut ledger =
+            keelhaul_base_ledger::http::Client::new(&manifest.ledgers, manifest.ledger_authority())?;
         let mut audit = Audit::start(&mut ledger)?;
         let (wanted, mut batch) = (self.next, Vec::new());
         while self.next <= self.last

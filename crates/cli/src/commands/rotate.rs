@@ -1,13 +1,14 @@
 //! `keelhaul rotate`.
 
-use std::path::PathBuf;
+use std::{fs, path::PathBuf};
 
 use keelhaul_node::RotationStep;
 
 /// Replaces a cluster's certificates and secrets, while it runs
 ///
-/// Replacing the authority, the certificates, the cluster's secret and the ledger's token takes three runs. Each
-/// writes new files, which must reach every node before the next. No node needs a restart.
+/// Replacing the authorities, the certificates, the nodes' keys and the ledger's token takes three runs. Each
+/// writes new files, which must reach every node before the next. No node needs a restart. A run that fails has not
+/// taken its step: run it again.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that `init` or `up` wrote
@@ -22,7 +23,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let step = keelhaul_node::rotate(&args.dir, args.certificates, args.days)?;
+    let authorities = || ["ca.pem", "ledger-ca.pem"].map(|name| fs::read(args.dir.join(name)).ok());
+    let before = authorities();
+    keelhaul_node::rotate(&args.dir, args.certificates, args.days, |step| {
+        announce(&args, step);
+        if step == RotationStep::Renewed && authorities() != before {
+            say!(
+                "An authority had expired. Give every client the new ca.pem, and every auditor ledger-ca.pem."
+            );
+        }
+    })
+}
+
+fn announce(args: &Args, step: RotationStep) {
     let dir = args.dir.display();
     let copy = format!("Copy {dir}/config/NAME.toml to each node's machine");
     let wait = "Once every node has logged that it took new credentials, run this again.";
@@ -30,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         RotationStep::Renewed => say!("Every node has a new certificate.\n{copy}."),
         RotationStep::AcceptNew => say!(
             "Step 1 of 3: the new secrets are accepted, and the old ones still used.\n\
-             {copy}. If the cluster uses TLS, give every client {dir}/ca.pem, which now holds both authorities.\n{wait}"
+             {copy}. If the cluster uses TLS, give every client {dir}/ca.pem and every auditor ledger-ca.pem, which now hold both authorities.\n{wait}"
         ),
         RotationStep::UseNew => say!(
             "Step 2 of 3: the new secrets are used, and the old ones still accepted.\n\
@@ -38,8 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ),
         RotationStep::DropOld => say!(
             "Step 3 of 3: the old secrets are no longer accepted.\n\
-             {copy}. If the cluster uses TLS, give every client {dir}/ca.pem, which now holds only the new authority."
+             {copy}. If the cluster uses TLS, give every client {dir}/ca.pem and every auditor ledger-ca.pem, which now hold only the new authority."
         ),
     }
-    Ok(())
 }

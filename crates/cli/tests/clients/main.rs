@@ -167,7 +167,7 @@ impl Payer {
 async fn each_client_pays_once_and_its_feed_misses_nothing_while_gateways_are_paused_and_killed() {
     Language::all();
     let mut venue = Venue::start(3, true);
-    let strangers = Manifest { ca: None, ..venue.manifest.clone() };
+    let strangers = Manifest { ca: None, gateway_ca: None, ..venue.manifest.clone() };
     let strangers =
         Language::all().iter().map(|&it| Driver::start(it, &strangers, Duration::from_secs(2), true));
     let distrusted = tokio::spawn(join_all(strangers.map(async |it| it.ask("balance 1").await)));

@@ -70,9 +70,10 @@ fn replace_every_node_with_a_disk(operator: &mut Operator) {
         retired.push(old);
     }
     for old in retired.iter().step_by(3) {
+        let refusals = |operator: &Operator| operator.log(old).matches("refused a connection").count();
+        let before = refusals(operator);
         operator.start_node(old);
-        let is_refused = |(host, _): &(String, Role)| operator.log(host).contains(&format!(" at {old}:7401"));
-        until("the old machine is refused", || operator.machines.iter().any(is_refused));
+        until("the old machine is refused", || refusals(operator) > before);
         assert!(!operator.is_healthy(old));
         operator.stop_node(old);
     }

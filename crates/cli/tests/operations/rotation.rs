@@ -57,10 +57,10 @@ fn every_secret_is_replaced_under_load_and_a_stolen_file_is_then_refused() {
             trusting(authority.as_ref().unwrap()).build().unwrap().get(format!("{}/health", new.gateways[0]));
         watcher.threads.block_on(async { request.send().await })
     };
-    assert!(health(&old.ca).is_err() && health(&new.ca).is_ok());
+    assert!(health(&old.gateway_ca).is_err() && health(&new.gateway_ca).is_ok());
     // A rewrite of no depth is refused in any case, but only to a stranger as forbidden.
     let ask = |token: &str| {
-        let request = trusting(new.ca.as_ref().unwrap())
+        let request = trusting(new.ledger_ca.as_ref().unwrap())
             .build()
             .unwrap()
             .post(format!("{}/v1/rewrite", new.ledgers[0]));
@@ -137,7 +137,7 @@ fn a_gateway_shows_the_operators_certificate_to_those_who_ask_for_its_name_and_f
             fs::write(&config_path, with_own).unwrap();
         }
         until("the operator's certificate is shown", || is_trusted(&own.cert.pem(), NAME));
-        assert!(is_trusted(manifest.ca.as_ref().unwrap(), &address.ip().to_string()));
+        assert!(is_trusted(manifest.gateway_ca.as_ref().unwrap(), &address.ip().to_string()));
     }
 }
 

@@ -116,7 +116,7 @@ fn a_crowd_of_idle_connections_leaves_a_node_with_few_open_files_enough_for_itse
 }
 
 #[test]
-fn a_node_with_the_secret_but_another_clusters_certificate_is_refused() {
+fn a_node_with_the_right_file_but_another_clusters_key_is_refused() {
     let (dir, other_dir) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     drop(start(&other_dir, Options { tls: true, ..Options::default() }));
     let mut cluster = start(&dir, Options { tls: true, ..Options::default() });
@@ -125,13 +125,10 @@ fn a_node_with_the_secret_but_another_clusters_certificate_is_refused() {
     cluster.kill(node("executor-3")).unwrap();
     until("the real executor is missed", || !is_up());
 
-    // The impostor trusts both authorities, so it is the cluster that must do the refusing.
+    // The impostor's file lists the cluster's keys, so it is the cluster that must do the refusing.
     let [path, other_path] = [&dir, &other_dir].map(|dir| dir.path().join("config/executor-3.toml"));
-    let [ours, mut theirs] = [&path, &other_path].map(|path| Config::read(path).unwrap().tls.unwrap());
-    theirs.authority += &ours.authority;
-    let forged = fs::read_to_string(&path).unwrap().replace(&ours.authority, &theirs.authority);
-    fs::write(&path, forged.replace(&ours.certificate, &theirs.certificate).replace(&ours.key, &theirs.key))
-        .unwrap();
+    let [ours, theirs] = [&path, &other_path].map(|path| Config::read(path).unwrap().secret);
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&ours, &theirs)).unwrap();
     cluster.restart(node("executor-3")).unwrap();
 
     Broker::new(&cluster.manifest()).trade_during(|_| {

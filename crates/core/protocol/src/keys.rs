@@ -1,4 +1,4 @@
-//! API keys, and the other secrets that a request needs besides a node's certificate.
+//! API keys, and the other secrets that a request needs besides a node's own key.
 //!
 //! A key is hashed twice. The first hash is its [`KeyProof`], which a gateway can make only when a client shows it
 //! the key, and which goes with each request into the log. The second is its id, and is all that any configuration

@@ -1,6 +1,6 @@
 //! Which role may send which message to which other.
 //!
-//! A node's certificate proves only its name. This table bounds what a stolen one is worth: an executor cannot
+//! A node's key proves only its name. This table bounds what a stolen one is worth: an executor cannot
 //! propose an entry, nor a gateway pose as a sequencer. The runtime drops whatever the table does not list before
 //! any role sees it, and the simulation fails if an honest node sends such a thing.
 //!

@@ -1,7 +1,7 @@
 //! Holds each request in the log to the key that it came with.
 //!
 //! A gateway checks every request, and an honest one sends nothing that fails here unless the key was revoked or
-//! expired on the way. But a gateway's certificate is no proof that a broker asked for anything, so a resolver checks
+//! expired on the way. But a gateway's own key is no proof that a broker asked for anything, so a resolver checks
 //! again before it gives out sequence numbers. What it finds depends only on the log and on the keys that the cluster
 //! began with, so every resolver finds the same. Blocks hold the outcome, and whoever reads those checks nothing.
 

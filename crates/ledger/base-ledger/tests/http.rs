@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     ledger::{Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite},
 };
 use keelhaul_replicated_log::StoppedLog;
-use keelhaul_runtime::{ClusterView, Faults, Handle, Identity, Runtime, Sockets};
+use keelhaul_runtime::{ClusterView, Faults, Handle, Identity, Listing, NodeKey, Runtime, Sockets};
 use serde_json::{Value, json};
 
 const TOKEN: &str = "the venue's token";
@@ -23,18 +23,26 @@ fn start(slot: Duration) -> Vec<String> {
 fn start_replicas(slot: Duration) -> Vec<(String, Handle<Ledger>)> {
     let nodes: Vec<_> = (0..3).map(|index| NodeId { role: Role::Ledger, index }).collect();
     let listeners: Vec<_> = nodes.iter().map(|&id| (id, TcpListener::bind("127.0.0.1:0").unwrap())).collect();
-    let addresses =
-        listeners.iter().map(|(id, listener)| (*id, listener.local_addr().unwrap().to_string())).collect();
+    let key = |id: NodeId| NodeKey::new(&[id.index as u8; 32]);
+    let listing = |&(id, ref listener): &(NodeId, TcpListener)| {
+        (
+            id,
+            Listing {
+                address: listener.local_addr().unwrap().to_string(),
+                keys: vec![key(id).fingerprint()],
+            },
+        )
+    };
     let cluster_view = ClusterView {
         topology: Topology { nodes, shards: 1, slot, ..Topology::default() },
-        addresses,
+        listings: listeners.iter().map(listing).collect(),
         faults: Faults::default(),
     };
     let mut replicas = Vec::new();
     for (id, listener) in listeners {
         let topology = cluster_view.topology.clone();
         let (runtime, handle) = Runtime::new(
-            Identity { id, secret: [1; 32], other_secret: None, tls: None },
+            Identity { id, key: key(id), terms: Default::default(), tls: None },
             cluster_view.clone(),
             listener,
             Sockets::Inline,

@@ -100,12 +100,13 @@ impl<N: Node> Runtime<N> {
         listener: TcpListener,
         sockets: Sockets,
     ) -> io::Result<(Self, Handle<N>)> {
-        let ClusterView { topology, addresses, faults } = cluster_view;
+        let ClusterView { topology, listings, faults } = cluster_view;
         let id = identity.id;
         let certificate_expires = identity.tls.as_ref().map(|tls| tls.expires);
         let started = Instant::now();
         let poller = Poller::new()?;
-        let links = Links::new(Membership { identity, addresses }, listener, poller.registry()?)?;
+        let links =
+            Links::new(Membership::new(identity, listings, rand::random()), listener, poller.registry()?)?;
         let (handle, tasks) = handle::pair(poller.waker.clone());
         let wire = Wire { poller, links, fault_injector: FaultInjector::new(id, faults), started };
         let transport = Transport::new(wire, sockets == Sockets::IoThread)?;
@@ -202,7 +203,7 @@ impl<N: Node> Runtime<N> {
         Ok(count)
     }
 
-    /// No honest node sends what its role may not, so this is a sign of a stolen certificate.
+    /// No honest node sends what its role may not, so this is a sign of a stolen file.
     fn deny(&mut self, from: NodeId, message: &Message) {
         self.messages_denied += 1;
         log_limited!(error, %from, kind = message.kind(), "dropped a message that the sender's role may not send");
@@ -227,9 +228,9 @@ impl<N: Node> Runtime<N> {
     pub(crate) fn reconfigure(
         &mut self,
         node: &mut N,
-        ClusterView { topology, addresses, faults }: ClusterView,
+        ClusterView { topology, listings, faults }: ClusterView,
     ) {
-        self.io.transport.reconfigure(addresses, faults);
+        self.io.transport.reconfigure(listings, faults);
         if topology != self.topology {
             node.reconfigure(&topology);
             self.topology = topology;

@@ -68,7 +68,7 @@ impl<N: Node + 'static> Handle<N> {
         self.enqueue(|node, runtime| runtime.reconfigure(node, cluster_view))
     }
 
-    /// Gives the node new credentials. Within a few seconds it has no connection left that was made with the old.
+    /// Gives the node new credentials. Within a few seconds it has no connection left that was made with an older key.
     pub fn set_identity(&self, identity: Identity) -> Result<(), Busy> {
         self.enqueue(|_, runtime| runtime.set_identity(identity))
     }

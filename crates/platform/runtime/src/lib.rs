@@ -14,14 +14,16 @@ mod faults;
 mod frame;
 mod handle;
 mod links;
+mod node_key;
 mod poller;
 mod tls;
 mod transport;
 mod usage;
 
-pub use config::{ClusterView, Identity};
+pub use config::{ClusterView, Identity, Listing};
 pub use event_loop::{Runtime, Sockets};
 pub use faults::{Cut, Faults};
 pub use handle::{Busy, Handle};
+pub use node_key::NodeKey;
 pub use tls::{Tls, certificate_expiry, cryptography};
 pub use usage::resident_bytes;

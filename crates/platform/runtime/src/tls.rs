@@ -1,4 +1,4 @@
-//! Mutual TLS. Each node's certificate is signed by the cluster's own authority, and bears the node's name.
+//! TLS on a node's HTTP port. Its certificate bears its host, for clients, and its name, for the operator's commands.
 
 use std::{
     io,
@@ -8,11 +8,11 @@ use std::{
 
 use keelhaul_protocol::NodeId;
 use rustls::{
-    CipherSuite, ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
-    client::verify_server_name,
+    CipherSuite, ClientConfig, RootCertStore, ServerConfig,
+    client::{WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
-    server::{ClientHello, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier},
+    server::{ClientHello, ParsedCertificate, ResolvesServerCert},
     sign::CertifiedKey,
     version::TLS13,
 };
@@ -32,16 +32,15 @@ pub fn cryptography() -> CryptoProvider {
     provider
 }
 
-/// One node's side of every kind of TLS connection.
+/// Both sides of the connections to one node's HTTP port.
 #[derive(Clone)]
 pub struct Tls {
-    /// For connections that it makes to other nodes.
+    /// For the operator's commands, which trust only this node's authority.
     pub dialing: Arc<ClientConfig>,
     /// For HTTP clients, which show no certificate.
     pub public: Arc<ServerConfig>,
     /// When the first of the certificates that it shows, or the last of the authorities, expires.
     pub expires: SystemTime,
-    accepting: Arc<ServerConfig>,
 }
 
 impl Tls {
@@ -61,30 +60,27 @@ impl Tls {
         let key: PrivateKeyDer = decode(key, "the key")?;
 
         let provider = Arc::new(cryptography());
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
         let verifier = verifier.build().map_err(invalid)?;
-        verifier.verify_client_cert(&certificate, &[], UnixTime::now()).map_err(invalid)?;
-        check_name(&certificate, id)?;
+        verify_server_name(&ParsedCertificate::try_from(&certificate).map_err(invalid)?, &Self::subject(id))
+            .map_err(|_| invalid(format!("the certificate is not {id}'s")))?;
+        verifier
+            .verify_server_cert(&certificate, &[], &Self::subject(id), &[], UnixTime::now())
+            .map_err(invalid)?;
 
-        let server = |verifier| {
-            ServerConfig::builder_with_provider(provider.clone())
-                .with_protocol_versions(&[&TLS13])?
-                .with_client_cert_verifier(verifier)
-                .with_single_cert(vec![certificate.clone()], key.clone_key())
-        };
-        let mut accepting = server(verifier).map_err(invalid)?;
-        let mut public = server(WebPkiClientVerifier::no_client_auth()).map_err(invalid)?;
-        accepting.send_tls13_tickets = 0;
+        let mut public = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(vec![certificate], key))
+            .map_err(invalid)?;
         // A pool that grows resumes its sessions, which spares both ends the signatures.
         (public.ticketer, public.ignore_client_order) = (ring::Ticketer::new().map_err(invalid)?, true);
         public.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         let dialing = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
-            .and_then(|builder| {
-                builder.with_root_certificates(roots).with_client_auth_cert(vec![certificate], key)
-            })
-            .map_err(invalid)?;
-        Ok(Self { dialing: dialing.into(), public: public.into(), expires, accepting: accepting.into() })
+            .map_err(invalid)?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Ok(Self { dialing: dialing.into(), public: public.into(), expires })
     }
 
     /// Shows the operator's own chain of certificates to each HTTP client that asks for one of its names. Any other
@@ -106,17 +102,6 @@ impl Tls {
     /// The name that a node's certificate bears. No real host can have it.
     pub fn subject(id: NodeId) -> ServerName<'static> {
         format!("{id}.keelhaul.invalid").try_into().expect("a node's name is a valid host name")
-    }
-
-    /// Starts a session with the peer that was dialed, or with whoever has called.
-    pub(crate) fn session(&self, dialed: Option<NodeId>) -> io::Result<Connection> {
-        match dialed {
-            Some(peer) => {
-                ClientConnection::new(self.dialing.clone(), Self::subject(peer)).map(Connection::from)
-            }
-            None => ServerConnection::new(self.accepting.clone()).map(Connection::from),
-        }
-        .map_err(invalid)
     }
 }
 
@@ -152,13 +137,6 @@ pub fn certificate_expiry(pem: &str) -> io::Result<SystemTime> {
 fn expiry_of(certificate: &CertificateDer) -> io::Result<SystemTime> {
     let (_, parsed) = x509_parser::parse_x509_certificate(certificate).map_err(invalid)?;
     Ok(UNIX_EPOCH + Duration::from_secs(parsed.validity().not_after.timestamp().max(0) as u64))
-}
-
-/// Checks that a certificate was made for this node.
-pub fn check_name(certificate: &CertificateDer, id: NodeId) -> io::Result<()> {
-    let certificate = ParsedCertificate::try_from(certificate).map_err(invalid)?;
-    verify_server_name(&certificate, &Tls::subject(id))
-        .map_err(|_| invalid(format!("the certificate is not {id}'s")))
 }
 
 /// The parser's own errors quote their input, which may be a key, so they are left out.

@@ -18,7 +18,7 @@ use mio::Registry;
 use tokio::io::unix::AsyncFd;
 
 use crate::{
-    config::Identity,
+    config::{Identity, Listing},
     faults::{FaultInjector, Faults},
     links::{Links, TrafficCounters, connection::Inbox},
     poller::{Poller, Waker},
@@ -136,15 +136,14 @@ impl Transport {
         queues.arrived_bytes = 0;
     }
 
-    /// Takes over new addresses and faults. Nothing more is heard from the nodes that have moved or left.
-    pub fn reconfigure(&mut self, addresses: BTreeMap<NodeId, String>, faults: Faults) {
+    /// Takes over new listings and faults. Nothing more is heard from the nodes that have moved or left.
+    pub fn reconfigure(&mut self, listings: BTreeMap<NodeId, Listing>, faults: Faults) {
         // A message meets the faults of its own time.
         self.flush();
         let mut wire = self.take_back();
         wire.send(&self.shared.queues);
-        let has_stayed = |id| addresses.get(&id) == wire.links.addresses().get(&id);
-        lock(&self.shared.queues).arrivals.retain(|&(from, _)| has_stayed(from));
-        wire.links.set_addresses(addresses);
+        lock(&self.shared.queues).arrivals.retain(|&(from, _)| wire.links.stays(from, &listings));
+        wire.links.set_listings(listings);
         wire.fault_injector.set(faults);
     }
 

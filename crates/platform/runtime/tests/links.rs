@@ -15,8 +15,7 @@ use keelhaul_protocol::{
     log::{LogIndex, LogMessage},
     results::{self, ResultMessage, VENUE_QUERY_ACCOUNTS_MAX},
 };
-use keelhaul_runtime::{ClusterView, Cut, Faults, Handle, Identity, Runtime, Sockets, Tls};
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use keelhaul_runtime::{ClusterView, Cut, Faults, Handle, Identity, Listing, NodeKey, Runtime, Sockets};
 
 const ANN: NodeId = NodeId { role: Role::Sequencer, index: 0 };
 const BEN: NodeId = NodeId { role: Role::Sequencer, index: 1 };
@@ -91,53 +90,44 @@ fn until(mut condition: impl FnMut() -> bool) {
     }
 }
 
-type Authority = CertifiedIssuer<'static, KeyPair>;
-
-fn authority() -> Authority {
-    let mut params = CertificateParams::default();
-    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap()
+fn new_key() -> NodeKey {
+    NodeKey::new(&rand::random())
 }
 
-/// A node that trusts `trusted`, and whose own certificate is from `signer`.
-fn tls(id: NodeId, signer: &Authority, trusted: &Authority) -> Tls {
-    let key = KeyPair::generate().unwrap();
-    let params = CertificateParams::new([Tls::subject(id).to_str().into_owned()]).unwrap();
-    let certificate = params.signed_by(&key, signer).unwrap();
-    Tls::new(id, &(signer.pem() + &trusted.pem()), &certificate.pem(), &key.serialize_pem()).unwrap()
+fn listen() -> TcpListener {
+    TcpListener::bind("127.0.0.1:0").unwrap()
 }
 
 struct Network {
     listeners: BTreeMap<NodeId, TcpListener>,
-    authority: Option<Authority>,
+    /// Each node uses the first of its keys.
+    keys: BTreeMap<NodeId, Vec<NodeKey>>,
     faults: Faults,
     sockets: Sockets,
 }
 
 impl Network {
     /// One network whose nodes work their own sockets, and one where they have I/O threads.
-    fn both(signer: fn() -> Option<Authority>) -> [Self; 2] {
+    fn both() -> [Self; 2] {
         [Sockets::Inline, Sockets::IoThread].map(|sockets| {
-            let listeners = [ANN, BEN, CAT].map(|id| (id, TcpListener::bind("127.0.0.1:0").unwrap())).into();
-            Self { listeners, authority: signer(), faults: Faults::default(), sockets }
+            let (listeners, keys, faults) = Default::default();
+            let mut network = Self { listeners, keys, faults, sockets };
+            [ANN, BEN, CAT].into_iter().for_each(|id| network.buy_machine(id));
+            network
         })
     }
 
-    fn plain() -> [Self; 2] {
-        Self::both(|| None)
-    }
-
-    fn tls() -> [Self; 2] {
-        Self::both(|| Some(authority()))
-    }
-
-    fn plain_and_tls() -> impl Iterator<Item = Self> {
-        Self::plain().into_iter().chain(Self::tls())
+    fn buy_machine(&mut self, id: NodeId) {
+        self.listeners.insert(id, listen());
+        self.keys.insert(id, vec![new_key()]);
     }
 
     /// Names, not numbers, so that lookups are tested too.
     fn cluster_view(&self) -> ClusterView {
-        let address = |listener: &TcpListener| format!("localhost:{}", listener.local_addr().unwrap().port());
+        let listing = |id| Listing {
+            address: format!("localhost:{}", self.listeners[id].local_addr().unwrap().port()),
+            keys: self.keys[id].iter().map(NodeKey::fingerprint).collect(),
+        };
         ClusterView {
             topology: Topology {
                 nodes: self.listeners.keys().copied().collect(),
@@ -145,18 +135,13 @@ impl Network {
                 slot: Duration::from_secs(1),
                 ..Topology::default()
             },
-            addresses: self.listeners.iter().map(|(&id, listener)| (id, address(listener))).collect(),
+            listings: self.listeners.keys().map(|id| (*id, listing(id))).collect(),
             faults: self.faults.clone(),
         }
     }
 
     fn identity(&self, id: NodeId) -> Identity {
-        Identity {
-            id,
-            secret: [7; 32],
-            other_secret: None,
-            tls: self.authority.as_ref().map(|signer| tls(id, signer, signer)),
-        }
+        Identity { id, key: self.keys[&id][0].clone(), terms: [("shards", "1".into())].into(), tls: None }
     }
 
     fn start(&self, id: NodeId) -> Running {
@@ -165,6 +150,10 @@ impl Network {
 
     fn start_as(&self, identity: Identity) -> Running {
         let listener = self.listeners[&identity.id].try_clone().unwrap();
+        self.start_on(listener, identity)
+    }
+
+    fn start_on(&self, listener: TcpListener, identity: Identity) -> Running {
         let (runtime, handle) = Runtime::new(identity, self.cluster_view(), listener, self.sockets).unwrap();
         let (sender, heard) = mpsc::channel();
         Running { handle, heard, thread: thread::spawn(move || runtime.run(Listener(sender))) }
@@ -183,7 +172,7 @@ impl Network {
 
 #[test]
 fn messages_of_every_size_arrive_whole_and_in_order() {
-    for network in Network::plain_and_tls() {
+    for network in Network::both() {
         let (ann, ben) = (network.start(ANN), network.start(BEN));
         ann.reach(BEN, &ben, "hello");
         let payloads: Vec<Vec<u8>> = [0, 1, 16_384, 300_000, 3, 40 << 20]
@@ -199,7 +188,7 @@ fn messages_of_every_size_arrive_whole_and_in_order() {
 
 #[test]
 fn a_message_that_the_senders_role_may_not_send_never_reaches_the_node() {
-    for network in Network::plain() {
+    for network in Network::both() {
         let (ann, ben) = (network.start(ANN), network.start(BEN));
         ann.reach(BEN, &ben, "hello");
         let release = LogMessage::Release(LogIndex(1));
@@ -210,15 +199,18 @@ fn a_message_that_the_senders_role_may_not_send_never_reaches_the_node() {
 }
 
 #[test]
-fn a_secret_is_replaced_in_three_steps_and_whoever_keeps_the_old_one_is_cut_off() {
-    let (old, new) = ([7; 32], [8; 32]);
-    for network in Network::plain_and_tls() {
+fn keys_are_replaced_in_three_steps_and_whoever_keeps_an_old_one_is_cut_off() {
+    for mut network in Network::both() {
         let (ann, ben, thief) = (network.start(ANN), network.start(BEN), network.start(CAT));
         thief.reach(BEN, &ben, "before");
-        for (secret, other_secret) in [(old, Some(new)), (new, Some(old)), (new, None)] {
+        let steps: [fn(&mut Vec<NodeKey>); 3] =
+            [|keys| keys.push(new_key()), |keys| keys.reverse(), |keys| keys.truncate(1)];
+        for (number, step) in steps.into_iter().enumerate() {
+            network.keys.values_mut().for_each(step);
             for (id, node) in [(ANN, &ann), (BEN, &ben)] {
-                node.handle.set_identity(Identity { secret, other_secret, ..network.identity(id) }).unwrap();
-                ann.reach(BEN, &ben, &format!("{id} {secret:?} {other_secret:?}"));
+                node.handle.reconfigure(network.cluster_view()).unwrap();
+                node.handle.set_identity(network.identity(id)).unwrap();
+                ann.reach(BEN, &ben, &format!("{id} {number}"));
             }
         }
         until(|| {
@@ -231,7 +223,7 @@ fn a_secret_is_replaced_in_three_steps_and_whoever_keeps_the_old_one_is_cut_off(
 
 #[test]
 fn a_reply_uses_the_same_connection() {
-    for network in Network::plain() {
+    for network in Network::both() {
         let (ann, ben) = (network.start(ANN), network.start(BEN));
         ann.reach(BEN, &ben, "ping");
         ben.reach(ANN, &ann, "pong");
@@ -241,7 +233,7 @@ fn a_reply_uses_the_same_connection() {
 
 #[test]
 fn a_restarted_peer_is_reached_again() {
-    for network in Network::plain_and_tls() {
+    for network in Network::both() {
         let ann = network.start(ANN);
         for _ in 0..2 {
             let ben = network.start(BEN);
@@ -255,7 +247,7 @@ fn a_restarted_peer_is_reached_again() {
 
 #[test]
 fn a_peer_that_does_not_listen_costs_a_bounded_queue_and_holds_up_nobody() {
-    for network in Network::plain() {
+    for network in Network::both() {
         let (ann, ben, cat) = (network.start(ANN), network.start(BEN), network.start(CAT));
         ann.reach(BEN, &ben, "hello");
         let (release, stuck) = mpsc::channel::<()>();
@@ -269,33 +261,72 @@ fn a_peer_that_does_not_listen_costs_a_bounded_queue_and_holds_up_nobody() {
 }
 
 #[test]
-fn a_node_without_the_secret_is_refused() {
-    for network in Network::plain() {
-        network.assert_refused(Identity { secret: [8; 32], ..network.identity(ANN) });
-    }
-}
-
-#[test]
-fn the_secret_is_not_enough_without_this_nodes_certificate_from_this_cluster() {
-    type Forge = fn(&Authority) -> Option<Tls>;
-    let forgeries: [Forge; 3] =
-        [|_| None, |ours| Some(tls(ANN, &authority(), ours)), |ours| Some(tls(CAT, ours, ours))];
-    for forge in forgeries {
-        for network in Network::tls() {
-            network.assert_refused(Identity {
-                tls: forge(network.authority.as_ref().unwrap()),
-                ..network.identity(ANN)
-            });
+fn a_node_is_refused_with_an_unlisted_key_or_with_another_nodes() {
+    for is_listed in [false, true] {
+        for network in Network::both() {
+            let key = if is_listed { network.keys[&CAT][0].clone() } else { new_key() };
+            network.assert_refused(Identity { key, ..network.identity(ANN) });
         }
     }
 }
 
 #[test]
+fn a_node_whose_file_has_other_terms_is_refused() {
+    for network in Network::both() {
+        network.assert_refused(Identity { terms: [("shards", "2".into())].into(), ..network.identity(ANN) });
+    }
+}
+
+#[test]
+fn a_replaced_node_is_refused_even_if_its_file_has_its_successors_address() {
+    for mut network in Network::both() {
+        let stolen = network.identity(ANN);
+        network.buy_machine(ANN);
+        network.assert_refused(stolen);
+    }
+}
+
+#[test]
+fn two_nodes_that_a_stranger_connects_to_each_other_do_not_take_it_for_a_link() {
+    let [network, _] = Network::both();
+    let (ann, ben, cat) = (network.start(ANN), network.start(BEN), network.start(CAT));
+    let connect = |id| TcpStream::connect(network.listeners[&id].local_addr().unwrap()).unwrap();
+    let (to_ann, to_ben) = (connect(ANN), connect(BEN));
+    thread::scope(|scope| {
+        scope.spawn(|| std::io::copy(&mut &to_ann, &mut &to_ben));
+        scope.spawn(|| std::io::copy(&mut &to_ben, &mut &to_ann));
+        cat.reach(ANN, &ann, "hello");
+        cat.reach(BEN, &ben, "hello");
+        [&to_ann, &to_ben].iter().for_each(|socket| _ = socket.shutdown(std::net::Shutdown::Both));
+    });
+    assert_eq!([ann, ben].map(|node| node.metric("connections_opened_total")), [1, 1]);
+}
+
+#[test]
+fn of_two_processes_with_one_file_only_the_one_at_the_address_is_linked_whichever_came_first() {
+    for network in Network::both() {
+        let (twin, ben) = (network.start_on(listen(), network.identity(ANN)), network.start(BEN));
+        twin.reach(BEN, &ben, "I am Ann");
+        let ann = network.start(ANN);
+        ann.reach(BEN, &ben, "no, I am");
+        let refused = ben.metric("connections_refused_total");
+        ben.heard.try_iter().count();
+        until(|| {
+            twin.say(BEN, "I am Ann");
+            ben.metric("connections_refused_total") > refused + 1
+        });
+        ben.reach(ANN, &ann, "it is you");
+        assert!(ben.heard.try_iter().all(|(_, bytes)| bytes != b"I am Ann"));
+        assert_eq!(twin.heard.try_iter().count(), 0);
+    }
+}
+
+#[test]
 fn a_replaced_node_is_shut_out_and_its_successor_is_heard() {
-    for mut network in Network::plain() {
+    for mut network in Network::both() {
         let (old_ann, ben) = (network.start(ANN), network.start(BEN));
         old_ann.reach(BEN, &ben, "hello");
-        network.listeners.insert(ANN, TcpListener::bind("127.0.0.1:0").unwrap());
+        network.buy_machine(ANN);
         ben.handle.reconfigure(network.cluster_view()).unwrap();
         assert_eq!(ben.metric("connections_refused_total"), 0);
         ben.heard.try_iter().count();
@@ -309,7 +340,7 @@ fn a_replaced_node_is_shut_out_and_its_successor_is_heard() {
 
 #[test]
 fn what_an_io_thread_read_from_a_node_before_it_was_replaced_is_not_heard_after() {
-    let [_, mut network] = Network::plain();
+    let [_, mut network] = Network::both();
     let (old_ann, ben, cat) = (network.start(ANN), network.start(BEN), network.start(CAT));
     old_ann.reach(BEN, &ben, "hello");
     let ((stopping, stopped), (release, stuck)) = (mpsc::channel(), mpsc::channel::<()>());
@@ -322,7 +353,7 @@ fn what_an_io_thread_read_from_a_node_before_it_was_replaced_is_not_heard_after(
         cat.say(BEN, "I am Cat");
         cat.metric("connections_opened_total") > 0
     });
-    network.listeners.insert(ANN, TcpListener::bind("127.0.0.1:0").unwrap());
+    network.buy_machine(ANN);
     ben.handle.reconfigure(network.cluster_view()).unwrap();
     drop(release);
     assert!(cat.reach(BEN, &ben, "still Cat").iter().all(|&(from, _)| from == CAT));
@@ -330,7 +361,7 @@ fn what_an_io_thread_read_from_a_node_before_it_was_replaced_is_not_heard_after(
 
 #[test]
 fn silent_strangers_are_pushed_out_and_keep_no_member_away() {
-    for network in Network::plain_and_tls() {
+    for network in Network::both() {
         let ben = network.start(BEN);
         let connect = || TcpStream::connect(network.listeners[&BEN].local_addr().unwrap()).unwrap();
         let mut strangers: Vec<TcpStream> = (0..300).map(|_| connect()).collect();
@@ -343,7 +374,7 @@ fn silent_strangers_are_pushed_out_and_keep_no_member_away() {
 
 #[test]
 fn a_cut_works_one_way_and_can_be_healed() {
-    for mut network in Network::plain() {
+    for mut network in Network::both() {
         network.faults.cuts = vec![Cut { from: ANN, to: BEN }];
         let (ann, ben) = (network.start(ANN), network.start(BEN));
         ben.reach(ANN, &ann, "ping");
@@ -356,7 +387,7 @@ fn a_cut_works_one_way_and_can_be_healed() {
 
 #[test]
 fn faults_drop_repeat_and_reorder_messages() {
-    for mut network in Network::plain() {
+    for mut network in Network::both() {
         let (ann, ben) = (network.start(ANN), network.start(BEN));
         ann.reach(BEN, &ben, "hello");
         network.faults = Faults { drop_percent: 20, repeat_percent: 20, jitter_ms: 20, ..Faults::default() };
@@ -378,7 +409,7 @@ fn faults_drop_repeat_and_reorder_messages() {
 
 #[test]
 fn a_fatal_error_ends_the_run_and_later_calls_are_refused() {
-    for network in Network::plain() {
+    for network in Network::both() {
         let ann = network.start(ANN);
         ann.say(ANN, "fail");
         assert_eq!(ann.thread.join().unwrap().unwrap_err().to_string(), "told to fail");
@@ -389,8 +420,8 @@ fn a_fatal_error_ends_the_run_and_later_calls_are_refused() {
 #[test]
 fn a_gateways_message_of_millions_of_items_is_not_decoded() {
     const GUS: NodeId = NodeId { role: Role::Gateway, index: 0 };
-    for mut network in Network::plain() {
-        network.listeners.insert(GUS, TcpListener::bind("127.0.0.1:0").unwrap());
+    for mut network in Network::both() {
+        network.buy_machine(GUS);
         let (gus, ben) = (network.start(GUS), network.start(BEN));
         // A sequencer is sent no read, so one that was decoded is counted as denied.
         let send = |accounts: Vec<_>| {

@@ -96,7 +96,10 @@ impl Options {
     /// The usual options for a cluster, acting as the venue if the manifest has its key.
     pub fn of(manifest: &Manifest) -> Self {
         let key = manifest.keys.get(&BrokerId::VENUE.0).map_or("", String::as_str);
-        Self { ca: manifest.ca.clone(), ..Self::new(manifest.gateways.clone(), key) }
+        Self {
+            ca: manifest.gateway_authority().map(str::to_owned),
+            ..Self::new(manifest.gateways.clone(), key)
+        }
     }
 }
 

@@ -23,7 +23,13 @@ pub struct Manifest {
     /// Each broker's API key. Broker 0 is the venue.
     #[serde(default)]
     pub keys: BTreeMap<u16, String>,
-    /// The certificate, in PEM, of the authority to trust for `https` URLs.
+    /// The certificate, in PEM, of the authority that signs for the gateways and for nobody else.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gateway_ca: Option<String>,
+    /// The same for the ledgers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ledger_ca: Option<String>,
+    /// The authorities of all nodes, for `/health` and `/metrics`. Show no key to a server that only these vouch for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<String>,
     /// Every node.
@@ -53,6 +59,16 @@ pub struct NodeEntry {
 }
 
 impl Manifest {
+    /// Whom to trust for the gateways' URLs. A file that was written by hand may name just one authority.
+    pub fn gateway_authority(&self) -> Option<&str> {
+        self.gateway_ca.as_deref().or(self.ca.as_deref())
+    }
+
+    /// The same for the ledgers'.
+    pub fn ledger_authority(&self) -> Option<&str> {
+        self.ledger_ca.as_deref().or(self.ca.as_deref())
+    }
+
     /// Reads a manifest. An error names the file and says what to do.
     pub fn read(path: &Path) -> io::Result<Self> {
         let text = fs::read(path).map_err(|error| {

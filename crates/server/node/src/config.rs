@@ -14,9 +14,11 @@ use keelhaul_protocol::{
     Hash, NodeId, Role, Site, Topology,
     keys::{HaltKey, KeyGrant, Keyring},
 };
-use keelhaul_runtime::{ClusterView, Faults, Identity, Tls};
+use keelhaul_runtime::{ClusterView, Faults, Identity, Listing, NodeKey, Tls};
 use keelhaul_store::{Location, Owner, SharedStore, VenueStore};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::plan::VOTING_ROLES;
 
 /// A sixth of a slot is the batch period, and timers count in milliseconds.
 const SLOT_MS_MIN: u64 = 12;
@@ -35,11 +37,10 @@ pub struct Config {
     pub shards: u16,
     /// The base ledger's slot.
     pub slot_ms: u64,
-    /// The cluster's secret, in hexadecimal.
+    /// This node's own key, which the other nodes demand of it, in hexadecimal.
     pub secret: String,
-    /// While the secret is being replaced: the next or the previous one, which is accepted too.
-    pub other_secret: Option<String>,
-    /// The venue's name, which marks the store as its own. It is random, and no secret.
+    /// The venue's name, which marks the log, the data folders and the store as its own. It is a hash of the ids of its
+    /// first API keys, and no secret.
     pub venue: String,
     /// How many times the venue has been recovered. Nodes of different generations have nothing to do with each other.
     #[serde(default)]
@@ -53,13 +54,14 @@ pub struct Config {
     pub settings: toml::Table,
     /// Where every node listens for the others, as `host:port`. A running node follows changes.
     pub nodes: BTreeMap<NodeId, String>,
+    /// The fingerprint of each node's key, and while that is being replaced, of the next or the previous one. A running
+    /// node follows changes.
+    #[serde(default)]
+    pub node_keys: BTreeMap<NodeId, Vec<String>>,
     /// The nodes of each site, the preferred site first. It is empty if the cluster has no sites.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sites: Vec<SiteMembers>,
-    /// What to do to outgoing messages, for tests. A running node follows changes.
-    #[serde(default, skip_serializing_if = "Faults::is_empty")]
-    pub faults: Faults,
-    /// Required unless every node is on loopback.
+    /// For its HTTP port. Required unless every node is on loopback.
     pub tls: Option<Certificates>,
     /// The operator's own certificate, for HTTP clients that ask for one of its names.
     pub public_certificate: Option<PublicCertificate>,
@@ -74,7 +76,17 @@ pub struct Config {
     /// ledger: the BLAKE3 of the venue's token.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub key_hashes: BTreeMap<String, BrokerId>,
+    /// It is written after all the above, so a copy that was cut short lacks it.
+    pub end: Option<End>,
+    /// What to do to outgoing messages, for tests. A running node follows changes.
+    #[serde(default, skip_serializing_if = "Faults::is_empty")]
+    pub faults: Faults,
 }
+
+/// The empty table `[end]`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct End {}
 
 /// One site, and the nodes that run there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,7 +112,7 @@ pub struct PublicCertificate {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Certificates {
-    /// The certificate of the cluster's authority.
+    /// The certificate of the authority that signs for this node.
     pub authority: String,
     /// This node's certificate.
     pub certificate: String,
@@ -131,10 +143,12 @@ impl Config {
     }
 
     pub(crate) fn check(&self) -> anyhow::Result<()> {
+        ensure!(self.end.is_some(), "it lacks the line `[end]`, so it was cut short: take a fresh copy");
         ensure!(self.nodes.contains_key(&self.name), "{} is not listed under [nodes]", self.name);
         ensure!(self.slot_ms >= SLOT_MS_MIN, "slot_ms must be at least {SLOT_MS_MIN}");
         self.check_addresses()?;
         check_topology(&self.topology())?;
+        self.cluster_view()?;
         self.identity()?;
         self.keys()?;
         self.operator_hashes()?;
@@ -182,22 +196,36 @@ impl Config {
         }
     }
 
-    pub(crate) fn cluster_view(&self) -> ClusterView {
-        ClusterView { topology: self.topology(), addresses: self.nodes.clone(), faults: self.faults.clone() }
+    pub(crate) fn cluster_view(&self) -> anyhow::Result<ClusterView> {
+        let listing = |(&id, address): (&NodeId, &String)| {
+            let keys =
+                self.node_keys.get(&id).with_context(|| format!("{id} is not listed under [node_keys]"))?;
+            let keys = keys.iter().map(|key| from_hex(key)).collect::<Result<_, _>>().context("node_keys")?;
+            Ok((id, Listing { address: address.clone(), keys }))
+        };
+        let listings = self.nodes.iter().map(listing).collect::<anyhow::Result<_>>()?;
+        Ok(ClusterView { topology: self.topology(), listings, faults: self.faults.clone() })
+    }
+
+    /// All in a file that bears on what is sequenced or on what comes of it, and so must be the same in every node's.
+    /// The venue's name stands for its first API keys.
+    pub(crate) fn terms(&self) -> BTreeMap<&'static str, String> {
+        let voters = self.nodes.keys().filter(|id| VOTING_ROLES.contains(&id.role));
+        BTreeMap::from([
+            ("venue", self.venue.clone()),
+            ("generation", self.generation.to_string()),
+            ("shards", self.shards.to_string()),
+            ("slot_ms", self.slot_ms.to_string()),
+            ("nodes", voters.map(NodeId::to_string).collect()),
+        ])
     }
 
     pub(crate) fn identity(&self) -> anyhow::Result<Identity> {
         let tls =
             self.tls.as_ref().map(|pem| Tls::new(self.name, &pem.authority, &pem.certificate, &pem.key));
         let tls = tls.transpose().context("[tls] cannot be used; take a fresh copy from `keelhaul init`")?;
-        let of_generation = |secret: Hash| blake3::keyed_hash(&secret, &self.generation.to_le_bytes()).into();
-        let other_secret = self.other_secret.as_deref().map(from_hex).transpose().context("other_secret")?;
-        Ok(Identity {
-            id: self.name,
-            secret: of_generation(self.secret()?),
-            other_secret: other_secret.map(of_generation),
-            tls,
-        })
+        let key = NodeKey::new(&from_hex(&self.secret).context("secret")?);
+        Ok(Identity { id: self.name, key, terms: self.terms(), tls })
     }
 
     /// As [`Self::identity`], with the public certificate, whose files only the node's own machine has.
@@ -212,10 +240,6 @@ impl Config {
             identity.tls = Some(tls.context("[public_certificate] cannot be used")?);
         }
         Ok(identity)
-    }
-
-    pub(crate) fn secret(&self) -> anyhow::Result<Hash> {
-        from_hex(&self.secret).context("secret")
     }
 
     pub(crate) fn store_location(&self) -> anyhow::Result<Location> {
@@ -238,6 +262,11 @@ impl Config {
     }
 
     pub(crate) fn keys(&self) -> anyhow::Result<Keyring> {
+        ensure!(
+            !matches!(self.name.role, Role::Gateway | Role::Resolver)
+                || venue_name(&self.key_hashes) == self.venue,
+            "[key_hashes] are not the keys that this venue began with: take a fresh copy, and change keys with `keelhaul keys`"
+        );
         self.key_hashes
             .iter()
             .map(|(hash, &broker)| Ok((from_hex(hash).context("key_hashes")?, KeyGrant::full(broker))))
@@ -268,6 +297,13 @@ impl Config {
         let settings = settings.map_err(|error| anyhow!(error.to_string().trim().replace('\n', " ")))?;
         unknown.map_or(Ok(settings), |key| bail!("there is no setting `{key}`"))
     }
+}
+
+/// The first keys decide which requests get sequence numbers, and are in no log. So they give the venue its name, by which
+/// every link, data folder and store refuses a node that has other keys.
+pub fn venue_name(key_hashes: &BTreeMap<String, BrokerId>) -> String {
+    let lines: String = key_hashes.iter().map(|(hash, broker)| format!("{hash} = {}\n", broker.0)).collect();
+    hex::encode(&blake3::hash(lines.as_bytes()).as_bytes()[..8])
 }
 
 #[derive(Deserialize)]

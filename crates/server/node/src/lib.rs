@@ -13,7 +13,7 @@ mod process;
 mod recovery;
 mod starting;
 
-pub use config::{Certificates, Config, PublicCertificate, SiteMembers};
+pub use config::{Certificates, Config, End, PublicCertificate, SiteMembers};
 pub use files::allow_many_open_files;
 pub use keelhaul_runtime::{Cut, Faults, cryptography};
 pub use local::{LocalCluster, hold_lock, interrupt_flag, reap};

@@ -24,7 +24,7 @@ pub(crate) struct Caller {
 impl Caller {
     pub fn new(manifest: &Manifest, gateway: usize, key: &str) -> anyhow::Result<Self> {
         let mut builder = reqwest::Client::builder().timeout(CALL_TIMEOUT);
-        if let Some(ca) = &manifest.ca {
+        if let Some(ca) = manifest.gateway_authority() {
             builder = builder.add_root_certificate(Certificate::from_pem(ca.as_bytes())?);
         }
         Ok(Self { http: builder.build()?, gateway: manifest.gateways[gateway].clone(), key: key.to_owned() })

@@ -85,7 +85,7 @@ impl Stranger {
     ) -> anyhow::Result<Self> {
         let url = Url::parse(url)?;
         let address = *url.socket_addrs(|| None)?.first().context("a node's URL leads nowhere")?;
-        let tls = match &manifest.ca {
+        let tls = match manifest.gateway_authority() {
             Some(ca) => Some((connector(ca)?, url.host_str().unwrap_or_default().to_owned().try_into()?)),
             None => None,
         };

@@ -27,7 +27,7 @@ pub(crate) fn check_run(
     must_settle: bool,
 ) -> anyhow::Result<Result<Summary, Violation>> {
     let mut ledger =
-        http::Client::new(&manifest.ledgers, manifest.ca.as_deref())?.with_timeout(RECOVERY_TIMEOUT);
+        http::Client::new(&manifest.ledgers, manifest.ledger_authority())?.with_timeout(RECOVERY_TIMEOUT);
     let log = match load.runtime.block_on(export(&load.venue)) {
         Ok(log) => log,
         Err(failure) => return Ok(Err(Check::Recovery.fails(format!("the log cannot be read: {failure}")))),

@@ -60,7 +60,7 @@ impl<'a> Nemesis<'a> {
     pub fn new(trial: &'a Trial, cluster: &'a mut LocalCluster) -> anyhow::Result<Self> {
         keep_old_copies(cluster)?;
         let manifest = cluster.manifest();
-        let ledger = http::Client::new(&manifest.ledgers, manifest.ca.as_deref())?;
+        let ledger = http::Client::new(&manifest.ledgers, manifest.ledger_authority())?;
         let ledger = ledger.with_token(cluster.ledger_token()).with_timeout(LEDGER_TIMEOUT);
         let fault_schedule = FaultSchedule::new(trial.seed, &trial.kinds, cluster.topology());
         Ok(Self {

@@ -87,7 +87,7 @@ pub fn front(listener: TcpListener, manifest: Manifest) -> anyhow::Result<NodeCo
     let venue = blake3::hash(format!("Bearer {key}").as_bytes());
     let mut http =
         reqwest::Client::builder().no_proxy().connect_timeout(ANSWER_TIME_MAX).read_timeout(ANSWER_TIME_MAX);
-    if let Some(authority) = &manifest.ca {
+    if let Some(authority) = manifest.gateway_authority() {
         http = http.add_root_certificate(reqwest::Certificate::from_pem(authority.as_bytes())?);
     }
     let (commands, taken) = mpsc::channel(COMMANDS_MAX);

@@ -201,7 +201,7 @@ fn one_archive_and_one_sequencer_are_enough_without_a_snapshot_and_the_old_nodes
     let _old = Running::start(&mut node_command("old-config", "archive-0"));
     let has_logged =
         |words| fs::read_to_string(venue.path("old-archive-0.log")).is_ok_and(|log| log.contains(words));
-    until("the cluster refuses it", || has_logged("does not know the cluster's secret"));
+    until("the cluster refuses it", || has_logged("differ in `generation`"));
     until("the store refuses it", || has_logged("the venue was recovered"));
 }
 

@@ -1,4 +1,4 @@
-//! One TCP connection, perhaps under TLS, which carries frames both ways.
+//! One TCP connection under mutual TLS, which carries frames both ways.
 
 use std::{
     collections::VecDeque,
@@ -6,12 +6,15 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_protocol::{Message, NodeId, Time};
+use keelhaul_protocol::{Hash, Message, NodeId, Time};
 use mio::{event::Event, net::TcpStream};
 use socket2::{SockRef, TcpKeepalive};
 
-use super::handshake::{Handshake, Membership};
-use crate::frame::{Frames, PAYLOAD_BYTES_MAX, invalid};
+use super::handshake::{HELLO_BYTES_MAX, Hello, Membership};
+use crate::{
+    frame::{Frames, PAYLOAD_BYTES_MAX, invalid},
+    node_key::key_shown_in,
+};
 
 /// The kernel gives up on bytes that go unacknowledged for this long. Left to itself it would double its
 /// pauses for minutes, and sit out one of them after a partition had healed.
@@ -40,8 +43,9 @@ pub struct Connection {
     pub stage: Stage,
     pub outbox: Frames,
     inbox: Frames,
-    handshake: Handshake,
-    tls: Option<rustls::Connection>,
+    /// What the peer said of itself, and the key that it showed, once it is open.
+    introduction: Option<(Hello, Hash)>,
+    tls: rustls::Connection,
     /// The socket took no more, and will say when it does again.
     blocked: bool,
     /// The other end has closed, so even a short read does not mean that all was seen.
@@ -65,15 +69,18 @@ impl Connection {
         #[cfg(target_os = "linux")]
         shorten_retransmission_timeout(&socket);
         let mut outbox = Frames::default();
+        if dialed.is_some() {
+            outbox.push(&membership.hello);
+        }
         Ok(Self {
             socket,
             dialed,
             started: now,
             stage: if dialed.is_some() { Stage::Connecting } else { Stage::Handshake },
-            handshake: Handshake::start(membership, dialed, &mut outbox),
+            introduction: None,
             outbox,
             inbox: Frames::default(),
-            tls: membership.identity.tls.as_ref().map(|tls| tls.session(dialed)).transpose()?,
+            tls: membership.sessions.start(dialed.is_some())?,
             blocked: true,
             closing: false,
         })
@@ -82,6 +89,16 @@ impl Connection {
     /// Who is at the other end, as far as we know.
     pub fn peer(&self) -> Option<NodeId> {
         if let Stage::Open(peer) = self.stage { Some(peer) } else { self.dialed }
+    }
+
+    /// Which process is, once it is open.
+    pub fn process(&self) -> Option<u64> {
+        self.introduction.as_ref().map(|(hello, _)| hello.process)
+    }
+
+    /// Whether the peer has shown a key that is no longer listed for it.
+    pub fn is_disowned(&self, membership: &Membership) -> bool {
+        self.introduction.as_ref().is_some_and(|(hello, key)| !membership.lists(hello.from, key))
     }
 
     /// When to give up on it, unless it is open by then.
@@ -113,20 +130,25 @@ impl Connection {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok((0, false)),
             result => result?,
         };
-        match &mut self.tls {
-            Some(tls) => decrypt(tls, &scratch[..count], &mut self.inbox)?,
-            None => self.inbox.extend(&scratch[..count]),
-        }
+        decrypt(&mut self.tls, &scratch[..count], &mut self.inbox)?;
         Ok((count, count == scratch.len() || self.closing))
     }
 
-    /// Makes sense of what was read: first the handshake, and then messages.
-    pub fn decode(&mut self, membership: &Membership, arrivals: &mut Inbox) -> io::Result<()> {
-        if self.stage == Stage::Handshake {
-            let certificate = self.tls.as_ref().and_then(|tls| tls.peer_certificates()?.first());
-            let peer = self.handshake.advance(membership, certificate, &mut self.inbox, &mut self.outbox)?;
-            self.stage = peer.map_or(Stage::Handshake, Stage::Open);
+    /// Takes in the peer's hello, if that has come. Returns the peer once it has proved who it is.
+    pub fn greet(&mut self, membership: &Membership) -> io::Result<Option<NodeId>> {
+        let Some(hello) = self.inbox.pop::<Hello>(HELLO_BYTES_MAX)? else { return Ok(None) };
+        let key = key_shown_in(&self.tls).ok_or_else(|| invalid("it showed no key"))?;
+        if self.dialed.is_none() {
+            self.outbox.push(&membership.hello);
         }
+        membership.check(&hello, &key, self.dialed)?;
+        self.stage = Stage::Open(hello.from);
+        self.introduction = Some((hello, key));
+        Ok(self.peer())
+    }
+
+    /// Makes messages of what was read, once it is open.
+    pub fn decode(&mut self, arrivals: &mut Inbox) -> io::Result<()> {
         while let Stage::Open(peer) = self.stage
             && let Some(message) =
                 self.inbox.pop_leniently(PAYLOAD_BYTES_MAX, Message::item_bytes_max(peer.role))?
@@ -134,7 +156,7 @@ impl Connection {
             match message {
                 Ok(message) => arrivals.push_back((peer, message)),
                 // A later release must do without an answer to a new message until every node has been upgraded.
-                Err(_) if self.handshake.is_peer_newer() => {}
+                Err(_) if self.introduction.as_ref().is_some_and(|(hello, _)| hello.is_newer()) => {}
                 Err(error) => return Err(invalid(error)),
             }
         }
@@ -154,15 +176,16 @@ impl Connection {
         Ok(())
     }
 
-    fn write_once(&mut self) -> io::Result<usize> {
-        match &mut self.tls {
-            Some(tls) => {
-                self.outbox.consume(tls.writer().write(self.outbox.bytes())?);
-                tls.write_tls(&mut self.socket)
-            }
-            None if self.outbox.bytes().is_empty() => Ok(0),
-            None => self.socket.write(self.outbox.bytes()).inspect(|&count| self.outbox.consume(count)),
+    /// Sends our hello, or else the alert of a TLS session that has failed, so that the other end can log the refusal too.
+    pub fn explain_refusal(&mut self) {
+        if self.flush().is_err() {
+            _ = self.tls.write_tls(&mut self.socket);
         }
+    }
+
+    fn write_once(&mut self) -> io::Result<usize> {
+        self.outbox.consume(self.tls.writer().write(self.outbox.bytes())?);
+        self.tls.write_tls(&mut self.socket)
     }
 }
 

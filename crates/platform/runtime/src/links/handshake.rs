@@ -1,19 +1,17 @@
 //! How the two ends of a new connection learn who the other is.
 //!
-//! Each sends a [`Hello`], and answers the other's with a hash of both, keyed by the cluster's secret. Under
-//! TLS the name must also be the one in the certificate. The address must be the one that the listener has
-//! for that name, which shuts out a replaced machine that comes back to life.
+//! TLS has shown each end the other's key. The caller then sends a [`Hello`], and is answered with one. Each must give
+//! the name under which that key is listed, and the same terms.
 
 use std::{collections::BTreeMap, io, ops::RangeInclusive};
 
 use keelhaul_protocol::{Hash, NodeId};
-use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    config::Identity,
-    frame::{Frames, invalid},
-    tls,
+    config::{Identity, Listing},
+    frame::invalid,
+    node_key::Sessions,
 };
 
 /// Raise it in each release that adds a message. docs/formats.md says what else such a release must keep to.
@@ -21,94 +19,69 @@ const WIRE_VERSION: u32 = 5;
 /// A release works with the one before and the one after, so that nodes can be upgraded one at a time. But 0.2, which
 /// spoke version 3 and accepted 4, has no hash chain. So it and this release refuse each other.
 const WIRE_VERSIONS_ACCEPTED: RangeInclusive<u32> = WIRE_VERSION..=WIRE_VERSION + 1;
-/// Room for the longest host name, and all that a stranger can make a node hold.
-const HANDSHAKE_BYTES_MAX: usize = 512;
-
-/// All that a handshake needs: who this node is, and where every node listens.
-pub struct Membership {
-    pub identity: Identity,
-    pub addresses: BTreeMap<NodeId, String>,
-}
+/// Room for a dozen terms.
+pub const HELLO_BYTES_MAX: usize = 512;
 
 #[derive(Serialize, Deserialize)]
-struct Hello {
+pub struct Hello {
     version: u32,
-    from: NodeId,
-    address: String,
-    nonce: [u8; 16],
+    pub from: NodeId,
+    /// Drawn at the start. It tells apart two processes that run from copies of one file.
+    pub process: u64,
+    terms: BTreeMap<String, Hash>,
 }
 
-/// One end's progress.
-pub struct Handshake {
-    dialed: Option<NodeId>,
-    ours: Hello,
-    theirs: Option<Hello>,
-}
-
-impl Handshake {
-    /// Says hello, to the peer that was dialed or to whoever has called.
-    pub fn start(membership: &Membership, dialed: Option<NodeId>, outbox: &mut Frames) -> Self {
-        let from = membership.identity.id;
-        let address = membership.addresses.get(&from).cloned().unwrap_or_default();
-        let ours = Hello { version: WIRE_VERSION, from, address, nonce: rand::random() };
-        outbox.push(&ours);
-        Self { dialed, ours, theirs: None }
-    }
-
-    /// Takes in what has arrived. Returns the peer once it has proved who it is.
-    pub fn advance(
-        &mut self,
-        membership: &Membership,
-        certificate: Option<&CertificateDer>,
-        inbox: &mut Frames,
-        outbox: &mut Frames,
-    ) -> io::Result<Option<NodeId>> {
-        let secret = &membership.identity.secret;
-        if self.theirs.is_none()
-            && let Some(theirs) = inbox.pop(HANDSHAKE_BYTES_MAX)?
-        {
-            outbox.push(proof(secret, &self.ours, &theirs).as_bytes());
-            self.theirs = Some(theirs);
-        }
-        let Some(theirs) = &self.theirs else { return Ok(None) };
-        let Some(shown) = inbox.pop::<Hash>(HANDSHAKE_BYTES_MAX)? else { return Ok(None) };
-        let mut accepted = std::iter::once(secret).chain(&membership.identity.other_secret);
-        if !accepted.any(|secret| proof(secret, theirs, &self.ours) == shown) {
-            return Err(invalid("it does not know the cluster's secret"));
-        }
-        if membership.identity.tls.is_some() {
-            tls::check_name(certificate.ok_or_else(|| invalid("it showed no certificate"))?, theirs.from)?;
-        }
-        self.check_membership(membership, theirs)?;
-        Ok(Some(theirs.from))
-    }
-
+impl Hello {
     /// Whether the peer runs a later release, and so may send messages that this one does not know.
-    pub fn is_peer_newer(&self) -> bool {
-        self.theirs.as_ref().is_some_and(|theirs| theirs.version > WIRE_VERSION)
+    pub fn is_newer(&self) -> bool {
+        self.version > WIRE_VERSION
+    }
+}
+
+/// All that a handshake needs: who this node is, and who the others are.
+pub struct Membership {
+    pub identity: Identity,
+    pub listings: BTreeMap<NodeId, Listing>,
+    pub sessions: Sessions,
+    pub hello: Hello,
+}
+
+impl Membership {
+    pub fn new(identity: Identity, listings: BTreeMap<NodeId, Listing>, process: u64) -> Self {
+        let keys = listings.values().flat_map(|listing| listing.keys.iter().copied()).collect();
+        let hashed =
+            |(name, value): (&&str, &String)| ((*name).into(), blake3::hash(value.as_bytes()).into());
+        let terms = identity.terms.iter().map(hashed).collect();
+        let hello = Hello { version: WIRE_VERSION, from: identity.id, process, terms };
+        Self { sessions: Sessions::new(&identity.key, keys), identity, listings, hello }
     }
 
-    fn check_membership(&self, membership: &Membership, hello: &Hello) -> io::Result<()> {
-        let Hello { version, from, address, .. } = hello;
+    /// Whether that node may show that key.
+    pub fn lists(&self, id: NodeId, key: &Hash) -> bool {
+        self.listings.get(&id).is_some_and(|listing| listing.keys.contains(key))
+    }
+
+    /// Judges the hello of a peer that has shown `key`.
+    pub fn check(&self, hello: &Hello, key: &Hash, dialed: Option<NodeId>) -> io::Result<()> {
+        let Hello { version, from, terms, .. } = hello;
+        if !self.lists(*from, key) {
+            return Err(invalid(format!("it claims to be {from}, and has shown another node's key")));
+        }
         if !WIRE_VERSIONS_ACCEPTED.contains(version) {
             return Err(invalid(format!(
                 "{from} runs a release of Keelhaul that cannot work with this one: it speaks version {version}, not {WIRE_VERSION}"
             )));
         }
-        if *from == self.ours.from || self.dialed.is_some_and(|dialed| dialed != *from) {
+        if *from == self.identity.id || dialed.is_some_and(|dialed| dialed != *from) {
             return Err(invalid(format!("{from} was not expected on this connection")));
         }
-        if membership.addresses.get(from) != Some(address) {
-            return Err(invalid(format!("the configuration has no {from} at {address}")));
+        match self.hello.terms.iter().find(|&(name, value)| terms.get(name) != Some(value)) {
+            Some((name, _)) => Err(invalid(format!(
+                "{from}'s file and this node's differ in `{name}`: restart the one that is out of date with a fresh copy"
+            ))),
+            None => Ok(()),
         }
-        Ok(())
     }
-}
-
-/// Comparing the result takes constant time.
-fn proof(secret: &Hash, sender: &Hello, receiver: &Hello) -> blake3::Hash {
-    let both = postcard::to_stdvec(&(sender, receiver)).expect("encoding into memory cannot fail");
-    blake3::keyed_hash(secret, &both)
 }
 
 #[test]

@@ -3,8 +3,10 @@
 //! A link is dialed when there is first something to say, and then serves both directions, so that TCP's
 //! acknowledgements ride along with replies. Nothing here waits: what cannot be queued is dropped.
 //!
-//! Each `peer` is reached over a `connection`, perhaps under TLS. That opens with a `handshake`, and then carries
+//! Each `peer` is reached over a `connection`, under mutual TLS. That opens with a `handshake`, and then carries
 //! one frame for each message.
+//!
+//! A node is linked to one process of each name. If two claim a name, the one that answers at its address is believed.
 
 pub mod connection;
 pub mod handshake;
@@ -32,7 +34,10 @@ use self::{
     peer::Peer,
     renewal::Renewal,
 };
-use crate::{config::Identity, poller::WAKER};
+use crate::{
+    config::{Identity, Listing},
+    poller::WAKER,
+};
 
 const LISTENER: Token = Token(WAKER.0 + 1);
 
@@ -86,7 +91,7 @@ impl Links {
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
             traffic: TrafficCounters::default(),
-            peers: membership.addresses.keys().map(|&id| (id, Peer::default())).collect(),
+            peers: membership.listings.keys().map(|&id| (id, Peer::default())).collect(),
             membership,
             registry,
             listener,
@@ -101,25 +106,37 @@ impl Links {
         })
     }
 
-    pub fn addresses(&self) -> &BTreeMap<NodeId, String> {
-        &self.membership.addresses
+    /// Whether a node that is listed now is the same one in that list.
+    pub fn stays(&self, id: NodeId, listings: &BTreeMap<NodeId, Listing>) -> bool {
+        self.membership
+            .listings
+            .get(&id)
+            .zip(listings.get(&id))
+            .is_some_and(|(old, new)| old.is_same_node(new))
     }
 
-    /// Learns where everybody is now, and disconnects whoever has moved or left.
-    pub fn set_addresses(&mut self, addresses: BTreeMap<NodeId, String>) {
-        self.peers.retain(|id, _| addresses.get(id) == self.membership.addresses.get(id));
-        self.connections
-            .retain(|_, connection| connection.peer().is_none_or(|id| self.peers.contains_key(&id)));
-        for &id in addresses.keys() {
+    /// Learns who everybody is now, and disconnects whoever has moved or left, or showed a key that is no longer listed.
+    pub fn set_listings(&mut self, listings: BTreeMap<NodeId, Listing>) {
+        let gone: Vec<_> = self.peers.keys().copied().filter(|&id| !self.stays(id, &listings)).collect();
+        self.connections.retain(|_, connection| connection.peer().is_none_or(|id| !gone.contains(&id)));
+        self.peers.retain(|id, _| !gone.contains(id));
+        for &id in listings.keys() {
             self.peers.entry(id).or_default();
         }
-        self.membership.addresses = addresses;
+        self.membership =
+            Membership::new(self.membership.identity.clone(), listings, self.membership.hello.process);
+        let reason = io::Error::other("its key is no longer listed");
+        self.close_all(|links, token| links.connections[&token].is_disowned(&links.membership), &reason);
     }
 
-    /// Takes new credentials, and begins to replace every connection that was made with the old ones.
+    /// Takes new credentials. If the key is another, it begins to replace every connection that was made with the old one.
     pub fn set_identity(&mut self, identity: Identity) {
         assert_eq!(identity.id, self.membership.identity.id, "a node keeps its name");
-        self.membership.identity = identity;
+        if identity.key.fingerprint() == self.membership.identity.key.fingerprint() {
+            return;
+        }
+        self.membership =
+            Membership::new(identity, self.membership.listings.clone(), self.membership.hello.process);
         let connected = self.peers.iter().filter(|(_, peer)| peer.current.is_some());
         self.renewal = Some(Renewal::new(self.last_token, connected.map(|(&id, _)| id).collect()));
         self.next_timer = Time::ZERO;
@@ -136,9 +153,10 @@ impl Links {
             return;
         }
         self.renewal = None;
-        let old: Vec<_> = self.connections.keys().copied().filter(|&token| token <= last_old).collect();
-        let reason = io::Error::other("it was made with this node's earlier credentials");
-        old.into_iter().for_each(|token| self.close(token, &reason));
+        self.close_all(
+            |_, token| token <= last_old,
+            &io::Error::other("it was made with this node's earlier key"),
+        );
     }
 
     /// When there is next something to do, unless a socket becomes ready first.
@@ -207,33 +225,30 @@ impl Links {
         for token in mem::take(&mut self.readable) {
             if token == LISTENER {
                 self.accept(now);
-            } else if let Err(error) = self.read(token, arrivals) {
+            } else if let Err(error) = self.read(token, arrivals, now) {
                 if error.kind() == ErrorKind::InvalidData {
                     self.note_refusal(token, &error);
-                    // Our half of the handshake still goes out, so that the other end can log the reason too.
-                    self.connections.entry(token).and_modify(|connection| _ = connection.flush());
+                    self.connections.entry(token).and_modify(Connection::explain_refusal);
                 }
                 self.close(token, &error);
             }
         }
     }
 
-    fn read(&mut self, token: Token, arrivals: &mut Inbox) -> io::Result<()> {
+    fn read(&mut self, token: Token, arrivals: &mut Inbox, now: Time) -> io::Result<()> {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
-        let was_open = matches!(connection.stage, Stage::Open(_));
         let (bytes, more) = connection.read(&mut self.scratch)?;
         self.traffic.bytes_received += bytes as u64;
         if more {
             self.readable.insert(token);
         }
-        connection.decode(&self.membership, arrivals)?;
-        if !was_open {
+        if connection.stage == Stage::Handshake {
             self.unflushed.insert(token);
-            if let Stage::Open(peer) = connection.stage {
-                self.open(token, peer);
+            if let Some(peer) = connection.greet(&self.membership)? {
+                self.open(token, peer, now);
             }
         }
-        Ok(())
+        self.connections.get_mut(&token).map_or(Ok(()), |connection| connection.decode(arrivals))
     }
 
     fn accept(&mut self, now: Time) {
@@ -260,9 +275,19 @@ impl Links {
         Ok(self.last_token)
     }
 
-    /// The newer connection wins, as the older may lead to an earlier process of the peer. When dials cross,
-    /// both ends choose the one that the lower name dialed.
-    fn open(&mut self, token: Token, id: NodeId) {
+    /// Of two connections to one process, the newer wins. When dials cross, both ends choose the one that the lower name dialed.
+    fn open(&mut self, token: Token, id: NodeId, now: Time) {
+        let process = self.connections[&token].process();
+        let is_rival = |links: &Self, other| {
+            let other = &links.connections[&other];
+            other.stage == Stage::Open(id) && other.process() != process
+        };
+        if self.peers[&id].current.is_some_and(|current| is_rival(self, current)) {
+            if self.connections[&token].dialed.is_none() {
+                return self.doubt(token, id, now);
+            }
+            self.close_all(is_rival, &io::Error::other("another process answers at its address"));
+        }
         tracing::debug!(peer = %id, "link up");
         self.traffic.connections_opened += 1;
         self.unauthenticated.remove(&token);
@@ -277,6 +302,23 @@ impl Links {
         }
         let connection = self.connections.get_mut(&token).expect("it was just read");
         connection.outbox.extend(mem::take(&mut peer.waiting).frames.bytes());
+    }
+
+    /// Turns away a second process of one name, and dials that name's address. The caller may be an old machine that has
+    /// come back, or else the true one after a loss of power, of which the old connection has yet to learn.
+    fn doubt(&mut self, token: Token, id: NodeId, now: Time) {
+        self.note_refusal(token, &io::Error::other(format!("another process is connected as {id}")));
+        self.unauthenticated.remove(&token);
+        self.connections.remove(&token);
+        if self.peers.get_mut(&id).is_some_and(|peer| peer.is_check_due(now)) {
+            self.dial(id, now);
+        }
+    }
+
+    fn close_all(&mut self, is_meant: impl Fn(&Self, Token) -> bool, reason: &io::Error) {
+        let tokens: Vec<_> =
+            self.connections.keys().copied().filter(|&token| is_meant(self, token)).collect();
+        tokens.into_iter().for_each(|token| self.close(token, reason));
     }
 
     fn close(&mut self, token: Token, reason: &io::Error) {
@@ -317,7 +359,7 @@ impl Links {
     fn dial(&mut self, id: NodeId, now: Time) {
         let peer = self.peers.get_mut(&id).expect("only peers are dialed");
         self.traffic.messages_dropped += peer.waiting.expire(now);
-        let Some(address) = peer.attempt(&self.membership.addresses[&id], now) else { return };
+        let Some(address) = peer.attempt(&self.membership.listings[&id].address, now) else { return };
         // A peer that has accepted is only slow to finish the handshake, and a second dial would not help.
         if self.connections.values().any(|other| other.dialed == Some(id) && other.stage == Stage::Handshake)
         {

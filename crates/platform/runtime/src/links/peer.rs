@@ -28,6 +28,8 @@ pub struct Peer {
     /// An earlier one that the peer may be sending on.
     pub previous: Option<Token>,
     pub waiting: Waiting,
+    /// When a caller's claim to its name may next be checked at its address.
+    next_check: Time,
     next_dial: Time,
     #[default(Backoff::new(REDIAL_MIN, REDIAL_MAX))]
     backoff: Backoff,
@@ -68,6 +70,15 @@ impl Peer {
     pub fn attempt(&mut self, address: &str, now: Time) -> Option<SocketAddr> {
         self.next_dial = now + self.backoff.fail();
         address.parse().ok().or_else(|| self.look_up(address, now))
+    }
+
+    /// Whether to dial now, to see which process is at its address.
+    pub fn is_check_due(&mut self, now: Time) -> bool {
+        let is_due = now >= self.next_check;
+        if is_due {
+            self.next_check = now + REDIAL_MAX;
+        }
+        is_due
     }
 
     /// Sends on this connection from now on, or keeps it in reserve. Returns the one that is left over.

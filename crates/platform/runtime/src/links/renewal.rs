@@ -1,7 +1,7 @@
-//! Replacing every connection after a node's credentials have changed.
+//! Replacing every connection after a node's key has changed.
 //!
-//! A connection is checked only when it is made, so one that a thief made with the old credentials would outlive
-//! them. All older connections are therefore closed. Each peer is dialed anew first, so that no message has to wait.
+//! Its peers will close those that were made with the old key, once they no longer list it. So each is dialed anew
+//! before that, and no message has to wait.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ const DIAL_PERIOD: Duration = Duration::from_millis(10);
 const GRACE: Duration = Duration::from_secs(1);
 
 pub struct Renewal {
-    /// The last connection that was begun with the old credentials.
+    /// The last connection that was begun with the old key.
     pub last_old: Token,
     pub due: Time,
     to_dial: Vec<NodeId>,

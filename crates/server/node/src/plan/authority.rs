@@ -1,8 +1,12 @@
-//! The cluster's own certificate authority.
+//! The cluster's own certificate authorities, which vouch for the nodes' HTTP ports.
+//!
+//! A certificate names a host and no port, so under one authority any node could pass for any other on its machine.
+//! The gateways therefore have an authority to themselves, which is all that brokers trust, and so have the ledgers.
+//! Every other node has one of its own, which ends when the node is taken off the list.
 
 use std::time::{Duration, SystemTime};
 
-use keelhaul_protocol::NodeId;
+use keelhaul_protocol::{NodeId, Role};
 use keelhaul_runtime::{Tls, certificate_expiry};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -17,8 +21,13 @@ pub const DAY: Duration = Duration::from_secs(86_400);
 /// A node's certificate lasts a year and a month, so that a yearly renewal comes before any warning.
 pub const CERTIFICATE_DAYS: u32 = 397;
 const AUTHORITY_DAYS: u32 = 3_653;
-/// Once a certificate has less than this left, its node warns, and `init` and `up` renew it.
+/// Once a certificate has less than this left, its node warns, and `init`, `up` and `rotate` renew it.
 pub const RENEWAL_PERIOD: Duration = DAY.saturating_mul(30);
+
+/// The name of the authority that signs for a node.
+pub fn authority_of(id: NodeId) -> String {
+    if matches!(id.role, Role::Gateway | Role::Ledger) { id.role.to_string() } else { id.to_string() }
+}
 
 /// A certificate and its private key, in PEM.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,29 +37,27 @@ pub struct Credential {
 }
 
 impl Credential {
-    /// A new authority.
-    pub fn authority() -> anyhow::Result<Self> {
+    /// A new authority for this node, and for any that share it.
+    pub fn authority(id: NodeId) -> anyhow::Result<Self> {
         let key = KeyPair::generate_for(ALGORITHM)?;
         Ok(Self {
-            certificate: valid_for(authority_params(), AUTHORITY_DAYS).self_signed(&key)?.pem(),
+            certificate: valid_for(authority_params(id), AUTHORITY_DAYS).self_signed(&key)?.pem(),
             key: key.serialize_pem(),
         })
     }
 
-    pub fn is_due_for_renewal(&self) -> bool {
-        !certificate_expiry(&self.certificate)
-            .is_ok_and(|expires| expires > SystemTime::now() + RENEWAL_PERIOD)
+    pub fn expires_within(&self, time: Duration) -> bool {
+        !certificate_expiry(&self.certificate).is_ok_and(|expires| expires > SystemTime::now() + time)
     }
 
-    /// Signs, as the authority, for a node: under its name for other nodes, and under its host for clients.
+    /// Signs, as its authority, for a node: under its name for the operator's commands, and under its host for clients.
     pub fn issue(&self, id: NodeId, host: &str, days: u32) -> anyhow::Result<Self> {
         let mut params = CertificateParams::new([Tls::subject(id).to_str().into_owned(), host.to_owned()])?;
         params.distinguished_name.push(DnType::CommonName, id.to_string());
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
-        let issuer = Issuer::new(authority_params(), KeyPair::from_pem(&self.key)?);
+        let issuer = Issuer::new(authority_params(id), KeyPair::from_pem(&self.key)?);
         let key = KeyPair::generate_for(ALGORITHM)?;
         Ok(Self {
             certificate: valid_for(params, days).signed_by(&key, &issuer)?.pem(),
@@ -67,9 +74,9 @@ fn valid_for(mut params: CertificateParams, days: u32) -> CertificateParams {
     params
 }
 
-fn authority_params() -> CertificateParams {
+fn authority_params(id: NodeId) -> CertificateParams {
     let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "Keelhaul cluster authority");
+    params.distinguished_name.push(DnType::CommonName, format!("Keelhaul {} authority", authority_of(id)));
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params

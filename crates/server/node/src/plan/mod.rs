@@ -7,6 +7,7 @@ mod authority;
 mod machines;
 mod options;
 mod rotation;
+mod secrets;
 mod sites;
 #[cfg(test)]
 mod tests;
@@ -27,15 +28,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Config,
-    config::{Certificates, PublicCertificate, SiteMembers, is_loopback},
+    config::{Certificates, End, PublicCertificate, SiteMembers, is_loopback, venue_name},
     files::write_private,
 };
-use authority::{CERTIFICATE_DAYS, Credential};
+use authority::{Credential, authority_of};
 pub(crate) use authority::{DAY, RENEWAL_PERIOD};
 pub use machines::init;
 pub use options::Options;
-use rotation::{Rotation, Secrets};
+use rotation::Rotation;
 pub use rotation::{RotationStep, rotate};
+use secrets::Secrets;
+pub(crate) use sites::VOTING_ROLES;
 
 /// The plans of 0.2 named no format.
 const FORMAT: u32 = 3;
@@ -94,6 +97,8 @@ pub struct Plan {
     settings: BTreeMap<Role, toml::Table>,
     secrets: Secrets,
     rotation: Option<Rotation>,
+    /// A step of the rotation that has been taken here, and may not have reached all the other files.
+    unfinished_step: Option<RotationStep>,
     public_certificate: Option<PublicCertificate>,
     members: BTreeMap<NodeId, Member>,
     sites: Vec<SiteMembers>,
@@ -105,7 +110,7 @@ impl Plan {
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let path = dir.join("plan.json");
         let plan = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Self::blank(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::blank()),
             text => text.map_err(anyhow::Error::from).and_then(|text| Self::parse(&text)),
         };
         Ok(Self { dir: dir.to_owned(), ..plan.with_context(|| format!("cannot read {}", path.display()))? })
@@ -131,16 +136,16 @@ impl Plan {
         Ok(serde_json::from_value(json)?)
     }
 
-    fn blank() -> anyhow::Result<Self> {
+    fn blank() -> Self {
         let key = |broker| (broker, format!("kh_{}", hex::encode(rand::random::<[u8; 20]>())));
-        Ok(Self {
+        let plan = Self {
             format: FORMAT,
-            venue: hex::encode(rand::random::<[u8; 8]>()),
             store_key: hex::encode(rand::random::<[u8; 32]>()),
-            secrets: Secrets::generate()?,
+            secrets: Secrets::generate(),
             keys: (0..=BROKERS_WITH_KEYS).map(key).collect(),
             ..Self::default()
-        })
+        };
+        Self { venue: venue_name(&plan.key_hashes(Role::Resolver)), ..plan }
     }
 
     /// Whether the venue has yet to be bootstrapped.
@@ -160,31 +165,25 @@ impl Plan {
         self.members.iter().map(|(&id, member)| (id, member.place.clone())).collect()
     }
 
-    /// Makes these the cluster's nodes. One that stays on its host keeps its certificate, unless that is about to expire.
+    /// Makes these the cluster's nodes. One that stays in its place keeps its key, and any other gets a new one.
     pub(crate) fn place(&mut self, endpoints: BTreeMap<NodeId, Endpoint>) -> anyhow::Result<()> {
         // Another set of members would have other majorities, which could forget what the old ones decided.
-        for role in sites::VOTING_ROLES {
+        for role in VOTING_ROLES {
             let (before, after) = (count(&self.members, role), count(&endpoints, role));
             ensure!(
                 before == 0 || before == after,
                 "this cluster has {before} {role}s, not {after}; they can be replaced, but their number is fixed"
             );
         }
-        let mut members = BTreeMap::new();
-        for (id, place) in endpoints {
-            let credential = match self.members.get(&id) {
-                Some(member)
-                    if member.place.host == place.host && !member.credential.is_due_for_renewal() =>
-                {
-                    member.credential.clone()
-                }
-                _ => self.secrets.authority.issue(id, &place.host, CERTIFICATE_DAYS)?,
-            };
-            self.tls |= !is_loopback(&place.host);
-            members.insert(id, Member { place, credential });
+        let leavers = self.members.extract_if(.., |id, member| endpoints.get(id) != Some(&member.place));
+        for (id, _) in Vec::from_iter(leavers) {
+            self.accepted_secrets_mut().for_each(|secrets| secrets.forget(id));
         }
-        self.members = members;
-        Ok(())
+        for (id, place) in endpoints {
+            self.tls |= !is_loopback(&place.host);
+            self.members.entry(id).or_insert(Member { place, credential: Credential::default() });
+        }
+        self.provide_for_members(None)
     }
 
     /// Whether it has never been written, so that its venue does not exist yet.
@@ -214,15 +213,19 @@ impl Plan {
         Ok(configs)
     }
 
+    fn save(&self) -> anyhow::Result<()> {
+        write_private(&self.dir.join("plan.json"), &serde_json::to_string_pretty(self)?)?;
+        // The secrets cannot be made again, so their file's name must be durable too.
+        Ok(fs::File::open(&self.dir)?.sync_all()?)
+    }
+
     /// Writes the plan and every node's file, or nothing if any of them would be wrong.
     pub(crate) fn write(&self) -> anyhow::Result<()> {
         let configs = self.checked_configs()?;
         if self.is_new() {
             write_private(&self.dir.join(NEW_MARK), "This venue has not been bootstrapped yet.\n")?;
         }
-        write_private(&self.dir.join("plan.json"), &serde_json::to_string_pretty(self)?)?;
-        // The secrets cannot be made again, so their file's name must be durable too.
-        fs::File::open(&self.dir)?.sync_all()?;
+        self.save()?;
         for config in &configs {
             write_private(&self.config_path(config.name), &toml::to_string(config)?)?;
         }
@@ -238,14 +241,15 @@ impl Plan {
 
     pub(crate) fn config(&self, id: NodeId) -> Config {
         let Member { place, credential } = &self.members[&id];
+        let fingerprints =
+            |id| self.accepted_secrets().map(|it| it.node_keys[id].fingerprint.clone()).collect();
         Config {
             name: id,
             http_port: place.port,
             listen: None,
             shards: self.shards(),
             slot_ms: self.slot_ms(),
-            secret: self.secrets.secret.clone(),
-            other_secret: self.other_secrets().map(|other| other.secret.clone()),
+            secret: self.secrets.node_keys[&id].secret.clone(),
             public_certificate: self.public_certificate.clone().filter(|_| id.role == Role::Gateway),
             venue: self.venue.clone(),
             generation: self.generation,
@@ -253,10 +257,11 @@ impl Plan {
             store_key: matches!(id.role, Role::Archive | Role::Sequencer).then(|| self.store_key.clone()),
             settings: self.settings.get(&id.role).cloned().unwrap_or_default(),
             nodes: self.members.iter().map(|(&id, member)| (id, member.place.peer_address())).collect(),
+            node_keys: self.members.keys().map(|id| (*id, fingerprints(id))).collect(),
             sites: self.sites.clone(),
             faults: self.faults.clone(),
-            tls: self.tls.then(|| Certificates {
-                authority: self.authorities(),
+            tls: self.authorities(|name| name == authority_of(id)).map(|authority| Certificates {
+                authority,
                 certificate: credential.certificate.clone(),
                 key: credential.key.clone(),
             }),
@@ -271,6 +276,7 @@ impl Plan {
                 .map(|secrets| blake3::hash(secrets.operator_token(id).as_bytes()).to_string())
                 .collect(),
             key_hashes: self.key_hashes(id.role),
+            end: Some(End {}),
         }
     }
 
@@ -323,7 +329,9 @@ impl Plan {
             gateways: urls(Role::Gateway),
             ledgers: urls(Role::Ledger),
             keys: self.keys.clone(),
-            ca: self.tls.then(|| self.authorities()),
+            gateway_ca: self.authorities(|name| name.parse() == Ok(Role::Gateway)),
+            ledger_ca: self.authorities(|name| name.parse() == Ok(Role::Ledger)),
+            ca: self.authorities(|_| true),
             nodes,
         }
     }
@@ -342,8 +350,8 @@ impl Plan {
     }
 
     pub(crate) fn write_manifest(&self, manifest: &Manifest) -> anyhow::Result<()> {
-        if self.tls {
-            write_private(&self.dir.join("ca.pem"), &self.authorities())?;
+        for (name, pem) in [("ca.pem", &manifest.gateway_ca), ("ledger-ca.pem", &manifest.ledger_ca)] {
+            pem.iter().try_for_each(|pem| write_private(&self.dir.join(name), pem))?;
         }
         write_private(&self.manifest_path(), &serde_json::to_string_pretty(manifest)?)
     }

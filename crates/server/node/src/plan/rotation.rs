@@ -3,47 +3,17 @@
 //! Nodes take new files one by one, so at every moment each must accept what any other may show. That takes three
 //! steps, and the files must have reached every node before the next.
 
-use std::{mem, path::Path};
+use std::{collections::BTreeSet, iter, mem, path::Path};
 
 use anyhow::Context;
 use keelhaul_manifest::Manifest;
-use keelhaul_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Plan,
-    authority::{CERTIFICATE_DAYS, Credential},
+    authority::{CERTIFICATE_DAYS, RENEWAL_PERIOD, authority_of},
+    secrets::Secrets,
 };
-
-/// What shows that a node, or the venue at the base ledger, belongs to the cluster.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Secrets {
-    pub secret: String,
-    pub authority: Credential,
-    /// Not an API key, as those can be revoked and the base ledger would never hear of it.
-    pub ledger_token: String,
-}
-
-impl Secrets {
-    pub fn generate() -> anyhow::Result<Self> {
-        Ok(Self {
-            secret: hex::encode(rand::random::<[u8; 32]>()),
-            authority: Credential::authority()?,
-            ledger_token: hex::encode(rand::random::<[u8; 20]>()),
-        })
-    }
-
-    /// It comes from the authority's key, which no node holds, and so is replaced whenever that is.
-    pub fn halt_key(&self) -> String {
-        hex::encode(blake3::derive_key("keelhaul halt key", self.authority.key.as_bytes()))
-    }
-
-    /// Likewise. Each node has its own, so that what one is shown is of no use against another.
-    pub fn operator_token(&self, id: NodeId) -> String {
-        let key = blake3::derive_key("keelhaul operator token", self.authority.key.as_bytes());
-        blake3::keyed_hash(&key, id.to_string().as_bytes()).to_string()
-    }
-}
 
 /// A rotation that is under way, with the secrets that are accepted but not used.
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,7 +24,8 @@ pub(super) enum Rotation {
 }
 
 /// What a call to [`rotate`] has written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum RotationStep {
     /// Nodes and clients accept the new secrets too, and still use the old.
     AcceptNew,
@@ -62,34 +33,39 @@ pub enum RotationStep {
     UseNew,
     /// They accept only the new ones.
     DropOld,
-    /// Each node has a new certificate from the same authority, and nothing else has changed.
+    /// Each node has a new certificate, from the same authority unless that had expired.
     Renewed,
 }
 
-/// Takes the plan in a folder one step further in replacing its authority, all its certificates, the cluster's
-/// secret, the halt key and the ledger's token. With `certificates_only`, it just renews the certificates.
-pub fn rotate(dir: &Path, certificates_only: bool, days: Option<u32>) -> anyhow::Result<RotationStep> {
+/// Takes the plan in a folder one step further in replacing its authorities, all its certificates, the nodes' keys,
+/// the halt key and the ledger's token. With `certificates_only`, it just renews the certificates.
+///
+/// A step counts only once `announce` has told the operator what to do about it. Until then, a new run repeats it.
+pub fn rotate(
+    dir: &Path,
+    certificates_only: bool,
+    days: Option<u32>,
+    announce: impl FnOnce(RotationStep),
+) -> anyhow::Result<()> {
     let mut plan = Plan::open_existing(dir)?;
-    let step = if certificates_only { RotationStep::Renewed } else { plan.advance_rotation()? };
-    if matches!(step, RotationStep::Renewed | RotationStep::UseNew) {
-        for (&id, member) in &mut plan.members {
-            member.credential =
-                plan.secrets.authority.issue(id, &member.place.host, days.unwrap_or(CERTIFICATE_DAYS))?;
-        }
-    }
-    plan.write()?;
-    // `up` has put its processes into the manifest, so that is amended and not made anew.
-    let Manifest { ca, .. } = plan.manifest();
-    let manifest = Manifest::read(&plan.manifest_path()).unwrap_or_else(|_| plan.manifest());
-    plan.write_manifest(&Manifest { ca, ..manifest }).context("the nodes' files were written")?;
-    Ok(step)
+    let step = match plan.unfinished_step {
+        _ if certificates_only => RotationStep::Renewed,
+        Some(step) => step,
+        None => plan.advance_rotation(),
+    };
+    let renews_all = matches!(step, RotationStep::Renewed | RotationStep::UseNew);
+    plan.provide_for_members(renews_all.then_some(days.unwrap_or(CERTIFICATE_DAYS)))?;
+    plan.write_for_rotation().context("the step is unfinished: copy no file out, and run this again")?;
+    announce(step);
+    plan.unfinished_step.take_if(|unfinished| *unfinished == step);
+    plan.save().context("the step could not be noted as finished, so the next run will repeat it")
 }
 
 impl Plan {
-    fn advance_rotation(&mut self) -> anyhow::Result<RotationStep> {
-        Ok(match self.rotation.take() {
+    fn advance_rotation(&mut self) -> RotationStep {
+        let step = match self.rotation.take() {
             None => {
-                self.rotation = Some(Rotation::Next(Secrets::generate()?));
+                self.rotation = Some(Rotation::Next(Secrets::generate()));
                 RotationStep::AcceptNew
             }
             Some(Rotation::Next(next)) => {
@@ -97,7 +73,45 @@ impl Plan {
                 RotationStep::UseNew
             }
             Some(Rotation::Previous(_)) => RotationStep::DropOld,
-        })
+        };
+        *self.unfinished_step.insert(step)
+    }
+
+    fn write_for_rotation(&self) -> anyhow::Result<()> {
+        self.write()?;
+        // `up` has put its processes into the manifest, so those are kept.
+        let manifest = self.manifest();
+        let nodes = Manifest::read(&self.manifest_path()).map_or(manifest.nodes.clone(), |known| known.nodes);
+        self.write_manifest(&Manifest { nodes, ..manifest })
+    }
+
+    /// Gives each node what it lacks, and renews what has expired or soon will. With `days`, it renews every certificate.
+    pub(super) fn provide_for_members(&mut self, days: Option<u32>) -> anyhow::Result<()> {
+        let mut new_authorities = BTreeSet::new();
+        for (&id, member) in &mut self.members {
+            if let Some(Rotation::Next(other) | Rotation::Previous(other)) = &mut self.rotation {
+                other.provide_for(id)?;
+            }
+            let name = authority_of(id);
+            if self.secrets.provide_for(id)? {
+                new_authorities.insert(name.clone());
+            }
+            if days.is_some()
+                || new_authorities.contains(&name)
+                || member.credential.expires_within(RENEWAL_PERIOD)
+            {
+                let authority = &self.secrets.authorities[&name];
+                member.credential =
+                    authority.issue(id, &member.place.host, days.unwrap_or(CERTIFICATE_DAYS))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn accepted_secrets_mut(&mut self) -> impl Iterator<Item = &mut Secrets> {
+        let other =
+            self.rotation.as_mut().map(|(Rotation::Next(secrets) | Rotation::Previous(secrets))| secrets);
+        iter::once(&mut self.secrets).chain(other)
     }
 
     /// The secrets that are accepted besides those in use.
@@ -106,11 +120,13 @@ impl Plan {
     }
 
     pub(super) fn accepted_secrets(&self) -> impl Iterator<Item = &Secrets> {
-        std::iter::once(&self.secrets).chain(self.other_secrets())
+        iter::once(&self.secrets).chain(self.other_secrets())
     }
 
-    /// The certificates of the authorities to trust, in PEM.
-    pub(super) fn authorities(&self) -> String {
-        self.accepted_secrets().map(|secrets| secrets.authority.certificate.as_str()).collect()
+    /// The certificates, in PEM, of the accepted authorities whose names are wanted. There are none without TLS.
+    pub(super) fn authorities(&self, is_wanted: impl Fn(&str) -> bool) -> Option<String> {
+        let all = self.accepted_secrets().flat_map(|secrets| &secrets.authorities);
+        self.tls
+            .then(|| all.filter(|(name, _)| is_wanted(name)).map(|(_, it)| it.certificate.as_str()).collect())
     }
 }

@@ -2,6 +2,10 @@
 
 use std::fs;
 
+use rustls::{
+    client::{WebPkiServerVerifier, danger::ServerCertVerifier},
+    pki_types::{CertificateDer, UnixTime, pem::PemObject},
+};
 use tempfile::TempDir;
 
 use super::*;
@@ -48,17 +52,16 @@ fn a_list_of_machines_becomes_a_file_for_each_node() {
 }
 
 #[test]
-fn no_node_is_given_an_api_key_or_the_authoritys_key() {
+fn no_node_is_given_an_api_key_an_authoritys_key_or_another_nodes() {
     let dir = TempDir::new().unwrap();
     let plan = try_init(&dir, MACHINES, &[]).unwrap();
+    let Secrets { root, ledger_token, node_keys, authorities } = &plan.secrets;
     for &id in plan.members.keys() {
         let text = fs::read_to_string(plan.config_path(id)).unwrap();
-        assert!(
-            plan.keys
-                .values()
-                .chain([&plan.secrets.authority.key, &plan.secrets.ledger_token])
-                .all(|secret| !text.contains(secret))
-        );
+        let others = node_keys.iter().filter(|(other, _)| **other != id).map(|(_, key)| &key.secret);
+        let signing = authorities.values().map(|authority| &authority.key);
+        let mut secrets = plan.keys.values().chain([root, ledger_token]).chain(others).chain(signing);
+        assert!(secrets.all(|secret| !text.contains(secret)));
     }
     assert_eq!(read(&plan, "gateway-0").key_hashes.len(), 201);
 }
@@ -72,10 +75,13 @@ fn a_changed_list_keeps_the_secrets_and_the_names_of_those_that_stay() {
     let after = try_init(&dir, &changed, &[]).unwrap();
 
     let new = read(&after, "executor-3");
-    assert!(Config { nodes: old.nodes.clone(), ..new.clone() } == old);
+    assert!(Config { nodes: old.nodes.clone(), node_keys: old.node_keys.clone(), ..new.clone() } == old);
     assert_eq!(after.keys, before.keys);
     assert_eq!(address(&new, "sequencer-0"), "seq4.example.com:7401");
     assert_eq!(address(&new, "sequencer-1"), address(&old, "sequencer-1"));
+    let keys_of = |name: &str| [&old, &new].map(|config| &config.node_keys[&name.parse().unwrap()]);
+    assert!(matches!(keys_of("sequencer-0"), [old, new] if old != new), "a successor has a key of its own");
+    assert!(matches!(keys_of("sequencer-1"), [old, new] if old == new));
     assert!(!after.config_path("executor-0".parse().unwrap()).exists());
 }
 
@@ -126,12 +132,130 @@ fn a_wrong_configuration_is_explained_without_quoting_a_secret() {
         (text(Config { tls: None, ..config.clone() }), "[tls] is required"),
         (text(Config { tls: read(&plan, "executor-1").tls, ..config.clone() }), "not executor-0's"),
         (
-            good.replace(&plan.secrets.authority.certificate, &Credential::authority().unwrap().certificate),
+            good.replace(
+                &config.tls.as_ref().unwrap().authority,
+                &Credential::authority(config.name).unwrap().certificate,
+            ),
             "[tls] cannot be used",
         ),
     ] {
         let error = format!("{:#}", Config::parse(&wrong).err().unwrap());
-        assert!(error.contains(explanation) && !error.contains(&plan.secrets.secret), "{error}");
+        assert!(error.contains(explanation) && !error.contains(&config.secret), "{error}");
+    }
+}
+
+#[test]
+fn a_file_that_was_cut_after_any_line_is_refused() {
+    let dir = TempDir::new().unwrap();
+    let plan = try_init(&dir, MACHINES, &[]).unwrap();
+    for name in ["resolver-1", "sequencer-0", "ledger-0"] {
+        let text = fs::read_to_string(plan.config_path(name.parse().unwrap())).unwrap();
+        for (length, _) in text.trim_end().match_indices('\n') {
+            assert!(Config::parse(&text[..=length]).is_err(), "{name}, cut after {length} bytes");
+        }
+    }
+}
+
+#[test]
+fn a_file_with_other_first_keys_is_refused_or_else_is_another_venues() {
+    let dir = TempDir::new().unwrap();
+    let plan = try_init(&dir, MACHINES, &[]).unwrap();
+    let changes: [fn(&mut BTreeMap<String, BrokerId>); 3] = [
+        |keys| _ = keys.pop_last(),
+        |keys| _ = keys.insert("ab".repeat(32), BrokerId(7)),
+        |keys| keys.values_mut().for_each(|broker| *broker = BrokerId::VENUE),
+    ];
+    for (name, change) in
+        ["resolver-0", "gateway-0"].into_iter().flat_map(|name| changes.map(|it| (name, it)))
+    {
+        let mut config = read(&plan, name);
+        change(&mut config.key_hashes);
+        assert!(config.check().unwrap_err().to_string().contains("not the keys that this venue began with"));
+        config.venue = venue_name(&config.key_hashes);
+        assert_ne!(config.identity().unwrap().terms, read(&plan, "sequencer-0").terms());
+    }
+}
+
+/// Whether a client that trusts these authorities would take that certificate for its host's.
+fn is_trusted(authorities: &str, certificate: &str, host: &str) -> bool {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(authorities.as_bytes()).flatten());
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), crate::cryptography().into());
+    let (certificate, host) = (CertificateDer::from_pem_slice(certificate.as_bytes()), host.try_into());
+    verifier
+        .build()
+        .unwrap()
+        .verify_server_cert(&certificate.unwrap(), &[], &host.unwrap(), &[], UnixTime::now())
+        .is_ok()
+}
+
+#[test]
+fn brokers_trust_only_gateways_and_auditors_only_ledgers_and_nobody_a_node_that_has_left() {
+    let dir = TempDir::new().unwrap();
+    let list = "a gateway sequencer resolver executor*2 archive poster ledger referee";
+    let plan = try_init(&dir, list, &[]).unwrap();
+    let file = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+    let manifest = plan.manifest();
+    for (id, Member { credential, .. }) in &plan.members {
+        let is_trusted_by = |authorities: &str| is_trusted(authorities, &credential.certificate, "a");
+        for authorities in [&file("ca.pem"), manifest.gateway_authority().unwrap()] {
+            assert_eq!(is_trusted_by(authorities), id.role == Role::Gateway, "{id}");
+        }
+        for authorities in [&file("ledger-ca.pem"), manifest.ledger_authority().unwrap()] {
+            assert_eq!(is_trusted_by(authorities), id.role == Role::Ledger, "{id}");
+        }
+        assert!(is_trusted_by(manifest.ca.as_ref().unwrap()), "{id}");
+    }
+    let stolen = read(&plan, "referee-0").tls.unwrap().certificate;
+    let later = try_init(&dir, &list.replace("referee", "\nb referee gateway"), &[]).unwrap().manifest();
+    assert!(!is_trusted(&later.ca.unwrap(), &stolen, "a"));
+    assert_eq!(later.gateway_ca, manifest.gateway_ca);
+}
+
+/// Runs `rotate`, and gives the step that it announced.
+fn try_rotate(dir: &TempDir, certificates_only: bool) -> anyhow::Result<RotationStep> {
+    let mut announced = None;
+    rotate(dir.path(), certificates_only, None, |step| announced = Some(step))?;
+    Ok(announced.unwrap())
+}
+
+#[test]
+fn a_step_of_a_rotation_that_fails_is_repeated_and_not_skipped() {
+    let dir = TempDir::new().unwrap();
+    try_init(&dir, MACHINES, &[]).unwrap();
+    let steps = [RotationStep::AcceptNew, RotationStep::UseNew, RotationStep::DropOld];
+    for (step, name) in steps.into_iter().zip(["config/executor-0.toml", "ca.pem", "cluster.json"]) {
+        let obstacle = dir.path().join(name);
+        fs::remove_file(&obstacle).unwrap();
+        fs::create_dir(&obstacle).unwrap();
+        assert!(try_rotate(&dir, false).is_err() && try_rotate(&dir, false).is_err());
+        fs::remove_dir(&obstacle).unwrap();
+        assert_eq!(try_rotate(&dir, false).unwrap(), step);
+    }
+}
+
+#[test]
+fn certificates_and_authorities_that_have_expired_are_renewed_by_any_run() {
+    let mut params = rcgen::CertificateParams::default();
+    params.not_after = (std::time::SystemTime::now() - DAY).into();
+    let expired = params.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().pem();
+    for (certificates_only, has_authority_expired) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let dir = TempDir::new().unwrap();
+        let mut plan = try_init(&dir, MACHINES, &[]).unwrap();
+        let credentials: Vec<_> = match has_authority_expired {
+            true => plan.secrets.authorities.values_mut().collect(),
+            false => plan.members.values_mut().map(|member| &mut member.credential).collect(),
+        };
+        credentials.into_iter().for_each(|credential| credential.certificate = expired.clone());
+        plan.save().unwrap();
+        try_rotate(&dir, certificates_only).unwrap();
+        let authorities = fs::read_to_string(dir.path().join("ca.pem")).unwrap();
+        assert!(!authorities.contains(&expired));
+        for (name, host) in [("gateway-0", "10.0.0.1"), ("gateway-1", "10.0.0.2")] {
+            assert!(is_trusted(&authorities, &read(&plan, name).tls.unwrap().certificate, host));
+        }
     }
 }
 
@@ -208,7 +332,7 @@ fn a_sequencer_accepts_the_halt_key_of_a_referee_one_step_away_and_at_last_not_t
         let accepted = keelhaul_protocol::keys::HaltKeys::from(key);
         accepted.replace(key, other);
         steps.push((signing.sign(Default::default()), accepted));
-        rotate(dir.path(), false, None).unwrap();
+        try_rotate(&dir, false).unwrap();
     }
     for [(earlier_order, earlier), (later_order, later)] in steps.array_windows() {
         assert!(earlier.has_signed(later_order) && later.has_signed(earlier_order));

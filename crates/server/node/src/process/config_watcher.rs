@@ -112,17 +112,20 @@ impl ConfigWatcher {
         let public_certificate = public_certificate_versions(&new);
         // These come before the line in the log, which tells the operator that the next step is safe.
         self.take_tokens(&new)?;
+        if (&new.nodes, &new.node_keys, &new.sites, &new.faults)
+            != (&old.nodes, &old.node_keys, &old.sites, &old.faults)
+        {
+            handle.reconfigure(new.cluster_view()?)?;
+            tracing::info!(nodes = new.nodes.len(), faults = !new.faults.is_empty(), "reconfigured");
+        }
+        let own_keys = &new.node_keys[&new.name];
         let has_new_secrets =
-            (&new.secret, &new.other_secret, &new.tls) != (&old.secret, &old.other_secret, &old.tls);
+            (&new.secret, own_keys, &new.tls) != (&old.secret, &old.node_keys[&old.name], &old.tls);
         if has_new_secrets || public_certificate != applied.public_certificate {
             let identity = new.identity_on_own_machine()?;
             handle.set_identity(identity.clone())?;
             self.identity.send_replace(identity);
-            tracing::info!(is_rotating = new.other_secret.is_some(), "took new credentials");
-        }
-        if (&new.nodes, &new.sites, &new.faults) != (&old.nodes, &old.sites, &old.faults) {
-            handle.reconfigure(new.cluster_view())?;
-            tracing::info!(nodes = new.nodes.len(), faults = !new.faults.is_empty(), "reconfigured");
+            tracing::info!(is_rotating = own_keys.len() > 1, "took new credentials");
         }
         *applied = Applied { config: new, public_certificate };
         Ok(())
@@ -137,16 +140,16 @@ fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
     ensure!(written.venue == applied.venue, "the file is that of another venue");
     let mut merged = Config {
         nodes: written.nodes.clone(),
+        node_keys: written.node_keys.clone(),
         sites: written.sites.clone(),
         faults: written.faults.clone(),
         secret: written.secret.clone(),
-        other_secret: written.other_secret.clone(),
         halt_key: written.halt_key.clone(),
         other_halt_key: written.other_halt_key.clone(),
         operator_hashes: written.operator_hashes.clone(),
         ..applied.clone()
     };
-    // Its clients and peers could not follow a node that began or stopped speaking TLS.
+    // Its clients could not follow a node that began or stopped speaking TLS.
     if applied.tls.is_some() && written.tls.is_some() {
         merged.tls = written.tls.clone();
         merged.public_certificate = written.public_certificate.clone();
@@ -154,6 +157,7 @@ fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
     if applied.name.role == Role::Ledger {
         merged.key_hashes = written.key_hashes.clone();
     }
+    ensure!(merged.terms() == applied.terms(), "the sequencers, archives and ledgers must keep their names");
     if merged != written {
         tracing::warn!(
             "changes other than to nodes, sites, faults and credentials take effect at the next start"

@@ -105,7 +105,7 @@ impl Process {
         let (interface, port) = self.config.endpoint();
         let (peers, clients) = (listen((interface, port))?, listen((interface, self.config.http_port))?);
         let tls = || self.watcher.identity().tls.map(|tls| tls.public);
-        let (runtime, handle) = Runtime::new(identity, self.config.cluster_view(), peers, sockets(id.role))?;
+        let (runtime, handle) = Runtime::new(identity, self.config.cluster_view()?, peers, sockets(id.role))?;
         let (stopped, stop) = oneshot::channel();
         tracing::info!(node = %id, port, http_port = self.config.http_port, tls = tls().is_some(), "started");
 

@@ -137,7 +137,7 @@ fn open_ledger(plan: &Plan, survivors: &mut Survivors) -> anyhow::Result<(Box<dy
         survivors.others.note(copy.name, Condition::Unused, "a copy of the base ledger may be out of date");
     }
     let manifest = plan.manifest();
-    let mut remote = Client::new(&manifest.ledgers, manifest.ca.as_deref())?;
+    let mut remote = Client::new(&manifest.ledgers, manifest.ledger_authority())?;
     let is_stopped = match (plan.is_local, stopped.is_empty()) {
         (true, false) => true,
         (false, true) => false,

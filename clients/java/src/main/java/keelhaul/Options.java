@@ -18,7 +18,7 @@ import java.util.Map;
  * @param reportsOverload whether a refusal such as {@code overloaded} fails a call at once, instead of being waited out
  */
 public record Options(List<String> gateways, String key, String ca, Duration timeout, boolean reportsOverload) {
-    private record ClusterFile(List<String> gateways, Map<Integer, String> keys, String ca) {}
+    private record ClusterFile(List<String> gateways, Map<Integer, String> keys, String gateway_ca, String ca) {}
 
     public Options {
         gateways = List.copyOf(gateways);
@@ -38,7 +38,8 @@ public record Options(List<String> gateways, String key, String ca, Duration tim
         if (cluster == null || cluster.keys == null || !cluster.keys.containsKey(broker)) {
             throw new IOException(path + " has no key of broker " + broker);
         }
-        return of(cluster.gateways, cluster.keys.get(broker)).withCa(cluster.ca);
+        return of(cluster.gateways, cluster.keys.get(broker))
+                .withCa(cluster.gateway_ca != null ? cluster.gateway_ca : cluster.ca);
     }
 
     public Options withCa(String pem) {
