@@ -2,10 +2,11 @@
 //!
 //!     cargo run --release --manifest-path tests/log-model/Cargo.toml [TERMS ENTRIES RESTARTS]
 //!
-//! `raft` has elections and commits, and `recovery` has restarts, empty and old disks, `bootstrap` and `resume`. Each
-//! [`Check`] either must hold, or takes one protection away and must then fork, which shows that the bounds are wide
+//! `raft` has elections and commits, `recovery` has restarts, empty and old disks, `bootstrap` and `resume`, and
+//! `lives` has two processes under one name. Each [`Check`] either must hold, or takes one protection away and must then fork, which shows that the bounds are wide
 //! enough to matter. journal/checking-the-log-by-model.md says what the model leaves out.
 
+mod lives;
 mod raft;
 mod recovery;
 
@@ -13,7 +14,10 @@ use std::process::ExitCode;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::raft::{Log, REPLICAS, Replica, Role};
+use crate::{
+    lives::Lives,
+    raft::{Log, REPLICAS, Replica, Role},
+};
 
 const SAFETY: &str = "no committed entry is replaced";
 const PROGRESS: &str = "all take part again after every restart has been used";
@@ -44,6 +48,9 @@ enum Flaw {
     UncommittedMarker,
     VotesInTheTermOfJoining,
     ResumesOldDisks,
+    OlderLivesCount,
+    /// A replica knows only of the lives that have spoken to it.
+    NoHearsay,
 }
 
 #[derive(Clone)]
@@ -51,6 +58,8 @@ struct Check {
     forgetting: Forgetting,
     /// Whether all that was committed reaches a witness at once. Without that, nobody runs `bootstrap` again.
     has_witnesses: bool,
+    /// The replica of which a second process may start. The first leader is 0.
+    doubled: Option<usize>,
     flaw: Option<Flaw>,
     bounds: Bounds,
     all_actions: Vec<Action>,
@@ -59,6 +68,7 @@ struct Check {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
     replicas: [Replica; REPLICAS],
+    lives: Lives,
     /// The most that any leader has committed. It and the rest are the checker's, and no replica reads them.
     committed: Log,
     has_forked: bool,
@@ -70,6 +80,7 @@ struct State {
 enum Action {
     Raft(raft::Action),
     Recovery(recovery::Action),
+    Lives(lives::Action),
 }
 
 impl Model for Check {
@@ -81,7 +92,14 @@ impl Model for Check {
         let replica = |role| Replica { is_whole: true, term: 1, log: Log::new(), role };
         let (leader, follower) = (Role::Leader(Default::default()), Role::Follower { has_voted: true });
         let replicas = [leader, follower, follower].map(replica);
-        vec![State { replicas, committed: Log::new(), has_forked: false, elections: 0, restarts: 0 }]
+        vec![State {
+            replicas,
+            lives: Lives::default(),
+            committed: Log::new(),
+            has_forked: false,
+            elections: 0,
+            restarts: 0,
+        }]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
@@ -90,7 +108,9 @@ impl Model for Check {
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
         let mut state = before.clone();
+        lives::admit(&mut state, action, self)?;
         match action {
+            Action::Lives(action) => lives::act(&mut state, action, self),
             Action::Raft(action) => raft::act(&mut state, action, &self.bounds),
             Action::Recovery(action) => recovery::act(&mut state, action, self),
         }?;
@@ -113,24 +133,32 @@ fn main() -> ExitCode {
         std::env::args().skip(1).map(|it| it.parse().expect("a bound is a number")).collect();
     let [terms, entries, restarts] = numbers.try_into().unwrap_or([2, 1, 2]);
     let bounds = Bounds { terms, entries: Bounds::ENTRIES_MAX.min(entries.into()), restarts };
-    let all_actions: Vec<_> =
-        raft::actions().map(Action::Raft).chain(recovery::actions().map(Action::Recovery)).collect();
+    let all_actions: Vec<_> = raft::actions()
+        .map(Action::Raft)
+        .chain(recovery::actions().map(Action::Recovery))
+        .chain(lives::actions().map(Action::Lives))
+        .collect();
     let mut outcome = ExitCode::SUCCESS;
-    for (forgetting, has_witnesses, flaw, must_hold) in [
-        (Forgetting::OneAtATime, false, None, true),
-        (Forgetting::AnyEmpty, false, None, true),
-        (Forgetting::Any, true, None, true),
-        (Forgetting::Any, false, None, false),
-        (Forgetting::AnyEmpty, false, Some(Flaw::EmptyDisksCount), false),
-        (Forgetting::OneAtATime, false, Some(Flaw::UncommittedMarker), false),
-        (Forgetting::OneAtATime, false, Some(Flaw::VotesInTheTermOfJoining), false),
-        (Forgetting::Any, true, Some(Flaw::ResumesOldDisks), false),
+    for (forgetting, has_witnesses, doubled, flaw, must_hold) in [
+        (Forgetting::OneAtATime, false, None, None, true),
+        (Forgetting::AnyEmpty, false, None, None, true),
+        (Forgetting::Any, true, None, None, true),
+        (Forgetting::Any, false, None, None, false),
+        (Forgetting::AnyEmpty, false, None, Some(Flaw::EmptyDisksCount), false),
+        (Forgetting::OneAtATime, false, None, Some(Flaw::UncommittedMarker), false),
+        (Forgetting::OneAtATime, false, None, Some(Flaw::VotesInTheTermOfJoining), false),
+        (Forgetting::Any, true, None, Some(Flaw::ResumesOldDisks), false),
+        (Forgetting::OneAtATime, false, Some(0), Some(Flaw::OlderLivesCount), false),
+        (Forgetting::OneAtATime, false, Some(0), Some(Flaw::NoHearsay), false),
+        (Forgetting::OneAtATime, false, Some(0), None, true),
+        (Forgetting::OneAtATime, false, Some(1), None, true),
     ] {
-        let check = Check { forgetting, has_witnesses, flaw, bounds, all_actions: all_actions.clone() };
+        let check =
+            Check { forgetting, has_witnesses, doubled, flaw, bounds, all_actions: all_actions.clone() };
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         let checker =
             check.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-        print!("{forgetting:?}, witnesses {has_witnesses}, flaw {flaw:?}: ");
+        print!("{forgetting:?}, witnesses {has_witnesses}, doubled {doubled:?}, flaw {flaw:?}: ");
         let fork = checker.discovery(SAFETY).map(|path| path.into_actions());
         match &fork {
             None => println!("holds in all {} states", checker.unique_state_count()),

@@ -125,7 +125,7 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
             (own.is_whole, own.role) =
                 (true, Role::Follower { has_voted: !has(Flaw::VotesInTheTermOfJoining) });
             // States that differ only in what no longer matters are made equal.
-            for replica in &mut state.replicas {
+            for replica in state.replicas.iter_mut().filter(|_| check.doubled != Some(id)) {
                 if let Role::Leader(leadership) = &mut replica.role {
                     leadership.length_at_start[id] = 0;
                 }
@@ -146,6 +146,10 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
         }
     }
     Some(())
+}
+
+pub fn is_in_census(replica: &Replica) -> bool {
+    matches!(replica.role, Role::Recovering(Recovery { census: Some(_), .. }))
 }
 
 fn recovery_of(replica: &mut Replica) -> Option<&mut Recovery> {

@@ -4,13 +4,15 @@
 //! gives it what it leaves open: files (`log`), a `wire` format, and `election` timers. It also takes away one of
 //! Raft's assumptions, that a disk remembers. A replica cannot tell an old disk from a good one, so after every
 //! start it goes through `recovery`: it takes no part in Raft until its peers have shown it all that it may have
-//! forgotten. `journal/restarting-without-trusting-the-disk.md` has the argument. A log begins, or goes on without
+//! forgotten. `journal/restarting-without-trusting-the-disk.md` has the argument. Of two processes with one name,
+//! only the newer of those `lives` counts. A log begins, or goes on without
 //! a replica that it should have waited for, only on the word of an [`operator`].
 //!
 //! Start reading at `replica`. It passes Raft's output through `persistence`, which syncs before anything is promised,
 //! and `ranking` moves the lead to the replica that would commit soonest.
 
 mod election;
+mod lives;
 mod log;
 mod member;
 pub mod operator;

@@ -13,6 +13,7 @@ use raft::{
 };
 
 use crate::{
+    lives::Lives,
     log::{Log, Position, weight},
     raft_storage::RaftStorage,
     settings::Settings,
@@ -35,6 +36,7 @@ pub struct Member {
     pub peers: Vec<Peer>,
     /// Those that an operator has said it need not wait for, until it has joined.
     pub absent: Vec<Peer>,
+    pub lives: Lives,
     pub raft: Raft<RaftStorage>,
     pub timers: Timers,
 }
@@ -59,12 +61,15 @@ impl Member {
             skip_bcast_commit: true,
             ..raft::Config::default()
         };
-        let storage = RaftStorage::new(Log::open(disk, settings)?, voters.clone());
+        let log = Log::open(disk, settings)?;
+        let lives = Lives { newest: log.lives().clone(), ..Lives::default() };
+        let storage = RaftStorage::new(log, voters.clone());
         let no_logger = slog::Logger::root(slog::Discard, slog::o!());
         Ok(Self {
             id,
             peers: voters.into_iter().filter(|&peer| peer != config.id).collect(),
             absent: Vec::new(),
+            lives,
             raft: Raft::new(&config, storage, &no_logger).map_err(Fatal::other)?,
             timers: Timers::new(settings),
         })
@@ -77,6 +82,11 @@ impl Member {
 
     pub fn is_leader(&self) -> bool {
         self.raft.state == StateRole::Leader
+    }
+
+    /// Whether a newer life of this replica is known.
+    pub fn is_outlived(&self) -> bool {
+        self.lives.is_outlived(self.raft.id, self.lives.own)
     }
 
     /// How many members, this one included, make a quorum.
@@ -145,7 +155,7 @@ impl Member {
     }
 
     pub fn send(&self, to: Peer, message: &PeerMessage, io: &mut dyn Io) {
-        io.send(self.node_of(to), message.encode());
+        io.send(self.node_of(to), message.encode(&self.lives));
     }
 
     pub fn broadcast(&self, message: &PeerMessage, io: &mut dyn Io) {

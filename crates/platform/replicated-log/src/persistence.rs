@@ -12,6 +12,7 @@ use keelhaul_protocol::{Fatal, Histogram, Io};
 use raft::eraftpb::{Message, MessageType};
 
 use crate::{
+    lives::Lives,
     log::{Entry, weight},
     member::Member,
     raft_storage,
@@ -23,8 +24,8 @@ use crate::{
 /// first round trips. In pieces of about this size, the oldest entries do not wait for the youngest to cross it.
 const PIECE_BYTES: usize = 16 << 10;
 
-/// Proof that everything this replica may promise in this turn is on the disk: its term, its vote, and unless it leads,
-/// every entry.
+/// Proof that everything this replica may promise in this turn is on the disk: its term, its vote, the lives that it
+/// knows of, and unless it leads, every entry.
 pub struct Durable(());
 
 #[derive(Debug)]
@@ -107,7 +108,11 @@ impl Persistence {
                     member.bound_in_flight(&mut message);
                     let identity = (message.term, message.index, message.entries.len(), message.commit);
                     let to = member.node_of(message.to);
-                    for piece in encoded.entry(identity).or_insert_with(|| encode_in_pieces(message)).iter() {
+                    for piece in encoded
+                        .entry(identity)
+                        .or_insert_with(|| encode_in_pieces(message, &member.lives))
+                        .iter()
+                    {
                         io.send(to, piece.clone());
                     }
                 }
@@ -157,11 +162,13 @@ fn has_unsaved_state(member: &Member) -> bool {
 }
 
 fn has_unsaved_hard_state(member: &Member) -> bool {
-    member.log().hard_state() != (member.raft.term, member.raft.vote)
+    let log = member.log();
+    log.hard_state() != (member.raft.term, member.raft.vote) || *log.lives() != member.lives.newest
 }
 
 fn save(member: &mut Member) -> Result<(), Fatal> {
     if has_unsaved_hard_state(member) {
+        member.log_mut().set_lives(&member.lives.newest);
         member.log_mut().save_hard_state(member.raft.term, member.raft.vote)?;
     }
     if let Some(pruned) = member.raft.snap().map(raft_storage::position_of) {
@@ -180,7 +187,7 @@ fn save(member: &mut Member) -> Result<(), Fatal> {
 }
 
 /// Encodes an append as several that follow each other.
-fn encode_in_pieces(mut append: Message) -> Vec<keelhaul_protocol::Message> {
+fn encode_in_pieces(mut append: Message, lives: &Lives) -> Vec<keelhaul_protocol::Message> {
     let mut entries = std::mem::take(&mut append.entries).into_iter().peekable();
     let mut pieces = Vec::new();
     loop {
@@ -189,7 +196,7 @@ fn encode_in_pieces(mut append: Message) -> Vec<keelhaul_protocol::Message> {
             bytes += weight(&entry.data);
             append.entries.push(entry);
         }
-        pieces.push(PeerMessage::Raft(RaftMessage::pack(&append)).encode());
+        pieces.push(PeerMessage::Raft(RaftMessage::pack(&append)).encode(lives));
         let (Some(last), Some(_)) = (append.entries.pop(), entries.peek()) else { return pieces };
         (append.log_term, append.index) = (last.term, last.index);
         append.entries.clear();

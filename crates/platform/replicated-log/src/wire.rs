@@ -9,6 +9,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    lives::Lives,
     log::{Entry, Position},
     raft_storage::{self, RaftStorage},
     recovery::Fingerprint,
@@ -18,7 +19,7 @@ use crate::{
 pub type Peer = u64;
 
 /// A random name for one run of a replica, from a start to the next crash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
 impl Incarnation {
@@ -49,6 +50,8 @@ pub enum PeerMessage {
     /// From a replica with a hole.
     FetchEntry(Position),
     EntryCopy(Position, EntryCopy),
+    /// From a replica that is recovering, to a life that it cannot count. The lives that go with it say why.
+    Outlived,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,11 +111,14 @@ pub enum EntryCopy {
 }
 
 impl PeerMessage {
-    pub fn encode(&self) -> Message {
-        Message::Consensus(postcard::to_stdvec(self).expect("encoding into memory cannot fail").into())
+    /// Every message goes with what its sender knows of lives.
+    pub fn encode(&self, lives: &Lives) -> Message {
+        Message::Consensus(
+            postcard::to_stdvec(&(lives, self)).expect("encoding into memory cannot fail").into(),
+        )
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
+    pub fn decode(bytes: &[u8]) -> Option<(Lives, Self)> {
         postcard::from_bytes(bytes).ok()
     }
 }
@@ -177,5 +183,5 @@ impl RaftMessage {
 
 #[test]
 fn the_format_is_pinned() {
-    keelhaul_golden::Schema::default().with::<PeerMessage>("a message").assert_pinned("consensus");
+    keelhaul_golden::Schema::default().with::<(Lives, PeerMessage)>("a message").assert_pinned("consensus");
 }

@@ -25,7 +25,7 @@ use keelhaul_protocol::{
 use keelhaul_replicated_log::StoppedLog;
 use keelhaul_resolver::Resolver;
 use keelhaul_sequencer::Sequencer;
-use keelhaul_sim_world::World;
+use keelhaul_sim_world::{World, twin_of};
 use keelhaul_store::{MemoryStore, Owner, VenueStore};
 
 use crate::{
@@ -143,13 +143,22 @@ impl Cluster {
     }
 
     pub fn start(&mut self, id: NodeId) {
-        if let Err(failure) = self.try_start(id) {
+        let disk = self.drive(id).clone();
+        if let Err(failure) = self.try_start(id, id, Box::new(disk)) {
             self.failures.push((id, failure));
         }
     }
 
-    fn try_start(&mut self, id: NodeId) -> Result<(), Fatal> {
-        let disk = Box::new(self.drive(id).clone());
+    /// Starts a second process of a sequencer or a ledger, on the backup of its disk.
+    pub fn start_twin(&mut self, id: NodeId) {
+        let copy = FaultyDisk::default();
+        copy.disk.restore(&self.drive(id).backup);
+        if let Err(failure) = self.try_start(id, twin_of(id), Box::new(copy)) {
+            self.failures.push((id, failure));
+        }
+    }
+
+    fn try_start(&mut self, id: NodeId, process: NodeId, disk: Box<FaultyDisk>) -> Result<(), Fatal> {
         let store = self.venue_store();
         let Self { world, scenario, .. } = self;
         let topology = &scenario.topology;
@@ -161,9 +170,8 @@ impl Cluster {
                     GatewayHost { gateway, connection: self.connections.entry(id).or_default().clone() },
                 );
             }
-            Role::Sequencer => {
-                world.start(id, Sequencer::new(id, topology, scenario.sequencer, "venue", HALT_KEY, disk)?)
-            }
+            Role::Sequencer => world
+                .start(process, Sequencer::new(id, topology, scenario.sequencer, "venue", HALT_KEY, disk)?),
             Role::Resolver => world.start(
                 id,
                 Resolver::new(id, topology, scenario.resolver, initial_keys(), scenario.workers(id)),
@@ -180,7 +188,7 @@ impl Cluster {
             Role::Poster => {
                 world.start(id, Poster::new(id, topology).with_segment_bytes(scenario.poster_segment_bytes));
             }
-            Role::Ledger => world.start(id, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
+            Role::Ledger => world.start(process, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
             Role::Referee => world.start(id, Referee::new(id, topology, HALT_KEY, disk)),
         }
         Ok(())

@@ -19,6 +19,8 @@ pub(crate) enum Condition {
     Slow(NodeId, Duration),
     /// From the first to the second.
     Cut(NodeId, NodeId),
+    /// The second talks with the first's twin, and not with the first.
+    TwinLink(NodeId, NodeId),
     Network(NetworkConditions),
     Store(keelhaul_store::Condition),
     SyncFails(NodeId),
@@ -34,6 +36,9 @@ pub(crate) enum Action {
     Wipe(NodeId),
     BackUp(NodeId),
     Restore(NodeId),
+    /// A second process starts under its name, on the backup of its disk.
+    StartTwin(NodeId),
+    EndTwin(NodeId),
     FlipBit(NodeId),
     JumpClock(NodeId, Duration),
     Rewrite(NodeId, Rewrite),
@@ -66,7 +71,7 @@ impl UntrustedDisks {
 
     pub fn note(&mut self, action: Action, ends: Time) {
         match action {
-            Action::Wipe(id) | Action::Restore(id) => {
+            Action::Wipe(id) | Action::Restore(id) | Action::StartTwin(id) => {
                 let forgetting = self.forgetful.entry(id).or_default();
                 *forgetting = ends.max(*forgetting);
             }

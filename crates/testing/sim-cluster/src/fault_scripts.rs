@@ -68,6 +68,7 @@ impl ScriptBuilder<'_> {
             FaultKind::Isolate => self.hold(vec![node], cut_both_ways(&[node], &rest)),
             FaultKind::CutOneWay if self.rng.random() => self.hold(vec![node], cut(&[node], &rest)),
             FaultKind::CutOneWay => self.hold(vec![node], cut(&rest, &[node])),
+            FaultKind::Partition if self.rng.random_ratio(1, 3) => self.twin().or_else(|| self.partition()),
             FaultKind::Partition => self.partition(),
             FaultKind::RoughNetwork => self.rough_network(),
             FaultKind::EmptyDisk | FaultKind::OldDisk => self.forget(durable, kind),
@@ -170,6 +171,28 @@ impl ScriptBuilder<'_> {
         let phases = vec![
             phase(age, [], [Action::BackUp(node)]),
             phase(self.duration, [Condition::Down(node)], [loss]),
+        ];
+        Some((vec![node], phases))
+    }
+
+    /// An old machine comes back beside its successor, and takes over its links. Then the network splits between them.
+    fn twin(&mut self) -> Option<Script> {
+        let node = self.one_of(&REPLICATED);
+        self.untrusted_disks.has_room_for(node, self.cluster).then_some(())?;
+        let mut others = self.all_but(&[node]);
+        let links =
+            |peers: &[NodeId]| Vec::from_iter(peers.iter().map(|&peer| Condition::TwinLink(node, peer)));
+        others.shuffle(self.rng);
+        others.sort_by_key(|id| id.role);
+        let side: Vec<_> = others.iter().copied().step_by(2).collect();
+        let split =
+            [links(&side), cut_both_ways(&side, &self.all_but(&[&side[..], &[node]].concat()))].concat();
+        let phases = vec![
+            phase(self.milliseconds(10, 500), [], [Action::BackUp(node)]),
+            phase(self.milliseconds(20, 500), links(&others), [Action::StartTwin(node)]),
+            phase(self.duration.max(Duration::from_millis(600)), split, []),
+            // The first process lacks what the twin has acknowledged, and only a restart makes its health show that at once.
+            phase(self.milliseconds(1, 20), [Condition::Down(node)], [Action::EndTwin(node)]),
         ];
         Some((vec![node], phases))
     }

@@ -14,7 +14,7 @@ use keelhaul_protocol::{
     NodeId, Role, Time,
     ledger::{Author, Request},
 };
-use keelhaul_sim_world::NetworkConditions;
+use keelhaul_sim_world::{NetworkConditions, twin_of};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
@@ -163,6 +163,7 @@ impl Nemesis {
                 Condition::Paused(id) => cluster.disturbed.push(id),
                 Condition::Slow(id, turn) => cluster.world.set_slow(id, Some(turn)),
                 Condition::Cut(from, to) => cluster.world.cut(from, to),
+                Condition::TwinLink(id, peer) => cluster.world.lead_to_twin(id, peer),
                 Condition::Network(network) => cluster.world.set_network_conditions(network),
                 Condition::Store(condition) => cluster.store.set_condition(condition),
                 Condition::Down(_) | Condition::SyncFails(_) | Condition::Full(_) => {}
@@ -183,6 +184,8 @@ impl Nemesis {
                 let drive = cluster.drive(id);
                 drive.disk.restore(&drive.backup);
             }
+            Action::StartTwin(id) => cluster.start_twin(id),
+            Action::EndTwin(id) => cluster.world.kill(twin_of(id)),
             Action::FlipBit(id) => flip_bit(id, &mut self.rng, cluster),
             Action::JumpClock(id, by) => cluster.world.jump_clock(id, by),
             Action::Rewrite(id, rewrite) => {

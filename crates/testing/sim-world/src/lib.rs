@@ -9,4 +9,4 @@ mod world;
 #[cfg(doc)]
 use keelhaul_protocol::Node;
 pub use network::{Delivery, NetworkConditions};
-pub use world::World;
+pub use world::{World, twin_of};

@@ -3,7 +3,7 @@
 use std::{
     any::Any,
     cell::Cell,
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -26,6 +26,14 @@ const MESSAGE_BYTES_MAX: usize = keelhaul_protocol::MESSAGE_BYTES_MAX / 16;
 
 /// The time of day at which every world begins, in 2027.
 const BEGINNING: Duration = Duration::from_secs(1_800_000_000);
+
+/// This bit of a name's index marks a twin.
+const TWIN_BIT: u16 = 1 << 15;
+
+/// The world's name for a second process that runs as `id`. It has no links until [`World::lead_to_twin`] gives it some.
+pub fn twin_of(id: NodeId) -> NodeId {
+    NodeId { index: id.index | TWIN_BIT, ..id }
+}
 
 trait Simulated: Node + Any {}
 impl<T: Node + Any> Simulated for T {}
@@ -81,6 +89,8 @@ pub struct World {
     rng: ChaCha8Rng,
     network: Network,
     processes: BTreeMap<NodeId, Process>,
+    /// A node's name, and a peer whose link to it leads to its twin.
+    twin_links: BTreeSet<(NodeId, NodeId)>,
     events: BTreeMap<(Time, u64), Event>,
     events_made: u64,
     /// By how many milliseconds a machine's time of day is wrong.
@@ -98,6 +108,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             network: Network::reliable(),
             processes: BTreeMap::new(),
+            twin_links: BTreeSet::new(),
             events: BTreeMap::new(),
             events_made: 0,
             wall_clock_errors: BTreeMap::new(),
@@ -215,16 +226,32 @@ impl World {
         self.network.cuts.insert((from, to));
     }
 
-    /// Heals every cut.
+    /// Has a peer talk with a node's twin, and no longer with the node itself.
+    pub fn lead_to_twin(&mut self, id: NodeId, peer: NodeId) {
+        self.twin_links.insert((id, peer));
+    }
+
+    /// Heals every cut, and takes their links from all twins.
     pub fn heal(&mut self) {
         self.network.cuts.clear();
+        self.twin_links.clear();
     }
 
     /// Sends a message in any node's name.
     ///
     /// # Panics
     /// If it is too large. A real link would drop it every time that it was sent, and stall the sender for ever.
-    pub fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
+    pub fn send(&mut self, sender: NodeId, to: NodeId, message: Message) {
+        let from = NodeId { index: sender.index & !TWIN_BIT, ..sender };
+        let end_at = |id, peer| match id == peer {
+            true => sender,
+            false if self.twin_links.contains(&(id, peer)) => twin_of(id),
+            false => id,
+        };
+        if end_at(from, to) != sender {
+            return;
+        }
+        let receiver = end_at(to, from);
         let size_bytes = postcard::experimental::serialized_size(&message).expect("a message can be encoded");
         assert!(size_bytes <= MESSAGE_BYTES_MAX, "{from} sent {to} a message of {size_bytes} bytes");
         assert!(
@@ -235,7 +262,7 @@ impl World {
         for delay in self.network.delays(from, to, &message, &mut self.rng) {
             self.schedule(
                 self.now + delay,
-                Event::Deliver { from, to, message: Box::new(message.clone()), size_bytes },
+                Event::Deliver { from, to: receiver, message: Box::new(message.clone()), size_bytes },
             );
         }
     }

@@ -26,7 +26,7 @@ pub use self::{
     segment::{Name, Segment},
     tail_cache::weight,
 };
-use crate::settings::Settings;
+use crate::{lives::Life, settings::Settings, wire::Peer};
 
 /// Old files kept in memory: one each for a few readers that are catching up.
 const LOADED_SEGMENTS_MAX: usize = 4;
@@ -103,12 +103,12 @@ impl Log {
             disk: WriteBehind::new(disk),
             handed_over: None,
             segment_bytes: settings.segment_bytes,
-            metadata,
             segments: names.map(|name| (name.first.index, name)).collect(),
             last_index: metadata.pruned.index,
             last_segment_bytes: 0,
             zeros_end: 0,
             committed: metadata.pruned.index,
+            metadata,
             tail_cache: TailCache::new(settings.tail_cache_bytes_max),
             loaded: VecDeque::new(),
             holes: BTreeSet::new(),
@@ -161,6 +161,16 @@ impl Log {
     /// The saved term and vote.
     pub fn hard_state(&self) -> (u64, u64) {
         (self.metadata.term.max(self.last().term), self.metadata.vote)
+    }
+
+    /// The newest life of each replica.
+    pub fn lives(&self) -> &BTreeMap<Peer, Life> {
+        &self.metadata.lives
+    }
+
+    /// They are saved with the next hard state.
+    pub fn set_lives(&mut self, lives: &BTreeMap<Peer, Life>) {
+        self.metadata.lives.clone_from(lives);
     }
 
     pub fn save_hard_state(&mut self, term: u64, vote: u64) -> io::Result<()> {

@@ -17,6 +17,7 @@ use keelhaul_protocol::{Fatal, Io};
 pub use self::fingerprint::Fingerprint;
 use self::target::Target;
 use crate::{
+    lives::Lives,
     log::Position,
     member::Member,
     persistence::Durable,
@@ -103,6 +104,8 @@ impl Recovery {
         from: Peer,
         round: u64,
         state: LogState,
+        lives: &Lives,
+        io: &mut dyn Io,
     ) -> Result<(), Fatal> {
         // The verdict stands even when the entry that showed it has been pruned.
         if self.strangers.get(&from).is_some_and(|&(incarnation, _)| incarnation == state.incarnation) {
@@ -114,6 +117,11 @@ impl Recovery {
             return Ok(());
         }
         self.strangers.remove(&from);
+        member.lives.learn_from(lives);
+        if member.lives.is_outlived(from, lives.own) {
+            member.send(from, &PeerMessage::Outlived, io);
+            return Ok(());
+        }
         self.peers.insert(from, state);
         if state.marker.is_some() {
             self.leader = from;
@@ -126,7 +134,7 @@ impl Recovery {
     }
 
     /// Takes entries from a log that is more up to date, just as from the leader that made its last.
-    pub fn on_log_range(&mut self, member: &mut Member, from: Peer, range: LogRange) {
+    pub fn on_log_range(&mut self, member: &mut Member, from: Peer, range: LogRange, lives: &Lives) {
         let LogRange { incarnation, pruned, previous, entries, last, committed } = range;
         let was_compared = self.peers.get(&from).is_some_and(|state| state.incarnation == incarnation);
         let log = &member.raft.raft_log;
@@ -134,6 +142,8 @@ impl Recovery {
         if !was_compared || last <= own_last || previous.index < log.committed {
             return;
         }
+        // Whoever holds a marker must know of the life that it was made for.
+        member.lives.learn_from(lives);
         adopt_term(member, last.term);
         if pruned.index > member.raft.raft_log.committed {
             member.raft.restore(member.raft.store().snapshot_at(pruned));

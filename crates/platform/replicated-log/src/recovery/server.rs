@@ -30,9 +30,10 @@ impl RecoveryServer {
         proposals: &mut Proposals,
         from: Peer,
         request: RecoveryRequest,
+        is_outlived: bool,
     ) {
         self.requests.insert(from, request);
-        if member.is_leader() && self.marker(member, from, request.incarnation).is_none() {
+        if member.is_leader() && !is_outlived && self.marker(member, from, request.incarnation).is_none() {
             let marker = Position { term: member.raft.term, index: proposals.enqueue(member, Bytes::new()) };
             self.markers.insert(from, (request.incarnation, marker));
         }

@@ -14,6 +14,7 @@ use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Fatal, Io, NodeId, Report, Time, Topology,
     log::{LogIndex, Outage},
+    timing::FAILOVER_MAX,
 };
 
 use self::standing::Review;
@@ -40,6 +41,8 @@ pub struct Replica {
     member: Member,
     /// Drawn in the first turn.
     incarnation: Option<Incarnation>,
+    /// When it may next begin a new life because it was outlived. Two that do so in turn would otherwise keep all disks busy.
+    next_life_at: Duration,
     /// Present from every start until this replica has caught up.
     recovery: Option<Recovery>,
     /// Present if its owner reviews a cold start.
@@ -67,6 +70,7 @@ impl Replica {
         let member = Member::open(id, topology, &settings, disk)?;
         Ok(Self {
             incarnation: None,
+            next_life_at: Duration::ZERO,
             recovery: Some(Recovery::default()),
             review: None,
             recovery_server: RecoveryServer::default(),
@@ -87,10 +91,30 @@ impl Replica {
             return Ok(());
         }
         let from = peer_of(from);
-        let Some(message) = PeerMessage::decode(message) else { return Ok(()) };
+        let Some((lives, message)) = PeerMessage::decode(message) else { return Ok(()) };
         let incarnation = self.begin_turn(io);
         let member = &mut self.member;
+        member.lives.note(from, lives.own);
+        // A disk of another history must not unseat anybody, so news of third parties is taken only from a replica that
+        // has joined, or whose log has been compared.
+        let has_joined =
+            matches!(message, PeerMessage::Raft(_) | PeerMessage::Resign(_) | PeerMessage::Ping { .. });
+        if has_joined && self.recovery.is_none() || matches!(message, PeerMessage::Outlived) {
+            member.lives.learn_from(&lives);
+        }
+        let is_outlived = member.lives.is_outlived(from, lives.own);
         match (message, &mut self.recovery) {
+            _ if member.is_outlived() => {}
+            // The answer tells a life that is outlived so.
+            (PeerMessage::RecoveryRequest(request), _) => {
+                self.recovery_server.on_request(member, &mut self.proposals, from, request, is_outlived);
+            }
+            (PeerMessage::LogState(request, state), Some(recovery)) if request.incarnation == incarnation => {
+                self.answered_at.insert(from, member.now());
+                recovery.on_log_state(member, from, request.round, state, &lives, io)?;
+            }
+            _ if is_outlived => {}
+            (PeerMessage::Outlived, _) => {}
             // Recover before voting: until then Raft hears nothing, so it neither votes nor acknowledges.
             (PeerMessage::Raft(_) | PeerMessage::Resign(_) | PeerMessage::Ping { .. }, Some(_)) => {}
             (PeerMessage::Raft(message), None) => {
@@ -106,19 +130,14 @@ impl Replica {
                 self.answered_at.insert(from, member.now());
                 self.election.ranking.on_pong(member, from, io.now().saturating_sub(sent));
             }
-            (PeerMessage::RecoveryRequest(request), _) => {
-                self.recovery_server.on_request(member, &mut self.proposals, from, request);
-            }
             // While its own history is in doubt, it lends its entries to nobody, and it never takes a stranger's.
             (PeerMessage::FetchRange(_) | PeerMessage::FetchEntry(_), Some(recovery))
                 if recovery.stranger(member).is_some() => {}
             (PeerMessage::EntryCopy(..), Some(recovery)) if recovery.is_stranger(from) => {}
             (PeerMessage::FetchRange(after), _) => self.recovery_server.on_fetch(from, after),
-            (PeerMessage::LogState(request, state), Some(recovery)) if request.incarnation == incarnation => {
-                self.answered_at.insert(from, member.now());
-                recovery.on_log_state(member, from, request.round, state)?;
+            (PeerMessage::LogRange(range), Some(recovery)) => {
+                recovery.on_log_range(member, from, range, &lives)
             }
-            (PeerMessage::LogRange(range), Some(recovery)) => recovery.on_log_range(member, from, range),
             // These answer a recovery that is over.
             (PeerMessage::LogState(..) | PeerMessage::LogRange(_), _) => {}
             (PeerMessage::FetchEntry(position), _) => repair::serve_entry(member, from, position, io)?,
@@ -139,9 +158,8 @@ impl Replica {
         self.persistence.send_held(&durable, member, incarnation, io);
         self.recovery_server.answer(&durable, member, incarnation, stage, io)?;
         let has_dropped_entries = self.repair.advance(&durable, member, io)?;
-        if has_dropped_entries {
-            self.recovery = Some(Recovery::default());
-            self.incarnation = None;
+        if has_dropped_entries || member.is_outlived() {
+            self.withdraw();
         }
         let mut due = self.run_timers(&durable, io)?;
         self.log_outage();
@@ -314,7 +332,28 @@ impl Replica {
     }
 
     fn incarnation(&mut self, io: &mut dyn Io) -> Incarnation {
-        *self.incarnation.get_or_insert_with(|| Incarnation(io.random()))
+        *self.incarnation.get_or_insert_with(|| {
+            let incarnation = Incarnation(io.random());
+            self.member.lives.begin(self.member.raft.id, incarnation);
+            incarnation
+        })
+    }
+
+    /// Ends this life, to recover as after a restart. What it has yet to send must not go out in the next one's name.
+    fn withdraw(&mut self) {
+        let (now, member) = (self.member.now(), &mut self.member);
+        if self.recovery.replace(Recovery::default()).is_none() && member.is_outlived() {
+            tracing::warn!(
+                "another process has run under this replica's name, so this one must catch up again"
+            );
+            member.step_down(member.raft.term);
+        }
+        member.raft.msgs.clear();
+        if !member.is_outlived() {
+            self.incarnation = None;
+        } else if now >= self.next_life_at {
+            (self.incarnation, self.next_life_at) = (None, now + FAILOVER_MAX);
+        }
     }
 
     /// Goes on with recovery, or with Raft's timers once that is over. Returns the waking time when they are next due.
@@ -322,6 +361,9 @@ impl Replica {
     /// They go by the time at which the turn began. The leader's messages may have come during this turn's fsync.
     fn run_timers(&mut self, durable: &Durable, io: &mut dyn Io) -> Result<Duration, Fatal> {
         let incarnation = self.incarnation(io);
+        if self.member.is_outlived() {
+            return Ok(self.next_life_at);
+        }
         if let Some(recovery) = &mut self.recovery {
             let is_cleared = self.review.as_ref().is_none_or(|review| review.clears(&self.member));
             if !(recovery.may_join(durable, &self.member)

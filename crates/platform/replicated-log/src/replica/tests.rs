@@ -28,7 +28,7 @@ impl Io for FakeIo {
 
     fn send(&mut self, _: NodeId, message: Message) {
         let Message::Consensus(bytes) = message else { return };
-        self.sent.extend(PeerMessage::decode(&bytes));
+        self.sent.extend(PeerMessage::decode(&bytes).map(|(_, message)| message));
     }
 
     fn random(&mut self) -> u64 {
@@ -53,7 +53,7 @@ impl Script {
     }
 
     fn tell(&mut self, from: u64, message: &PeerMessage) {
-        let Message::Consensus(bytes) = message.encode() else { unreachable!() };
+        let Message::Consensus(bytes) = message.encode(&Default::default()) else { unreachable!() };
         self.replica.receive(self.replica.member.node_of(from), &bytes, &mut self.io).unwrap();
         self.turn();
         self.turn();

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_protocol::{NodeId, Role, Topology, log::LogIndex};
 use keelhaul_replicated_log::{Replica, Settings, StoppedLog};
-use keelhaul_sim_world::World;
+use keelhaul_sim_world::{World, twin_of};
 use rand::Rng;
 
 use crate::host::{History, Host};
@@ -63,19 +63,23 @@ impl Cluster {
 
     /// Starts a replica that reaches its disk through this handle.
     pub fn start_through(&mut self, index: usize, handle: Box<dyn Disk>) {
+        let host = self.open(index, self.disks[index].clone(), handle);
+        self.world.start(node(index), host);
+    }
+
+    pub fn open(&self, index: usize, disk: SimulatedDisk, handle: Box<dyn Disk>) -> Host {
         let topology = Topology {
             nodes: self.all().map(node).collect(),
             shards: 1,
             slot: Duration::ZERO,
             ..Topology::default()
         };
-        let (id, disk) = (node(index), self.disks[index].clone());
+        let id = node(index);
         disk.fail_syncs(false);
         disk.set_full(false);
         let replica = Replica::open(id, &topology, self.settings, handle).unwrap();
         let (history, none) = (self.history.clone(), Duration::ZERO);
-        self.world
-            .start(id, Host { id, replica, history, checked: LogIndex(0), disk, sync_time: none, lag: none });
+        Host { id, replica, history, checked: LogIndex(0), disk, sync_time: none, lag: none }
     }
 
     pub fn cut_power(&mut self, index: usize) {
@@ -126,11 +130,11 @@ impl Cluster {
 
     /// Offers a new entry to every replica that believes it leads.
     pub fn propose(&mut self) {
-        for index in self.all() {
-            if self.host(index).is_some_and(|host| host.replica.leader() == Some(node(index))) {
+        for id in self.all().flat_map(|index| [node(index), twin_of(node(index))]) {
+            if self.world.node(id).is_some_and(|host: &Host| host.replica.leader() == Some(host.id)) {
                 self.proposals += 1;
                 let payload = self.proposals.to_le_bytes().repeat(1 + self.proposals as usize % 20);
-                self.world.call(node(index), |host: &mut Host, _| host.replica.propose(payload.into()));
+                self.world.call(id, |host: &mut Host, _| host.replica.propose(payload.into()));
             }
         }
     }

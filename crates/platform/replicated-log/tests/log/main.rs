@@ -10,3 +10,4 @@ mod operator;
 mod restarts;
 mod stalling_disk;
 mod storms;
+mod twins;
