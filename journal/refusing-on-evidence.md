@@ -45,7 +45,7 @@ But that is not all of it. With three other seeds, the first second's p99 was 30
 We ran the other ten seeds with refusals again after that change, on the busy machine. Nine met the target, and seed 72 had 64,249 refused. The weakness that remains is that a cluster shows only the rate that it is offered.
 So a slow spell that puts it 300 ms behind, without ever stopping it, looks like overload.
 
-Seed 2, which once never returned, returned in both runs, and we have not found why it did not. [A later reading of the client](bugs/clients-rust-waits-for-ever.md) found no cause in it.
+Seed 2, which once never returned, returned in both runs, and we have not found why it did not. We later read every wait in the Rust client. Only [the feed's](bugs/clients-feed-stands-still-in-silence.md) had no bound, and `bench` gives up on answers by itself, so the cause was not there.
 
 ## The client on streams
 

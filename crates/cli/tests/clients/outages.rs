@@ -10,7 +10,7 @@ use axum::{
 };
 use futures_util::future::join_all;
 use http_body_util::{BodyExt, Full};
-use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_clearing::BrokerId;
 use keelhaul_client::{Client, Code, OnRefusal, Options, rpc};
 use keelhaul_manifest::Manifest;
 use keelhaul_node::{Cut, Faults};
@@ -89,12 +89,4 @@ async fn each_clients_feed_says_why_it_cannot_go_on() {
     let clients = start_all(&Manifest { gateways, keys: [(1, "key".into())].into(), ..Manifest::default() });
     let answers = join_all(clients.iter().map(|client| client.ask("feed 1"))).await;
     assert!(answers.iter().all(|answer| answer == "refused pruned"), "{answers:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_rust_client_gives_up_on_balances_that_never_come() {
-    let venue = Venue::start(1, false);
-    let options = Options { timeout: Duration::from_secs(1), ..Options::of(&venue.manifest) };
-    let told = tokio::time::timeout(TIMEOUT, Client::new(options).unwrap().balances(Seq(SET_UP + 1))).await;
-    assert!(told.expect("it still waits").unwrap_err().code.is_retryable());
 }

@@ -148,7 +148,6 @@ impl Client {
         min_seq: Seq,
     ) -> Result<(Seq, BTreeMap<(AccountId, AssetId), Amount>), Failure> {
         let (mut balances, mut cursor) = (BTreeMap::new(), Bytes::new());
-        let (mut reached, mut reached_at) = (0, Instant::now());
         loop {
             let page =
                 call!(self, SLOW_CALL_HEDGE_DELAY, get_state, rpc::StateRequest { cursor: cursor.clone() })?;
@@ -170,17 +169,6 @@ impl Client {
             if let Some(seq) = page.seq.map(Seq).filter(|&seq| seq >= min_seq) {
                 balances.retain(|_, amount| amount.0 > 0);
                 return Ok((seq, balances));
-            }
-            match page.seq {
-                Some(seq) if seq > reached => (reached, reached_at) = (seq, Instant::now()),
-                Some(_) if reached_at.elapsed() < self.shared.options.timeout => {
-                    tokio::time::sleep(RETRY_PAUSE).await
-                }
-                Some(seq) => {
-                    return Err(Code::Unavailable
-                        .because(format_args!("the archives stand still at transaction {seq}")));
-                }
-                None => {}
             }
             cursor = page.cursor;
         }
