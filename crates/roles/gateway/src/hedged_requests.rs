@@ -25,6 +25,10 @@ const HEDGE_PAGE: Duration = Duration::from_millis(150);
 /// The timers are looked through no more often than this.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(4);
 const PENDING_MAX: usize = 65_536;
+/// A resolver makes a broker's reads wait for its share of the time, and meanwhile they are sent again and again. So a
+/// broker may have open only an eighth of all queries, or two of the largest dry runs.
+const READ_SIZE: usize = 256;
+const READER_SIZE_MAX: usize = READ_SIZE * PENDING_MAX / 8;
 
 pub(crate) enum Query {
     Read { reader: BrokerId, read: Read, min_seq: Seq, min_index: LogIndex },
@@ -39,6 +43,16 @@ impl Query {
             Self::Read { .. } => Role::Resolver,
             Self::Lookup(_) | Self::State(_) => Role::Archive,
             Self::Proof(..) => Role::Executor,
+        }
+    }
+
+    /// The broker that it counts against, and for how much.
+    fn charge(&self) -> Option<(BrokerId, usize)> {
+        match self {
+            Self::Read { reader, read, .. } if *reader != BrokerId::VENUE => {
+                Some((*reader, READ_SIZE + read.size().unwrap_or(0)))
+            }
+            _ => None,
         }
     }
 
@@ -95,6 +109,8 @@ struct Pending<Continuation> {
 #[derive(smart_default::SmartDefault)]
 pub(crate) struct HedgedRequests<Continuation> {
     open: BTreeMap<u64, Pending<Continuation>>,
+    /// What each broker's open reads count for.
+    charges: BTreeMap<BrokerId, usize>,
     /// Random at first, so that an answer to an earlier life of this gateway matches nothing.
     last_id: Option<u64>,
     answered_last: BTreeMap<Role, u16>,
@@ -121,8 +137,21 @@ impl<Continuation> HedgedRequests<Continuation> {
         self.open.values().map(|pending| &pending.continuation)
     }
 
-    pub fn is_full(&self) -> bool {
-        self.open.len() >= PENDING_MAX
+    /// The venue's reads, which include the gateway's own of the keys, have room beyond everybody else's.
+    pub fn is_full_for(&self, query: &Query) -> bool {
+        let is_venues = matches!(query, Query::Read { reader: BrokerId::VENUE, .. });
+        self.open.len() >= if is_venues { 2 * PENDING_MAX } else { PENDING_MAX }
+    }
+
+    pub fn is_over_share(&self, query: &Query) -> bool {
+        query.charge().is_some_and(|(reader, _)| self.charges.get(&reader) >= Some(&READER_SIZE_MAX))
+    }
+
+    fn end(&mut self, pending: Pending<Continuation>) -> Continuation {
+        if let Some((reader, size)) = pending.query.charge() {
+            *self.charges.get_mut(&reader).expect("it was charged when it began") -= size;
+        }
+        pending.continuation
     }
 
     pub fn request(
@@ -136,6 +165,9 @@ impl<Continuation> HedgedRequests<Continuation> {
         let id = self.last_id.unwrap_or_else(|| io.random()).wrapping_add(1);
         self.last_id = Some(id);
         let start = *self.answered_last.entry(query.role()).or_insert(id as u16);
+        if let Some((reader, size)) = query.charge() {
+            *self.charges.entry(reader).or_default() += size;
+        }
         let lacking = BTreeSet::new();
         let mut pending =
             Pending { query, continuation, deadline, again_at: Time::ZERO, start, tries: 0, lacking };
@@ -148,7 +180,7 @@ impl<Continuation> HedgedRequests<Continuation> {
     pub fn close(&mut self, id: u64, from: NodeId) -> Option<Continuation> {
         let pending = self.open.remove(&id)?;
         self.answered_last.insert(from.role, from.index);
-        Some(pending.continuation)
+        Some(self.end(pending))
     }
 
     /// Notes that an archive lacks the answer, and says whether to believe that all do. One that was rebuilt
@@ -180,11 +212,8 @@ impl<Continuation> HedgedRequests<Continuation> {
         if now < self.due {
             return (Vec::new(), self.due);
         }
-        let expired = self
-            .open
-            .extract_if(.., |_, pending| pending.deadline <= now)
-            .map(|(_, pending)| pending.continuation)
-            .collect();
+        let expired = Vec::from_iter(self.open.extract_if(.., |_, pending| pending.deadline <= now));
+        let expired = expired.into_iter().map(|(_, pending)| self.end(pending)).collect();
         self.due = Time::MAX;
         for (&id, pending) in &mut self.open {
             if pending.again_at <= now {

@@ -6,7 +6,7 @@
 //! gateway could ask in the name of every broker, so what each gateway has waiting, and its time, are bounded too.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
@@ -33,10 +33,10 @@ const READ_TIME: Duration = Duration::from_micros(1);
 const ACCOUNT_TIME: Duration = Duration::from_nanos(100);
 const BALANCE_TIME: Duration = Duration::from_nanos(50);
 /// The most that one gateway may have waiting, in accounts and assets, and what a read counts for besides. That is
-/// 80,000 small reads, in about 30 MB. Beyond it they are dropped, and asked again.
+/// 80,000 small reads, in about 30 MB. Beyond it those of the broker who has most are dropped, and asked again.
 const PENDING_SIZE_MAX: usize = 4 << 20;
 const READ_SIZE: usize = 50;
-/// A gateway's reads are dropped likewise while they are this far ahead of two thirds of the time.
+/// Brokers' reads are dropped likewise while their gateway is this far ahead of two thirds of the time.
 const GATEWAY_BURST: Duration = Duration::from_millis(250);
 
 pub(crate) struct PendingRead {
@@ -56,7 +56,26 @@ impl PendingRead {
 #[derive(Default)]
 struct GatewayLoad {
     pending_size: usize,
+    /// Each reader's part of that, and the same in order of size.
+    parts: BTreeMap<BrokerId, usize>,
+    by_size: BTreeSet<(usize, BrokerId)>,
     paid_up_at: Time,
+}
+
+impl GatewayLoad {
+    fn part(&self, reader: BrokerId) -> usize {
+        self.parts.get(&reader).copied().unwrap_or(0)
+    }
+
+    fn set_part(&mut self, reader: BrokerId, size: usize) {
+        let before = self.parts.remove(&reader).unwrap_or(0);
+        self.by_size.remove(&(before, reader));
+        self.pending_size = self.pending_size + size - before;
+        if size > 0 {
+            self.parts.insert(reader, size);
+            self.by_size.insert((size, reader));
+        }
+    }
 }
 
 #[derive(Default)]
@@ -79,15 +98,22 @@ pub(crate) struct ReadService {
 
 impl ReadService {
     pub fn push(&mut self, reader: BrokerId, gateway: NodeId, id: u64, pending: PendingRead) {
-        let load = self.gateways.entry(gateway).or_default();
-        if load.pending_size + pending.size() > PENDING_SIZE_MAX {
+        if self.readers.get(&reader).is_some_and(|reads| reads.pending.contains_key(&(gateway, id))) {
             return;
         }
-        let reader = self.readers.entry(reader).or_default();
-        if let Entry::Vacant(place) = reader.pending.entry((gateway, id)) {
-            load.pending_size += place.insert(pending).size();
-            reader.none_ready_at = None;
+        let (load, size) = (self.gateways.entry(gateway).or_default(), pending.size());
+        let part = load.part(reader) + size;
+        while load.pending_size + size > PENDING_SIZE_MAX {
+            let Some(&(most, holder)) = load.by_size.last().filter(|&&(most, _)| most > part) else { return };
+            let held = &mut self.readers.get_mut(&holder).expect("it has reads waiting").pending;
+            let mut of_gateway = held.extract_if((gateway, 0)..=(gateway, u64::MAX), |_, _| true);
+            let (_, dropped) = of_gateway.next().expect("its part is made of them");
+            load.set_part(holder, most - dropped.size());
         }
+        load.set_part(reader, part);
+        let reads = self.readers.entry(reader).or_default();
+        reads.pending.insert((gateway, id), pending);
+        reads.none_ready_at = None;
     }
 
     /// Serves what is ready and paid for, and says when more may be.
@@ -125,8 +151,10 @@ impl BrokerReads {
                 return Time::MAX;
             };
             let load = gateways.get_mut(&gateway).expect("it was noted when it asked");
-            load.pending_size -= pending.size();
-            if !is_expired(&pending) && load.paid_up_at <= now + GATEWAY_BURST {
+            load.set_part(broker, load.part(broker) - pending.size());
+            // The venue has its own limit, and must be able to revoke the keys that use up the gateway's.
+            if !is_expired(&pending) && (broker == BrokerId::VENUE || load.paid_up_at <= now + GATEWAY_BURST)
+            {
                 // What rules take cannot be estimated.
                 let began = matches!(pending.read, Read::DryRun(..)).then(|| io.now());
                 let found = find(broker, &pending.read, pipeline, runner, io);
@@ -226,7 +254,7 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, runner: &mut Runner,
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_clearing::{Account, Amount, AssetId, Shard, Write};
+    use keelhaul_clearing::{Account, Amount, AssetId, Packed, Shard, Write};
     use keelhaul_protocol::{Message, Role, Timestamp};
     use keelhaul_sequencing::Registry;
     use keelhaul_state::State;
@@ -302,6 +330,49 @@ mod tests {
             }
         }
         assert!((1_000..2_000).contains(&io.answers.len()), "{}", io.answers.len());
+    }
+
+    #[test]
+    fn dry_runs_that_fill_a_gateways_room_make_way_for_others_reads() {
+        for hogs in [1, 4, 64] {
+            let (pipeline, mut service, mut io) =
+                (many_balances(), ReadService::default(), Recorder::default());
+            let bytes = vec![0; 4 * (PENDING_SIZE_MAX / 64 - READ_SIZE)];
+            let read = Read::DryRun(Packed::from_parts(1, bytes.into()), false);
+            for id in 0..80 {
+                let pending = PendingRead {
+                    min_seq: Seq(1),
+                    min_index: LogIndex(0),
+                    read: read.clone(),
+                    asked_at: Time::ZERO,
+                };
+                service.push(
+                    BrokerId(10 + id % hogs),
+                    NodeId { role: Role::Gateway, index: 0 },
+                    id.into(),
+                    pending,
+                );
+            }
+            ask(&mut service, 0, 100, 1..2);
+            ask(&mut service, 2, 102, 2_000..2_001);
+            assert!(service.gateways.values().all(|load| load.pending_size <= PENDING_SIZE_MAX));
+            service.serve(&pipeline, &mut io);
+            assert!(io.answers.iter().map(|(id, _)| *id).eq([100, 102]), "beside {hogs}");
+        }
+    }
+
+    #[test]
+    fn the_venue_is_answered_when_brokers_have_used_up_a_gateways_time() {
+        let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
+        for reader in 1..=3_000 {
+            let read = Read::Brokers(vec![(AccountId(1), 8_192)]);
+            let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
+            service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, 0, pending);
+            service.serve(&pipeline, &mut io);
+        }
+        ask(&mut service, 0, 100, 1..2);
+        service.serve(&pipeline, &mut io);
+        assert!(io.answers.len() < 3_000 && io.answers.last().unwrap().0 == 100);
     }
 
     #[test]

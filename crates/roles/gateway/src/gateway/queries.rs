@@ -53,10 +53,14 @@ impl<Ticket> Gateway<Ticket> {
         deadline: Time,
         io: &mut dyn Io,
     ) {
-        if self.requests.is_full() {
-            self.give_up(continuation);
-        } else {
-            self.requests.request(query, continuation, deadline, &self.cluster.topology, io);
+        let is_over_share = self.requests.is_over_share(&query);
+        match continuation {
+            Continuation::Reply(ticket) if is_over_share => self.fail(
+                ticket,
+                Code::Overloaded.because("too many of this broker's reads and dry runs are under way"),
+            ),
+            _ if is_over_share || self.requests.is_full_for(&query) => self.give_up(continuation),
+            _ => self.requests.request(query, continuation, deadline, &self.cluster.topology, io),
         }
     }
 

@@ -1,12 +1,13 @@
 //! What one broker may ask for: the size of a request, calls to unvetted rules, the backlog and new state.
 
-use keelhaul_clearing::{AccountId, BrokerId, Operation, Transaction};
+use keelhaul_clearing::{AccountId, BrokerId, Operation, Packed, Seq, Transaction};
 use keelhaul_gateway::{Call, Settings};
 use keelhaul_protocol::{
-    Role,
+    Message, Role,
     api::{Code, Share},
     keys::KeyProof,
     log::{Reference, StreamId},
+    results::{Read, ResultMessage},
 };
 use keelhaul_sim_world::Delivery;
 
@@ -246,4 +247,29 @@ fn a_broker_that_goes_on_trading_gets_its_calls_back_when_it_was_told_that_it_wo
         scene.ask(0, submit(1, transfers(BOND, 1, 1))).is_ok()
     });
     assert!(is_served, "still refused after three times {promised:?}");
+}
+
+#[test]
+fn a_broker_whose_dry_runs_wait_at_the_resolvers_leaves_room_for_others_reads() {
+    for (bytes, count, taken_max) in [(10, 70_000, 8_192), (3 << 20, 16, 3)] {
+        let mut scene = scene();
+        scene.world.set_filter(|_, _, message| match message {
+            Message::Results(ResultMessage::Read { reader: BrokerId(1), .. }) => Delivery::Drop,
+            _ => Delivery::Pass,
+        });
+        let read = |reader, read| Call::Read { reader: BrokerId(reader), read, min_seq: Some(Seq(0)) };
+        let dry_run = read(1, Read::DryRun(Packed::from_parts(1, vec![0; bytes].into()), false));
+        (0..count).for_each(|_| scene.call(0, 1, dry_run.clone()));
+        let refused = scene
+            .step()
+            .into_iter()
+            .filter(|(_, reply)| reply.as_ref().is_err_and(|it| it.code == Code::Overloaded));
+        assert!((2..=taken_max).contains(&(count - refused.count())));
+        scene.ask(0, read(2, Read::Keys)).unwrap();
+
+        scene.world.run_for(ms(5_000));
+        scene.step();
+        scene.world.set_filter(|_, _, _| Delivery::Pass);
+        scene.ask(0, dry_run).expect("its room is free again");
+    }
 }
