@@ -264,6 +264,19 @@ pub struct Progress {
     pub feature_level: FeatureLevel,
     /// The accounts most named of late, with their share of transactions in basis points.
     pub hottest: Vec<(AccountId, u16)>,
+    /// The brokers who are holding up the log, or did so lately enough to be restrained still.
+    pub holdups: Vec<Holdup>,
+}
+
+/// That a broker's calls to rules kept everything behind them waiting. It steers admission, and no result depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdup {
+    /// Whose they were.
+    pub broker: BrokerId,
+    /// For how long.
+    pub time: Duration,
+    /// How long ago that ended.
+    pub ago: Duration,
 }
 
 /// Between a resolver and a gateway.
@@ -274,7 +287,7 @@ pub enum ResultMessage {
     Results(Vec<BundleResult>),
     /// Asks again for the answers to a channel's bundles from number `from` on.
     Resend { channel: Channel, from: u64 },
-    /// Answered once `min_seq` is executed and `min_index` finished, or dropped if that takes 5 s.
+    /// Answered once `min_seq` is executed and `min_index` finished (for the keys, taken in), or dropped if that takes 5 s.
     /// It counts against the `reader`, who gets only the accounts that it carries unless it is the venue.
     Read { id: u64, reader: BrokerId, min_seq: Seq, min_index: LogIndex, read: Read },
     /// Accounts are as they stood after exactly `seq` transactions.

@@ -42,6 +42,16 @@ pub const READ_BARRIER_TIMEOUT: Duration = FAILOVER_MAX.saturating_add(millis(30
 
 assert_ascending!(READ_BARRIER_TIMEOUT, GATEWAY_CALL_TIMEOUT, API_RESPONSE_TIMEOUT, REQUEST_DEADLINE);
 
+/// A broker has held up the log if one of its requests takes longer than this. Anything shorter may be the machines' fault.
+pub const HOLDUP_MIN: Duration = FAILOVER_MAX;
+/// Or if those that wait in the log together take this long. An honest broker's may take a second when executors fail.
+pub const JOINT_HOLDUP_MIN: Duration = Duration::from_secs(3);
+/// A broker that has held up the log is limited for so many times as long, which leaves the others' p99 alone.
+pub const PENALTY_FACTOR: u32 = 100;
+
+// A gateway learns from the results themselves what it does not learn of as a holdup.
+assert_ascending!(HOLDUP_MIN, JOINT_HOLDUP_MIN, GATEWAY_CALL_TIMEOUT);
+
 // Heartbeats, each with the silence after which its listeners take the sender to be gone.
 
 /// Every sequencer tells resolvers and archives this often who leads, and gateways ask it as often.

@@ -192,15 +192,20 @@ impl ClusterView {
 
     /// Sends nothing more until the resolvers have worked off what is in the log now.
     pub fn await_resolvers(&mut self) {
-        self.catch_up_to = Some(self.committed());
+        self.catch_up_to = self.catch_up_to.max(Some(self.committed()));
     }
 
-    /// Whether a bundle proposed now can be expected to get its answer.
-    pub fn is_connected(&self, now: Time) -> bool {
+    /// Whether a bundle proposed now can be expected to be committed, however long it may then wait to be executed.
+    pub fn has_log(&self, now: Time) -> bool {
         self.sequencers.reachable_leader(now, SEQUENCER_PING_TIMEOUT).is_some()
+            && self.fork_guard.objection().is_none()
+    }
+
+    /// Whether it can be expected to get its answer too.
+    pub fn is_connected(&self, now: Time) -> bool {
+        self.has_log(now)
             && self.resolver_heard_at.is_some_and(|heard_at| now <= heard_at + RESOLVER_TIMEOUT)
             && self.catch_up_to.is_some_and(|index| self.progress.index >= index)
-            && self.fork_guard.objection().is_none()
     }
 
     /// What is missing, if it has been missing for longer than a failover takes.
@@ -215,6 +220,13 @@ impl ClusterView {
             let objection = self.fork_guard.objection();
             Some(objection.unwrap_or("this gateway reaches no resolver that has caught up").into())
         }
+    }
+
+    /// The outage as it concerns the venue's urgent requests. They need only the log, since a stall of execution is when they
+    /// are needed most.
+    pub fn outage_of_log(&self, now: Time) -> Option<String> {
+        let has_leader = self.sequencers.reachable_leader(now, FAILOVER_MAX / 2).is_some();
+        self.outage(now).filter(|_| !has_leader || self.fork_guard.objection().is_some())
     }
 
     /// Why not even the past may be told, if it may not. An older copy would also let in keys that were revoked since.

@@ -11,7 +11,11 @@ use keelhaul_protocol::{
     results::Read,
 };
 
-use crate::{admission::Reservation, call::Submission, duplicates::Found};
+use crate::{
+    admission::{Reservation, is_urgent},
+    call::Submission,
+    duplicates::Found,
+};
 
 /// A call that must pass through the log.
 pub(crate) struct Job<Ticket> {
@@ -38,6 +42,15 @@ impl<Ticket> Job<Ticket> {
         match &self.task {
             Task::Submit { submission, .. } => Some(submission),
             _ => None,
+        }
+    }
+
+    /// Whether it is one of those by which the venue stops an abuse.
+    pub fn is_urgent(&self) -> bool {
+        match &self.task {
+            Task::Submit { submission, .. } => is_urgent(submission),
+            Task::SetKey(..) => true,
+            Task::Barrier(_) => false,
         }
     }
 

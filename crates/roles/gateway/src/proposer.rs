@@ -175,6 +175,23 @@ impl<Ticket> Proposer<Ticket> {
         (!self.unsent.is_empty()).then_some(self.bundle_at)
     }
 
+    /// As [`Self::bundle`], for the urgent jobs alone. One does not pass another of its stream.
+    pub fn bundle_urgent(&mut self, committed: LogIndex, io: &mut dyn Io) -> Option<Time> {
+        let (mut urgent, mut held) = (VecDeque::new(), VecDeque::new());
+        if !self.unsent.iter().any(Job::is_urgent) {
+            return None;
+        }
+        for job in self.unsent.drain(..) {
+            let may_pass = job.is_urgent() && !held.iter().any(|other| job.shares_stream_with(other));
+            if may_pass { &mut urgent } else { &mut held }.push_back(job);
+        }
+        self.unsent = urgent;
+        let bundle_at = self.bundle(committed, io);
+        self.unsent.append(&mut held);
+        self.unsent.make_contiguous().sort_by_key(|job| job.arrived_at);
+        bundle_at
+    }
+
     fn take_bundle(&mut self, horizon: Time) -> Vec<Job<Ticket>> {
         let (mut jobs, mut price, mut bytes) = (Vec::new(), Duration::ZERO, 0);
         while price < BUNDLE_PRICE

@@ -35,10 +35,18 @@ impl EntryTimer {
         self.waiting_since = Some(now);
     }
 
+    fn arrival(&self, index: LogIndex) -> Option<&Arrival> {
+        self.arrivals.get(self.arrivals.partition_point(|arrival| arrival.through < index))
+    }
+
+    /// When an entry was committed here, unless it was finished before this turn.
+    pub fn arrived_at(&self, index: LogIndex) -> Option<Time> {
+        self.arrival(index).map(|arrival| arrival.at)
+    }
+
     /// The times of an entry that is finished now.
     pub fn timing(&self, index: LogIndex, now: Time) -> ResolverTiming {
-        let place = self.arrivals.partition_point(|arrival| arrival.through < index);
-        self.arrivals.get(place).map_or_else(ResolverTiming::default, |arrival| ResolverTiming {
+        self.arrival(index).map_or_else(ResolverTiming::default, |arrival| ResolverTiming {
             total_us: (now - arrival.at).as_micros() as u32,
             executors_us: (self.waited - arrival.waited_before).as_micros() as u32,
         })

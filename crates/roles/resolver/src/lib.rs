@@ -20,6 +20,7 @@
 //! |---|---|
 //! | `dispatch` | which transactions go to which executor, and what is done when one is late |
 //! | `block_fetcher` | when to catch up by applying another node's blocks in place of executing |
+//! | `holdups` | which brokers the gateways should restrain, for their slow calls to rules |
 
 mod archive_watch;
 mod block_buffer;
@@ -29,6 +30,7 @@ mod dry_run;
 mod entry;
 mod entry_timer;
 mod gateway_service;
+mod holdups;
 mod intake;
 mod overlay;
 mod pipeline;
@@ -66,6 +68,7 @@ use self::{
     dispatch::Dispatcher,
     entry_timer::EntryTimer,
     gateway_service::GatewayService,
+    holdups::Holdups,
     intake::Intake,
     pipeline::Pipeline,
     read_service::{PendingRead, ReadService},
@@ -94,6 +97,7 @@ pub struct Resolver {
     gateway_service: GatewayService,
     read_service: ReadService,
     entry_timer: EntryTimer,
+    holdups: Holdups,
     block_buffer: BlockBuffer,
 }
 
@@ -126,6 +130,7 @@ impl Resolver {
             gateway_service: GatewayService::default(),
             read_service: ReadService::default(),
             entry_timer: EntryTimer::default(),
+            holdups: Holdups::default(),
             block_buffer: BlockBuffer::new(LogIndex(0)),
         }
     }

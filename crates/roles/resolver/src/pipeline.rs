@@ -86,6 +86,11 @@ impl Pipeline {
         fetched.last().map_or((self.finished, self.executed), |entry| (entry.index, entry.last))
     }
 
+    /// The entry that is to be finished next.
+    pub fn front(&self) -> Option<&NumberedEntry> {
+        self.entries.front()
+    }
+
     /// Whether the front entry needs no more work.
     pub fn has_packed(&self) -> bool {
         !self.packed.is_empty()

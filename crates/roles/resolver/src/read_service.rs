@@ -85,7 +85,7 @@ struct BrokerReads {
     /// When it will have earned the time that its reads have taken so far.
     paid_up_at: Time,
     /// The state in which none of its pending reads was ready, so that they need not be checked again until that changes.
-    none_ready_at: Option<(Seq, LogIndex)>,
+    none_ready_at: Option<(Seq, LogIndex, LogIndex)>,
 }
 
 #[derive(Default)]
@@ -137,17 +137,21 @@ impl BrokerReads {
         now: Time,
         io: &mut dyn Io,
     ) -> Time {
-        let (seq, index) = (pipeline.executed(), pipeline.finished());
-        if self.pending.is_empty() || self.none_ready_at == Some((seq, index)) {
+        let (seq, index, taken) = (pipeline.executed(), pipeline.finished(), pipeline.taken());
+        if self.pending.is_empty() || self.none_ready_at == Some((seq, index, taken)) {
             return Time::MAX;
         }
         let divisor = if broker == BrokerId::VENUE { VENUE_TIME_DIVISOR } else { BROKER_TIME_DIVISOR };
-        let is_ready = |pending: &PendingRead| pending.min_seq <= seq && pending.min_index <= index;
+        let is_ready = |pending: &PendingRead| {
+            // The keys wait for no execution, so a gateway that starts during a stall can still hear the venue.
+            let known = if matches!(pending.read, Read::Keys) { taken } else { index };
+            pending.min_seq <= seq && pending.min_index <= known
+        };
         let is_expired = |pending: &PendingRead| now >= pending.asked_at + timing::REQUEST_DEADLINE;
         let mut due = self.pending.extract_if(.., |_, pending| is_ready(pending) || is_expired(pending));
         while self.paid_up_at <= now + BURST {
             let Some(((gateway, id), pending)) = due.next() else {
-                self.none_ready_at = Some((seq, index));
+                self.none_ready_at = Some((seq, index, taken));
                 return Time::MAX;
             };
             let load = gateways.get_mut(&gateway).expect("it was noted when it asked");

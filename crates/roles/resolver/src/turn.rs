@@ -5,13 +5,14 @@ use std::time::Duration;
 use keelhaul_clearing::{FeatureLevel, Seq, TooOld, View};
 use keelhaul_protocol::{
     Io, Role, Time,
-    log::LogIndex,
-    results::{Progress, ResultMessage},
+    log::{Command, LogIndex, Reference, Request},
+    results::{Disposition, Holdup, Progress, ResultMessage},
     speculation::{Heartbeat, SpeculationMessage},
     timing::{self, Periodic},
 };
+use keelhaul_sequencing::Admitted;
 
-use super::{Resolver, state_loader::StateLoader};
+use super::{Resolver, entry::NumberedEntry, holdups::EntryTimes, state_loader::StateLoader};
 
 /// Messages wait this long at most, or for one rule. Every turn costs a system call for each busy link.
 const WORK_SLICE: Duration = Duration::from_millis(2);
@@ -107,9 +108,13 @@ impl Resolver {
                 && (!is_late || self.pipeline.has_packed())
                 && let Some((block, result)) = self.pipeline.finish(&mut self.validator, executors)
             {
-                self.block_buffer.push(block);
+                self.block_buffer.push(block.clone());
                 if let Some(mut result) = result {
                     result.timing = self.entry_timer.timing(result.index, io.now());
+                    let times = result.usage.iter().map(|usage| usage.rule_time);
+                    if let Some(entry) = self.times_of(result.index, &block.command, times, io.now()) {
+                        self.holdups.count(entry, self.received(), io.now());
+                    }
                     // A flood of results that the other resolver gave long ago would hold up its new ones.
                     let is_stale = self.block_fetcher.is_far_behind(result.index, io.now());
                     self.gateway_service.push_result(result, self.is_current() && !is_stale);
@@ -131,6 +136,47 @@ impl Resolver {
             worked = true;
         }
         Ok(worked)
+    }
+
+    /// What the requests of an entry took, if that may have held anybody up. It has not if another node was done sooner.
+    fn times_of(
+        &self,
+        index: LogIndex,
+        command: &Command,
+        times: impl Iterator<Item = Duration>,
+        now: Time,
+    ) -> Option<EntryTimes> {
+        let since =
+            self.entry_timer.arrived_at(index).filter(|&since| now > since + timing::QUEUE_DEADLINE)?;
+        if !self.is_current() || self.block_fetcher.furthest(now) >= Some(index) {
+            return None;
+        }
+        let broker = |request: &Request| {
+            let (reference, transactions) = request.submission()?;
+            reference.map(Reference::broker).or_else(|| Some(transactions.iter().next()?.by))
+        };
+        let slow = command.requests().iter().zip(times).filter(|(_, time)| !time.is_zero());
+        let requests = slow.filter_map(|(request, time)| Some((broker(request)?, time))).collect();
+        Some(EntryTimes { index, since, requests, is_finished: index <= self.pipeline.finished() })
+    }
+
+    /// Counts the entry that is under way, so that a broker is named while it holds up the log, and not only afterwards.
+    fn review_holdups(&mut self, now: Time) -> Vec<Holdup> {
+        let executors = self.dispatcher.executor_pool().usable();
+        if let Some(NumberedEntry { index, command, admitted: Admitted::Bundle(dispositions), .. }) =
+            self.pipeline.front()
+        {
+            let times = dispositions.iter().map(|disposition| match *disposition {
+                Disposition::Sequenced { first, count } => {
+                    self.validator.usage.time_so_far(first, count, executors)
+                }
+                _ => Duration::ZERO,
+            });
+            if let Some(entry) = self.times_of(*index, command, times, now) {
+                self.holdups.count(entry, self.received(), now);
+            }
+        }
+        self.holdups.current(now)
     }
 
     /// Does all that need not be done in every turn, and tells the other nodes how far this one has come.
@@ -174,8 +220,9 @@ impl Resolver {
         io.send_each(others, SpeculationMessage::Heartbeat(heartbeat));
     }
 
-    fn announce_progress(&self, io: &mut dyn Io) {
+    fn announce_progress(&mut self, io: &mut dyn Io) {
         let progress = Progress {
+            holdups: self.review_holdups(io.now()),
             sequenced: self.pipeline.sequenced(),
             executed: self.pipeline.executed(),
             index: self.pipeline.finished(),

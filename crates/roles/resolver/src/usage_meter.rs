@@ -112,12 +112,22 @@ impl UsageMeter {
 
     /// The time of all transactions before `end` that has not been taken yet.
     fn take_time(&mut self, end: Seq, executors: usize) -> Duration {
-        let (blocking_min, overlap) = (BLOCKING_MIN.as_secs_f32(), 1.0 / executors.max(1) as f32);
-        let held_up = |(_, Spent { serial, parallel })| {
-            serial + parallel * if parallel > blocking_min { 1.0 } else { overlap }
-        };
         let taken = std::iter::from_fn(|| self.spent.pop_front_if(|(seq, _)| *seq < end));
-        Duration::from_secs_f32(taken.map(held_up).sum())
+        Duration::from_secs_f32(taken.map(|(_, spent)| spent.held_up(executors)).sum())
+    }
+
+    /// What a request has taken so far, while its bundle is not finished.
+    pub fn time_so_far(&self, first: Seq, count: u32, executors: usize) -> Duration {
+        let [start, end] = [first.0, first.0 + u64::from(count)]
+            .map(|bound| self.spent.partition_point(|(seq, _)| seq.0 < bound));
+        Duration::from_secs_f32(self.spent.range(start..end).map(|(_, spent)| spent.held_up(executors)).sum())
+    }
+}
+
+impl Spent {
+    fn held_up(self, executors: usize) -> f32 {
+        let overlap = if self.parallel > BLOCKING_MIN.as_secs_f32() { 1 } else { executors.max(1) };
+        self.serial + self.parallel / overlap as f32
     }
 }
 

@@ -88,11 +88,15 @@ pub(super) struct Broker<Ticket> {
     /// The price of what was sent on and has no result yet, and its calls to rules.
     pub in_flight: Duration,
     pub calls_in_flight: u32,
+    /// The longest that those calls can take.
+    pub worst_in_flight: Duration,
     /// The memory of its requests, waiting or in flight.
     pub memory_bytes: u64,
     pub restrained_until: Time,
     /// Until then its requests are limited by their price, as one of them has held up the log.
     pub limited_until: Time,
+    /// Until then its calls are counted at their worst, whatever they have lately taken, as it has stalled the log.
+    pub distrusted_until: Time,
     /// For each stream whose waiting requests were last refused, the number after them.
     pub gaps: BTreeMap<StreamId, u64>,
     pub call_times: CallTimes,
@@ -114,9 +118,11 @@ impl<Ticket> Broker<Ticket> {
             turn: None,
             in_flight: Duration::ZERO,
             calls_in_flight: 0,
+            worst_in_flight: Duration::ZERO,
             memory_bytes: 0,
             restrained_until: Time::ZERO,
             limited_until: Time::ZERO,
+            distrusted_until: Time::ZERO,
             gaps: BTreeMap::new(),
             call_times,
             measured_at: Time::ZERO,

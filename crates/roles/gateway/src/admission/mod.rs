@@ -8,6 +8,9 @@
 //! first, unless the venue shows signs of `overload`. The brokers who are to blame for that are refused, and *restrained*
 //! for a moment: they go last, and their window, deadline and largest request are all smaller.
 //!
+//! A price is only what calls usually take. So a broker also has no more calls in flight than one full request may
+//! make, and one that the resolvers name for a *holdup* is restrained, and has far fewer.
+//!
 //! The backlog and the state fill up too slowly for a queue to guard them, so a broker has `shares` of those. A
 //! `brake` keeps the venue from outrunning its background work.
 //! docs/shares.md describes all this as brokers see it, and journal/late-rather-than-refused.md has the reasons.
@@ -29,8 +32,8 @@ use keelhaul_clearing::{BrokerId, Operation, Transaction};
 use keelhaul_protocol::{
     Role, Time, Topology,
     api::{Code, Failure, Share},
-    results::RequestUsage,
-    timing::{FAILOVER_MAX, Periodic, QUEUE_DEADLINE},
+    results::{Holdup, RequestUsage},
+    timing::{FAILOVER_MAX, HOLDUP_MIN, PENALTY_FACTOR, Periodic, QUEUE_DEADLINE},
 };
 use tracing::warn;
 
@@ -56,12 +59,18 @@ const RESTRAINT: Duration = Duration::from_millis(500);
 /// A restrained broker's deadline and largest request are divided by these.
 const RESTRAINED_DEADLINE_DIVISOR: u32 = 4;
 const RESTRAINED_REQUEST_DIVISOR: u32 = 16;
-/// A broker that has held up the log is limited for so many times as long, which leaves the others' p99 alone.
-const PENALTY_FACTOR: u32 = 100;
+/// No restraint outlasts a day.
+const PENALTY_MAX: Duration = Duration::from_secs(24 * 3_600);
 /// A price is only an average, so this bounds how far one request can exceed its own.
 const REQUEST_CALLS_MAX: u32 = 2_048;
 const GROUP_CALLS_MAX: u32 = 16;
-/// The longest that the calls to unvetted rules can take which one gateway has in flight.
+/// A gateway this far from the log lets a broker have several full requests in flight. With one, the round trip alone would
+/// hold the largest broker back.
+const FAR_LOG: Duration = Duration::from_millis(8);
+const FAR_REQUESTS: u32 = 3;
+const FAR_LOG_CONFIRMATION: Duration = Duration::from_secs(2);
+/// The longest that the calls to unvetted rules can take which one gateway has in flight. A broker that has stalled the
+/// log is held to this for all of its calls.
 const RISK_MAX: Duration = Duration::from_millis(250);
 /// A request that calls them and takes longer than this has all of them suspended here, for this long.
 const UNVETTED_TIME_MAX: Duration = Duration::from_millis(25);
@@ -106,6 +115,8 @@ pub(crate) struct Admission<Ticket> {
     /// The fair queue: the brokers that have requests waiting.
     turns: BTreeSet<Turn>,
     refused: VecDeque<(Job<Ticket>, Failure)>,
+    /// When pings last failed to show that the log is far. Unlike results, they wait behind no broker's work.
+    log_near_at: Time,
     risk_in_flight: Duration,
     /// Until then no call to an unvetted rule is taken.
     suspended_until: Time,
@@ -133,6 +144,7 @@ impl<Ticket> Admission<Ticket> {
             brokers: BTreeMap::new(),
             turns: BTreeSet::new(),
             refused: VecDeque::new(),
+            log_near_at: Time::ZERO,
             risk_in_flight: Duration::ZERO,
             suspended_until: Time::ZERO,
             memory_bytes: 0,
@@ -212,6 +224,15 @@ impl<Ticket> Admission<Ticket> {
                     broker.restrained_until - now,
                 ));
             }
+            if size.worst > RISK_MAX && now < broker.distrusted_until {
+                return Err(match fits {
+                    0 => too_slow(
+                        "this broker's calls to rules have held up the log",
+                        broker.distrusted_until - now,
+                    ),
+                    _ => too_large(fits),
+                });
+            }
         }
         Ok(size)
     }
@@ -261,7 +282,13 @@ impl<Ticket> Admission<Ticket> {
             // Its calls in flight were priced before they turned slow, and it gets no more until it is known what they take.
             let is_on_hold =
                 || broker.call_times.surprise() * broker.calls_in_flight > self.window.span() / 4;
-            if size.risk > risk_max || (size.calls > 0 && is_on_hold()) {
+            let may_call = || {
+                let is_trusted =
+                    now >= broker.distrusted_until || broker.worst_in_flight + size.worst <= RISK_MAX;
+                turn.broker == BrokerId::VENUE
+                    || (is_trusted && broker.calls_in_flight + size.calls <= self.calls_max())
+            };
+            if size.risk > risk_max || (size.calls > 0 && (is_on_hold() || !may_call())) {
                 continue;
             }
             let price = broker.next_price(&self.call_times);
@@ -292,12 +319,20 @@ impl<Ticket> Admission<Ticket> {
         None
     }
 
+    /// The most calls that a broker may have in flight, however little they are expected to take.
+    fn calls_max(&self) -> u32 {
+        let requests =
+            if self.reviewed_at > self.log_near_at + FAR_LOG_CONFIRMATION { FAR_REQUESTS } else { 1 };
+        REQUEST_CALLS_MAX * requests
+    }
+
     fn send(&mut self, id: BrokerId, place: Place, now: Time) -> Job<Ticket> {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         let price = broker.next_price(&self.call_times);
         let (job, reservation) = broker.queue.pop_front().expect("only a broker that waits has a turn");
         broker.in_flight += price;
         broker.calls_in_flight += reservation.size.calls;
+        broker.worst_in_flight += reservation.size.worst;
         self.window.in_flight[place as usize] += price;
         self.risk_in_flight += reservation.size.risk;
         self.schedule(id, now);
@@ -385,6 +420,7 @@ impl<Ticket> Admission<Ticket> {
         broker.in_flight -= price;
         broker.held -= size;
         broker.calls_in_flight -= size.calls;
+        broker.worst_in_flight -= size.worst;
         self.risk_in_flight -= size.risk;
         broker.memory_bytes -= reservation.memory_bytes();
         self.memory_bytes -= reservation.memory_bytes();
@@ -405,9 +441,8 @@ impl<Ticket> Admission<Ticket> {
                 warn!(broker = id.0, ?held_up, ?price, calls = size.calls, "a request held up the log");
                 broker.limited_until = broker.limited_until.max(now + held_up * PENALTY_FACTOR);
             }
-            // Anything shorter may have been the machines' fault.
-            if id != BrokerId::VENUE && held_up > FAILOVER_MAX {
-                self.restrain(id, held_up * PENALTY_FACTOR, now);
+            if held_up > HOLDUP_MIN {
+                self.on_holdup(Holdup { broker: id, time: held_up, ago: Duration::ZERO }, now);
             }
         } else {
             broker.holding.add_unsequenced(bytes);
@@ -419,8 +454,33 @@ impl<Ticket> Admission<Ticket> {
         }
     }
 
+    /// Names and restrains a broker that has stalled the log, through whichever gateway. The venue is only named.
+    pub fn on_holdup(&mut self, Holdup { broker: id, time, ago }: Holdup, now: Time) {
+        let penalty = time.saturating_mul(PENALTY_FACTOR).saturating_sub(ago).min(PENALTY_MAX);
+        let broker = self.brokers.entry(id).or_insert_with(|| Broker::new(self.call_times.unmeasured()));
+        // The resolvers repeat it for as long as the penalty lasts.
+        let is_news = broker.distrusted_until <= now && penalty > RESTRAINT;
+        broker.distrusted_until = broker.distrusted_until.max(now + penalty);
+        if is_news {
+            warn!(broker = id.0, held_up = ?time, ?ago, "a broker's calls to rules have held up the log");
+        }
+        if id != BrokerId::VENUE {
+            broker.restrained_until = broker.restrained_until.max(now + penalty);
+            if is_news {
+                self.refuse_queue(
+                    id,
+                    Code::Overloaded.because("this broker's calls to rules have held up the log"),
+                );
+            }
+            self.schedule(id, now);
+        }
+    }
+
     /// Lets what the brokers have used fade. It should be called several times a second.
-    pub fn review(&mut self, backlog: Backlog, now: Time) {
+    pub fn review(&mut self, backlog: Backlog, log_round_trip: Option<Duration>, now: Time) {
+        if log_round_trip < Some(FAR_LOG) {
+            self.log_near_at = now;
+        }
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.shares.review(self.brokers.values_mut().map(|broker| &mut broker.holding), elapsed, backlog);
         self.brake.review(backlog.limits, backlog.executed);
@@ -444,6 +504,7 @@ impl<Ticket> Admission<Ticket> {
         }
         for (id, broker) in &self.brokers {
             let (price, calls, mut size, mut bytes) = held.get(id).copied().unwrap_or_default();
+            assert_eq!(broker.worst_in_flight, size.worst);
             for (_, reservation) in &broker.queue {
                 size += reservation.size;
                 bytes += reservation.memory_bytes();

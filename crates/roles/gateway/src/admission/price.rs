@@ -35,25 +35,32 @@ pub(super) struct Size {
     pub calls: u32,
     /// The longest that those of the calls can take whose rules the venue has not vetted.
     pub risk: Duration,
+    /// The longest that all of the calls can take.
+    pub worst: Duration,
 }
 
 impl AddAssign for Size {
-    fn add_assign(&mut self, Self { movements, calls, risk }: Self) {
-        *self =
-            Self { movements: self.movements + movements, calls: self.calls + calls, risk: self.risk + risk };
+    fn add_assign(&mut self, other: Self) {
+        self.movements += other.movements;
+        self.calls += other.calls;
+        self.risk += other.risk;
+        self.worst += other.worst;
     }
 }
 
 impl SubAssign for Size {
-    fn sub_assign(&mut self, Self { movements, calls, risk }: Self) {
-        *self =
-            Self { movements: self.movements - movements, calls: self.calls - calls, risk: self.risk - risk };
+    fn sub_assign(&mut self, other: Self) {
+        self.movements -= other.movements;
+        self.calls -= other.calls;
+        self.risk -= other.risk;
+        self.worst -= other.worst;
     }
 }
 
 impl Size {
     /// That of a request with nothing in it.
-    pub const EMPTY_REQUEST: Self = Self { movements: 1, calls: 0, risk: Duration::ZERO };
+    pub const EMPTY_REQUEST: Self =
+        Self { movements: 1, calls: 0, risk: Duration::ZERO, worst: Duration::ZERO };
 }
 
 /// The price of a request without its calls.
@@ -69,8 +76,8 @@ pub(crate) struct AssetRules {
     pub is_asking: bool,
     /// `None` if the venue vouches for every rule that it installs.
     vetted: Option<BTreeSet<u32>>,
-    /// The risk of one call. Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
-    assets: FxHashMap<AssetId, Duration>,
+    /// The size of one call. Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
+    assets: FxHashMap<AssetId, Size>,
 }
 
 impl AssetRules {
@@ -81,8 +88,11 @@ impl AssetRules {
     /// Takes in each asset that has a rule, with that rule and the asset's `cost_max`.
     pub fn learn(&mut self, digest: u64, assets: &[(AssetId, RuleId, u32)]) {
         let is_vetted = |rule: RuleId| self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
-        let risk = |rule, cost_max| if is_vetted(rule) { Duration::ZERO } else { worst_case_time(cost_max) };
-        self.assets = assets.iter().map(|&(asset, rule, cost_max)| (asset, risk(rule, cost_max))).collect();
+        let call = |rule, cost_max| {
+            let worst = worst_case_time(cost_max);
+            Size { movements: 0, calls: 1, risk: if is_vetted(rule) { Duration::ZERO } else { worst }, worst }
+        };
+        self.assets = assets.iter().map(|&(asset, rule, cost_max)| (asset, call(rule, cost_max))).collect();
         self.digest = digest;
     }
 
@@ -90,9 +100,8 @@ impl AssetRules {
     pub(super) fn add(&self, mut size: Size, transaction: &Transaction) -> Size {
         let movements = transaction.movements();
         size.movements += movements.len().max(1) as u32;
-        for &risk in movements.iter().filter_map(|movement| self.assets.get(&movement.asset())) {
-            size.calls += 1;
-            size.risk += risk;
+        for &call in movements.iter().filter_map(|movement| self.assets.get(&movement.asset())) {
+            size += call;
         }
         size
     }

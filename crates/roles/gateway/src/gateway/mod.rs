@@ -203,7 +203,7 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn review(&mut self, io: &mut dyn Io) {
-        self.admission.review(self.cluster.backlog(), io.now());
+        self.admission.review(self.cluster.backlog(), self.cluster.sequencers.round_trip(io.now()), io.now());
         self.cluster.on_keys_version(self.id, self.keys.version());
         for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
             io.send(other, Message::KeysVersion(self.keys.version()));
@@ -251,6 +251,7 @@ impl<Ticket> Node for Gateway<Ticket> {
                 progress.feature_level.ensure_supported()?;
                 self.cluster.fork_guard.on_progress(from, progress.executed, now);
                 self.clock.hear_log(progress.time, now);
+                progress.holdups.iter().for_each(|&holdup| self.admission.on_holdup(holdup, now));
                 self.cluster.on_progress(progress, now);
             }
             Message::Results(ResultMessage::ReadResult { id, seq, found }) => {

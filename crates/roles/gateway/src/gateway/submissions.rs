@@ -32,7 +32,8 @@ impl<Ticket> Gateway<Ticket> {
     pub(super) fn admit(&mut self, job: Job<Ticket>, io: &mut dyn Io) {
         let now = io.now();
         let is_submission = matches!(job.task, Task::Submit { .. });
-        let refusal = match (self.cluster.progress.halted, self.cluster.outage(now)) {
+        let outage = if job.is_urgent() { self.cluster.outage_of_log(now) } else { self.cluster.outage(now) };
+        let refusal = match (self.cluster.progress.halted, outage) {
             (Some(_), _) if is_submission => Some(halted()),
             (_, Some(outage)) => Some(Code::Unavailable.because(outage)),
             _ if self.cluster.is_backlog_full && job.submission().is_some_and(|it| !is_urgent(it)) => Some(
@@ -107,17 +108,24 @@ impl<Ticket> Gateway<Ticket> {
             self.abandon_channel(io);
         }
         let outage = self.cluster.outage(now);
-        let is_lost = |job: &mut Job<Ticket>| {
-            outage.is_some() || now >= job.arrived_at + GATEWAY_CALL_TIMEOUT - ROUND_TRIP_MAX
-        };
-        while let Some(mut job) = self.proposer.unsent.pop_front_if(is_lost) {
+        let is_late = |job: &Job<Ticket>| now >= job.arrived_at + GATEWAY_CALL_TIMEOUT - ROUND_TRIP_MAX;
+        let is_lost = |job: &mut Job<Ticket>| outage.is_some() || is_late(job);
+        let mut lost = Vec::from_iter(std::iter::from_fn(|| self.proposer.unsent.pop_front_if(is_lost)));
+        if outage.is_some() && self.cluster.outage_of_log(now).is_none() {
+            let may_wait = |job: &mut Job<Ticket>| job.is_urgent() && !is_late(job);
+            self.proposer.unsent.extend(lost.extract_if(.., may_wait));
+        }
+        for mut job in lost {
             self.release(&mut job, None, io.now());
             let failure =
                 Code::Unavailable.because(outage.as_deref().unwrap_or("the cluster is not answering"));
             self.refuse_unless_duplicate(job, failure, io);
         }
-        let leader = self.cluster.sequencers.leader.filter(|_| self.cluster.is_connected(now));
-        let bundle_at = leader.and_then(|leader| self.proposer.bundle(leader.committed, io));
+        let bundle_at = match self.cluster.sequencers.leader {
+            Some(leader) if self.cluster.is_connected(now) => self.proposer.bundle(leader.committed, io),
+            Some(leader) if self.cluster.has_log(now) => self.proposer.bundle_urgent(leader.committed, io),
+            _ => None,
+        };
         let retry_at = self.proposer.transmit(&self.cluster, io);
         bundle_at.into_iter().chain(retry_at).fold(now + TICK, Time::min)
     }

@@ -7,6 +7,7 @@ mod load;
 mod model;
 mod overload;
 mod shares;
+mod stalls;
 mod streams;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};

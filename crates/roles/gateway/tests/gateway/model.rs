@@ -10,7 +10,9 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, ArchiveStatus, Lookup, LookupResult},
     history::ExecutedBundle,
     log::{Bundle, Command, Committed, LogIndex, LogMessage, Proposal, Reference, Request, SequencerStatus},
-    results::{BundleResult, Disposition, Original, Progress, Read, ReadResult, RequestUsage, ResultMessage},
+    results::{
+        BundleResult, Disposition, Holdup, Original, Progress, Read, ReadResult, RequestUsage, ResultMessage,
+    },
     timing::SEQUENCER_TIMEOUT,
 };
 use keelhaul_sequencing::{Admitted, Registry};
@@ -44,6 +46,8 @@ pub struct Model {
     pub forgetful: Vec<u16>,
     /// Whether they can read it from the store all the same.
     pub has_store: bool,
+    /// What the resolver says of them.
+    pub holdups: Vec<Holdup>,
     pub registry: Registry,
     /// Each transaction's mark, in sequence order.
     pub marks: Vec<u64>,
@@ -177,6 +181,7 @@ impl Model {
             halted: self.registry.halted(),
             feature_level: Default::default(),
             hottest: Vec::new(),
+            holdups: self.holdups.clone(),
         }
     }
 

@@ -49,9 +49,15 @@ pub async fn add_key(caller: &Caller, request: rpc::AddKeyRequest) -> Result<rpc
 
 pub async fn revoke_key(caller: &Caller, request: rpc::RevokeKeyRequest) -> Result<rpc::Key, Failure> {
     caller.require_venue()?;
-    let keyring = keyring(&caller.service).await?;
-    let found = Hash::from_hex(&request.id).ok().and_then(|hash| keyring.get_key_value(&hash));
-    let (&hash, &grant) = found.ok_or_else(|| Code::NotFound.because("no key in force has this id"))?;
+    let find = |keyring: Arc<Keyring>| {
+        Hash::from_hex(&request.id).ok().and_then(|hash| Some((hash, *keyring.get(&hash)?)))
+    };
+    // A read waits for execution, and the key may be the very one that holds that up.
+    let found = match find(caller.service.keyring()) {
+        None => find(keyring(&caller.service).await?),
+        known => known,
+    };
+    let (hash, grant) = found.ok_or_else(|| Code::NotFound.because("no key in force has this id"))?;
     set_key(caller, hash, None).await?;
     Ok(describe(&hash, grant))
 }

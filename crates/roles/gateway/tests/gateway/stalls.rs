@@ -1,0 +1,126 @@
+//! A broker whose calls to a rule stop the venue for far longer than a gateway waits.
+
+use keelhaul_clearing::{AccountId, BrokerId, Operation, Transaction};
+use keelhaul_gateway::{Call, Settings};
+use keelhaul_protocol::{
+    Role,
+    api::{Code, Share},
+    keys::KeyProof,
+    results::Holdup,
+};
+use keelhaul_sim_world::Delivery;
+
+use crate::{
+    GATEWAYS, Scene,
+    load::{CASH, submit, transfers},
+    model::{BOND, CAPPED_EXOTIC},
+    ms,
+};
+
+const SLOW_US: u64 = 10_000;
+
+/// Broker 1 has earned a low price at every gateway.
+fn trusting_scene(distance_ms: u64) -> Scene {
+    let mut scene = Scene::new(1, 1_500_000, Settings::default());
+    scene.world.set_filter(move |_, to, _| {
+        if to.role == Role::Sequencer { Delivery::Delay(ms(distance_ms)) } else { Delivery::Pass }
+    });
+    scene.world.run_for(ms(3_000));
+    for turn in 0..40 {
+        scene.ask(turn % GATEWAYS, submit(1, transfers(BOND, 1, 200))).unwrap();
+    }
+    scene
+}
+
+fn slow_calls_in_log(scene: &Scene) -> usize {
+    scene.model.borrow().marks.iter().filter(|&&mark| mark == SLOW_US).count()
+}
+
+fn freeze() -> Call {
+    let operation = Operation::SetFrozen { account: AccountId(1), frozen: true };
+    submit(0, [Transaction { by: BrokerId::VENUE, operation }].iter().collect())
+}
+
+#[test]
+fn a_broker_gets_only_one_full_request_into_the_log_until_it_is_executed_or_three_from_afar() {
+    for (distance_ms, asset, size, calls_max) in
+        [(0, BOND, 2_048, 2_048), (0, CAPPED_EXOTIC, 64, 2_048), (20, BOND, 2_048, 6_144)]
+    {
+        let mut scene = trusting_scene(distance_ms);
+        for _ in 0..15 {
+            (0..8_192 / size).for_each(|_| scene.call(0, 0, submit(1, transfers(asset, SLOW_US, size))));
+            scene.world.run_for(ms(1_000));
+        }
+        assert_eq!(slow_calls_in_log(&scene), calls_max, "in requests of {size}");
+    }
+}
+
+#[test]
+fn the_venues_urgent_requests_come_next_at_any_moment_of_a_stall() {
+    // A resolver says nothing while it runs one transaction's calls, or after a restart.
+    for (after_ms, is_silent) in [(500, true), (3_000, true), (4_500, false), (7_000, false), (7_000, true)] {
+        let mut scene = trusting_scene(0);
+        scene.call(0, 0, submit(1, transfers(BOND, SLOW_US, 2_000)));
+        scene.world.set_filter(move |from, _, _| {
+            if is_silent && from.role == Role::Resolver { Delivery::Drop } else { Delivery::Pass }
+        });
+        scene.world.run_for(ms(after_ms));
+        let before = scene.model.borrow().marks.len();
+        let (key, author) = (KeyProof::of("first").key_id(), KeyProof::of("venue"));
+        scene.call(0, 1, submit(2, transfers(CASH, 1, 1)));
+        scene.call(0, 2, freeze());
+        scene.call(0, 2, Call::SetKey { key, grant: None, author });
+        let replies: Vec<_> =
+            (0..5_000).flat_map(|_| scene.step()).filter(|(ticket, _)| *ticket > 0).collect();
+        let codes =
+            Vec::from_iter(replies.into_iter().map(|(ticket, reply)| (ticket, reply.unwrap_err().code)));
+        assert_eq!(codes, [(1, Code::Unavailable), (2, Code::OutcomeUnknown), (2, Code::OutcomeUnknown)]);
+        let model = scene.model.borrow();
+        assert_eq!(
+            (&model.marks[before..], model.registry.keys_version()),
+            (&[0][..], 1),
+            "after {after_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn without_a_log_even_an_urgent_request_is_refused() {
+    let mut scene = trusting_scene(0);
+    scene.model.borrow_mut().leader = None;
+    for _ in ["as the outage begins", "later"] {
+        scene.world.run_for(ms(500));
+        assert_eq!(scene.ask(0, freeze()).unwrap_err().code, Code::Unavailable);
+    }
+}
+
+#[test]
+fn a_broker_that_the_resolvers_name_is_restrained_at_every_gateway_however_quick_its_calls_seem() {
+    let mut scene = trusting_scene(0);
+    scene.model.borrow_mut().holdups =
+        vec![Holdup { broker: BrokerId(1), time: ms(10_000), ago: ms(980_000) }];
+    scene.start_gateway(1);
+    scene.world.run_for(ms(200));
+    scene.model.borrow_mut().holdups.clear();
+    for gateway in 0..GATEWAYS {
+        for _ in 0..300 {
+            scene.ask(gateway, submit(1, transfers(BOND, 1, 2))).unwrap();
+        }
+        for (asset, fits) in [(BOND, 2), (CAPPED_EXOTIC, 51)] {
+            assert_eq!(scene.ask(gateway, submit(1, transfers(asset, 1, 120))).unwrap_err().fits, Some(fits));
+        }
+        let group = transfers(BOND, 1, 3).iter().flat_map(|it| it.movements().to_vec()).collect();
+        let group = [Transaction { by: BrokerId(1), operation: Operation::Atomic(group) }];
+        let refusal = scene.ask(gateway, submit(1, group.iter().collect())).unwrap_err();
+        assert_eq!((refusal.code, refusal.share), (Code::Overloaded, Some(Share::Execution)));
+        scene.ask(gateway, submit(1, transfers(CASH, 1, 100))).expect("its payments call no rule");
+        scene.ask(gateway, submit(2, transfers(BOND, 1, 2_048))).expect("nobody else is refused");
+    }
+    (0..100).for_each(|_| scene.call(0, 0, submit(1, transfers(BOND, SLOW_US, 1))));
+    scene.world.run_for(ms(5));
+    assert!(slow_calls_in_log(&scene) <= 2);
+
+    scene.world.run_for(ms(20_000));
+    scene.step();
+    scene.ask(1, submit(1, transfers(BOND, 1, 2_048))).expect("its penalty is over");
+}
