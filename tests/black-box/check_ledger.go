@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"hash/crc32"
 	"time"
 
@@ -152,7 +153,22 @@ func (c *checker) finalBy(moment time.Duration, published []uint64) uint64 {
 	return uint64(len(c.Log))
 }
 
+// checkFinality holds each status to the highest `final` that its gateway had shown before, in this life or an earlier one.
+func (c *checker) checkFinality() {
+	shown := slices.DeleteFunc(slices.Clone(c.Statuses), func(s Status) bool { return !s.HasFinal })
+	slices.SortFunc(shown, func(a, b Status) int { return cmp.Compare(a.End, b.End) })
+	highest := map[int]Status{}
+	for _, s := range shown {
+		if before := highest[s.Server]; s.Final > before.Final {
+			highest[s.Server] = s
+		} else if before.End < s.Start {
+			c.hold("5 a gateway's `final` never goes back", s.Final == before.Final, "from %d to %d %s", before.Final, s.Final, s.describe())
+		}
+	}
+}
+
 func (c *checker) checkStatuses() {
+	c.checkFinality()
 	published := []uint64{0} // by height
 	for i, entry := range c.Chain {
 		p, _ := parsePosting(entry.Payload)

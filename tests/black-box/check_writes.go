@@ -202,8 +202,6 @@ func (c *checker) checkAnswers() {
 		switch {
 		case chunk.mayBeTaken():
 			expected = "ok"
-		case chunk.Kind == "read-only" && attempt.Code == "unauthenticated":
-			expected = attempt.Code // docs/api.md: a gateway that is cut off learns of a new key when it is back
 		case chunk.Kind == "read-only" || chunk.Kind == "too-early":
 			expected = "forbidden"
 		}

@@ -5,23 +5,26 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
 
 const hostileBroker, modestBroker = brokers + 1, brokers + 2
 
+const groupMax = 16
+
+func (d dealer) costlyGroup(broker uint32) tx {
+	trade := tx{Op: "trade", Buyer: marketMaker, Seller: d.client(broker), Asset: holdingsOf(broker)[0], Quantity: 10, Price: 1e6}
+	return tx{Op: "atomic", Txs: slices.Repeat([]tx{trade}, groupMax)}
+}
+
 // hostility is one of three transactions that cost their sender nothing.
 func (d dealer) hostility(chunk int) tx {
-	const groupMax = 16
-	own, bond := d.client(hostileBroker), holdingsOf(hostileBroker)[0]
 	if chunk%3 == 0 { // dust, which adds to the state
-		return tx{Op: "transfer", From: own, To: d.client(d.broker()), Asset: firstBond + 20 + hostileBroker%20, Amount: 1}
+		return tx{Op: "transfer", From: d.client(hostileBroker), To: d.client(d.broker()), Asset: firstBond + 20 + hostileBroker%20, Amount: 1}
 	}
-	group := tx{Op: "atomic"}
-	for range groupMax {
-		group.Txs = append(group.Txs, tx{Op: "trade", Buyer: marketMaker, Seller: own, Asset: bond, Quantity: 10, Price: 1e6})
-	}
+	group := d.costlyGroup(hostileBroker)
 	if last := &group.Txs[groupMax-1]; chunk%3 == 1 {
 		last.Quantity = 1e12 // fails for lack of funds, after every rule has run
 	} else {

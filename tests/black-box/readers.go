@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -103,7 +104,12 @@ func (r *run) readStatus() Status {
 		Status
 		Nodes []struct{ Metrics map[string]float64 }
 	}
+	const absent = math.MaxUint64
+	answer.Final = absent
 	answer.Call = r.ask(r.anyGateway(), 0, "/v1/status", nil, &answer)
+	if answer.HasFinal = answer.Final != absent; !answer.HasFinal {
+		answer.Final = 0
+	}
 	keep(r, &r.record.Statuses, answer.Status)
 	r.lock.Lock()
 	defer r.lock.Unlock()

@@ -54,6 +54,7 @@ type Chunk struct {
 	Count        int
 	Cheap        bool   // its transactions call no costly rule, so thousands may be in flight
 	Level        uint32 // the feature level that the venue sets in the midst of cheap ones
+	Costly       bool   // its transactions are groups that call a costly rule as often as they may
 	Rare         bool   // it concerns the rare broker
 	Piece        Piece
 }
@@ -174,6 +175,7 @@ type Position struct {
 type Status struct {
 	Call
 	Sequenced, Executed, Anchored, Published, Final, Stored uint64 `json:",string"`
+	HasFinal                                                bool   `json:"-"` // a gateway leaves out what it cannot know
 	Batch                                                   struct {
 		Number uint64
 		Hash   string

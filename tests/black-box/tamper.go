@@ -1,9 +1,10 @@
 package main
 
-// Proof that the checks can fail: each forgery of a good record must break the claim that it aims at.
+// Proof that the checks can fail: each forgery of a good record must change it, and break the claim that it aims at.
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -60,7 +61,9 @@ var forgeries = []struct {
 		r.Log = append(r.Log, r.Log[a.Results[0].Seq-1:a.lastSeq()]...)
 	}},
 	{"swap two transactions", "each transaction as it was sent", func(r *Record) {
-		long := middle(r.Attempts, func(a *Attempt) bool { return len(a.Chunks) == 1 && len(a.Results) > 2 })
+		long := middle(r.Attempts, func(a *Attempt) bool {
+			return len(a.Chunks) == 1 && len(a.Results) > 2 && r.Log[a.Results[1].Seq-1].Fingerprint != r.Log[a.Results[2].Seq-1].Fingerprint
+		})
 		a, b := &r.Log[long.Results[1].Seq-1], &r.Log[long.Results[2].Seq-1]
 		a.Fingerprint, b.Fingerprint = b.Fingerprint, a.Fingerprint
 	}},
@@ -92,8 +95,9 @@ var forgeries = []struct {
 		}
 	}},
 	{"change a hash in a proof", "a proof's bytes", func(r *Record) {
-		proof := middle(r.Proofs, func(p *Proof) bool { return p.Code == "ok" && p.Batch > 0 })
-		proof.Proof = proof.Proof[:len(proof.Proof)-64] + strings.Repeat("0", 64)
+		zeros := strings.Repeat("0", 64)
+		proof := middle(r.Proofs, func(p *Proof) bool { return p.Code == "ok" && p.Batch > 0 && !strings.HasSuffix(p.Proof, zeros) })
+		proof.Proof = proof.Proof[:len(proof.Proof)-64] + zeros
 	}},
 	{"export other balances", "`export balances` writes", func(r *Record) { r.Exports[0].Digest[0]++ }},
 	{"export old balances", "`export balances` covers", func(r *Record) { r.Exports[0].Seq-- }},
@@ -101,6 +105,16 @@ var forgeries = []struct {
 	{"stop for a change", "changes need no stop", func(r *Record) { r.Faults = []Fault{{r.Load, "change-all", nil}} }},
 	{"answer late", "within 5 s", func(r *Record) { r.Absences = nil; looseAck(r).End += 5 * time.Second }},
 	{"acknowledge without a majority", "nothing new is acknowledged", func(r *Record) { r.Faults = []Fault{{r.Load, "lost-majority", nil}} }},
+	{"take back what was final", "`final` never goes back", func(r *Record) {
+		last := r.Statuses[0]
+		for _, s := range r.Statuses {
+			if s.Final > last.Final {
+				last = s
+			}
+		}
+		last.Start, last.End, last.Final = last.End+1, last.End+2, last.Final-1
+		r.Statuses = append(r.Statuses, last)
+	}},
 	{"change a leg", "the legs are the model's", func(r *Record) { r.Log[len(r.Log)/2].Legs++ }},
 	{"change a date", "the date, the failed member", func(r *Record) { r.Log[len(r.Log)/2].Terms++ }},
 	{"turn the clock back", "time never decreases", func(r *Record) { r.Log[len(r.Log)/2].Time -= 60000 }},
@@ -111,7 +125,7 @@ var forgeries = []struct {
 	}},
 	{"skip an event of a feed", "each of its broker's entries once", func(r *Record) {
 		feed := &r.Feeds[0]
-		feed.Seen = slices.DeleteFunc(feed.Seen, func(s Sighting) bool { return s.Legs != 0 && s.Seq%1000 == 0 })
+		feed.Seen = slices.Delete(feed.Seen, len(feed.Seen)/2, len(feed.Seen)/2+1)
 	}},
 	{"repeat an event of a feed", "each of its broker's entries once", func(r *Record) { r.Feeds[0].Seen = slices.Insert(r.Feeds[0].Seen, 9, r.Feeds[0].Seen[9]) }},
 	{"give a broker another's feed", "each of its broker's entries once", func(r *Record) { r.Feeds[0].Broker = r.Feeds[1].Broker }},
@@ -158,7 +172,7 @@ func tamper(path string) bool {
 		must(err)
 		return record
 	}
-	before, turns := check(load()).claims, make(chan struct{}, atOnce)
+	original, before, turns := load(), check(load()).claims, make(chan struct{}, atOnce)
 	var missed atomic.Bool
 	var group sync.WaitGroup
 	for _, forgery := range forgeries {
@@ -166,7 +180,11 @@ func tamper(path string) bool {
 		group.Go(func() {
 			defer func() { <-turns }()
 			record := load()
-			forgery.forge(record)
+			if forgery.forge(record); reflect.DeepEqual(record, original) {
+				fmt.Println("MISSED ", forgery.name+", which changed nothing")
+				missed.Store(true)
+				return
+			}
 			after := check(record)
 			caught := slices.ContainsFunc(after.broken(), func(claim string) bool {
 				return strings.Contains(claim, forgery.breaks) && (before[claim] == nil || after.claims[claim].broken > before[claim].broken)

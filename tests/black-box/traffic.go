@@ -151,6 +151,8 @@ func (w World) transactions(id int, c *Chunk) []tx {
 		case c.Broker == 0 && draw >= 992:
 			// A broker's own key is stopped at the door, so only the venue can sequence one of its operations in a broker's name.
 			t, by = d.administration(id), d.broker()
+		case c.Costly:
+			t = d.costlyGroup(c.Broker)
 		case c.Broker == hostileBroker:
 			t = d.hostility(id)
 		case c.Broker == modestBroker:

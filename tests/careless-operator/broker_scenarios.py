@@ -9,12 +9,9 @@ import time
 import uuid
 
 from brokers import code_of, last_seq, new_id
-from operator_steps import begin, lose_every_disk
+from operator_steps import DENYING_RULE, begin, lose_every_disk
 from venue import PRUNING, call, require, wait_for
 from verdict import judge, mark_of, read_log
-
-# A module whose `check` returns -7.
-DENYING_RULE = "0061736d01000000010c0160077e7e7e7e7e7e7e017e0302010007090105636865636b00000a0601040042790b"
 
 
 def expect(venue, broker, body, status, code=None):
@@ -134,7 +131,7 @@ def what_a_broker_sees(venue, brokers, chance):
         (0, {"op": "issue", "asset": 2, "first": 110, "amount": 50}, {1}),
         (1, payment, {1, 2}),
         (3, payment, {3}),
-        (0, {"op": "install_rule", "rule": 1, "wasm": base64.b64encode(bytes.fromhex(DENYING_RULE)).decode()}, set()),
+        (0, {"op": "install_rule", "rule": 1, "wasm": base64.b64encode(DENYING_RULE).decode()}, set()),
         (0, {"op": "set_rule", "asset": 2, "rule": 1}, everyone),
         (1, payment, {1}),
     ]
@@ -195,4 +192,93 @@ def answers_never_read(venue, brokers, chance):
     judge(venue, brokers)
 
 
-SCENARIOS = [ids, interrupted_submit, what_a_broker_sees, answers_never_read]
+def open_feeds_without_a_window(gateway, key, firsts):
+    """Opens feeds over HTTP/2, whose frames are written by hand here, and lets the gateway send nothing on them."""
+
+    def frame(kind, flags, stream, payload):
+        return len(payload).to_bytes(3, "big") + bytes([kind, flags]) + stream.to_bytes(4, "big") + payload
+
+    frames = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", frame(4, 0, 0, b"\0\4" + bytes(4)), frame(4, 1, 0, b"")]
+    for turn, first in enumerate(firsts):
+        fields = {":method": "GET", ":scheme": "http", ":path": f"/v1/feed?from={first}", ":authority": "venue"}
+        fields["authorization"] = f"Bearer {key}"
+        block = "".join(f"\0{chr(len(name))}{name}{chr(len(text))}{text}" for name, text in fields.items())
+        frames.append(frame(1, 5, 1 + 2 * turn, block.encode()))
+    connection = socket.create_connection(("127.0.0.1", int(gateway.rpartition(":")[2])), timeout=15)
+    connection.sendall(b"".join(frames))
+    while (head := connection.recv(9, socket.MSG_WAITALL))[3] != 1:  # Until the headers of an answer come.
+        connection.recv(int.from_bytes(head[:3], "big"), socket.MSG_WAITALL)
+    return connection
+
+
+def feeds_never_read(venue, brokers, chance):
+    begin(venue, brokers)
+    for _ in range(5):
+        brokers.settle(brokers.new_request(8000, 1))
+    brokers.settle(own := brokers.new_request(broker=2))
+    seq = int(own.copies[-1].body["results"][0]["seq"])
+    brokers.start()
+    for url in venue.gateways * 2:
+        time.sleep(4)  # A gateway forgets what it has fetched when nobody listens.
+        with open_feeds_without_a_window(url, venue.keys["1"], range(1, seq, 8192)):
+            time.sleep(1)
+            status, batch = venue.ask(url, f"/v1/feed/next?from={seq}", venue.keys["2"])
+            shown = [int(entry["seq"]) for entry in batch.get("entries", [])[:1]] if status else []
+            require(shown == [seq], f"beside unread feeds, another broker's gave {status} {str(batch)[:200]}")
+            body = {**own.reference, "txs": own.txs, "legs": True}
+            status, answer = venue.ask(url, "/v1/transactions", venue.keys["2"], body)
+            require(status == 200, f"beside unread feeds, a repeat with legs got {answer}")
+    judge(venue, brokers)
+
+
+def flood_of_dry_runs(venue, brokers, chance):
+    """One key tries the largest requests at both gateways. The others must be served, and the key revoked."""
+    begin(venue, brokers)
+    key = venue.get("/v1/keys", body={"broker": 1})[1]
+    group = {"op": "atomic", "txs": [{"op": "transfer", "from": 10, "to": 11, "asset": 1, "amount": 1}] * 16}
+    trade = {"op": "trade", "buyer": 2**32 - 2, "seller": 2**32 - 1, "asset": 2**32 - 1, "quantity": 2**62, "price": 2**62}
+    bulky = {"op": "atomic", "txs": [trade] * 16}
+    bodies = [json.dumps({"dry_run": True, "txs": [tx] * 8000}).encode() for tx in (group, bulky)]
+    brokers.start()
+    # A broker that sends this much is read more slowly, so its own calls have no deadline.
+    for url, body in zip(venue.gateways, bodies):
+        brokers.also(*[lambda url=url, body=body: call(url, "/v1/transactions", key["key"], body)] * 6)
+    for url in venue.gateways * 60:
+        status, answer = venue.ask(url, "/v1/query", venue.keys["2"], {"accounts": [20]})
+        require(status == 200, f"beside dry runs, another broker's query got {answer}")
+        copy = brokers.send(brokers.new_request(broker=3), url)
+        require(copy.status == 200, f"beside dry runs, another broker's payment got {copy}")
+        time.sleep(0.1)
+    status, answer = venue.ask(venue.gateways[1], f"/v1/keys/{key['id']}", venue.keys["0"], method="DELETE")
+    require(status == 200, f"the key cannot be revoked: {answer}")
+    judge(venue, brokers)
+
+
+def keys_at_a_gateway_that_is_cut_off(venue, brokers, chance):
+    """It may say that it cannot tell. It may not deny a new key, nor show a revoked one what came afterwards."""
+    begin(venue, brokers)
+    brokers.start()
+    near, far = venue.gateways
+    for roles in (["resolver"], ["resolver", "sequencer"], ["resolver", "sequencer", "archive"]):
+        old = venue.get("/v1/keys", body={"broker": 1})[1]
+        wait_for("a new key to work", lambda old=old: call(far, "/v1/status", old["key"])[0] == 200)
+        venue.cut([link for name in venue.named(*roles) for link in [(name, "gateway-1"), ("gateway-1", name)]])
+        time.sleep(1.5)
+        new = venue.get("/v1/keys", body={"broker": 1}, gateway=near)[1]
+        revoked = venue.ask(near, f"/v1/keys/{old['id']}", venue.keys["0"], method="DELETE")
+        require(revoked[0] == 200, f"revoking a key gave {revoked}")
+        seq = last_seq(brokers.settle(brokers.new_request(broker=1)))
+        for path in (f"/v1/feed/next?from={seq}", f"/v1/log?from={seq}", f"/v1/transactions/{seq}"):
+            status, answer = venue.ask(far, path, new["key"])
+            require(status != 401, f"a gateway that is cut from {roles} denies a valid key: {answer}")
+            status, answer = venue.ask(far, path, old["key"])
+            require(status != 200 or not answer.get("entries", True), f"a revoked key was shown {path}")
+        venue.cut([])
+        venue.wait_healthy()
+    judge(venue, brokers)
+
+
+SCENARIOS = [
+    ids, interrupted_submit, what_a_broker_sees, answers_never_read, feeds_never_read, flood_of_dry_runs,
+    keys_at_a_gateway_that_is_cut_off,
+]

@@ -8,7 +8,7 @@ import time
 import uuid
 from dataclasses import dataclass, field
 
-from venue import call, require, wait_for
+from venue import require, wait_for
 
 BROKERS = (1, 2, 3, 4)
 ACCOUNTS = range(10, 50)  # Broker b carries the accounts 10 b to 10 b + 9.
@@ -23,6 +23,14 @@ def new_id(age=0.0):
     milliseconds = int((time.time() - age) * 1000)
     chance = int.from_bytes(os.urandom(10), "big") & ~(0xF << 76 | 3 << 62)
     return str(uuid.UUID(int=milliseconds << 80 | 7 << 76 | 2 << 62 | chance))
+
+
+def time_of_id(text):
+    return (uuid.UUID(text).int >> 80) / 1000
+
+
+def time_of_day(moment):
+    return moment + time.time() - time.monotonic()
 
 
 def code_of(body):
@@ -64,6 +72,7 @@ class Brokers:
         self.venue, self.requests, self.reads = venue, [], []
         self.amounts, self.stopping, self.threads = itertools.count(1), threading.Event(), []
         self.failures = []
+        self.clock_ahead = 0  # By how many seconds the brokers' own clocks are wrong.
 
     def set_up(self):
         stream = {"stream": "set-up", "first": 1}
@@ -88,7 +97,7 @@ class Brokers:
             headers["Idempotency-Key"] = body.pop("id")
         url, key = gateway or random.choice(self.venue.gateways), self.venue.keys[str(request.broker)]
         sent = time.monotonic()
-        status, answer = call(url, "/v1/transactions", key, body, headers)
+        status, answer = self.venue.ask(url, "/v1/transactions", key, body, headers)
         request.copies.append(copy := Exchange(sent, time.monotonic(), status, answer))
         return copy
 
@@ -106,7 +115,7 @@ class Brokers:
 
     def send_with_ids(self):
         # An id that is nearly too old when it is first sent soon has its repeats answered from the store.
-        reference = {"id": new_id(random.choice([0, 58]))}
+        reference = {"id": new_id(random.choice([0, 58]) - self.clock_ahead)}
         request = self.new_request(random.choice([1, 1, 2, 5, 10, 40]), reference=reference)
         if random.random() < 0.25:
             self.send_to_all(request)
@@ -145,10 +154,12 @@ class Brokers:
             ("entry", seq, f"/v1/transactions/{seq}", None),
             ("request", request, f"/v1/requests/{request.reference.get('id')}", None),
         ])
-        if kind == "request" and "id" not in request.reference:
-            return
-        sent, key = time.monotonic(), self.venue.keys[str(request.broker if kind == "request" else 0)]
-        status, answer = call(random.choice(self.venue.gateways), path, key, body)
+        if kind != "request" or "id" in request.reference:
+            self.look(kind, subject, path, body)
+
+    def look(self, kind, subject, path, body=None):
+        sent, key = time.monotonic(), self.venue.keys[str(subject.broker if kind == "request" else 0)]
+        status, answer = self.venue.ask(random.choice(self.venue.gateways), path, key, body)
         self.reads.append((kind, subject, Exchange(sent, time.monotonic(), status, answer)))
 
     def keep_doing(self, work):
@@ -160,7 +171,11 @@ class Brokers:
 
     def start(self, senders=4):
         self.stopping.clear()
-        for work in [self.send_with_ids] * senders + [self.send_on_stream, self.repeat, self.read, self.read]:
+        self.also(*[self.send_with_ids] * senders, self.send_on_stream, self.repeat, self.read, self.read)
+
+    def also(self, *works):
+        """Does each of these again and again, until the brokers stop."""
+        for work in works:
             self.threads.append(threading.Thread(target=self.keep_doing, args=(work,), daemon=True))
             self.threads[-1].start()
 
@@ -168,7 +183,7 @@ class Brokers:
         self.stopping.set()
         while self.threads:
             self.threads.pop().join()
-        require(not self.failures, f"a broker could not read an answer: {self.failures}")
+        require(not self.failures, f"a broker got a wrong answer, or could not read it: {self.failures}")
 
     def highest(self):
         return max((last_seq(copy) for r in self.requests for copy in r.acknowledgements()), default=0)

@@ -1,6 +1,8 @@
 """The operator empties, swaps, damages or puts back the nodes' disks."""
 
+import re
 import shutil
+import time
 
 from brokers import Brokers
 from operator_steps import begin, contents, flip_a_bit, leader, must_fail, must_take_nothing, recover
@@ -214,6 +216,75 @@ def middle_of_a_log_deleted(venue, brokers, chance):
     judge(venue, brokers)
 
 
+def config_cut_short(venue, brokers, chance):
+    """A node's file is copied only in part, or a resolver's has another key. If the node joins, it is left on its own."""
+    begin(venue, brokers)
+    brokers.start()
+
+    def cut_short(share):
+        return lambda text: "".join(text.splitlines(True)[: max(1, int(text.count("\n") * share))])
+
+    def change_a_key(text):
+        keys = text.partition("[key_hashes]")[2]
+        return text.replace(keys, re.sub(r"[0-9a-f]{8}(?=\")", "00000000", keys)) if keys else text
+
+    mistakes = [("resolver", cut_short(share)) for share in (0.2, 0.4, 0.6, 0.99)] + [("resolver", change_a_key)]
+    mistakes += [(role, cut_short(chance.uniform(0.3, 1))) for role in ("gateway", "sequencer", "archive", "executor")]
+    for role, mistake in mistakes:
+        name, peer, *_ = venue.named(role)
+        whole = venue.config(name).read_text()
+        venue.note(f"spoil the file of {name}", "wrong file")
+        venue.edit_config(name, mistake)
+        time.sleep(1.5)  # A running node reads it too.
+        venue.kill(name)
+        venue.start()
+        time.sleep(3)
+        if venue.health(name)[0] == 200:
+            venue.kill(peer)
+        brokers.wait_for_more(1000)
+        venue.kill(name)
+        venue.edit_config(name, lambda _, whole=whole: whole)
+        venue.start()
+        venue.wait_healthy()
+    judge(venue, brokers)
+
+
+def replaced_machine_returns(venue, brokers, chance):
+    """A sequencer's successor takes its address. The old machine boots on another, and the network splits between them."""
+    begin(venue, brokers)
+    brokers.start(senders=12)
+    for turn in range(3):
+        twin = chance.choice([name for name in venue.named("sequencer") if name != leader(venue)])
+        old = venue.work / f"old-machine-{turn}"
+        old.mkdir()
+        venue.kill(twin)
+        shutil.move(venue.data(twin), old / "data")
+        venue.start()
+        venue.wait_healthy()
+        # One side has the old machine and the leader, if that is not the new machine, and the other has the rest.
+        peers = sorted(set(venue.named("sequencer")) - {twin}, key=lambda name, first=leader(venue): name != first)
+        east = [peers[0], "gateway-0", "resolver-0"]
+        west = [name for name in venue.nodes if name not in east]
+        cuts = ", ".join(f'{{ from = "{twin}", to = "{name}" }}' for name in west if name != twin)
+        text = venue.config(twin).read_text().split("\n[faults]")[0]
+        (old / "node.toml").touch(0o600)
+        (old / "node.toml").write_text(f'listen = "127.0.0.2"\n{text}\n[faults]\ncuts = [{cuts}]\n')
+        venue.note(f"the old machine of {twin} boots", "second life")
+        machine = venue.spawn([venue.program, "node", "--config", old / "node.toml", "--data-dir", old / "data"])
+        time.sleep(4)
+        brokers.wait_for_more(500)
+        # Each node drops only what it sends, so the others go on sending to whichever life has dialled them.
+        links = [link for a in east for b in west if b != twin for link in [(a, b), (b, a)]]
+        venue.cut(links + [(twin, name) for name in east])
+        time.sleep(2)
+        brokers.probe(5)
+        machine.kill()
+        venue.cut([])
+        brokers.wait_for_more(500)
+        venue.wait_healthy()
+    judge(venue, brokers)
+
+
 def resumed_without_one(venue, brokers, chance):
     begin(venue, brokers)
     must_fail(venue, "bootstrap")
@@ -271,5 +342,6 @@ SCENARIOS = [
     two_machines_replaced, two_sequencers_emptied_while_the_third_is_cut_off, every_folder_missing,
     only_the_ledger_remembers, all_disks_put_back, sequencers_put_back, disks_and_store_put_back,
     all_but_the_sequencers_put_back, archives_put_back_or_emptied_under_load, folders_swapped, files_damaged,
-    middle_of_a_log_deleted, ledger_returns_to_a_fork, resumed_without_one, bootstrapped_once,
+    middle_of_a_log_deleted, ledger_returns_to_a_fork, resumed_without_one, bootstrapped_once, config_cut_short,
+    replaced_machine_returns,
 ]

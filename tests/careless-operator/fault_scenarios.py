@@ -1,15 +1,15 @@
 """Nodes fail under load, and nobody makes a mistake."""
 
 import copy
+import os
 import signal
-import subprocess
+import threading
 import time
 from collections import Counter
-from datetime import datetime
 
 from brokers import Exchange
 from operator_steps import begin, leader, lose_every_disk
-from venue import PRUNING, Broken, call, require, wait_for
+from venue import PRUNING, Broken, require, wait_for
 from verdict import check_record, judge
 
 
@@ -126,68 +126,62 @@ def terminated_gateways(venue, brokers, chance):
     judge(venue, brokers)
 
 
-CLOCK = """
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec *now) {
-    static int (*real)(clockid_t, struct timespec *);
-    if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
-    int outcome = real(clock, now);
-    if (clock == CLOCK_REALTIME && access(FLAG, F_OK) == 0) now->tv_sec += 30 * 86400;
-    return outcome;
-}
-"""
-
-
-def with_clocks_that_can_jump(venue, brokers):
-    """Needs `cc`, for a library that puts the sequencers' clocks a month ahead while a file exists."""
+def without_posters(venue, brokers, chance):
+    """While no poster is up, each other role without a disk loses all its nodes, and then all of them do."""
     begin(venue, brokers)
-    library, flag = venue.work / "clock.so", venue.work / "ahead"
-    subprocess.run(["cc", "-shared", "-fPIC", f'-DFLAG="{flag}"', "-o", library, "-xc", "-"], input=CLOCK, text=True)
-    venue.kill(*venue.named("sequencer"))
-    venue.environment = {"LD_PRELOAD": str(library)}
+    brokers.start()
+    venue.kill(*venue.named("poster"))
+    for roles in (["gateway"], ["resolver"], ["executor"], ["gateway", "resolver", "executor"], ["sequencer", "gateway"]):
+        venue.kill(*venue.named(*roles))
+        venue.start(*venue.named(*roles))
+        brokers.wait_for_more(500)
     venue.start()
-    venue.wait_healthy()
+    judge(venue, brokers)
+
+
+def final_through_restarts(venue, brokers, chance):
+    begin(venue, brokers)
+    highest = dict.fromkeys(venue.gateways, 0)
+
+    def watch():
+        for url in venue.gateways:
+            status, answer = venue.ask(url, "/v1/status", venue.keys["0"])
+            if status == 200 and "final" in answer:
+                stages = [int(answer[stage]) for stage in ("final", "published", "anchored", "executed", "sequenced")]
+                require(stages == sorted(stages), f"the stages, from `final` on, are {stages}")
+                require(stages[0] >= highest[url], f"`final` went back from {highest[url]} to {stages[0]} at {url}")
+                highest[url] = stages[0]
+
     brokers.start()
-    return flag
+    brokers.also(watch)
+    for others in [[], ["poster"], ["ledger"], ["poster", "ledger"], ["poster", "archive"], ["resolver", "sequencer"]] * 2:
+        venue.wait_settled("final")
+        venue.kill(*venue.named("gateway", *others))
+        venue.start(*venue.named("gateway"))
+        time.sleep(chance.uniform(0, 2))
+        venue.start()
+        venue.wait_healthy()
+    require(all(highest.values()), "no status had `final`")
+    judge(venue, brokers)
 
 
-def clocks_jump(venue, brokers, chance):
-    flag = with_clocks_that_can_jump(venue, brokers)
-    for is_leader_restarted in (False, True):
-        brokers.wait_for_more()
-        venue.note("the clocks jump", "clock jump")
-        flag.touch()
-        if is_leader_restarted:
-            venue.kill(leader(venue))
-            venue.start()
-        time.sleep(3)
-        flag.unlink()
-    require_true_time(venue, brokers)
-
-
-def recovered_after_clocks_jump(venue, brokers, chance):
-    """Every disk is lost in the midst of a jump."""
-    flag = with_clocks_that_can_jump(venue, brokers)
-    brokers.wait_for_more()
-    venue.note("the clocks jump", "clock jump")
-    flag.touch()
-    time.sleep(3)
-    brokers.wait_for_more()
-    venue.environment = {}
-    lose_every_disk(venue, brokers)
+def proofs_without_a_majority(venue, brokers, chance):
+    """Calls that wait for a majority must not crowd out those that need none."""
+    begin(venue, brokers)
     brokers.start()
-    require_true_time(venue, brokers)
-
-
-def require_true_time(venue, brokers):
     brokers.wait_for_more()
-    key = venue.get("/v1/keys", body={"broker": 1, "valid_for_seconds": 3600})[1]["key"]
-    require(call(venue.gateways[0], "/v1/status", key)[0] == 200, "a new key is expired")
-    shown = datetime.fromisoformat(judge(venue, brokers)[-1]["time"].replace("Z", "+00:00"))
-    require(shown.timestamp() < time.time() + 2, f"the log's time is {shown}")
+    seq, stopped = brokers.highest(), venue.named("sequencer")[:2]
+    for name in stopped:
+        venue.signal(name, signal.SIGSTOP)
+    for url in venue.gateways:
+        brokers.also(*[lambda url=url: venue.ask(url, "/v1/proof?account=10&asset=1", venue.keys["1"])] * 12)
+    for url in venue.gateways * 40:
+        status, answer = venue.ask(url, "/v1/query", venue.keys["1"], {"accounts": [10], "min_seq": seq})
+        require(status == 200 and int(answer["seq"]) >= seq, f"a query with min_seq got {answer}")
+        time.sleep(0.1)
+    for name in stopped:
+        venue.signal(name, signal.SIGCONT)
+    judge(venue, brokers)
 
 
 def falsified_record(venue, brokers, chance):
@@ -207,6 +201,7 @@ def falsified_record(venue, brokers, chance):
 
     refusal = Exchange(0, 0, 503, {"error": {"code": "unavailable"}})
     expiry = Exchange(0, 0, 410, {"error": {"code": "expired"}})
+    expiry_now = Exchange(time.monotonic(), time.monotonic(), 410, expiry.body)
     lies = {
         "a lost transaction": lambda record, log: log.pop(),
         "a second payment": pay_twice,
@@ -214,6 +209,8 @@ def falsified_record(venue, brokers, chance):
         "a wrong result": lambda record, log: log[-1].update(amount="1234567891"),
         "a refusal that was applied": lambda record, log: setattr(acknowledged(record), "copies", [refusal]),
         "an expiry that was applied": lambda record, log: acknowledged(record).copies.append(expiry),
+        "a fresh id that expired": lambda record, log: record.new_request().copies.append(expiry_now),
+        "a time that stands still": lambda record, log: [entry.update(time=log[0]["time"]) for entry in log],
         "a stale query": lambda record, log: read(record, "query").update(seq="6"),
         "a false statement": lambda record, log: read(record, "statement").update(closing={"1": "-1"}),
     }
@@ -228,8 +225,17 @@ def falsified_record(venue, brokers, chance):
         else:
             require(False, f"the checker missed {name}")
 
+    # A gateway that is stopped behind the record's back is late, and one that is known to be paused is not.
+    for is_known in (False, True):
+        send = venue.signal if is_known else lambda name, number: os.kill(venue.pids[name], number)
+        send("gateway-0", signal.SIGSTOP)
+        threading.Timer(5.5, send, ["gateway-0", signal.SIGCONT]).start()
+        venue.ask(venue.gateways[0], "/v1/status", venue.keys["0"])
+        require(bool(venue.late_answers) != is_known, f"the checker misjudged a late answer: {venue.late_answers}")
+        venue.late_answers.clear()
+
 
 SCENARIOS = [
     storm, storm_with_pruning, stalling_leaders, stalling_leaders_of_five, deafened_gateway, terminated_gateways,
-    clocks_jump, recovered_after_clocks_jump, falsified_record,
+    without_posters, final_through_restarts, proofs_without_a_majority, falsified_record,
 ]

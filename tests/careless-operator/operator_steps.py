@@ -1,8 +1,13 @@
 """Steps that many scenarios share."""
 
+import base64
 import json
 
+from brokers import new_id
 from venue import Broken, require, wait_for
+
+# A module whose `check` returns -7.
+DENYING_RULE = bytes.fromhex("0061736d01000000010c0160077e7e7e7e7e7e7e017e0302010007090105636865636b00000a0601040042790b")
 
 
 def begin(venue, brokers, settings=(), count=2000):
@@ -16,6 +21,27 @@ def begin(venue, brokers, settings=(), count=2000):
     brokers.stop()
 
 
+def known_bug(words):
+    """Marks a scenario that is expected to fail, with these words."""
+
+    def mark(scenario):
+        scenario.known_bug = words
+        return scenario
+
+    return mark
+
+
+def make_the_archives_prune(venue, through):
+    """An archive prunes nothing until it holds some files of 32 MiB. Large rules stand in for millions of payments."""
+    filler = bytes.fromhex("00e0d40300") + bytes(59_999)  # A custom section.
+    large = {"op": "install_rule", "rule": 9, "wasm": base64.b64encode(DENYING_RULE + filler).decode()}
+    for _ in range(40):
+        answer = venue.get("/v1/transactions", body={"id": new_id(), "txs": [large] * 33})
+        require(answer[0] == 200, f"large rules got {answer}")
+    archives = venue.named("archive")
+    wait_for("pruning", lambda: all(venue.metric(name, "pruned_seq") > through for name in archives), 120)
+
+
 def leader(venue):
     nodes = venue.get("/v1/status")[1]["nodes"]
     return next((node["name"] for node in nodes if node["role"] == "sequencer" and node["leader"]), "sequencer-0")
@@ -23,7 +49,7 @@ def leader(venue):
 
 def contents(folder):
     files = (path for path in folder.rglob("*") if path.is_file() and path.parent.name not in ("logs", "run"))
-    return {path: path.read_bytes() for path in files}
+    return {path: path.is_symlink() or path.read_bytes() for path in files}
 
 
 def must_fail(venue, command, *flags):
@@ -98,9 +124,24 @@ def lose_every_disk(venue, brokers):
     return recover(venue, brokers, backed_up)
 
 
+def make_unreadable(path):
+    """The first page of a process's memory gives a true EIO."""
+    draft = path.with_name(".unreadable")
+    draft.symlink_to("/proc/self/mem")
+    draft.replace(path)
+
+
 def flip_a_bit(path, chance):
     data = bytearray(path.read_bytes())
     if data:
         data[chance.randrange(len(data))] ^= 1 << chance.randrange(8)
         with open(path, "r+b") as file:
             file.write(data)
+
+
+def ask_about_everything(brokers):
+    """Sends each acknowledged request again, and looks up each id."""
+    for request in [request for request in brokers.requests if request.acknowledgements()]:
+        brokers.send(request)
+        if "id" in request.reference:
+            brokers.look("request", request, f"/v1/requests/{request.reference['id']}")

@@ -97,6 +97,28 @@ def recovered_while_it_was_paused(venue, brokers, chance):
     judge(venue, brokers)
 
 
+def recovered_beside_a_venue_without_its_store(venue, brokers, chance):
+    """The venue trades on without its store, so its lease runs out. The operator still sees the store."""
+    begin(venue, brokers)
+    spare = spare_folder(venue)
+    brokers.start()
+    for name in venue.named("sequencer", "archive"):
+        venue.kill(name)
+        venue.point_at_store(name, venue.work / "no-such-folder")
+        venue.start()
+        if name in venue.named("sequencer"):
+            venue.wait_healthy(name)
+    time.sleep(12)
+    brokers.wait_for_more()
+    require(venue.run("recover", "--dir", spare, "--confirm").returncode != 0, "a venue that trades was taken over")
+    brokers.wait_for_more()
+    kept = take_over(venue, spare, "--take-over")
+    brokers.stop()
+    require(brokers.probe(3) == 0, "the old generation goes on acknowledging")
+    move_to(venue, brokers, spare, kept)
+    judge(venue, brokers)
+
+
 def folders_under_other_names(venue, brokers, chance):
     """The store is away for the last transactions, so only the folders hold them."""
     begin(venue, brokers)
@@ -308,4 +330,5 @@ SCENARIOS = [
     rehearsed_beside_the_live_venue, taken_over, recovered_while_it_was_paused, folders_under_other_names,
     recovered_again_and_again, copies_from_before_a_recovery, bridged_from_the_tables, bridged_from_the_ledger,
     too_little_is_left, overruled_tail, submit_again_after_a_gap, archives_lost_over_a_hole, tables_lost_for_good,
+    recovered_beside_a_venue_without_its_store,
 ]

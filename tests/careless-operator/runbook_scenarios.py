@@ -4,7 +4,7 @@ import json
 import shutil
 import time
 
-from operator_steps import contents, must_fail, rehearse, wait_for_a_whole_backup
+from operator_steps import contents, make_the_archives_prune, must_fail, rehearse, wait_for_a_whole_backup
 from venue import PRUNING, require, wait_for
 from verdict import judge
 
@@ -101,6 +101,23 @@ def init_without_the_mount(venue, brokers, chance):
     prove_the_backup(venue, brokers)
 
 
+def nodes_added(venue, brokers, chance):
+    """A gateway, a resolver, a poster and an executor join the running venue, which then depends on them alone."""
+    begin(venue, brokers)
+    final, before, old_gateways = venue.wait_settled("final"), list(venue.nodes), venue.gateways
+    done = init(venue, SITES + "127.0.8.5 gateway resolver poster executor site=north\n")
+    require(done.returncode == 0, f"init refused more nodes: {done.stderr}")
+    venue.start()
+    venue.wait_healthy()
+    (added,) = set(venue.gateways) - set(old_gateways)
+    wait_for("the new gateway's `final`", lambda: int(venue.get("/v1/status", gateway=added)[1].get("final", 0)) > final, 30)
+    venue.kill(*(name for name in before if name in venue.named("gateway", "resolver", "poster")))
+    brokers.wait_for_more()
+    venue.wait_settled()
+    venue.start()
+    judge(venue, brokers)
+
+
 def store_moved(venue, brokers, chance):
     begin(venue, brokers, PRUNING)
     venue.kill(*venue.named("archive"))
@@ -134,10 +151,14 @@ def store_lost_for_good(venue, brokers, chance):
 def store_lost_after_pruning(venue, brokers, chance):
     begin(venue, brokers, PRUNING)
     brokers.wait_for_more(20000)
+    make_the_archives_prune(venue, through=2000)
     lose_the_store(venue, PRUNING)
     venue.kill(*venue.named("archive"))
     venue.start()
     brokers.wait_for_more()
+    venue.wait_settled("backed_up")
+    venue.kill(*venue.named("archive"))  # So that the last transactions are in the sequencers' logs alone.
+    brokers.wait_for_more(100)
     brokers.stop()
     judge(venue, brokers, recover(venue, brokers, brokers.highest()))
 
@@ -161,5 +182,5 @@ def most_ledgers_lost(venue, brokers, chance):
 
 SCENARIOS = [
     site_replaced_in_another, init_without_the_mount, store_moved, store_lost_for_good, store_lost_after_pruning,
-    most_ledgers_lost,
+    most_ledgers_lost, nodes_added,
 ]

@@ -1,13 +1,16 @@
 """The operator forgets a mount, spoils the store, or lets a disk fill."""
 
 import itertools
+import re
 import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from brokers import Brokers, code_of
-from operator_steps import begin, contents, flip_a_bit, lose_every_disk, rehearse, wait_for_a_whole_backup
+from operator_steps import (
+    begin, contents, flip_a_bit, lose_every_disk, make_unreadable, rehearse, wait_for_a_whole_backup,
+)
 from venue import PRUNING, Venue, require, wait_for
 from verdict import judge
 
@@ -125,6 +128,50 @@ def objects_spoilt(venue, brokers, chance):
         venue.kill(*venue.named(chance.choice(["archive", "resolver"])))
         venue.start()
         require(wait_for_a_whole_backup(venue), "the archives had everything, yet did not mend the store")
+    judge(venue, brokers)
+    judge(venue, brokers, lose_every_disk(venue, brokers))
+
+
+def objects_unreadable(venue, brokers, chance):
+    begin(venue, brokers, count=6000)
+    venue.wait_settled()
+    brokers.start()
+    folders = ("backup/0/pieces", "transactions", "legs", "index/lines", "index/references")
+    victims = [chance.choice(venue.objects(folder)[:2]) for folder in folders]
+    for victim in victims:
+        venue.note(f"{victim} cannot be read", "spoilt object")
+        make_unreadable(victim)
+    flip_a_bit(venue.objects("backup/0/pieces")[2], chance)  # Damage behind such an object must be found too.
+    brokers.probe(3)
+    require(int(rehearse(venue)["kept_through"]) > 6000, "recover stopped at an object that cannot be read")
+    require(wait_for_a_whole_backup(venue), "the archives had everything, yet did not mend the store")
+    venue.kill("archive-0")
+    venue.empty("archive-0")
+    venue.start()
+    judge(venue, brokers)
+    judge(venue, brokers, lose_every_disk(venue, brokers))
+
+
+def strays_in_the_store(venue, brokers, chance):
+    """Somebody with no key leaves files in every folder, under odd names and under true ones with other numbers."""
+    begin(venue, brokers, PRUNING, 6000)
+    brokers.start()
+    for folder, model in {path.parent: path for path in venue.objects("") if "drafts" not in path.parts}.items():
+        names = {".DS_Store", "Thumbs.db", "_$folder$", "é x%2F", f"{model.name}.bak", f"copy of {model.name}"}
+        for number in re.finditer(r"\d+", model.name):
+            for other in (0, int(number[0]) + 10**6, 10 ** len(number[0]) - 1, 2**40, 2**63, 2**64 - 1):
+                names.add(f"{model.name[: number.start()]}{other:0{len(number[0])}}{model.name[number.end() :]}")
+        for name in sorted(names):
+            if folder != venue.store and not (folder / name).exists():
+                venue.note(f"add {folder / name}", "stray object")
+                (folder / name).write_bytes(chance.randbytes(chance.choice([0, 0, 7, 500])))
+    for victims in (["archive-0", "sequencer-0"], venue.named("archive", "resolver")):
+        brokers.wait_for_more()
+        rehearse(venue)
+        venue.kill(*victims)
+        venue.empty(*victims)
+        venue.start()
+        venue.wait_healthy()
     judge(venue, brokers)
     judge(venue, brokers, lose_every_disk(venue, brokers))
 
@@ -268,5 +315,5 @@ def disks_fill(venue, brokers, chance):
 SCENARIOS = [
     mount_forgotten_on_one, mount_lost_everywhere, store_put_back_while_it_runs, objects_spoilt,
     index_spoilt_for_empty_archives, folders_of_the_store_deleted, snapshots_spoilt, tables_lost_beyond_mending,
-    copy_started_on_the_live_store, up_with_the_wrong_store, disks_fill,
+    copy_started_on_the_live_store, up_with_the_wrong_store, disks_fill, objects_unreadable, strays_in_the_store,
 ]

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import math
 import os
 import re
 import shutil
@@ -9,6 +10,7 @@ import signal
 import subprocess
 import time
 from collections import Counter
+from dataclasses import dataclass
 from pathlib import Path
 
 # Small files and a short memory, so that a run of seconds sees checkpoints, snapshots and pruning.
@@ -46,7 +48,8 @@ def call(url, path, key=None, body=None, headers=None, method=None):
     if key:
         headers["Authorization"] = f"Bearer {key}"
     try:
-        connection.request(method or ("POST" if body else "GET"), path, body and json.dumps(body), headers)
+        payload = body if isinstance(body, bytes | None) else json.dumps(body)
+        connection.request(method or ("POST" if body else "GET"), path, payload, headers)
         answer = connection.getresponse()
         text = answer.read().decode()
     except (OSError, http.client.HTTPException) as error:
@@ -65,6 +68,13 @@ def is_running(pid):
         return False
 
 
+@dataclass
+class Pause:
+    url: str
+    start: float
+    end: float = math.inf
+
+
 class Venue:
     def __init__(self, program, folder, port):
         self.program, self.work, self.port = program, folder, port
@@ -72,7 +82,9 @@ class Venue:
         self.store = self.dir / "store"
         self.journal = open(folder / "journal.txt", "a", buffering=1)
         self.nodes, self.pids, self.children, self.parent = {}, {}, [], None
-        self.deeds, self.environment, self.sequencers = Counter(), {}, 3
+        self.deeds, self.sequencers = Counter(), 3
+        self.environments = {}  # What is added to each node's, and to that of the "operator".
+        self.pauses, self.late_answers = [], []
 
     def note(self, text, deed=None):
         if deed:
@@ -81,7 +93,8 @@ class Venue:
 
     def run(self, *arguments):
         arguments = [str(argument) for argument in arguments]
-        done = subprocess.run([self.program, *arguments], capture_output=True, text=True, timeout=240)
+        environment = {**os.environ, **self.environments.get("operator", {})}
+        done = subprocess.run([self.program, *arguments], capture_output=True, text=True, timeout=240, env=environment)
         self.note(f"$ keelhaul {' '.join(arguments)} -> {done.returncode}\n{done.stdout[:4000]}{done.stderr[:2000]}")
         require(done.returncode in (0, 1, 2) and "panicked" not in done.stderr, f"{arguments[0]} crashed: {done}")
         require(done.returncode == 0 or done.stderr or done.stdout, f"{arguments[0]} failed without a message")
@@ -95,8 +108,8 @@ class Venue:
         require(done.returncode == 0, f"{arguments[:2]} failed: {done.stdout}{done.stderr}")
         return done.stdout
 
-    def spawn(self, command):
-        words, environment = [str(word) for word in command], {**os.environ, **self.environment}
+    def spawn(self, command, name=None):
+        words, environment = [str(word) for word in command], {**os.environ, **self.environments.get(name, {})}
         with open(self.work / "stderr.txt", "a") as output:
             self.children.append(subprocess.Popen(words, stdout=output, stderr=output, env=environment))
         return self.children[-1]
@@ -136,12 +149,19 @@ class Venue:
         for name in names or self.named():
             if not self.is_up(name):
                 self.note(f"start {name}")
-                self.pids[name] = self.spawn(self.nodes[name]["command"]).pid
+                self.pids[name] = self.spawn(self.nodes[name]["command"], name).pid
 
     def signal(self, name, number):
         if self.is_up(name):
             self.note(f"{number.name} {name}", number.name)
+            url = self.nodes[name]["url"]
+            if number == signal.SIGSTOP:
+                self.pauses.append(Pause(url, time.monotonic()))
             os.kill(self.pids[name], number)
+            if number in (signal.SIGCONT, signal.SIGKILL):
+                for pause in self.pauses:
+                    if pause.url == url:
+                        pause.end = min(pause.end, time.monotonic())
 
     def kill(self, *names):
         for name in names:
@@ -190,6 +210,14 @@ class Venue:
         for part in ("data", "store"):
             shutil.copytree(self.dir / part, self.work / label / part)
 
+    def rewind(self, label):
+        """Keeps the whole folder of a stopped venue under a label, or else makes it again what was kept."""
+        if (self.work / label).exists():
+            shutil.rmtree(self.dir)
+            shutil.copytree(self.work / label, self.dir)
+        else:
+            shutil.copytree(self.dir, self.work / label)
+
     def put_back(self, label, *names):
         for name in names:
             self.note(f"put back {name} from {label}", "old copy")
@@ -201,6 +229,10 @@ class Venue:
     def health(self, name):
         return call(self.nodes[name]["url"], "/health")
 
+    def metric(self, name, metric):
+        found = re.search(rf'(?m)^keelhaul_{metric}{{node="{name}".* (\S+)$', call(self.nodes[name]["url"], "/metrics")[1])
+        return float(found[1]) if found else 0
+
     def wait_healthy(self, *names):
         try:
             wait_for("health", lambda: all(self.health(name)[0] == 200 for name in names or self.nodes))
@@ -208,12 +240,23 @@ class Venue:
             ill = {name: said for name in names or self.nodes if (said := self.health(name))[0] != 200}
             raise Broken(f"not healthy after 90 s: {ill}") from None
 
+    def ask(self, gateway, path, *arguments, **options):
+        """Calls a gateway, which must answer within 5 s of its own: the time for which it is paused does not count."""
+        sent = time.monotonic()
+        status, answer = call(gateway, path, *arguments, **options)
+        if (answered := time.monotonic()) - sent > 5:
+            overlaps = [min(p.end, answered) - max(p.start, sent) for p in self.pauses if p.url == gateway]
+            if (waited := answered - sent - sum(overlap for overlap in overlaps if overlap > 0)) > 5:
+                self.late_answers.append(f"{gateway}{path} ran for {waited:.1f} s before {status} {str(answer)[:200]}")
+                self.note(self.late_answers[-1])
+        return status, answer
+
     def get(self, path, broker=0, body=None, gateway=None):
         """Asks until a gateway gives an answer that is no passing refusal."""
 
         def attempt():
             for url in [gateway] if gateway else self.gateways:
-                status, answer = call(url, path, self.keys[str(broker)], body)
+                status, answer = self.ask(url, path, self.keys[str(broker)], body)
                 if status not in (0, 429, 503, 504, 507):
                     return status, answer
                 last[:] = status, answer
@@ -225,7 +268,8 @@ class Venue:
             raise Broken(f"{broken}: {last}") from None
 
     def stage(self, stage):
-        return int(self.get("/v1/status")[1][stage])
+        """A gateway leaves out what it cannot know yet."""
+        return int(wait_for(f"a status with `{stage}`", lambda: self.get("/v1/status")[1].get(stage)))
 
     def wait_settled(self, *stages):
         target = self.stage("sequenced")

@@ -5,14 +5,23 @@ import itertools
 import json
 import random
 from collections import defaultdict
+from datetime import datetime
 
-from brokers import ACCOUNTS, code_of, last_seq
+from brokers import ACCOUNTS, code_of, last_seq, time_of_day, time_of_id
 from venue import require
 
 STATUS_OF_CODE = {
     "id_conflict": 409, "out_of_order": 409, "stream_conflict": 409, "already_applied": 409, "expired": 410,
     "overloaded": 429, "settlement_backlog": 429, "unavailable": 503, "outcome_unknown": 504, "storage_full": 507,
 }
+
+
+# How far an entry's `time` may be from the truth, in seconds. The promise is "about a second".
+TIME_ERROR_MAX = 1.5
+
+
+def time_of_entry(entry):
+    return datetime.fromisoformat(entry["time"].replace("Z", "+00:00")).timestamp()
 
 
 def mark_of(tx):
@@ -77,7 +86,11 @@ def check_request(request, log, places, anonymous):
     about = f"{request.reference}, whose transactions are at {found[:3]},"
     for copy in request.copies:
         code = code_of(copy.body)
+        age = time_of_day(copy.answered) - time_of_id(request.reference["id"]) if "id" in request.reference else 0
+        if code == "malformed" and age - (copy.answered - copy.sent) < -10:
+            continue  # The broker's clock was ahead.
         require(copy.status in (0, 200) or STATUS_OF_CODE.get(code) == copy.status, f"{about} got {copy}")
+        require(code != "expired" or not -10 <= age <= 60, f"{about} was called expired at the age of {age:.1f} s")
         require(code not in ("id_conflict", "stream_conflict"), f"{about} was always the same, yet got {copy}")
         require(code != "expired" or not any(found), f"{about} was called expired")
     if not any(found):
@@ -91,6 +104,10 @@ def check_request(request, log, places, anonymous):
         require(int(entry["seq"]) in anonymous or entry.get("id") == request.reference.get("id"), f"{about}: {entry}")
     results = [{name: entry[name] for name in ("seq", "status", "amount")} for entry in entries]
     first_answer = min((copy.answered for copy in request.acknowledgements()), default=0)
+    if first_answer and found[0] not in anonymous:
+        stamp, began = time_of_entry(entries[0]), min(copy.sent for copy in request.copies)
+        error = max(time_of_day(began) - stamp, stamp - time_of_day(first_answer))
+        require(error < TIME_ERROR_MAX, f"{about} has the time {entries[0]['time']}, which is {error:.1f} s off")
     for copy in request.acknowledgements():
         require(copy.body["results"] == results, f"{about} was told {copy.body['results'][:2]}, not {results[:2]}")
         require(copy.sent < first_answer or copy.body.get("replayed") is True, f"{about} was repeated, not replayed")

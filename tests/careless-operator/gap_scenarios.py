@@ -1,0 +1,132 @@
+"""`recover` is left with any mixture of sources, and the brokers then ask about all that they were ever told."""
+
+import copy
+import json
+import shutil
+
+from brokers import Request, code_of, last_seq
+from operator_steps import ask_about_everything, begin, flip_a_bit, known_bug, make_unreadable, recover
+from venue import call, require, wait_for
+from verdict import judge
+
+FOLDERS = ("backup/0/pieces", "backup/0/snapshots", "snapshots", "transactions", "legs", "index", "keys")
+
+
+def lose_some(venue, chance):
+    """Returns the sources that are still whole, and those of which at least the end is."""
+    whole, ends = [], []
+    for name in venue.named("sequencer", "archive"):
+        if chance.random() < 0.93:
+            venue.empty(name)
+        else:
+            whole.append(name)
+    for folder in FOLDERS:
+        objects, harm = venue.objects(folder), chance.choice(["none", "none", "all", "end", "one", "flip", "unreadable"])
+        place = chance.randrange(len(objects) or 1)
+        victims = {"none": [], "all": objects, "end": objects[place:]}.get(harm, objects[place : place + 1])
+        venue.note(f"{folder}: {harm}, {[path.name for path in victims[:3]]}", victims and "spoilt object")
+        for path in victims:
+            if harm == "flip":
+                flip_a_bit(path, chance)
+            else:
+                make_unreadable(path) if harm == "unreadable" else path.unlink()
+        whole += [folder] * (not victims)
+        ends += [folder] * (folder in ("backup/0/pieces", "transactions", "legs") and objects[-1] not in victims)
+    return whole, ends
+
+
+def recovered_from_any_losses(venue, brokers, chance):
+    """The ledger lacks the last transactions. `recover` must keep them, or refuse, if anything still shows them."""
+    begin(venue, brokers)
+    key = venue.get("/v1/keys", body={"broker": 1})[1]
+    for turn in range(4):
+        brokers.settle(brokers.new_request(7000))  # Row groups have 8,192 rows, so these lie across their ends.
+        brokers.settle(brokers.new_request(7000))
+        brokers.trade(500)
+        if turn == 1:
+            call(venue.gateways[0], f"/v1/keys/{key['id']}", venue.keys["0"], method="DELETE")
+        if turn == 2:
+            final = venue.wait_settled()
+            venue.kill(*venue.named("poster"))
+        last = venue.wait_settled("backed_up", "stored")
+    venue.stop()
+    venue.rewind("whole")
+    boundaries = {last_seq(copy) for request in brokers.requests for copy in request.acknowledgements()}
+    confirmed = set()
+    for _ in range(60):
+        venue.rewind("whole")
+        whole, ends = lose_some(venue, chance)
+        done = venue.operate("recover", "--json")
+        report, folders = json.loads(done.stdout or "{}"), [name for name in whole if name in venue.nodes]
+        if done.returncode:
+            enough = {"backup/0/pieces", *venue.named("archive")} & {*whole} or {"transactions", "keys"} <= {*whole}
+            require(not enough, f"recover refused, though {whole} are whole: {report.get('refusal')} {done.stderr}")
+            continue
+        kept, is_shown = int(report["kept_through"]), folders or ends or "index" in whole
+        require(kept >= (last if is_shown else final), f"recover offers {kept} of {last}, with {whole} whole and {ends}")
+        require(kept in boundaries, f"recover offers {kept}, which is within a request")
+        kind = frozenset(gap["from_ledger"] for gap in report["bridged"]), kept == last
+        if kind[0] and kind not in confirmed:
+            confirmed.add(kind)
+            record = copy.copy(brokers)
+            record.requests, record.reads = copy.deepcopy((brokers.requests, brokers.reads))
+            anonymous = recover(venue, record, kept, "--take-over")
+            for url in venue.gateways:
+                wait_for("the revoked key's refusal", lambda url=url: call(url, "/v1/status", key["key"])[0] == 401, 20)
+            ask_about_everything(record)
+            judge(venue, record, anonymous)
+            venue.stop()
+    require(len(confirmed) > 1, f"too few of these losses could be bridged: {confirmed}")
+
+
+def use_streams(brokers, numbers, *names):
+    for name in names:
+        reference = {"stream": name, "first": numbers.setdefault(name, 1)}
+        require(brokers.settle(brokers.new_request(3, 1, reference)).status == 200, f"{reference} was refused")
+        numbers[name] += 3
+    brokers.trade(500)
+
+
+def streams_after_a_gap(venue, brokers, names):
+    """Each stream's name says whether it is used before, in and after a stretch that only the base ledger keeps."""
+    begin(venue, brokers)
+    numbers, kept = {}, {}
+    for period in ("before", "in", "after"):
+        use_streams(brokers, numbers, *(name for name in names if period in name.split("-")))
+        last = venue.wait_settled()
+        kept[period] = set(venue.objects("transactions"))
+    venue.stop()
+    venue.empty(*venue.named("sequencer", "archive"))
+    shutil.rmtree(venue.store / "backup")
+    shutil.rmtree(venue.store / "snapshots", ignore_errors=True)
+    for path in kept["in"] - kept["before"]:
+        path.unlink()
+    anonymous = recover(venue, brokers, last, "--take-over")
+    require(anonymous, "nothing came from the base ledger")
+
+    def ask(path, body=None):
+        status, answer = venue.ask(venue.gateways[0], path, venue.keys["1"], body)
+        return None if code_of(answer) == "unavailable" else answer
+
+    for name, expected in numbers.items():
+        answer = ask(f"/v1/streams/{name}")
+        require(answer is None or int(answer["next"]) == expected, f"the stream {name} is at {expected}, not {answer}")
+    for request in [request for request in brokers.requests if request.reference.get("stream") in names]:
+        path = "/v1/streams/{stream}/{first}".format(**request.reference)
+        answer, seq = ask(path), request.acknowledgements()[0].body["results"][0]["seq"]
+        require(answer is None or answer.get("entry", {}).get("seq") == seq, f"{path} is at {seq}, but gave {answer}")
+        other = Request(1, request.reference, [brokers.transaction(1)])
+        require(brokers.send(other).status != 200, f"{request.reference} was applied a second time")
+    ask_about_everything(brokers)
+    judge(venue, brokers, anonymous)
+
+
+def streams_across_a_gap(venue, brokers, chance):
+    streams_after_a_gap(venue, brokers, ["before", "before-in", "before-in-after", "before-after", "in-after", "after"])
+
+
+def stream_within_a_gap(venue, brokers, chance):
+    streams_after_a_gap(venue, brokers, ["in"])
+
+
+SCENARIOS = [recovered_from_any_losses, streams_across_a_gap, stream_within_a_gap]
