@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"keelhaul/independent-check/model"
