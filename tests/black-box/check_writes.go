@@ -202,7 +202,9 @@ func (c *checker) checkAnswers() {
 		switch {
 		case chunk.mayBeTaken():
 			expected = "ok"
-		case chunk.Kind == "read-only" || chunk.Kind == "too-early":
+		case chunk.Kind == "revoked" && attempt.Code == "unauthenticated":
+			expected = attempt.Code
+		case chunk.Kind == "read-only" || chunk.Kind == "revoked" || chunk.Kind == "too-early":
 			expected = "forbidden"
 		}
 		if place := c.place[attempt.Chunks[len(attempt.Chunks)-1]]; place > 0 && place <= c.acknowledgedBefore(attempt.Start) && !c.noResolver(attempt.Span) {

@@ -87,7 +87,7 @@ func (r *run) abuseKeys() {
 		// A gateway that is cut off has not heard of the revocation, and refuses a read-only key for being that.
 		afterwards := "unauthenticated"
 		if readOnly {
-			afterwards = "read-only"
+			afterwards = "revoked"
 			submitEverywhere("read-only", made.Key)
 		}
 		if r.request("DELETE", r.Gateways[r.anyGateway()]+"/v1/keys/"+made.ID, r.Keys[0], nil, nil).Code == "ok" {

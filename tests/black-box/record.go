@@ -45,7 +45,7 @@ func (c *Call) refused() bool {
 }
 
 // A Chunk is some transactions that are always sent together. Kind is "set-up", "traffic", "urgent" for a freeze,
-// "file" if it went by `keelhaul submit`, "read-only" if it went with such a key, "too-early" if it sets a feature level that no node knows,
+// "file" if it went by `keelhaul submit`, "read-only" if it went with such a key, "revoked" if that was revoked too, "too-early" if it sets a feature level that no node knows,
 // or the code with which it must be refused.
 type Chunk struct {
 	Kind, Stream string

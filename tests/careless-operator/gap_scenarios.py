@@ -114,7 +114,7 @@ def streams_after_a_gap(venue, brokers, names):
     for request in [request for request in brokers.requests if request.reference.get("stream") in names]:
         path = "/v1/streams/{stream}/{first}".format(**request.reference)
         answer, seq = ask(path), request.acknowledgements()[0].body["results"][0]["seq"]
-        require(answer is None or answer.get("entry", {}).get("seq") == seq, f"{path} is at {seq}, but gave {answer}")
+        require(answer is None or answer.get("seq") == seq, f"{path} is at {seq}, but gave {answer}")
         other = Request(1, request.reference, [brokers.transaction(1)])
         require(brokers.send(other).status != 200, f"{request.reference} was applied a second time")
     ask_about_everything(brokers)
