@@ -18,7 +18,7 @@ SITES = """\
 def init(venue, machines=SITES, settings=()):
     """Makes or changes the venue's files. Its nodes keep their folders under the default names."""
     (venue.work / "machines.txt").write_text(machines)
-    shape = ["--base-port", venue.port, "--slot-ms", 600, "--store", f"file://{venue.store}"]
+    shape = ["--base-port", venue.port, "--slot-ms", venue.slot_ms, "--store", f"file://{venue.store}"]
     done = venue.operate("init", venue.work / "machines.txt", *shape, *(f"--set={s}" for s in settings))
     if done.returncode == 0:
         venue.read_cluster_file()
@@ -151,6 +151,17 @@ def store_lost_for_good(venue, brokers, chance):
 def store_lost_after_pruning(venue, brokers, chance):
     begin(venue, brokers, PRUNING)
     brokers.wait_for_more(20000)
+    lose_the_store(venue, PRUNING)
+    venue.kill(*venue.named("archive"))
+    venue.start()
+    brokers.wait_for_more()
+    brokers.stop()
+    judge(venue, brokers, recover(venue, brokers, brokers.highest()))
+
+
+def store_lost_after_the_archives_pruned(venue, brokers, chance):
+    venue.slot_ms = 100  # For the ledger to carry the large rules.
+    begin(venue, brokers, PRUNING)
     make_the_archives_prune(venue, through=2000)
     lose_the_store(venue, PRUNING)
     venue.kill(*venue.named("archive"))
@@ -182,5 +193,5 @@ def most_ledgers_lost(venue, brokers, chance):
 
 SCENARIOS = [
     site_replaced_in_another, init_without_the_mount, store_moved, store_lost_for_good, store_lost_after_pruning,
-    most_ledgers_lost, nodes_added,
+    store_lost_after_the_archives_pruned, most_ledgers_lost, nodes_added,
 ]

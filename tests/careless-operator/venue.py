@@ -82,7 +82,7 @@ class Venue:
         self.store = self.dir / "store"
         self.journal = open(folder / "journal.txt", "a", buffering=1)
         self.nodes, self.pids, self.children, self.parent = {}, {}, [], None
-        self.deeds, self.sequencers = Counter(), 3
+        self.deeds, self.sequencers, self.slot_ms = Counter(), 3, 600
         self.environments = {}  # What is added to each node's, and to that of the "operator".
         self.pauses, self.late_answers = [], []
 
@@ -124,7 +124,7 @@ class Venue:
         file = self.dir / "cluster.json"
         before = file.exists() and file.read_text()
         self.note("up")
-        shape = ["--sequencers", self.sequencers, "--executors", 2, "--gateways", 2, "--slot-ms", 600]
+        shape = ["--sequencers", self.sequencers, "--executors", 2, "--gateways", 2, "--slot-ms", self.slot_ms]
         shape += ["--base-port", self.port, "--store", f"file://{self.store}"]
         self.parent = self.spawn([self.program, "up", "--dir", self.dir, *shape, *(f"--set={s}" for s in settings)])
         wait_for("up", lambda: self.parent.poll() is not None or file.exists() and file.read_text() != before, 150)
