@@ -28,6 +28,8 @@ const STREAM_IN_FLIGHT_MAX: usize = 3;
 const TIMEOUT: Duration = Duration::from_millis(5_100);
 /// Enough of the largest requests to fill more than one entry of the ledger.
 const FLOOD_REQUESTS: usize = 10;
+/// More copies of an old request than three gateways look up for one broker at once, so that some are shed.
+const FLOOD_REPEATS: usize = 4_000;
 
 /// Which reads must succeed, given the faults.
 #[derive(Clone, Debug, PartialEq)]
@@ -129,6 +131,10 @@ impl Clients {
         for _ in 0..FLOOD_REQUESTS {
             let transactions = self.traffic.endless.by_ref().take(REQUEST_TRANSACTIONS_MAX).collect();
             self.send(Request::Submit(Submit { reference: None, transactions }, None), cluster);
+        }
+        let repeat = self.streams[1..].iter().find_map(Stream::oldest);
+        for repeat in repeat.into_iter().flat_map(|it| std::iter::repeat_n(it, FLOOD_REPEATS)) {
+            self.send(Request::Submit(repeat, None), cluster);
         }
     }
 

@@ -49,6 +49,11 @@ impl Stream {
         self.request(self.applied..self.numbered.len().min(end))
     }
 
+    /// Its first transaction again, if that is known to be applied.
+    pub fn oldest(&self) -> Option<Submit> {
+        self.has_begun().then(|| self.request(0..1))
+    }
+
     /// The next request, which may use up `fresh` transactions. It need not wait for those in flight.
     pub fn draw(&mut self, fresh: Vec<Transaction>, rng: &mut SeededRng) -> Submit {
         let (end, earlier) = (self.numbered.len(), rng.random_range(0..=self.applied));
