@@ -5,7 +5,7 @@
 **Cause.** The lease was the only sign of life that it asked for, and a venue without its store cannot renew that.
 
 **Fix.** It also asks the plan's sequencers, and refuses while one answers or hangs. With `--take-over` it first orders them to stop, and they keep the order on disk.
-The order is proven with the store's key and not with an operator's token, as a plan that was saved for a disaster may be older than the last rotation.
+The order is proven with the store's key as the marks in the store are, since it says what they would.
 
 **Test.** `a_venue_that_lives_without_its_store_is_found_by_its_sequencers_and_is_stopped_if_it_is_taken_over` in [the tests of generations](../../crates/cli/tests/operations/recovery/generations.rs).
 

@@ -18,7 +18,7 @@ use object_store::{
 use store_http as _;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Object, SharedStore, Store, listing, unreadable};
+use crate::{Object, SharedStore, Store, check_size, listing, unreadable};
 
 /// Callers try again themselves, and must learn soon that the store is away.
 const RETRIES_MAX: usize = 2;
@@ -100,11 +100,18 @@ impl Store for Bucket {
     }
 
     fn get(&self, key: &str) -> io::Result<Bytes> {
-        self.run(key, async |objects, key| objects.get(&key).await?.bytes().await)
+        self.run(key, async |objects, key| {
+            let found = objects.get(&key).await?;
+            match check_size(found.meta.size) {
+                Ok(()) => found.bytes().await.map(Ok),
+                Err(error) => Ok(Err(error)),
+            }
+        })?
     }
 
     fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
         let wanted = range.end - range.start;
+        check_size(wanted)?;
         let bytes = self.run(key, async |objects, key| objects.get_range(&key, range).await)?;
         if bytes.len() as u64 == wanted { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }

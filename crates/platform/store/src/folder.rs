@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use crate::{Object, Store, listing, unreadable, venue::OWNER_FOLDER};
+use crate::{Object, Store, check_size, listing, unreadable, venue::OWNER_FOLDER};
 
 /// A folder leaves a twentieth of its file system free, up to a limit. The nodes' own files may share the disk, and
 /// they matter more: the store can wait, but the log cannot.
@@ -104,9 +104,19 @@ impl Folder {
     }
 }
 
-/// A bad sector, a wrong checksum, or something in the file's place that cannot be read as one.
+/// A pipe or a device in a file's place would never end.
+fn check_file(path: &Path) -> io::Result<()> {
+    let found = path.metadata()?;
+    if found.is_file() {
+        check_size(found.len())
+    } else {
+        Err(io::Error::new(ErrorKind::InvalidData, "it is no file"))
+    }
+}
+
+/// A bad sector, a wrong checksum, or a path that leads to nothing that may be read.
 fn is_of_file(error: &io::Error) -> bool {
-    let of_file = [Errno::IO, Errno::BADMSG, Errno::ACCESS, Errno::ISDIR, Errno::NOTDIR, Errno::LOOP];
+    let of_file = [Errno::IO, Errno::BADMSG, Errno::ACCESS, Errno::NOTDIR, Errno::LOOP];
     // Linux has a code of its own for a file system that finds its structures corrupt.
     #[cfg(target_os = "linux")]
     let of_file = [&of_file[..], &[Errno::UCLEAN]].concat();
@@ -123,13 +133,15 @@ impl Store for Folder {
     }
 
     fn get(&self, key: &str) -> io::Result<Bytes> {
-        self.read(key, |path| fs::read(path).map(Bytes::from))
+        self.read(key, |path| check_file(path).and_then(|()| fs::read(path)).map(Bytes::from))
     }
 
     fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.read(key, |path| File::open(path)?.read_exact_at(&mut bytes, range.start))?;
-        Ok(bytes.into())
+        self.read(key, |path| {
+            check_file(path)?;
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            File::open(path)?.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
+        })
     }
 
     fn size(&self, key: &str) -> io::Result<u64> {

@@ -24,6 +24,9 @@ pub use venue::{Owner, Proof, Standing, VenueStore};
 /// A distant store answers in tens of milliseconds, so this many calls wait for it side by side.
 pub const PARALLEL_CALLS: usize = 16;
 
+/// A venue writes nothing nearly so large. A larger object is a stray, and is not taken into memory.
+const OBJECT_BYTES_MAX: u64 = 1 << 30;
+
 /// A store that many threads use.
 pub type SharedStore = Arc<dyn Store>;
 
@@ -98,6 +101,16 @@ pub fn in_parallel<'a, K: Sync, T: Send>(
             [call(&items[0])].into_iter().chain(others).collect::<Vec<_>>()
         })
     })
+}
+
+fn check_size(size: u64) -> io::Result<()> {
+    if size <= OBJECT_BYTES_MAX {
+        return Ok(());
+    }
+    Err(io::Error::new(
+        io::ErrorKind::InvalidData,
+        format!("an object of {size} bytes cannot be the venue's"),
+    ))
 }
 
 /// The store has answered a read, but with a failure of that object, such as a bad sector.

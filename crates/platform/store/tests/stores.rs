@@ -167,10 +167,9 @@ fn a_file_that_cannot_be_read_is_damage_unless_the_whole_store_fails() {
     store.put("a/0", "intact".into()).unwrap();
     // A link to itself fails as a bad inode does, even to say how large the file is.
     std::os::unix::fs::symlink("1", folder.path().join("a/1")).unwrap();
-    std::fs::create_dir(folder.path().join("a/2")).unwrap();
     std::fs::write(folder.path().join("a/line\nbreak"), "").unwrap();
     assert_eq!(keys(&store, "a"), ["a/0", "a/1"]);
-    for error in [store.get("a/1"), store.get_range("a/1", 0..1), store.get("a/2")].map(Result::unwrap_err) {
+    for error in [store.get("a/1"), store.get_range("a/1", 0..1)].map(Result::unwrap_err) {
         assert!(is_damage(&error) && is_unreadable(&error), "{error}");
     }
     store.put("a/1", "mended".into()).unwrap();
@@ -181,6 +180,19 @@ fn a_file_that_cannot_be_read_is_damage_unless_the_whole_store_fails() {
     store.put("a/0", "intact".into()).unwrap();
     keys(&memory, "").iter().for_each(|key| memory.make_unreadable(key));
     assert!(!is_damage(&store.get("a/0").unwrap_err()));
+}
+
+#[test]
+fn a_huge_file_or_a_device_is_damage_and_is_not_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = marked_folder(folder.path());
+    std::fs::File::create(folder.path().join("huge")).unwrap().set_len(1 << 40).unwrap();
+    std::os::unix::fs::symlink("/dev/null", folder.path().join("device")).unwrap();
+    for key in ["huge", "device", "owner"] {
+        assert!(
+            is_damage(&store.get(key).unwrap_err()) && is_damage(&store.get_range(key, 0..1).unwrap_err())
+        );
+    }
 }
 
 fn owner() -> Owner {

@@ -240,6 +240,14 @@ impl<'a> Survey<'a> {
                 self.lineage.generation
             );
         }
+        let (generation, cut) = (self.lineage.generation, self.lineage.cuts.values().next_back());
+        if let Some(cut) = cut.filter(|cut| cut.seq > last) {
+            bail!(
+                "generations/{generation} in the store says that the last recovery kept transactions up to {}, but only \
+                 those up to {last} can be had; {WAY_OUT}",
+                cut.seq
+            );
+        }
         let unreadable = self.archives[0].1.unreadable_end.clone().or(self.tables.unreadable_after(last));
         if let Some(key) = unreadable.filter(|_| !is_end_known) {
             bail!(

@@ -1,7 +1,7 @@
 //! `POST /generation`, by which `keelhaul recover` finds a sequencer that lives without its store, and stops it.
 //!
 //! The body is an [`Order`], or `null`, and the answer is the sequencer's [`Life`]. An order is proven with the store's
-//! key, as the marks in the store are, since it says what they would. So a plan from before a rotation can give it too.
+//! key, as the marks in the store are, since it says what they would.
 
 use std::io;
 

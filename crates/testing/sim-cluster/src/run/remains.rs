@@ -216,13 +216,15 @@ fn it_says_when_nothing_shows_where_the_log_ended() -> Result<(), Violation> {
 }
 
 #[test]
-fn a_later_generation_that_only_its_backup_shows_is_not_dropped() -> Result<(), Violation> {
+fn a_later_generation_that_only_its_backup_or_its_lineage_shows_is_not_dropped() -> Result<(), Violation> {
     let mut wreck = Wreck::new()?;
     wreck.run.recover_in_store(&[]);
     let recovered = wreck.run.stock();
-    let later = recovered.iter().filter(|(key, _)| key.starts_with("owner") || key.starts_with("backup/1"));
-    wreck.run.restock(wreck.early.1.iter().chain(later));
-    assert!(wreck.run.rehearse(&[]).refusal.unwrap().contains("backup/1"));
+    for sign in ["backup/1", "generations/1"] {
+        let later = recovered.iter().filter(|(key, _)| key.starts_with("owner") || key.starts_with(sign));
+        wreck.run.restock(wreck.early.1.iter().chain(later));
+        assert!(wreck.run.rehearse(&[]).refusal.unwrap().contains(sign));
+    }
     Ok(())
 }
 
