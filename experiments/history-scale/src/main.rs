@@ -71,6 +71,7 @@ fn execute(count: u64) -> Receiver<ExecutedBundle> {
                 transactions: transactions.iter().collect(),
                 outcomes: outcomes.take(),
                 particulars: Particulars { date, details: details.take() },
+revocation_count: 0,
             };
             if transactions.is_empty() || sender.send(executed).is_err() {
                 return;

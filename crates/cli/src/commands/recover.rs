@@ -26,6 +26,9 @@ pub struct Args {
     /// Do so even if it still runs somewhere: stop its sequencers, and lose what only its own disks hold
     #[arg(long, requires = "confirm")]
     take_over: bool,
+    /// Go on even if the revocation of some API key is in no source, so that the key works again
+    #[arg(long)]
+    accept_lost_revocations: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -33,9 +36,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (report, records) = match args.confirm {
-        true => keelhaul_node::recover(&args.dir, args.take_over)
+        true => keelhaul_node::recover(&args.dir, args.take_over, args.accept_lost_revocations)
             .map(|(report, records)| (report, Some(records)))?,
-        false => (keelhaul_node::rehearse(&args.dir)?, None),
+        false => (keelhaul_node::rehearse(&args.dir, args.accept_lost_revocations)?, None),
     };
     if args.json {
         say!("{}", serde_json::to_string_pretty(&report)?);

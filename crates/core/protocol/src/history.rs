@@ -34,6 +34,8 @@ pub struct ExecutedBundle {
     pub outcomes: Packed<Outcome>,
     /// The rest.
     pub particulars: Particulars,
+    /// At least so many API keys had been revoked by then.
+    pub revocation_count: u64,
 }
 
 /// One executed transaction, as the log shows it.

@@ -96,6 +96,7 @@ pub struct Registry {
     #[serde(skip)]
     keys: BTreeMap<Hash, Option<KeyGrant>>,
     keys_version: u64,
+    revocation_count: u64,
 }
 
 impl Registry {
@@ -174,9 +175,14 @@ impl Registry {
         if self.keys.len() >= KEYS_MAX && change.grant.is_some() {
             return Disposition::TooManyKeys;
         }
-        self.keys.insert(change.key, change.grant);
-        self.keys_version += 1;
+        self.change_key(change.key, change.grant);
         Disposition::KeySet
+    }
+
+    fn change_key(&mut self, id: Hash, grant: Option<KeyGrant>) {
+        self.keys.insert(id, grant);
+        self.keys_version += 1;
+        self.revocation_count += u64::from(grant.is_none());
     }
 
     /// A repeat comes before the halt, so that a broker can still learn what it was told before.
@@ -261,6 +267,11 @@ impl Registry {
     /// Grows with every change to the keys.
     pub fn keys_version(&self) -> u64 {
         self.keys_version
+    }
+
+    /// How many keys were ever revoked.
+    pub fn revocation_count(&self) -> u64 {
+        self.revocation_count
     }
 
     /// Each key that was ever set: its id, and its grant unless it is revoked.

@@ -19,7 +19,7 @@ use std::{fs::DirBuilder, io, ops::Range, os::unix::fs::DirBuilderExt, sync::Arc
 use bytes::Bytes;
 pub use location::Location;
 pub use memory::{Condition, MemoryStore};
-pub use venue::{Owner, Proof, Standing, VenueStore};
+pub use venue::{Owner, Proof, Standing, VenueStore, is_given_up};
 
 /// A distant store answers in tens of milliseconds, so this many calls wait for it side by side.
 pub const PARALLEL_CALLS: usize = 16;

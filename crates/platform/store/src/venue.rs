@@ -1,11 +1,12 @@
 //! A store as one generation of one venue sees it.
 //!
 //! Keys are made of sequence numbers, so two histories in one store would take each other's objects for their own.
-//! Three things keep them apart, and all rest on a key that the store never holds:
+//! Four things keep them apart, and all rest on a key that the store never holds:
 //!
 //! - Empty objects under `owner/` say, by their names alone, whose store it is and which generation is the newest.
 //! - A private object ends with a proof of its name and its venue, so none can stand in for another.
 //! - Each generation has a folder of its own for its backup, which the late writes of an older one cannot reach.
+//! - A file that generations share says which one wrote it, and counts only as far as recoveries have kept that one's.
 
 use std::{
     io,
@@ -59,6 +60,17 @@ pub enum Standing {
     Superseded(u32),
 }
 
+#[derive(Debug, derive_more::Display)]
+#[display("{_0} is of a history that a recovery gave up")]
+struct GivenUp(String);
+
+impl std::error::Error for GivenUp {}
+
+/// Whether a read failed on an object that is intact, but [was not kept](VenueStore::ensure_kept).
+pub fn is_given_up(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<GivenUp>())
+}
+
 /// The store, held to its owner. As a [`Store`] it keeps objects as they are given, for others to read.
 ///
 /// A write succeeds only if the store was the owner's both before and after it. So a recovery, which takes the store
@@ -68,6 +80,7 @@ pub enum Standing {
 pub struct VenueStore {
     objects: SharedStore,
     owner: Owner,
+    tables_kept: Arc<[u64]>,
     /// Once it is known, nothing more is read: the same keys may now hold another history.
     successor: Arc<OnceLock<u32>>,
     is_for_reading: bool,
@@ -76,7 +89,7 @@ pub struct VenueStore {
 impl VenueStore {
     /// Nothing is read or written yet, so this succeeds while the store is away.
     pub fn new(objects: SharedStore, owner: Owner) -> Self {
-        Self { objects, owner, successor: Arc::default(), is_for_reading: false }
+        Self { objects, owner, tables_kept: Arc::default(), successor: Arc::default(), is_for_reading: false }
     }
 
     /// A venue's store in memory, for simulations and tests. It is marked as that venue's in any condition.
@@ -94,7 +107,26 @@ impl VenueStore {
 
     /// The same store, as another generation of the venue sees it.
     pub fn of_generation(&self, generation: u32) -> Self {
-        Self::new(self.objects.clone(), Owner { generation, ..self.owner.clone() })
+        Self::new(self.objects.clone(), Owner { generation, ..self.owner.clone() }).keeping(&self.tables_kept)
+    }
+
+    /// The same view, but knowing for each generation from 0 on the last transaction of its tables that was kept.
+    pub fn keeping(self, tables_kept: &[u64]) -> Self {
+        Self { tables_kept: tables_kept.into(), ..self }
+    }
+
+    /// What it was told of [that](Self::keeping).
+    pub fn tables_kept(&self) -> &[u64] {
+        &self.tables_kept
+    }
+
+    /// Fails with [`io::ErrorKind::InvalidData`] if a recovery gave up what a generation stored of a transaction. Its
+    /// number may have gone to another since.
+    pub fn ensure_kept(&self, name: &str, generation: u32, seq: u64) -> io::Result<()> {
+        if self.tables_kept.get(generation as usize).is_none_or(|&kept| seq <= kept) {
+            return Ok(());
+        }
+        Err(io::Error::new(io::ErrorKind::InvalidData, GivenUp(name.to_owned())))
     }
 
     /// The view of a recovery, which reads what a generation has left, whoever has the store by now.

@@ -50,6 +50,8 @@ pub struct Remains {
     pub unreadable_end: Option<String>,
     /// The last transaction of which it has a sign, and the file or the object with that sign.
     pub last_sign: (Seq, String),
+    /// How many API keys its last entry says had been revoked.
+    pub revocation_count: u64,
     pub(crate) checkpoints: Vec<Position>,
     /// Its history in parts that are read at once, each with its last entry.
     pub(crate) parts: Vec<(Position, Part)>,
@@ -72,7 +74,19 @@ impl Remains {
     pub(crate) fn new(origin: Origin) -> Self {
         let (batches, start, end, flaws, unreadable_end, last_sign, checkpoints, parts, cursor) =
             Default::default();
-        Self { batches, start, end, flaws, unreadable_end, last_sign, checkpoints, parts, origin, cursor }
+        Self {
+            batches,
+            start,
+            end,
+            flaws,
+            unreadable_end,
+            last_sign,
+            checkpoints,
+            parts,
+            origin,
+            cursor,
+            revocation_count: 0,
+        }
     }
 
     /// Reads through the folder of an archive that is not running.
@@ -173,8 +187,9 @@ impl Remains {
         is_intact
     }
 
-    pub(crate) fn take_history(&mut self, span: Option<(Seq, Position)>) {
-        let Some((start, end)) = span else { return };
+    pub(crate) fn take_history(&mut self, span: Option<(Seq, Position, u64)>) {
+        let Some((start, end, revocation_count)) = span else { return };
+        self.revocation_count = self.revocation_count.max(revocation_count);
         self.start.get_or_insert(start);
         self.end = std::cmp::max_by_key(end, self.end, |end| end.index);
     }
@@ -252,9 +267,10 @@ impl Remains {
     }
 }
 
-/// The transaction after which some records begin, and where they end.
-pub(crate) fn span_of(records: &[HistoryRecord]) -> Option<(Seq, Position)> {
-    Some((Seq(records.first()?.first().0 - 1), records.last()?.end))
+/// The transaction after which some records begin, where they end, and how many keys had been revoked there.
+pub(crate) fn span_of(records: &[HistoryRecord]) -> Option<(Seq, Position, u64)> {
+    let (first, last) = (records.first()?, records.last()?);
+    Some((Seq(first.first().0 - 1), last.end, last.revocation_count))
 }
 
 fn read_whole(files: &mut Files, file: ArchiveFile) -> io::Result<Vec<u8>> {
@@ -304,7 +320,7 @@ fn decode_entry(segment: LogIndex, value: &[u8]) -> Option<HistoryRecord> {
 impl HistoryRecord {
     pub(crate) fn of_command(command: Command, time: Timestamp) -> Self {
         let (end, previous, sequenced, outcomes, particulars) = Default::default();
-        Self { end, previous, time, command, sequenced, outcomes, particulars }
+        Self { end, previous, time, command, sequenced, outcomes, particulars, revocation_count: 0 }
     }
 
     fn of_requests(last: Seq, time: Timestamp, requests: Vec<Request>) -> Self {

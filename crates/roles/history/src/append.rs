@@ -144,8 +144,7 @@ fn encode(store: &VenueStore, (catalog, leg_count): &(Catalog, u64), tail: &Tail
         };
         entry.for_each_leg(|asset| catalog.terms.get(&asset).copied(), take);
     }
-    let (transactions, mut others) =
-        (transactions.finish(store, span.first), vec![legs.finish(store, span.first)]);
+    let (transactions, mut others) = (transactions.finish(store, span, tail), vec![legs.finish(store, span)]);
     references.sort_unstable();
     run.parts = [
         encode_table::<Lines, _>(store, span, lines.into_sorted(), &mut others),

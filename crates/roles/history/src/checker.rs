@@ -6,7 +6,8 @@
 //! | a file of legs | its file of transactions |
 //! | a file of transactions | the archive's own files, for as long as it holds them; after that it is *lost* |
 //!
-//! A file that has failed a read is looked at first.
+//! A file that has failed a read is looked at first. A recovered venue also lists each folder of the tables as it comes to
+//! it, since files of the history that was given up may arrive late, under names that the index does not have.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -18,7 +19,7 @@ use std::{
 use keelhaul_clearing::Seq;
 use keelhaul_disk::Task;
 use keelhaul_protocol::{Time, history::ExecutedBundle};
-use keelhaul_store::{Store, if_intact, is_damage};
+use keelhaul_store::{Object, Store, if_intact, is_damage, is_given_up};
 use tracing::{error, warn};
 
 use crate::{
@@ -50,15 +51,23 @@ struct Round {
     /// it is checked.
     ahead: Range<Seq>,
     keys: VecDeque<String>,
+    /// The folders that it has listed last.
+    folders: [String; 2],
 }
 
 impl Round {
-    /// The next object. After the last, the round begins again, through what its `part` has become.
-    fn next_key(&mut self, catalog: &Catalog, part: Range<Seq>) -> Option<String> {
+    /// The next object, or a folder with a `/` at its end. After the last, the round begins again, through what its
+    /// `part` has become.
+    fn next_key(&mut self, catalog: &Catalog, part: Range<Seq>, is_recovered: bool) -> Option<String> {
         if self.keys.is_empty() {
             let left = self.ahead.start.max(part.start)..self.ahead.end.min(part.end);
-            self.ahead = if left.is_empty() { part } else { left };
+            let is_new = left.is_empty();
+            self.ahead = if is_new { part } else { left };
             let file = catalog.file_span(self.ahead.start).filter(|_| !self.ahead.is_empty())?;
+            let listed = std::mem::replace(&mut self.folders, tables::folders(file.first));
+            if is_recovered && (is_new || listed != self.folders) {
+                self.keys.extend(self.folders.iter().map(|folder| format!("{folder}/")));
+            }
             let run = catalog.runs.iter().find(|run| run.span.first == file.first);
             self.keys.extend(run.into_iter().flat_map(|run| run.keys()));
             self.keys.extend([transactions::key(file.first), legs::key(file.first)]);
@@ -152,7 +161,7 @@ impl TableChecker {
                 self.task.start(async move {
                     let mut writer = transactions::Writer::new(&files.store);
                     tail.entries(span).for_each(|entry| _ = writer.push(&entry));
-                    let (key, file) = writer.finish(&files.store, span.first);
+                    let (key, file) = writer.finish(&files.store, span, &tail);
                     files.store.put(&key, file).map(|()| (key, Finding::Mended))
                 });
             } else if let Some(key) = self.next_key(catalog, held) {
@@ -169,7 +178,11 @@ impl TableChecker {
         let mut take_turn = || {
             self.is_recent_round ^= true;
             let part = if self.is_recent_round { held.start..end } else { Seq(1)..held.start.min(end) };
-            self.rounds[usize::from(self.is_recent_round)].next_key(catalog, part)
+            self.rounds[usize::from(self.is_recent_round)].next_key(
+                catalog,
+                part,
+                self.files.store.generation() > 0,
+            )
         };
         // A round that has nothing to check leaves its turn to the other.
         self.files.take_suspect().or_else(&mut take_turn).or_else(take_turn)
@@ -177,13 +190,16 @@ impl TableChecker {
 }
 
 fn check(files: &ParquetFiles, catalog: &Catalog, held: &Range<Seq>, key: &str) -> io::Result<Finding> {
+    if let Some(folder) = key.strip_suffix('/') {
+        return set_aside_given_up(files, catalog, folder);
+    }
     let run = catalog.runs.iter().find(|run| Span::of_key(key) == Some(run.span));
     if let Some(run) = run.filter(|run| run.span.manifest_key() == key) {
-        return match files.store.private().get(key) {
+        return match catalog::read(&files.store, run.span) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 catalog::commit(&files.store, &[(**run).clone()]).map(|()| Finding::Mended)
             }
-            other => other.map(|bytes| Finding::Intact(bytes.len() as u64)),
+            other => other.map(|_| Finding::Intact(0)),
         };
     }
     let unindexed = tables::first_of(key).filter(|&first| first > catalog.stored() && held.contains(&first));
@@ -215,6 +231,21 @@ fn check(files: &ParquetFiles, catalog: &Catalog, held: &Range<Seq>, key: &str) 
     files.store.delete(&run.span.manifest_key()).map(|()| Finding::Mended)
 }
 
+fn set_aside_given_up(files: &ParquetFiles, catalog: &Catalog, folder: &str) -> io::Result<Finding> {
+    let is_unknown = |first| catalog.file_span(first).is_none_or(|span| span.first != first);
+    let mut finding = Finding::Intact(0);
+    for Object { key, .. } in files.store.list(folder)? {
+        if tables::first_of(&key).is_some_and(is_unknown)
+            && files.open(key.clone(), &[]).is_err_and(|error| is_given_up(&error))
+        {
+            warn!(key, "a file of a history that was given up has come back, and is set aside");
+            files.store.set_aside(&key)?;
+            finding = Finding::Mended;
+        }
+    }
+    Ok(finding)
+}
+
 fn remake_legs(files: &ParquetFiles, catalog: &Catalog, span: Span) -> io::Result<Finding> {
     let tail = if_intact(transactions::read_all(files, span.first))?.filter(|tail| tail.end() >= span.last);
     let Some(tail) = tail else { return Ok(Finding::BadTransactions(span.first)) };
@@ -222,6 +253,6 @@ fn remake_legs(files: &ParquetFiles, catalog: &Catalog, span: Span) -> io::Resul
     for entry in tail.entries(span) {
         entry.for_each_leg(|asset| catalog.terms.get(&asset).copied(), |leg| writer.push(&entry, &leg));
     }
-    let (key, file) = writer.finish(&files.store, span.first);
+    let (key, file) = writer.finish(&files.store, span);
     files.store.put(&key, file).map(|()| Finding::Mended)
 }

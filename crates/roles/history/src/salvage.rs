@@ -8,7 +8,7 @@ use keelhaul_store::{Object, Store, VenueStore, if_intact, in_parallel, is_unrea
 
 use crate::{
     index::{FOLDER, MANIFESTS, Span, catalog},
-    parquet_file::ParquetFiles,
+    parquet_file::{FileReader, ParquetFiles},
     tables::{first_of, legs, transactions},
 };
 
@@ -27,6 +27,8 @@ pub struct Tables {
     unreadable: Vec<Seq>,
     /// The last transaction that `legs/` or the index has a sign of, and the object with that sign.
     pub last_sign: (Seq, String),
+    /// How many API keys its last file says had been revoked.
+    pub revocation_count: u64,
 }
 
 impl Tables {
@@ -39,13 +41,15 @@ impl Tables {
         let firsts =
             objects.iter().filter_map(|object| first_of(&object.key)).filter(|first| first.0 > 0).collect();
         let (last, last_intact, holes, unreadable) = Default::default();
-        let mut tables = Self { files, firsts, last, last_intact, holes, unreadable, last_sign };
+        let mut tables =
+            Self { files, firsts, last, last_intact, holes, unreadable, last_sign, revocation_count: 0 };
         for &first in tables.firsts.iter().rev() {
             let opened = transactions::open(&tables.files, first);
             tables.unreadable.extend(opened.as_ref().is_err_and(is_unreadable).then_some(first));
             let Some(file) = if_intact(opened)? else { continue };
             let last = Seq(first.0 + file.row_count() - 1);
             tables.last = tables.last.max(last);
+            tables.revocation_count = tables.revocation_count.max(file.revocation_count());
             if if_intact(tables.files.check(&file.key))?.is_some() {
                 tables.last_intact = last;
                 break;
@@ -62,6 +66,11 @@ impl Tables {
     /// The key of a file that cannot be read, and is named after a later transaction than this one.
     pub fn unreadable_after(&self, seq: Seq) -> Option<String> {
         self.unreadable.iter().copied().find(|&first| first > seq).map(transactions::key)
+    }
+
+    /// The last transaction in any file that is intact, which is where a [trim](Self::trim) leaves them.
+    pub fn last_intact(&self) -> Seq {
+        self.last_intact
     }
 
     /// Reads every file that holds a transaction after this one, and returns the first of each stretch that is lost.
@@ -88,10 +97,10 @@ impl Tables {
     /// The transaction up to which the index will reach after a [trim](Self::trim). The archives make the rest again
     /// from the files, and cannot get past a hole.
     pub fn indexed(&self) -> io::Result<Seq> {
-        let (manifests, mut indexed) = (self.files.store.private(), Seq(0));
+        let mut indexed = Seq(0);
         for span in catalog::list_runs(&self.files.store)? {
             let is_next = span.first.0 == indexed.0 + 1 && span.last <= self.last_intact;
-            if is_next && if_intact(manifests.get(&span.manifest_key()))?.is_some() {
+            if is_next && if_intact(catalog::read(&self.files.store, span))?.is_some() {
                 indexed = span.last;
             }
         }
@@ -123,12 +132,20 @@ impl Tables {
 
     /// The first transaction of the first row group that is known to begin after this one.
     pub fn next_group_after(&self, seq: Seq) -> io::Result<Option<Seq>> {
-        let (earlier, later) = self.firsts.split_at(self.firsts.partition_point(|&first| first <= seq));
-        let file = earlier.last().map(|&first| if_intact(transactions::open(&self.files, first)));
-        let file = file.transpose()?.flatten();
-        let groups = file.iter().flat_map(|file| (0..file.group_count()).map(|group| file.first_key(group)));
-        let firsts = groups.map(|(first, _)| Seq(first.cast_unsigned())).chain(later.first().copied());
-        Ok(firsts.filter(|&first| first > seq).min())
+        if let Some((first, file)) = self.file_before(seq)? {
+            let groups = (0..file.group_count()).map(|group| file.first_key(group).0.cast_unsigned());
+            if let Some(next) = groups.chain([first.0 + file.row_count()]).find(|&next| next > seq.0) {
+                return Ok(Some(Seq(next)));
+            }
+        }
+        Ok(self.firsts.iter().copied().find(|&first| first > seq))
+    }
+
+    /// The last file that begins with a transaction or before it, of those that can be opened.
+    fn file_before(&self, seq: Seq) -> io::Result<Option<(Seq, FileReader)>> {
+        let open = |&first| if_intact(transactions::open(&self.files, first).map(|file| (first, file)));
+        let firsts = &self.firsts[..self.firsts.partition_point(|&first| first <= seq)];
+        firsts.iter().rev().find_map(|first| open(first).transpose()).transpose()
     }
 
     /// Where the files of either table end. One that is made again must not run over those that follow it.
@@ -144,11 +161,9 @@ impl Tables {
 
     /// Some transactions from `first` to `last`. There are none if `first` is missing or damaged.
     pub fn read(&self, first: Seq, last: Seq) -> io::Result<Vec<ExecutedBundle>> {
-        let mut starts = self.firsts[..self.firsts.partition_point(|&start| start <= first)].iter().rev();
-        let file = starts.find_map(|&start| if_intact(transactions::open(&self.files, start)).transpose());
+        let Some((_, file)) = self.file_before(first)? else { return Ok(Vec::new()) };
         let limit = (last.0 + 1).saturating_sub(first.0) as usize;
-        let read = file.transpose()?.map_or(Ok(Vec::new()), |file| transactions::read(&file, first, limit));
-        Ok(if_intact(read)?.unwrap_or_default())
+        Ok(if_intact(transactions::read(&file, first, limit))?.unwrap_or_default())
     }
 }
 
@@ -164,15 +179,15 @@ fn last_in_legs(files: &ParquetFiles) -> io::Result<(Seq, String)> {
 /// Each object of the index is named after its run, and its proof covers that name.
 fn last_in_index(files: &ParquetFiles) -> io::Result<(Seq, String)> {
     let objects = files.store.list(FOLDER)?.into_iter();
-    let mut claims: Vec<_> = objects.filter_map(|it| Some((Span::of_key(&it.key)?.last, it.key))).collect();
-    claims.sort_unstable();
-    for (last, key) in claims.into_iter().rev() {
-        let proven = match key.starts_with(MANIFESTS) {
-            true => files.store.private().get(&key).map(drop),
+    let mut claims: Vec<_> = objects.filter_map(|it| Some((Span::of_key(&it.key)?, it.key))).collect();
+    claims.sort_by_key(|(span, _)| span.last);
+    for (span, key) in claims.into_iter().rev() {
+        let proven = match key == span.manifest_key() {
+            true => catalog::read(&files.store, span).map(drop),
             false => files.open(key.clone(), &[]).map(drop),
         };
         if if_intact(proven)?.is_some() {
-            return Ok((last, key));
+            return Ok((span.last, key));
         }
     }
     Ok(Default::default())

@@ -95,11 +95,15 @@ impl Tail {
         (self.size_bytes >= size_bytes && self.bundles.front()?.bundle.last() > stored).then_some(self.end)
     }
 
-    /// The last transaction of the request that has this one, if that is here.
+    /// The bundle that holds a transaction, unless that is yet to come.
+    pub fn bundle_of(&self, seq: Seq) -> Option<&ExecutedBundle> {
+        Some(&self.bundles.get(self.bundles.partition_point(|it| it.bundle.last() < seq))?.bundle)
+    }
+
+    /// The last transaction of the request that has this one, unless that is yet to come.
     pub fn request_end(&self, seq: Seq) -> Option<Seq> {
-        let unstored = self.bundles.get(self.bundles.partition_point(|it| it.bundle.last() < seq))?;
         let mut ends =
-            unstored.bundle.requests().map(|(first, count, _)| Seq(first.0 + u64::from(count) - 1));
+            self.bundle_of(seq)?.requests().map(|(first, count, _)| Seq(first.0 + u64::from(count) - 1));
         // What a recovery took from the base ledger passes for requests of any length.
         Some(ends.find(|&end| end >= seq)?.min(Seq(seq.0 + REQUEST_TRANSACTIONS_MAX as u64)))
     }

@@ -45,6 +45,9 @@ pub struct Config {
     /// How many times the venue has been recovered. Nodes of different generations have nothing to do with each other.
     #[serde(default)]
     pub generation: u32,
+    /// For each earlier generation, the last transaction of its tables that the recoveries since have kept.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tables_kept: Vec<u64>,
     /// The object store's URL.
     pub store: String,
     /// For an archive or a sequencer: the secret by which the store's objects prove that they are this venue's.
@@ -214,6 +217,7 @@ impl Config {
         BTreeMap::from([
             ("venue", self.venue.clone()),
             ("generation", self.generation.to_string()),
+            ("tables_kept", format!("{:?}", self.tables_kept)),
             ("shards", self.shards.to_string()),
             ("slot_ms", self.slot_ms.to_string()),
             ("nodes", voters.map(NodeId::to_string).collect()),
@@ -258,7 +262,7 @@ impl Config {
 
     /// Opens the store as this generation of the venue, which takes the store's key.
     pub fn open_store(&self) -> anyhow::Result<VenueStore> {
-        Ok(VenueStore::new(self.open_public_store()?, self.store_owner()?))
+        Ok(VenueStore::new(self.open_public_store()?, self.store_owner()?).keeping(&self.tables_kept))
     }
 
     pub(crate) fn keys(&self) -> anyhow::Result<Keyring> {

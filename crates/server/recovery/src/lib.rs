@@ -64,10 +64,12 @@ pub struct Sources<'a> {
     pub sequencer_count: usize,
     /// The API keys that it began with.
     pub initial_keys: Keyring,
+    /// Whether to go on even if some key that was revoked may work again.
+    pub accepts_lost_revocations: bool,
 }
 
 /// The generation that a recovery has made.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Recovered {
     /// Its number.
     pub generation: u32,
@@ -75,6 +77,8 @@ pub struct Recovered {
     pub start: Position,
     /// The log's time there, which is 0 if no source had any.
     pub time: Timestamp,
+    /// What its nodes must [tell their store](VenueStore::keeping).
+    pub tables_kept: Vec<u64>,
 }
 
 /// What a rehearsal found.
@@ -113,9 +117,14 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     let rebuilt = replay::run(&mut survey, Some(&store), earlier)?;
     remove_lost_snapshots(&store, &rebuilt.headers).context("cannot write to the store")?;
     survey.tables.trim(&store).context("cannot write to the store")?;
-    survey.lineage.succeed(rebuilt.cut, &rebuilt.kept, &store)?;
+    survey.lineage.succeed(rebuilt.cut, survey.tables.last_intact(), &rebuilt.kept, &store)?;
     Ok((
-        Recovered { generation, start: rebuilt.start, time: rebuilt.time },
+        Recovered {
+            generation,
+            start: rebuilt.start,
+            time: rebuilt.time,
+            tables_kept: survey.lineage.tables_kept,
+        },
         Report { kept: Some(rebuilt.kept), ..report },
     ))
 }

@@ -26,6 +26,8 @@ pub(crate) struct Lineage {
     /// The first and last transaction of each stretch that came from the base ledger, without its ids and streams.
     /// Nothing in the backup or the tables tells those from transactions that never had any.
     pub lost: Vec<(u64, u64)>,
+    /// For each earlier generation, the last transaction of its tables that counts. The plan has this too.
+    pub tables_kept: Vec<u64>,
 }
 
 /// The newest generation that the operator's own files show.
@@ -68,11 +70,22 @@ impl Lineage {
             }
             json => serde_json::from_slice(&json?)?,
         };
-        Ok(Self { generation, ..stored })
+        let both = [&stored.tables_kept[..], sources.store.tables_kept()];
+        let least = |earlier: usize| both.iter().filter_map(|kept| kept.get(earlier).copied()).min();
+        Ok(Self { generation, tables_kept: (0..).map_while(least).collect(), ..stored })
     }
 
-    /// Makes the generation of `store` count, as the one that goes on from `cut` in this one's log.
-    pub fn succeed(mut self, cut: Position, kept: &Kept, store: &VenueStore) -> anyhow::Result<()> {
+    /// Makes the generation of `store` count, as the one that goes on from `cut` in this one's log, and from
+    /// `tables_end` in the tables.
+    pub fn succeed(
+        &mut self,
+        cut: Position,
+        tables_end: Seq,
+        kept: &Kept,
+        store: &VenueStore,
+    ) -> anyhow::Result<()> {
+        self.tables_kept.resize(store.generation() as usize, u64::MAX);
+        self.tables_kept.iter_mut().for_each(|last| *last = tables_end.0.min(*last));
         self.cuts.insert(self.generation, cut);
         self.lost.iter_mut().for_each(|(_, last)| *last = cut.seq.0.min(*last));
         self.lost.extend(kept.lost());

@@ -20,7 +20,7 @@ use keelhaul_sequencer::payload;
 use crate::{Folder, Recovered};
 
 /// Begins the log of a recovered venue on an empty disk. Every sequencer must be given the same.
-pub fn write_log(mut disk: Box<dyn Disk>, Recovered { start, time, .. }: Recovered) -> io::Result<()> {
+pub fn write_log(mut disk: Box<dyn Disk>, &Recovered { start, time, .. }: &Recovered) -> io::Result<()> {
     if time > Timestamp(0) {
         keelhaul_sequencer::save_reckoning(&mut *disk, time)?;
     }

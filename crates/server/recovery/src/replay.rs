@@ -204,8 +204,16 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.reached = self.registry.position();
         self.survey.logs.follow(self.reached.index, link)?;
         let (end, time, (outcomes, particulars)) = (self.reached, self.registry.time(), Default::default());
-        let mut record =
-            HistoryRecord { end, previous: link.previous, time, command, sequenced, outcomes, particulars };
+        let mut record = HistoryRecord {
+            end,
+            previous: link.previous,
+            time,
+            command,
+            sequenced,
+            outcomes,
+            particulars,
+            revocation_count: self.registry.revocation_count(),
+        };
         record.execute(&mut self.serial)?;
         self.take(record)?;
         if self.survey.logs.is_committed(end.index) {
@@ -376,8 +384,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.survey.ensure_store_ends_by(last, self.kept.is_end_known)?;
 
         let Self { survey, mut registry, mut serial, sealed, .. } = self;
-        let keys = keelhaul_archive::stored_keys(&survey.store).context("cannot read the store")?;
-        registry.merge_keys(keys.into_iter().flatten().collect());
+        survey.complete_keys(&mut registry)?;
         ensure!(
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use keelhaul_archive::{Batch, HistoryRecord, Remains};
+use keelhaul_archive::{Batch, HistoryRecord, Remains, StoredKeys};
 use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
@@ -44,6 +44,7 @@ pub(crate) struct Survey<'a> {
     /// For each later generation that does not count, how far its backup reaches.
     later_backups: Vec<(u32, Seq)>,
     pub authorizer: Authorizer,
+    accepts_lost_revocations: bool,
 }
 
 impl<'a> Survey<'a> {
@@ -66,7 +67,7 @@ impl<'a> Survey<'a> {
             report.note("store", Condition::Damaged, "the marks of its owner are gone");
         }
         let lineage = Lineage::read(sources).context("cannot read the store")?;
-        let store = sources.store.for_reading(lineage.generation);
+        let store = sources.store.for_reading(lineage.generation).keeping(&lineage.tables_kept);
         let shown = anchors.as_ref().map_or(Seq(0), Anchors::last);
         let (tables, indexed, backup) =
             survey_store(&store, shown, report).context("cannot read the store")?;
@@ -118,6 +119,7 @@ impl<'a> Survey<'a> {
             indexed,
             later_backups,
             authorizer: Authorizer::new(sources.initial_keys.clone()),
+            accepts_lost_revocations: sources.accepts_lost_revocations,
         })
     }
 
@@ -189,6 +191,22 @@ impl<'a> Survey<'a> {
                 index.0
             );
         }
+        Ok(())
+    }
+
+    /// Gives a registry the changes to keys that gaps have kept from it, and fails if a revocation is in no source.
+    pub fn complete_keys(&self, registry: &mut Registry) -> anyhow::Result<()> {
+        let keys = StoredKeys::read(&self.store).context("cannot read the store")?;
+        registry.merge_keys(keys.changes);
+        let counts = self.archives.iter().map(|(_, remains)| remains.revocation_count);
+        let shown = counts.fold(keys.revocation_count.max(self.tables.revocation_count), u64::max);
+        let known = registry.revocation_count();
+        ensure!(
+            known >= shown || self.accepts_lost_revocations,
+            "only {known} of the {shown} keys that were revoked are known, so another would work again; bring an older copy \
+             of keys/ or of the backup, or give --accept-lost-revocations and revoke it again before brokers can connect"
+        );
+        registry.make_up_revocations(shown);
         Ok(())
     }
 
@@ -300,10 +318,12 @@ fn survey_store(
     let holds = (last > Seq(0) || !flaws.is_empty()).then(|| format!("transactions 1 to {last}{unread}"));
     report.note_flaws("tables", holds.or(if_young(anchored == Seq(0))), &flaws);
 
-    let keys = keelhaul_archive::stored_keys(store)?;
-    let flaws: Vec<_> =
-        keys.iter().filter_map(|it| Some(format!("{} is damaged", it.as_ref().err()?))).collect();
-    report.note_flaws("keys", Some(format!("{} changes", keys.len())), &flaws);
+    let keys = StoredKeys::read(store)?;
+    let mut flaws: Vec<_> = keys.damaged.iter().map(|key| format!("{key} is damaged")).collect();
+    let held = keys.changes.iter().filter(|(_, grant)| grant.is_none()).count() as u64;
+    let shown = keys.revocation_count.max(backup.revocation_count).max(tables.revocation_count);
+    flaws.extend((held < shown).then(|| format!("it has {held} of {shown} revocations")));
+    report.note_flaws("keys", Some(format!("{} changes", keys.changes.len() + keys.damaged.len())), &flaws);
     Ok((tables, indexed, backup))
 }
 

@@ -73,6 +73,7 @@ pub(crate) struct Cluster {
     pub empty_folder: MemoryStore,
     /// How many times the venue has been recovered.
     pub generation: u32,
+    pub tables_kept: Vec<u64>,
     pub scenario: Scenario,
     drives: BTreeMap<NodeId, FaultyDisk>,
     connections: BTreeMap<NodeId, Rc<RefCell<Connection>>>,
@@ -106,6 +107,7 @@ impl Cluster {
             unmounted: None,
             empty_folder: MemoryStore::default(),
             generation: 0,
+            tables_kept: Vec::new(),
             scenario,
             drives,
             connections,
@@ -121,7 +123,7 @@ impl Cluster {
 
     /// The store, as the running generation sees it.
     pub fn venue_store(&self) -> VenueStore {
-        VenueStore::simulated(&self.store).of_generation(self.generation)
+        VenueStore::simulated(&self.store).of_generation(self.generation).keeping(&self.tables_kept)
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {

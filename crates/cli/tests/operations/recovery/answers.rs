@@ -185,3 +185,87 @@ fn a_stream_that_a_gap_may_have_used_says_so_and_all_others_go_on() {
         desk.pay(broker, on(stream, next), &[100 + next]);
     }
 }
+
+#[test]
+fn files_of_a_history_that_was_given_up_give_no_statement_when_they_come_back() {
+    let venue = Venue::new();
+    drop(Desk::open(&venue));
+    fs::create_dir(venue.path("earlier")).unwrap();
+    ["store", "data"].into_iter().for_each(|name| copy(&venue.path(name), &venue.path("earlier")));
+    let desk = Desk::resume(&venue);
+    for amount in [777, 888, 999] {
+        desk.settle(&desk.pay(1, json!({"id": new_id()}), &[amount]));
+    }
+    drop(desk);
+    fs::rename(venue.path("store"), venue.path("given-up")).unwrap();
+    fs::remove_dir_all(venue.path("data")).unwrap();
+    ["store", "data"]
+        .into_iter()
+        .for_each(|name| fs::rename(venue.path("earlier").join(name), venue.path(name)).unwrap());
+    assert_eq!(kept(&venue.recover()), 4);
+
+    // Two old files have the names of new ones, and the third begins within one.
+    let desk = Desk::resume(&venue);
+    for amounts in [&[5][..], &[6, 7], &[8]] {
+        desk.settle(&desk.pay(1, json!({"id": new_id()}), amounts));
+    }
+    drop(desk);
+    let tables = || ["store/transactions", "store/legs"].map(|folder| contents(&venue.path(folder)));
+    let true_tables = tables();
+    for folder in ["transactions", "legs", "index"] {
+        copy(&venue.path("given-up").join(folder), &venue.path("store"));
+    }
+    // The running venue does not depend on this.
+    fs::remove_dir_all(venue.path("store/generations")).unwrap();
+
+    let desk = Desk::resume(&venue);
+    let statement = desk.insist(1, "accounts/11/statement", None);
+    let amounts: Vec<_> = statement["lines"].as_array().unwrap().iter().map(|line| &line["amount"]).collect();
+    assert_eq!(amounts, ["1000000", "5", "6", "7", "8"]);
+    let names = || ["store/transactions", "store/legs"].map(|folder| paths_under(&venue.path(folder)).len());
+    until("the old files are gone", || {
+        names() == true_tables.each_ref().map(|it| it.len()) && tables() == true_tables
+    });
+}
+
+#[test]
+fn the_copy_of_a_revocation_is_mended_and_no_recovery_passes_over_one_that_is_lost() {
+    let venue = Venue::new();
+    let desk = Desk::open(&venue);
+    let Connection { client, threads } = &desk.connection;
+    let revoke = |broker| {
+        let keys = threads.block_on(client.keys()).unwrap();
+        threads
+            .block_on(client.revoke_key(&keys.iter().find(|key| key.broker == broker).unwrap().id))
+            .unwrap();
+        desk.settle(&desk.pay(1, json!({"id": new_id()}), &[1]));
+    };
+    let hole = gained(&venue, "store/backup/0/pieces", || revoke(7));
+    until("it has a copy", || {
+        venue.path("store/keys").exists() && !paths_under(&venue.path("store/keys")).is_empty()
+    });
+    let copy = paths_under(&venue.path("store/keys")).remove(0);
+    let intact = fs::read(&copy).unwrap();
+    fs::write(&copy, "rubbish").unwrap();
+    until("it is mended", || fs::read(&copy).unwrap() == intact);
+    revoke(8);
+    until("that has a copy too", || paths_under(&venue.path("store/keys")).len() == 2);
+    drop(desk);
+    venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    hole.iter().chain([&copy]).try_for_each(fs::remove_file).unwrap();
+
+    // Each of these shows the loss by itself.
+    let witnesses = ["backup", "keys", "transactions"];
+    for witness in witnesses {
+        let others = || witnesses.into_iter().filter(|&it| it != witness);
+        let places = |name: &str| (venue.path("store").join(name), venue.path(name));
+        others().map(places).try_for_each(|(home, aside)| fs::rename(home, aside)).unwrap();
+        assert!(venue.recovery_fails().contains("of the 2 keys that were revoked"), "{witness}");
+        others().map(places).try_for_each(|(home, aside)| fs::rename(aside, home)).unwrap();
+    }
+    let report = recover(&venue.dir, " --confirm --take-over --accept-lost-revocations");
+    assert_eq!(condition(&report, "keys"), "damaged");
+    let desk = Desk::resume(&venue);
+    until("the other stays revoked", || desk.ask(8, "status", None)["error"]["code"] == "unauthenticated");
+    until("the loss is accepted for good", || condition(&recover(&venue.dir, ""), "keys") == "whole");
+}

@@ -30,19 +30,19 @@ mod writes;
 use std::{collections::VecDeque, io, time::Duration};
 
 use keelhaul_clearing::Seq;
-use keelhaul_disk::Task;
 use keelhaul_protocol::{
     NodeId, Report, Time,
     archive::{BackupEnd, Position},
     log::LogIndex,
 };
-use keelhaul_store::{Store, VenueStore};
+use keelhaul_store::VenueStore;
 
 pub(crate) use self::refill::{Refill, Refilled};
 use self::{
-    check::BackupChecker, snapshot_uploader::SnapshotUploader, uploader::Uploader, writes::WritesUploader,
+    check::BackupChecker, keys::KeyCopier, snapshot_uploader::SnapshotUploader, uploader::Uploader,
+    writes::WritesUploader,
 };
-pub use self::{keys::stored_keys, rewrite::NewBackup, salvage::check_snapshots};
+pub use self::{keys::StoredKeys, rewrite::NewBackup, salvage::check_snapshots};
 use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Storage};
 
 /// The backup's lag is measured to within this.
@@ -69,10 +69,7 @@ pub(crate) struct Backup {
     snapshots: SnapshotUploader,
     writes: WritesUploader,
     checker: BackupChecker,
-    store: VenueStore,
-    keys_task: Task<()>,
-    /// The version of the API keys that is stored, or on its way.
-    keys_version: u64,
+    keys: KeyCopier,
     /// How far the backup is known to hold this archive's own history.
     pub confirmed: BackupEnd,
     /// An end that the archive is yet to reach. A later one does not replace it, or it might never be reached.
@@ -93,9 +90,7 @@ impl Backup {
             snapshots: SnapshotUploader::new(store.clone()),
             writes: WritesUploader::new(store.backup()),
             checker: BackupChecker::new(store.clone()),
-            store: store.clone(),
-            keys_task: Task::new("keys", store.is_simulated()),
-            keys_version: 0,
+            keys: KeyCopier::new(store),
             confirmed: BackupEnd::default(),
             awaited: None,
             snapshot: Position::default(),
@@ -164,11 +159,7 @@ impl Backup {
         now: Time,
     ) -> io::Result<Time> {
         let may_upload = self.covers(&storage.checkpoints.newest.position);
-        self.keys_task.poll(now);
-        if !self.keys_task.is_busy() && storage.registry.keys_version() > self.keys_version {
-            self.keys_version = storage.registry.keys_version();
-            self.keys_task.start(keys::store_keys(self.store.private(), storage.registry.keys()));
-        }
+        self.checker.count_damage(self.keys.poll(now));
         let (rank, mut writes_due) = (self.uploader.rank(peers), Time::MAX);
         if rank == 0 {
             self.writes.advance(self.snapshot.index, self.confirmed.position.index, storage, files, now);
@@ -179,7 +170,7 @@ impl Backup {
             self.snapshots.advance(may_upload, rank, storage, files, now),
             self.uploader.advance(self.confirmed, storage, files, peers, now),
             self.checker.advance((self.confirmed, self.snapshot.index), storage, files, now)?,
-            self.keys_task.due(now),
+            self.keys.advance(&storage.registry, now),
         ];
         Ok(due.into_iter().fold(Time::MAX, Time::min))
     }

@@ -324,6 +324,7 @@ impl Storage {
             sequenced,
             outcomes,
             particulars,
+            revocation_count: self.registry.revocation_count(),
         };
         let sealed = end.batch > before.batch;
         let (change, bytes_before) =

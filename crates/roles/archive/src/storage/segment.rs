@@ -50,6 +50,8 @@ pub struct HistoryRecord {
     pub outcomes: Packed<Outcome>,
     /// What else is needed to show them.
     pub particulars: Particulars,
+    /// How many API keys had been revoked by its end.
+    pub revocation_count: u64,
 }
 
 impl HistoryRecord {
@@ -88,6 +90,7 @@ impl HistoryRecord {
             transactions: transactions.take(),
             outcomes: self.outcomes.clone(),
             particulars: self.particulars.clone(),
+            revocation_count: self.revocation_count,
         })
     }
 }

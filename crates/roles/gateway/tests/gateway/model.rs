@@ -163,6 +163,7 @@ impl Model {
                     transactions: [crate::marked(mark)].iter().collect(),
                     outcomes: [outcome_of(mark)].iter().collect(),
                     particulars: Default::default(),
+                    revocation_count: 0,
                 }])
             }
             _ => panic!("the tests look up nothing else"),

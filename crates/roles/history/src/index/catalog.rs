@@ -49,12 +49,11 @@ impl Catalog {
                 continue;
             }
             let known = self.runs.binary_search_by_key(&span, |run| run.span).map(|place| &self.runs[place]);
-            let key = span.manifest_key();
-            match known.cloned().or_else(|_| decode(&key, &store.private().get(&key)?).map(Arc::new)) {
+            match known.cloned().or_else(|_| read(store, span).map(Arc::new)) {
                 // The writer makes the run again.
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     tracing::warn!(%error, "deleting a manifest of the index");
-                    store.delete(&key)?;
+                    store.delete(&span.manifest_key())?;
                 }
                 run => fresh.runs.push(run?),
             }
@@ -112,8 +111,15 @@ pub(crate) fn list_runs(store: &VenueStore) -> io::Result<Vec<Span>> {
     Ok(spans)
 }
 
+/// Reads the manifest of a run.
+pub(crate) fn read(store: &VenueStore, span: Span) -> io::Result<Manifest> {
+    let key = span.manifest_key();
+    let (generation, run) = decode(&key, &store.private().get(&key)?)?;
+    store.ensure_kept(&key, generation, span.last.0).map(|()| run)
+}
+
 /// Makes runs count. All their parts must be stored.
 pub(crate) fn commit(store: &VenueStore, runs: &[Manifest]) -> io::Result<()> {
-    let keyed = runs.iter().map(|run| (run.span.manifest_key(), encode(run)));
+    let keyed = runs.iter().map(|run| (run.span.manifest_key(), encode(&(store.generation(), run))));
     store.put_all(keyed.map(|(key, bytes)| (key.clone(), store.with_proof(&key, &bytes))).collect())
 }

@@ -110,7 +110,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
     fn end_part(&mut self) {
         let file = std::mem::replace(&mut self.file, FileWriter::new(T::COLUMNS));
         let key = self.span.part_key(T::NUMBER, self.parts.len() - 1);
-        self.unstored.push(file.finish(&self.store, key));
+        self.unstored.push(file.finish(&self.store, key, self.span.last));
     }
 
     /// Completes the last part, and gives the first key of each.

@@ -4,13 +4,14 @@
 //! footer: where each row group lies, the key of its first row, and its hash. So finding a row costs one ranged read.
 //!
 //! The footer also holds a *proof*, made with the venue's key, of the file's name and of the whole footer. So a file that
-//! is damaged, forged or under another's name gives an error, never a wrong answer.
+//! is damaged, forged, under another's name or of a history that a recovery gave up gives an error, never a wrong answer.
 
 mod reader;
 mod writer;
 
 use std::{io, ops::Range};
 
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::Hash;
 use parquet::{
     basic::{Compression, ZstdLevel},
@@ -29,7 +30,7 @@ const PROOF_DIGITS: usize = 2 * size_of::<keelhaul_store::Proof>();
 /// A file ends in its footer's size and four letters.
 const TRAILER_BYTES: usize = 8;
 /// The first byte of whatever [`encode`] makes. It changes whenever a reader of this version would misread a file.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 
 /// Stands for SQL's null in a column of integers. No column's own values come near it.
 pub(crate) const NULL: i64 = i64::MIN;
@@ -113,6 +114,17 @@ impl<const NUMBERS: usize, const TEXTS: usize> Rows<NUMBERS, TEXTS> {
     }
 }
 
+/// What a file's footer says for Keelhaul's own use.
+#[derive(Debug, Serialize, Deserialize)]
+struct Directory {
+    /// The generation of the venue that wrote it, and the last transaction that it was made from.
+    generation: u32,
+    last: Seq,
+    /// For a file of transactions, how many API keys had been revoked by then.
+    revocation_count: u64,
+    groups: Vec<Group>,
+}
+
 /// The directory's entry for one row group.
 #[derive(Debug, Serialize, Deserialize)]
 struct Group {
@@ -157,6 +169,6 @@ pub(crate) fn damaged(key: &str, cause: impl std::fmt::Display) -> io::Error {
 #[test]
 fn the_format_is_pinned() {
     keelhaul_golden::Schema::default()
-        .with::<Group>("the summary of a row group")
+        .with::<Directory>("the directory of a file")
         .assert_pinned("history-file");
 }

@@ -18,8 +18,8 @@ use parquet::{
 };
 
 use super::{
-    Column, DIRECTORY_KEY, Group, Key, NULL, Rows, TRAILER_BYTES, damaged, decode, footer_bytes, proof_place,
-    writer::schema,
+    Column, DIRECTORY_KEY, Directory, Group, Key, NULL, Rows, TRAILER_BYTES, damaged, decode, footer_bytes,
+    proof_place, writer::schema,
 };
 
 /// How a file begins.
@@ -37,7 +37,7 @@ const KEPT_GROUP_BYTES_MAX: u64 = 256 << 10;
 #[derive(Clone)]
 pub(crate) struct ParquetFiles {
     pub store: VenueStore,
-    directories: Arc<Mutex<LruCache<String, Arc<[Group]>>>>,
+    directories: Arc<Mutex<LruCache<String, Arc<Directory>>>>,
     /// By file and by offset.
     groups: Arc<Mutex<LruCache<(String, u64), Bytes>>>,
     /// The keys of files that have failed a read.
@@ -49,7 +49,7 @@ pub(crate) struct FileReader {
     files: ParquetFiles,
     pub key: String,
     columns: &'static [Column],
-    groups: Arc<[Group]>,
+    directory: Arc<Directory>,
 }
 
 impl ParquetFiles {
@@ -83,9 +83,9 @@ impl ParquetFiles {
     }
 
     pub fn open(&self, key: String, columns: &'static [Column]) -> io::Result<FileReader> {
-        let groups = cached(&self.directories, key.clone(), || self.read_directory(&key));
-        let groups = groups.inspect_err(|error| self.note_failure(&key, error))?;
-        Ok(FileReader { files: self.clone(), key, columns, groups })
+        let directory = cached(&self.directories, key.clone(), || self.read_directory(&key));
+        let directory = directory.inspect_err(|error| self.note_failure(&key, error))?;
+        Ok(FileReader { files: self.clone(), key, columns, directory })
     }
 
     /// Forgets all that was read. A store that has lost files may come to hold others under their names.
@@ -102,7 +102,7 @@ impl ParquetFiles {
             file.get(range.start as usize..range.end as usize)
                 .is_some_and(|it| blake3::hash(it) == group.hash)
         };
-        let groups = self.directory_in(key, &file)?;
+        let groups = &self.directory_in(key, &file)?.groups;
         let end = groups.last().map_or(MAGIC.len() as u64, |last| last.range().end) as usize
             + footer_bytes(&file).unwrap_or(0);
         if file.starts_with(MAGIC) && groups.iter().all(is_intact) && end == file.len() {
@@ -111,7 +111,7 @@ impl ParquetFiles {
         Err(damaged(key, "it differs from what its footer says"))
     }
 
-    fn read_directory(&self, key: &str) -> io::Result<Arc<[Group]>> {
+    fn read_directory(&self, key: &str) -> io::Result<Arc<Directory>> {
         let size = self.store.size(key)?;
         if size <= TRAILER_BYTES as u64 {
             return Err(damaged(key, "it is cut short"));
@@ -125,7 +125,7 @@ impl ParquetFiles {
     }
 
     /// The directory of a file that ends with these bytes. Nothing is parsed before the proof has been checked.
-    fn directory_in(&self, key: &str, end: &[u8]) -> io::Result<Arc<[Group]>> {
+    fn directory_in(&self, key: &str, end: &[u8]) -> io::Result<Arc<Directory>> {
         let take_proof = || {
             let mut footer = end[end.len().checked_sub(footer_bytes(end)?)?..].to_vec();
             let place = proof_place(&footer)?;
@@ -142,7 +142,8 @@ impl ParquetFiles {
             .find(|entry| entry.key == DIRECTORY_KEY)
             .and_then(|entry| BASE64_STANDARD.decode(entry.value.as_ref()?).ok())
             .ok_or_else(|| damaged(key, "its footer has no directory"))?;
-        decode(key, &directory)
+        let directory: Directory = decode(key, &directory)?;
+        self.store.ensure_kept(key, directory.generation, directory.last.0).map(|()| Arc::new(directory))
     }
 }
 
@@ -163,28 +164,32 @@ impl Group {
 }
 
 impl FileReader {
+    pub fn revocation_count(&self) -> u64 {
+        self.directory.revocation_count
+    }
+
     pub fn group_count(&self) -> usize {
-        self.groups.len()
+        self.directory.groups.len()
     }
 
     pub fn row_count(&self) -> u64 {
-        self.groups.iter().map(|group| u64::from(group.rows)).sum()
+        self.directory.groups.iter().map(|group| u64::from(group.rows)).sum()
     }
 
     pub fn first_key(&self, group: usize) -> Key {
-        self.groups[group].first_key
+        self.directory.groups[group].first_key
     }
 
     /// The last row group that begins at or before a key, or else the first.
     pub fn group_for(&self, key: Key) -> usize {
-        self.groups.partition_point(|group| group.first_key <= key).saturating_sub(1)
+        self.directory.groups.partition_point(|group| group.first_key <= key).saturating_sub(1)
     }
 
     pub fn read_group<const NUMBERS: usize, const TEXTS: usize>(
         &self,
         number: usize,
     ) -> io::Result<Rows<NUMBERS, TEXTS>> {
-        let group = &self.groups[number];
+        let group = &self.directory.groups[number];
         let load = || {
             let bytes = self.files.store.get_range(&self.key, group.range())?;
             if blake3::hash(&bytes) != group.hash || group.column_bytes.len() != self.columns.len() {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
+use keelhaul_clearing::Seq;
 use keelhaul_store::VenueStore;
 use parquet::{
     basic::Encoding,
@@ -18,8 +19,8 @@ use parquet::{
 };
 
 use super::{
-    Column, DIRECTORY_KEY, Group, Key, Kind, NULL, PROOF_DIGITS, PROOF_KEY, PROOF_PREFIX, Rows, encode,
-    footer_bytes, proof_place,
+    Column, DIRECTORY_KEY, Directory, Group, Key, Kind, NULL, PROOF_DIGITS, PROOF_KEY, PROOF_PREFIX, Rows,
+    encode, footer_bytes, proof_place,
 };
 
 const IN_MEMORY: &str = "writing to memory cannot fail";
@@ -30,6 +31,7 @@ pub(crate) struct FileWriter<const NUMBERS: usize, const TEXTS: usize> {
     groups: Vec<Group>,
     /// Those of the row group that is being filled.
     pub rows: Rows<NUMBERS, TEXTS>,
+    pub revocation_count: u64,
 }
 
 pub(super) fn schema(columns: &[Column]) -> TypePtr {
@@ -77,7 +79,13 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
     pub fn new(columns: &'static [Column]) -> Self {
         assert_eq!(columns.len(), NUMBERS + TEXTS, "the rows are of this table");
         let writer = SerializedFileWriter::new(Vec::new(), schema(columns), Arc::new(properties(columns)));
-        Self { columns, writer: writer.expect(IN_MEMORY), groups: Vec::new(), rows: Rows::default() }
+        Self {
+            columns,
+            writer: writer.expect(IN_MEMORY),
+            groups: Vec::new(),
+            rows: Rows::default(),
+            revocation_count: 0,
+        }
     }
 
     pub fn group_count(&self) -> usize {
@@ -137,10 +145,12 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
         Ok(self.writer.flush()?)
     }
 
-    /// The whole file, with the key that it is to be stored under.
-    pub fn finish(mut self, store: &VenueStore, key: String) -> (String, Bytes) {
+    /// The whole file, with the key that it is to be stored under. It was made from transactions up to `last`.
+    pub fn finish(mut self, store: &VenueStore, key: String, last: Seq) -> (String, Bytes) {
         self.end_group();
-        let directory = BASE64_STANDARD.encode(encode(&self.groups));
+        let Self { groups, revocation_count, .. } = self;
+        let directory = Directory { generation: store.generation(), last, revocation_count, groups };
+        let directory = BASE64_STANDARD.encode(encode(&directory));
         let blank_proof = format!("{PROOF_PREFIX}{}", "0".repeat(PROOF_DIGITS));
         self.writer.append_key_value_metadata(KeyValue::new(DIRECTORY_KEY.to_owned(), directory));
         self.writer.append_key_value_metadata(KeyValue::new(PROOF_KEY.to_owned(), blank_proof));

@@ -8,7 +8,10 @@ use keelhaul_protocol::history::Entry;
 use keelhaul_store::{VenueStore, if_intact};
 
 use super::{file_key, word};
-use crate::parquet_file::{Column, FileWriter, Kind, NULL, ParquetFiles};
+use crate::{
+    index::Span,
+    parquet_file::{Column, FileWriter, Kind, NULL, ParquetFiles},
+};
 
 const COLUMNS: &[Column] = &[
     Column::new("seq", Kind::Rising),
@@ -67,7 +70,7 @@ impl Writer {
         }
     }
 
-    pub fn finish(self, store: &VenueStore, first: Seq) -> (String, Bytes) {
-        self.file.finish(store, key(first))
+    pub fn finish(self, store: &VenueStore, span: Span) -> (String, Bytes) {
+        self.file.finish(store, key(span.first), span.last)
     }
 }

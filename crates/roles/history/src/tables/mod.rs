@@ -13,8 +13,17 @@ use parquet::data_type::ByteArray;
 /// A folder takes the files of this many transactions, so that no listing grows without end.
 const FOLDER_TRANSACTIONS: u64 = 100_000_000;
 
+fn folder(table: &str, first: Seq) -> String {
+    format!("{table}/{:06}", first.0 / FOLDER_TRANSACTIONS)
+}
+
 fn file_key(table: &str, first: Seq) -> String {
-    format!("{table}/{:06}/{:016}.parquet", first.0 / FOLDER_TRANSACTIONS, first.0)
+    format!("{}/{:016}.parquet", folder(table, first), first.0)
+}
+
+/// The folders of the two files that begin with a transaction.
+pub(crate) fn folders(first: Seq) -> [String; 2] {
+    ["transactions", "legs"].map(|table| folder(table, first))
 }
 
 /// The first transaction of the file under a key, if that is one of either table's.

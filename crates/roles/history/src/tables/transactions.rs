@@ -20,6 +20,7 @@ use parquet::data_type::ByteArray;
 
 use super::{file_key, word};
 use crate::{
+    index::Span,
     parquet_file::{Column, FileReader, FileWriter, Kind, NULL, ParquetFiles, Rows, damaged},
     settings::Sizes,
     tail::Tail,
@@ -156,8 +157,10 @@ impl Writer {
         is_first
     }
 
-    pub fn finish(self, store: &VenueStore, first: Seq) -> (String, Bytes) {
-        self.file.finish(store, key(first))
+    pub fn finish(mut self, store: &VenueStore, span: Span, tail: &Tail) -> (String, Bytes) {
+        self.file.revocation_count =
+            tail.bundle_of(span.last).expect("the tail holds the span").revocation_count;
+        self.file.finish(store, key(span.first), span.last)
     }
 }
 
@@ -278,5 +281,6 @@ fn bundle_of(entries: &[Entry]) -> ExecutedBundle {
         transactions: entries.iter().map(|entry| &entry.transaction).collect(),
         outcomes: entries.iter().map(|entry| entry.outcome).collect(),
         particulars: Particulars { date: entries[0].date, details: details.take() },
+        revocation_count: 0,
     }
 }

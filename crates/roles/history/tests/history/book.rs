@@ -89,6 +89,7 @@ impl Book {
             transactions: transactions.iter().collect(),
             outcomes: outcomes.take(),
             particulars: Particulars { date, details: details.take() },
+            revocation_count: 0,
         });
     }
 

@@ -88,6 +88,8 @@ pub struct Plan {
     slot_ms: Option<u64>,
     pub(crate) venue: String,
     pub(crate) generation: u32,
+    #[serde(default)]
+    pub(crate) tables_kept: Vec<u64>,
     store: Option<String>,
     /// It outlives every rotation, as the objects that it proves are kept for ever.
     store_key: String,
@@ -253,6 +255,7 @@ impl Plan {
             public_certificate: self.public_certificate.clone().filter(|_| id.role == Role::Gateway),
             venue: self.venue.clone(),
             generation: self.generation,
+            tables_kept: self.tables_kept.clone(),
             store: self.store(),
             store_key: matches!(id.role, Role::Archive | Role::Sequencer).then(|| self.store_key.clone()),
             settings: self.settings.get(&id.role).cloned().unwrap_or_default(),

@@ -37,18 +37,23 @@ use crate::{
 const RECORDS_PREFIX: &str = "recovery-";
 
 /// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
-pub fn rehearse(dir: &Path) -> anyhow::Result<Report> {
+pub fn rehearse(dir: &Path, accepts_lost_revocations: bool) -> anyhow::Result<Report> {
     let plan = Plan::open_existing(dir)?;
     let mut survivors = Survivors::find(&plan)?;
     let (mut ledger, _) = open_ledger(&plan, &mut survivors)?;
-    let (mut sources, others) = (gather(&plan, survivors.folders, ledger.as_mut())?, survivors.others);
+    let (mut sources, others) =
+        (gather(&plan, survivors.folders, ledger.as_mut(), accepts_lost_revocations)?, survivors.others);
     Ok(with_others(keelhaul_recovery::rehearse(&mut sources).report, &others))
 }
 
 /// Recovers the venue in `dir`. With `take_over` it does so even if the venue still runs somewhere else.
 ///
 /// If the report has a refusal, nothing was changed. Otherwise the old folders are in the folder that comes with it.
-pub fn recover(dir: &Path, take_over: bool) -> anyhow::Result<(Report, PathBuf)> {
+pub fn recover(
+    dir: &Path,
+    take_over: bool,
+    accepts_lost_revocations: bool,
+) -> anyhow::Result<(Report, PathBuf)> {
     crate::files::keep_new_files_private();
     let dir = Plan::open_existing(dir)?.dir;
     let _lock = lock_folder(&dir).context("stop the venue first")?;
@@ -58,7 +63,8 @@ pub fn recover(dir: &Path, take_over: bool) -> anyhow::Result<(Report, PathBuf)>
         bail!("{id} is running on its folder: stop the venue first");
     }
     let (mut ledger, is_ledger_stopped) = open_ledger(&plan, &mut survivors)?;
-    let (mut sources, mut others) = (gather(&plan, survivors.folders, ledger.as_mut())?, survivors.others);
+    let (mut sources, mut others) =
+        (gather(&plan, survivors.folders, ledger.as_mut(), accepts_lost_revocations)?, survivors.others);
     let (leases, read_at) = (Leases::read(&sources.store.for_reading(0)), Instant::now());
     let rehearsal = keelhaul_recovery::rehearse(&mut sources);
     if rehearsal.report.refusal.is_some() {
@@ -79,9 +85,9 @@ pub fn recover(dir: &Path, take_over: bool) -> anyhow::Result<(Report, PathBuf)>
     let (report, records) =
         (with_others(report, &others), dir.join(format!("{RECORDS_PREFIX}{}", recovered.generation)));
     write_private(&records.join("report.txt"), &report.to_string()).context(unfinished)?;
-    plan.generation = recovered.generation;
+    (plan.generation, plan.tables_kept) = (recovered.generation, recovered.tables_kept.clone());
     plan.write().context(unfinished)?;
-    replace_folders(&plan, &sources.folders, &records, recovered).context(unfinished)?;
+    replace_folders(&plan, &sources.folders, &records, &recovered).context(unfinished)?;
     if is_ledger_stopped && plan.is_local {
         restart_ledger(&plan).context(unfinished)?;
     }
@@ -113,6 +119,7 @@ fn gather<'a>(
     plan: &Plan,
     folders: Vec<Folder>,
     ledger: &'a mut dyn LedgerSource,
+    accepts_lost_revocations: bool,
 ) -> anyhow::Result<Sources<'a>> {
     let resolver = plan.nodes(Role::Resolver).next().context("a cluster needs at least one resolver")?;
     Ok(Sources {
@@ -121,6 +128,7 @@ fn gather<'a>(
         folders,
         sequencer_count: plan.nodes(Role::Sequencer).count(),
         initial_keys: plan.config(resolver).keys()?,
+        accepts_lost_revocations,
     })
 }
 
@@ -186,7 +194,7 @@ fn await_expiry(store: &VenueStore, before: &Leases, read_at: Instant) -> anyhow
 }
 
 /// Gives each sequencer the new log, and each archive an empty folder, which it refills from the store.
-fn replace_folders(plan: &Plan, old: &[Folder], records: &Path, recovered: Recovered) -> anyhow::Result<()> {
+fn replace_folders(plan: &Plan, old: &[Folder], records: &Path, recovered: &Recovered) -> anyhow::Result<()> {
     let dir = &plan.dir;
     let nodes = || [Role::Archive, Role::Sequencer].into_iter().flat_map(|role| plan.nodes(role));
     let homes = || nodes().flat_map(|id| folders::homes(plan, id).into_iter().map(move |home| (id, home)));

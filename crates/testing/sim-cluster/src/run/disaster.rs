@@ -71,9 +71,10 @@ impl Run {
             let drive = self.cluster.drive(id);
             drive.disk.wipe();
             if id.role == Role::Sequencer {
-                keelhaul_recovery::write_log(drive.share(), recovered).expect("the disk works");
+                keelhaul_recovery::write_log(drive.share(), &recovered).expect("the disk works");
             }
         }
+        self.cluster.tables_kept = recovered.tables_kept;
         self.fork_detector = ForkDetector::install(&mut self.cluster.world);
         self.nemesis.release();
     }
@@ -141,6 +142,7 @@ impl Run {
             store: cluster.venue_store(),
             sequencer_count: cluster.of(Role::Sequencer).len(),
             initial_keys: cluster::initial_keys(),
+            accepts_lost_revocations: false,
             ledger: cluster,
         })
     }

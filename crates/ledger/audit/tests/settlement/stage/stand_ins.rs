@@ -64,6 +64,7 @@ impl StandIn {
                     requests: Default::default(),
                     outcomes: Default::default(),
                     particulars: Default::default(),
+                    revocation_count: 0,
                 }])
             }
             _ => panic!("a poster has no use for {lookup:?}"),
