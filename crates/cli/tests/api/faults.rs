@@ -209,3 +209,19 @@ async fn a_page_of_the_log_that_had_to_wait_is_not_empty() {
     })
     .await;
 }
+
+/// To a gateway, a resolver that is paused looks like one in the middle of a slow transaction.
+#[tokio::test]
+async fn a_key_is_revoked_while_execution_stands_still() {
+    let venue = Venue::funded().await;
+    let (operator, broker) = (venue.broker(0, 0), venue.broker(1, 0));
+    let path =
+        format!("/v1/keys/{}", hex::encode(keelhaul_protocol::keys::KeyProof::of(&broker.key).key_id()));
+    let resolvers =
+        Vec::from_iter(venue.cluster.nodes().into_iter().filter(|node| node.role == Role::Resolver));
+    resolvers.iter().for_each(|&resolver| venue.cluster.pause(resolver).unwrap());
+    sleep(2 * keelhaul_protocol::timing::FAILOVER_MAX).await;
+    assert_refused(operator.call_once(Method::DELETE, &path, String::new()).await, 504, "outcome_unknown");
+    resolvers.iter().for_each(|&resolver| venue.cluster.resume(resolver).unwrap());
+    until(async || broker.get("/v1/status").await.err().filter(|refused| refused.0 == 401)).await;
+}
