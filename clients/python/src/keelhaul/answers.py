@@ -227,5 +227,5 @@ def status(body: dict[str, Any]) -> Status:
         Node(node["name"], node["role"], node["up"], node["ready"], node["leader"], node["metrics"])
         for node in body["nodes"]
     ]
-    settled = {name: _optional(body.get(name)) for name in ("anchored", "published", "final")}
+    settled: dict[str, Any] = {name: _optional(body.get(name)) for name in ("anchored", "published", "final")}
     return Status(**{name: int(body[name]) for name in names}, **settled, nodes=nodes)
