@@ -102,7 +102,9 @@ impl Subscription {
         if self.term.is_some_and(|(term, named_at)| status.term < term && now < named_at + FAILOVER_MAX) {
             return;
         }
-        if self.term.replace((status.term, now)).is_none_or(|(term, _)| term != status.term) {
+        // A restored log may also come to the same term again, under another leader.
+        let is_other = self.leader.as_ref().is_none_or(|source| source.sequencer != leader);
+        if self.term.replace((status.term, now)).is_none_or(|(term, _)| term != status.term) || is_other {
             self.leader = Some(Source::new(leader));
             self.backup.take_if(|(backup, _)| backup.sequencer == leader);
         }
