@@ -87,7 +87,7 @@ def use_streams(brokers, numbers, *names):
     brokers.trade(500)
 
 
-def streams_after_a_gap(venue, brokers, names):
+def streams_after_a_gap(venue, brokers, names, also_lost=()):
     """Each stream's name says whether it is used before, in and after a stretch that only the base ledger keeps."""
     begin(venue, brokers)
     numbers, kept = {}, {}
@@ -99,6 +99,8 @@ def streams_after_a_gap(venue, brokers, names):
     venue.empty(*venue.named("sequencer", "archive"))
     shutil.rmtree(venue.store / "backup")
     shutil.rmtree(venue.store / "snapshots", ignore_errors=True)
+    for folder in also_lost:
+        shutil.rmtree(venue.store / folder)
     for path in kept["in"] - kept["before"]:
         path.unlink()
     anonymous = recover(venue, brokers, last, "--take-over")
@@ -129,4 +131,10 @@ def stream_within_a_gap(venue, brokers, chance):
     streams_after_a_gap(venue, brokers, ["in"])
 
 
-SCENARIOS = [recovered_from_any_losses, streams_across_a_gap, stream_within_a_gap]
+@known_bug("the stream in is at 4, not")
+def stream_within_a_gap_that_has_no_index(venue, brokers, chance):
+    """No source has the stream's name, so it cannot be told from a new one."""
+    streams_after_a_gap(venue, brokers, ["in"], ["index"])
+
+
+SCENARIOS = [recovered_from_any_losses, streams_across_a_gap, stream_within_a_gap, stream_within_a_gap_that_has_no_index]

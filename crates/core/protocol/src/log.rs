@@ -112,6 +112,15 @@ pub struct StreamId<Name = String> {
     pub name: Name,
 }
 
+impl<Name: AsRef<str>> StreamId<Name> {
+    /// What the store's index knows it by. The hash is cryptographic, so that no name can hide another broker's stream.
+    pub fn short_hash(&self) -> i64 {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.broker.0.to_le_bytes()).update(self.name.as_ref().as_bytes());
+        i64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
 /// A broker's own name for a request, by which it is applied only once. Each of its transactions has one too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Reference<Name = String> {

@@ -211,7 +211,9 @@ impl Registry {
                     return Err(Disposition::Repeat(Precedent::Stream { next }));
                 }
                 unless_halted?;
-                if self.streams.orphans.may_repeat(key, number, transactions) {
+                if self.streams.orphans.may_repeat(key, number, transactions)
+                    || self.streams.orphans.has_opened(stream)
+                {
                     return Err(Disposition::MayRepeat);
                 }
                 if number > next {
@@ -249,9 +251,9 @@ impl Registry {
         self.time
     }
 
-    /// The number that a stream expects next.
+    /// The number that a stream expects next, or the least that it may expect if it is [in doubt](Self::is_stream_in_doubt).
     pub fn stream_next(&self, stream: &StreamId) -> u64 {
-        self.streams.next(StreamKey::of(stream))
+        self.streams.next(StreamKey::of(stream)).max(1 + u64::from(self.streams.orphans.has_opened(stream)))
     }
 
     /// Whether a stream may be further than that, as it may have been used in a stretch that lost its streams.

@@ -1,7 +1,7 @@
 //! The *orphans*: transactions that a recovery took from the base ledger, which does not say what streams they were on.
 //!
 //! A stream that was last used among them expects too low a number. So each stream of a broker that has orphans is *in
-//! doubt*, unless a later entry shows where it stands. One that was open before takes nothing more. One that seems new
+//! doubt*, unless a later entry shows where it stands. One that is known to be open takes nothing more. One that seems new
 //! may have been opened among them, but to refuse all of those would leave the broker no stream at all. A resend begins
 //! with an orphan, so a request is refused if it does, until its stream has passed every number that the gap can have used.
 //!
@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{BrokerId, Packed, Transaction};
+use keelhaul_protocol::log::StreamId;
 use serde::{Deserialize, Serialize};
 
 use crate::{StreamKey, paged_map::PagedMap};
@@ -24,6 +25,9 @@ pub(crate) struct Orphans {
     pub words: PagedMap<u32, u32>,
     #[serde(skip)]
     pub uses: PagedMap<StreamKey, Use>,
+    /// The short hashes of streams that are known to have been opened among them.
+    #[serde(skip)]
+    pub opened: PagedMap<u64, ()>,
     /// How many may have been on each broker's streams. The venue may submit for anyone.
     counts: BTreeMap<BrokerId, u64>,
 }
@@ -68,6 +72,13 @@ impl Orphans {
     pub fn is_in_doubt(&self, stream: StreamKey) -> bool {
         let is_later = |&count| self.uses.get(stream).is_none_or(|it| it.orphan_count < count);
         self.counts.get(&stream.broker()).is_some_and(is_later)
+    }
+
+    /// Whether a stream is in doubt, and is known to have been opened by an orphan.
+    pub fn has_opened(&self, stream: &StreamId) -> bool {
+        !self.counts.is_empty()
+            && self.is_in_doubt(StreamKey::of(stream))
+            && self.opened.get(stream.short_hash().cast_unsigned()).is_some()
     }
 
     /// Whether a request may have been applied, though its number is not below the one that its stream expects.

@@ -27,6 +27,7 @@ enum Page {
     /// Some words of the filter.
     Orphans(Vec<(u32, u32)>),
     UsesAfterOrphans(Vec<(StreamKey, Use)>),
+    OpenedByOrphans(Vec<(u64, ())>),
 }
 
 impl Registry {
@@ -39,13 +40,15 @@ impl Registry {
                 in_pages(offsets.into_entries()).map(move |offsets| Page::Ids(key, base, offsets))
             });
         let orphans = in_pages(std::mem::take(&mut self.streams.orphans.words).into_entries());
+        let opened = in_pages(std::mem::take(&mut self.streams.orphans.opened).into_entries());
         let uses = in_pages(std::mem::take(&mut self.streams.orphans.uses).into_entries());
         let pages = std::iter::once(Page::Head(Box::new(self)))
             .chain(keys.map(Page::Keys))
             .chain(streams.map(Page::Streams))
             .chain(ids)
             .chain(orphans.map(Page::Orphans))
-            .chain(uses.map(Page::UsesAfterOrphans));
+            .chain(uses.map(Page::UsesAfterOrphans))
+            .chain(opened.map(Page::OpenedByOrphans));
         pages.map(|page| postcard::to_stdvec(&page).expect("encoding into memory cannot fail").into())
     }
 
@@ -64,6 +67,9 @@ impl Registry {
             }
             Page::Orphans(words) => {
                 words.into_iter().for_each(|(place, word)| self.streams.orphans.words.insert(place, word))
+            }
+            Page::OpenedByOrphans(streams) => {
+                streams.into_iter().for_each(|(hash, ())| self.streams.orphans.opened.insert(hash, ()))
             }
             Page::UsesAfterOrphans(uses) => {
                 uses.into_iter().for_each(|(key, it)| self.streams.orphans.uses.insert(key, it))

@@ -82,6 +82,11 @@ impl Registry {
         transactions.for_each(|transaction| self.streams.orphans.add(&transaction));
     }
 
+    /// Notes that streams with these short hashes were opened by such transactions.
+    pub fn lose_openings(&mut self, streams: Vec<i64>) {
+        streams.into_iter().for_each(|hash| self.streams.orphans.opened.insert(hash.cast_unsigned(), ()));
+    }
+
     /// Makes it the registry at the start of a new log, just after a seal.
     pub fn restart_at(&mut self, position: Position) {
         (self.position, self.sealed, self.channels) = (position, position.seq, Default::default());

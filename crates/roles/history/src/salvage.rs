@@ -7,7 +7,7 @@ use keelhaul_protocol::history::ExecutedBundle;
 use keelhaul_store::{Object, Store, VenueStore, if_intact, in_parallel, is_unreadable};
 
 use crate::{
-    index::{FOLDER, MANIFESTS, Span, catalog},
+    index::{FOLDER, MANIFESTS, Span, catalog, references},
     parquet_file::{FileReader, ParquetFiles},
     tables::{first_of, legs, transactions},
 };
@@ -146,6 +146,12 @@ impl Tables {
         let open = |&first| if_intact(transactions::open(&self.files, first).map(|file| (first, file)));
         let firsts = &self.firsts[..self.firsts.partition_point(|&first| first <= seq)];
         firsts.iter().rev().find_map(|first| open(first).transpose()).transpose()
+    }
+
+    /// The [hashes](keelhaul_protocol::log::StreamId::short_hash) of the streams that were opened from `first` to `last`,
+    /// as far as the index has outlived their rows.
+    pub fn streams_opened(&self, first: Seq, last: Seq) -> io::Result<Vec<i64>> {
+        references::streams_opened(&self.files, Span { first, last })
     }
 
     /// Where the files of either table end. One that is made again must not run over those that follow it.

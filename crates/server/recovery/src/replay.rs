@@ -391,6 +391,10 @@ impl<'a, 'b> Replay<'a, 'b> {
         );
         if let Some((from, until)) = self.without_ids {
             registry.lose_ids(from, until);
+            for (first, last) in survey.lineage.lost.iter().copied().chain(self.kept.lost()) {
+                let opened = survey.tables.streams_opened(Seq(first), Seq(last));
+                registry.lose_openings(opened.context("cannot read the store")?);
+            }
         }
         let time = registry.time();
         let start = match self.output {

@@ -170,10 +170,12 @@ fn a_stream_that_a_gap_may_have_used_says_so_and_all_others_go_on() {
     };
     let desk = with_gap(&venue, before, in_gap, |desk| desk.pay(1, on("busy", 2), &[7]));
 
-    for path in ["streams/desk", "streams/desk/2", "streams/late/1"] {
+    for path in ["streams/desk", "streams/desk/2", "streams/late", "streams/late/1"] {
         desk.assert_unknown(path, None);
     }
-    for (stream, first, amount) in [("desk", 2, 8), ("desk", 4, 8), ("late", 1, 3), ("late", 3, 8)] {
+    for (stream, first, amount) in
+        [("desk", 2, 8), ("desk", 4, 8), ("late", 1, 3), ("late", 1, 8), ("late", 3, 8)]
+    {
         desk.assert_unknown("transactions", Some(payments(1, on(stream, first), &[amount])));
     }
     assert_eq!(desk.pay(1, on("desk", 1), &[2])["replayed"], true);

@@ -4,19 +4,22 @@
 //! rise with the sequence, so the last such row at or below a number names the one row group that can hold it. An id
 //! has a row of its own, whose key begins with the id's time, so that these rows are nearly in order already.
 
-use std::io;
+use std::{io, ops::Range};
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::log::Reference;
+use keelhaul_store::{Object, Store, if_intact};
 
 use super::{
-    Manifest,
+    FOLDER, Manifest, Span, TABLES,
     sorted::{Cursor, Table, key_of},
 };
 use crate::parquet_file::{Column, Key, Kind, ParquetFiles};
 
 pub(crate) const WIDTH: usize = 3;
 pub(crate) type Row = [i64; WIDTH];
+/// From 2004 to 2109. Nearly all rows are of ids and lie here, and only one stream's hash in five million.
+const ID_TIMES: Range<i64> = 1 << 40..1 << 42;
 
 #[derive(Default)]
 pub(crate) struct References;
@@ -30,17 +33,14 @@ impl Table<WIDTH> for References {
     ];
 }
 
-/// The hash is cryptographic, so that no broker can choose a name that hides another's stream.
 pub(crate) fn key_for(reference: Reference<&str>) -> Key {
-    let hash = |name: &[u8]| {
-        let hash = blake3::Hasher::new().update(&reference.broker().0.to_le_bytes()).update(name).finalize();
-        i64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
-    };
     match reference {
-        Reference::Stream(stream, number) => {
-            (hash(stream.name.as_bytes()), number.min(i64::MAX as u64).cast_signed())
+        Reference::Stream(stream, number) => (stream.short_hash(), number.min(i64::MAX as u64).cast_signed()),
+        Reference::Id(broker, id) | Reference::Piece(broker, id, _) => {
+            let hash = blake3::Hasher::new().update(&broker.0.to_le_bytes()).update(&id.0).finalize();
+            let hash = i64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+            (id.made_at_ms().cast_signed(), hash)
         }
-        Reference::Id(_, id) | Reference::Piece(_, id, _) => (id.made_at_ms().cast_signed(), hash(&id.0)),
     }
 }
 
@@ -68,4 +68,25 @@ pub(crate) fn find_ids(files: &ParquetFiles, run: &Manifest, mut keys: &[Key]) -
         found.extend(rows.filter(|row| served.binary_search(&key_of(row)).is_ok()));
     }
     Ok(found)
+}
+
+/// The hashes of the streams whose first number is in a span, as far as any part of the table that is left shows them.
+pub(crate) fn streams_opened(files: &ParquetFiles, span: Span) -> io::Result<Vec<i64>> {
+    let mut opened = Vec::new();
+    for Object { key, .. } in files.store.list(&format!("{FOLDER}/{}", TABLES[References::NUMBER]))? {
+        if Span::of_key(&key).is_none_or(|run| run.last < span.first || span.last < run.first) {
+            continue;
+        }
+        let Some(file) = if_intact(files.open(key, References::COLUMNS))? else { continue };
+        let is_among_ids = |group| group < file.group_count() && ID_TIMES.contains(&file.first_key(group).0);
+        for group in (0..file.group_count()).filter(|&group| !is_among_ids(group) || !is_among_ids(group + 1))
+        {
+            let rows = if_intact(file.read_group::<WIDTH, 0>(group))?.unwrap_or_default();
+            for [stream, number, seq] in (0..rows.len()).map(|row| rows.numbers_at(row)) {
+                let is_within = (span.first..=span.last).contains(&Seq(seq.cast_unsigned()));
+                opened.extend((number == 1 && is_within).then_some(stream));
+            }
+        }
+    }
+    Ok(opened)
 }

@@ -72,7 +72,7 @@ pub async fn stream(caller: &Caller, request: rpc::StreamRequest) -> Result<rpc:
     // A name that the venue does not know can be opened, or the broker would have no stream left.
     if is_in_doubt && next > 1 {
         return Err(Code::Unavailable.because(format_args!(
-            "this stream may have used numbers from {next} on, in a stretch that was recovered without its streams, and to \
+            "this stream's numbers from {next} on may have been applied, in a stretch that was recovered without its streams, and to \
              wait will not help: look for its transactions in /v1/log, and go on with a new stream"
         )));
     }
