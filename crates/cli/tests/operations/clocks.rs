@@ -11,7 +11,7 @@ use keelhaul_protocol::{RequestId, Role, Timestamp};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{PROGRAM, SLOT_MS, broker::Connection, process::keelhaul, start, until};
+use crate::{PROGRAM, SLOT_MS, broker::Connection, node, process::keelhaul, start, until};
 
 const DAY: i64 = 86_400;
 
@@ -81,20 +81,20 @@ fn send(cluster: &LocalCluster, seconds_ahead: i64) -> Value {
     post(cluster, 0, None, "/v1/transactions", body)
 }
 
+fn add_key(cluster: &LocalCluster, gateway: usize, seconds: i64) -> Value {
+    let mut made = Value::Null;
+    until("a key is added", || {
+        made = post(cluster, gateway, None, "/v1/keys", json!({"broker": 0, "valid_for_seconds": seconds}));
+        made["key"].is_string()
+    });
+    made
+}
+
 #[test]
 fn a_gateways_clock_neither_lengthens_nor_ends_a_keys_life() {
     let (dir, clock) = (TempDir::new().unwrap(), WrongClock::new("gateway-0", 30 * DAY));
     let cluster = clock.start(dir.path());
-    let add = |gateway, seconds: i64| {
-        let mut made = Value::Null;
-        until("a key is added", || {
-            made =
-                post(&cluster, gateway, None, "/v1/keys", json!({"broker": 0, "valid_for_seconds": seconds}));
-            made["key"].is_string()
-        });
-        made
-    };
-    let (short, long) = (add(0, 1), add(1, DAY));
+    let (short, long) = (add_key(&cluster, 0, 1), add_key(&cluster, 1, DAY));
     // This read puts nothing in the log, so the log's time stands still.
     let read = |gateway, key| {
         post(&cluster, gateway, Some(key), "/v1/query", json!({"accounts": [], "min_seq": "0"}))
@@ -114,6 +114,7 @@ fn up_resumes_after_any_stop_and_other_starts_ask_an_operator_after_an_implausib
     let mut cluster = clock.start(dir.path());
     until("an id is taken a month later", || send(&cluster, 30 * DAY)["error"].is_null());
 
+    let key = add_key(&cluster, 0, DAY);
     let sequencers: Vec<_> = cluster.topology().of(Role::Sequencer).collect();
     sequencers.iter().for_each(|&id| cluster.kill(id).unwrap());
     clock.set(60 * DAY);
@@ -122,6 +123,17 @@ fn up_resumes_after_any_stop_and_other_starts_ask_an_operator_after_an_implausib
         let error = &send(&cluster, 60 * DAY)["error"];
         assert!(error["code"] == "unavailable" || error["code"] == "outcome_unknown", "{error}");
         error["message"].as_str().unwrap().contains("keelhaul resume --confirm")
+    });
+    // The key has expired during the stop, though the log's time has not passed its end.
+    cluster.kill(node("gateway-1")).unwrap();
+    cluster.restart(node("gateway-1")).unwrap();
+    until("the gateway answers", || {
+        cluster.metric(node("gateway-1"), "keys_version").is_some_and(|it| it > 0.0)
+    });
+    until("the key is not taken on a guess", || {
+        let answer = post(&cluster, 1, Some(&key), "/v1/query", json!({"accounts": [], "min_seq": "0"}));
+        assert_eq!(answer["error"]["code"], "unavailable");
+        answer["error"].to_string().contains("learn the time")
     });
     until("`resume` says why", || {
         keelhaul(&dir, "resume --dir .").contains("days ahead of the venue's last time")

@@ -169,7 +169,7 @@ fn inflict_faults(nodes: &mut Nodes, store: &mut dyn Store, acknowledged: &Atomi
         }
         nodes.restart(victim);
         let is_ready = |node: &rpc::NodeStatus| node.name == victim && node.ready;
-        until("the node is back", || watcher.status().nodes.iter().any(is_ready));
+        until(&format!("{victim} is back"), || watcher.status().nodes.iter().any(is_ready));
     }
     // A writer that was paused in the middle of its work wakes to find that another has gone on.
     for victim in ["archive-0", "archive-1", "archive-2", "gateway-0"] {

@@ -16,6 +16,7 @@ pub(crate) struct VenueClock {
 }
 
 impl VenueClock {
+    /// It is not known until a sequencer has told it, since the log's time may be from before a long stop.
     pub fn now(&self, now: Time) -> Option<Timestamp> {
         Some(self.run_on(now)?.max(self.logged))
     }
@@ -27,10 +28,8 @@ impl VenueClock {
         }
     }
 
-    /// Until a majority of the sequencers can be asked, the log's time is the best that there is.
-    pub fn hear_log(&mut self, time: Timestamp, now: Time) {
+    pub fn hear_log(&mut self, time: Timestamp) {
         self.logged = self.logged.max(time);
-        self.heard.get_or_insert((time, now));
     }
 
     fn run_on(&self, now: Time) -> Option<Timestamp> {

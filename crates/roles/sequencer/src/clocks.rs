@@ -23,8 +23,10 @@ const PERIOD: Duration = Duration::from_millis(200);
 const HASTY_PERIOD: Duration = Duration::from_millis(10);
 /// An answer counts for this long after its question, so none that has waited somewhere is taken for the present.
 const ANSWER_LIFE: Duration = Duration::from_secs(2);
-/// A longer time between two turns is a pause, whose length the uptime and the time of day must agree on.
+/// A longer time between two turns is a pause, and is checked against the time of day.
 const PAUSE_MIN: Duration = Duration::from_secs(1);
+/// After a longer one that the time of day does not bear out, the reckoning is lost.
+const UNCHECKED_PAUSE_MAX: Duration = Duration::from_secs(30);
 /// The leader's reckoning may be this far beyond a majority's, whose answers took some time to come.
 const LEAD_MAX: Duration = Duration::from_millis(200);
 /// Times that differ by no more than this agree.
@@ -200,7 +202,8 @@ impl Clocks {
         self.answers.retain(|_, answer| now <= answer.asked_at + ANSWER_LIFE);
         if passed >= PAUSE_MIN {
             self.steady = None;
-            self.is_kept &= step < PAUSE_MIN;
+            // A leap of the uptime cannot explain a step that is larger than itself.
+            self.is_kept &= step < PAUSE_MIN || (passed <= UNCHECKED_PAUSE_MAX && step > passed + PAUSE_MIN);
         }
         if self.is_kept {
             self.reckoning = self.reckoning.map(|time| time + passed);
@@ -254,16 +257,18 @@ impl Clocks {
         let saved = self.answers.values().filter_map(|answer| answer.reading.reckoning);
         let stops = saved.chain(self.reckoning.map(timestamp)).map(|it| Skew::between(it, timestamp(time)));
         let is_plausible = |stop: Skew| stop.is_plausible() || stop.is_ahead() && stop.size() <= STOP_MAX;
-        match stops.min_by_key(|&stop| (!is_plausible(stop), stop.size())) {
-            Some(stop) if !is_plausible(stop) => Err(ClockDoubt::Implausible(stop)),
-            Some(stop) if stop.size() > SHORT_STOP_MAX && !self.have_settled() => {
-                Err(ClockDoubt::Settling(stop))
-            }
-            _ if !is_leader => Err(ClockDoubt::Unheard),
-            _ => {
-                self.set(time, "no sequencer has kept the time: going on from what most clocks show");
-                Ok(())
-            }
+        let stop = stops.min_by_key(|&stop| (!is_plausible(stop), stop.size())).unwrap_or_default();
+        if !is_plausible(stop) {
+            Err(ClockDoubt::Implausible(stop))
+        } else if stop.is_ahead() && stop.size() > SHORT_STOP_MAX && !self.have_settled() {
+            Err(ClockDoubt::Settling(stop))
+        } else if !is_leader {
+            Err(ClockDoubt::Unheard)
+        } else {
+            // Clocks that are behind the saved time only steer, as they would have without the stop.
+            let time = if stop.is_ahead() { time } else { time + stop.size() };
+            self.set(time, "no sequencer has kept the time: going on from what most clocks show");
+            Ok(())
         }
     }
 

@@ -553,6 +553,29 @@ fn a_leader_that_wakes_first_from_a_pause_stamps_nothing_with_a_time_from_before
 }
 
 #[test]
+fn a_jump_while_all_are_paused_for_a_moment_is_not_taken_for_a_stop() {
+    for error_ms in [9 * HOUR_MS, -HOUR_MS] {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        scene.sequencers().into_iter().for_each(|id| scene.world.set_paused(id, true));
+        scene.set_clock_errors(error_ms);
+        scene.wait(15_000);
+        scene.sequencers().into_iter().for_each(|id| scene.world.set_paused(id, false));
+        scene.wait(30_000);
+        assert_eq!(scene.seconds_ahead(0), 0);
+    }
+}
+
+#[test]
+fn sequencers_that_all_start_with_slow_clocks_go_on_from_the_time_that_they_saved() {
+    let mut scene = Scene::new();
+    scene.leader().unwrap();
+    scene.set_clock_errors(-600_000);
+    scene.start_cold(Position::default());
+    assert!((-2..=0).contains(&scene.seconds_ahead(0)));
+}
+
+#[test]
 fn one_slow_clock_holds_nothing_back_when_another_sequencer_is_dead_or_restarts() {
     let mut scene = Scene::new();
     let leader = scene.leader().unwrap();

@@ -179,7 +179,7 @@ impl<Ticket> Gateway<Ticket> {
         self.keys.keyring()
     }
 
-    /// The time by which keys are issued and expire, once another node has told of it. It is never before the log's.
+    /// The time by which keys are issued and expire, once a sequencer has told of it. It is never before the log's.
     pub fn venue_time(&self, now: Time) -> Option<Timestamp> {
         self.clock.now(now)
     }
@@ -250,7 +250,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Results(ResultMessage::Progress(progress)) => {
                 progress.feature_level.ensure_supported()?;
                 self.cluster.fork_guard.on_progress(from, progress.executed, now);
-                self.clock.hear_log(progress.time, now);
+                self.clock.hear_log(progress.time);
                 progress.holdups.iter().for_each(|&holdup| self.admission.on_holdup(holdup, now));
                 self.cluster.on_progress(progress, now);
             }
