@@ -3,7 +3,7 @@
 //! The log's time never decreases, so a stamp from the future does lasting harm, and clocks fail together, since they
 //! share a time server. So no stamp is read from a clock. Each sequencer keeps a *reckoning* of the time, which runs on
 //! its uptime, and a stamp is a reckoning that a majority has reached. The time of day that most clocks show can only
-//! steer the reckonings, by a tenth of the time that passes, and not at all from an implausible distance.
+//! steer the reckonings, by a tenth of the time that passes, and not at all in a short or an implausible jump.
 //!
 //! A sequencer that starts takes its reckoning from a peer. If none has kept one, the leader sets it by the clocks, once
 //! they are plausible after the last time that was saved. An operator can set it by them at any time.
@@ -31,13 +31,16 @@ const UNCHECKED_PAUSE_MAX: Duration = Duration::from_secs(30);
 const LEAD_MAX: Duration = Duration::from_millis(200);
 /// Times that differ by no more than this agree.
 const TOLERANCE: Duration = Duration::from_secs(5);
+/// Clocks that are no further off than this have only drifted, and steer at once.
+const DRIFT_MAX: Duration = Duration::from_millis(500);
 /// A reckoning gains or loses at most this part of the time that passes.
 const SLEW_DIVISOR: u32 = 10;
 /// A stop of all sequencers is believed at once if it seems no longer than this.
 const SHORT_STOP_MAX: Duration = Duration::from_secs(120);
 /// One that seems no longer than this is believed once the clocks have been steady for a while.
 const STOP_MAX: Duration = Duration::from_secs(7 * 86_400);
-const SETTLING_TIME: Duration = Duration::from_secs(20);
+/// A jump that passes within this time leaves no trace.
+const SETTLING_TIME: Duration = Duration::from_secs(30);
 const SAVE_PERIOD: Duration = Duration::from_secs(10);
 const FILE: &str = "reckoning";
 
@@ -85,7 +88,7 @@ pub struct Clocks {
     shown: Duration,
     answers: BTreeMap<NodeId, Answer>,
     asked_at: Option<Time>,
-    /// Since when most clocks have run without a step, and what they showed then.
+    /// Since when most clocks have been off and have run without a step, and what they showed then.
     steady: Option<(Time, Duration)>,
     /// What came of the last turn.
     stamp: Option<(Timestamp, Skew)>,
@@ -276,7 +279,11 @@ impl Clocks {
     fn steer(&mut self, clocks: Span, passed: Duration) -> Option<(Timestamp, Skew)> {
         let skew = |time| Skew::between(timestamp(time), timestamp(clocks.nearest_to(time)));
         let mut own = self.reckoning.filter(|_| self.is_kept)?;
-        if skew(own).is_plausible() {
+        let is_near = skew(own).size() <= DRIFT_MAX;
+        if is_near {
+            self.steady = None;
+        }
+        if is_near || (skew(own).is_plausible() && self.have_settled()) {
             let slew = passed.min(PAUSE_MIN) / SLEW_DIVISOR;
             own = clocks.nearest_to(own).clamp(own.saturating_sub(slew), own + slew);
             self.reckoning = Some(own);

@@ -481,11 +481,23 @@ fn a_jump_of_hours_is_ignored_however_long_it_lasts_unless_an_operator_confirms_
 }
 
 #[test]
+fn a_small_jump_that_passes_within_half_a_minute_leaves_no_trace() {
+    for error_ms in [300_000, 4_000, -4_000] {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        scene.wait(40_000);
+        scene.set_clock_errors(error_ms);
+        scene.wait(28_000);
+        assert_eq!(scene.seconds_ahead(0), 0);
+    }
+}
+
+#[test]
 fn a_small_correction_is_taken_by_a_tenth_of_the_time_that_passes() {
     let mut scene = Scene::new();
     scene.leader().unwrap();
     scene.set_clock_errors(20_000);
-    scene.wait(100_000);
+    scene.wait(130_000);
     assert_eq!(scene.seconds_ahead(0), 10);
     scene.wait(200_000);
     assert_eq!(scene.seconds_ahead(1), 20);
@@ -523,7 +535,7 @@ fn a_short_jump_that_all_restart_in_is_waited_out() {
 #[test]
 fn a_stop_of_a_long_weekend_needs_a_short_wait_and_only_a_longer_one_an_operator() {
     for (stop_ms, wait_ms) in
-        [(60_000, 0), (10 * HOUR_MS, 21_000), (110 * HOUR_MS, 21_000), (MONTH_MS, 60_000)]
+        [(60_000, 0), (10 * HOUR_MS, 31_000), (110 * HOUR_MS, 31_000), (MONTH_MS, 60_000)]
     {
         let mut scene = Scene::new();
         scene.leader().unwrap();
@@ -561,7 +573,7 @@ fn a_jump_while_all_are_paused_for_a_moment_is_not_taken_for_a_stop() {
         scene.set_clock_errors(error_ms);
         scene.wait(15_000);
         scene.sequencers().into_iter().for_each(|id| scene.world.set_paused(id, false));
-        scene.wait(30_000);
+        scene.wait(40_000);
         assert_eq!(scene.seconds_ahead(0), 0);
     }
 }
