@@ -8,7 +8,6 @@ use std::{
 use keelhaul_clearing::{AccountId, Operation, Seq};
 use keelhaul_protocol::{
     RequestId,
-    api::REQUEST_TRANSACTIONS_MAX,
     history::{Entry, ExecutedBundle},
 };
 
@@ -104,8 +103,7 @@ impl Tail {
     pub fn request_end(&self, seq: Seq) -> Option<Seq> {
         let mut ends =
             self.bundle_of(seq)?.requests().map(|(first, count, _)| Seq(first.0 + u64::from(count) - 1));
-        // What a recovery took from the base ledger passes for requests of any length.
-        Some(ends.find(|&end| end >= seq)?.min(Seq(seq.0 + REQUEST_TRANSACTIONS_MAX as u64)))
+        ends.find(|&end| end >= seq)
     }
 
     /// The entries of a span that it holds.
