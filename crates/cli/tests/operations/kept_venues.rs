@@ -1,5 +1,5 @@
 //! The folders of small venues that earlier builds wrote, kept in tests/golden. Every later build must open them all,
-//! but for that of 0.2, which had no hash chain. That folder must be refused, and its chain must still be audited.
+//! but for those of 0.2 and 0.3, which no venue runs. They must be refused, and their chains must still be audited.
 
 use std::{fs, path::Path, process::Command};
 
@@ -22,7 +22,7 @@ use crate::{
 
 /// What `keelhaul export` gave before the venue was stopped.
 const EXPORTS: [&str; 4] = ["log", "results", "balances", "legs"];
-const VENUE_0_2: &str = "venue-0.2.0.tar.gz";
+const REFUSED: [&str; 2] = ["venue-0.2.0.tar.gz", "venue-0.3.0.tar.gz"];
 
 fn tar(dir: &TempDir, mode: &str, archive: &Path, members: &[&str]) {
     assert!(
@@ -97,7 +97,10 @@ fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
     }
     let files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
     let archives: Vec<_> = files
-        .filter(|path| path.extension().is_some_and(|end| end == "gz") && !path.ends_with(VENUE_0_2))
+        .filter(|path| {
+            path.extension().is_some_and(|end| end == "gz")
+                && !REFUSED.iter().any(|name| path.ends_with(name))
+        })
         .collect();
     assert!(!archives.is_empty(), "no venue is kept: run tools/bless-formats --venue");
     for archive in archives {
@@ -120,9 +123,13 @@ fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
 }
 
 #[test]
-fn the_folders_of_0_2_are_refused_and_left_as_they_are() {
+fn the_folders_of_0_2_and_0_3_are_refused_and_left_as_they_are() {
+    REFUSED.into_iter().for_each(assert_is_refused);
+}
+
+fn assert_is_refused(venue: &str) {
     let [old, new] = [(); 2].map(|()| TempDir::new().unwrap());
-    let archive = keelhaul_golden::folder().join(VENUE_0_2);
+    let archive = keelhaul_golden::folder().join(venue);
     tar(&old, "-xzf", &archive, &[]);
     let assert_refuses = |command: &mut Command| {
         let said = failure(command.current_dir(&old));
@@ -162,14 +169,17 @@ impl LedgerSource for KeptChain {
     }
 }
 
-/// The entries are those that 0.2's ledger served for its kept venue, and the root is what its own audit found.
+/// The entries are those that each release's ledger served for its kept venue, and the root is what its own audit found.
 #[test]
-fn the_chain_that_0_2_made_is_audited() {
-    let lines = fs::read_to_string(keelhaul_golden::folder().join("chain-0.2.0.jsonl")).unwrap();
-    let mut chain = KeptChain(lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect());
-    let mut audit = Audit::start(&mut chain).unwrap();
-    while audit.step().unwrap().is_some() {}
-    let summary = audit.summary();
-    assert_eq!((summary.batches, summary.transactions), (334, 1_000));
-    assert_eq!(summary.root, "90564d4e1640111fa353212e55057f619e8775bc3b3d8d313ee3067683850349");
+fn the_chains_that_0_2_and_0_3_made_are_audited() {
+    for version in ["0.2.0", "0.3.0"] {
+        let lines =
+            fs::read_to_string(keelhaul_golden::folder().join(format!("chain-{version}.jsonl"))).unwrap();
+        let mut chain = KeptChain(lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect());
+        let mut audit = Audit::start(&mut chain).unwrap();
+        while audit.step().unwrap().is_some() {}
+        let summary = audit.summary();
+        assert_eq!((summary.batches, summary.transactions), (334, 1_000));
+        assert_eq!(summary.root, "90564d4e1640111fa353212e55057f619e8775bc3b3d8d313ee3067683850349");
+    }
 }

@@ -146,7 +146,10 @@ impl Config {
     }
 
     pub(crate) fn check(&self) -> anyhow::Result<()> {
-        ensure!(self.end.is_some(), "it lacks the line `[end]`, so it was cut short: take a fresh copy");
+        ensure!(
+            self.end.is_some(),
+            "it lacks the line `[end]`, so it was cut short, or an older release wrote it: take a fresh copy"
+        );
         ensure!(self.nodes.contains_key(&self.name), "{} is not listed under [nodes]", self.name);
         ensure!(self.slot_ms >= SLOT_MS_MIN, "slot_ms must be at least {SLOT_MS_MIN}");
         self.check_addresses()?;

@@ -41,7 +41,7 @@ use secrets::Secrets;
 pub(crate) use sites::VOTING_ROLES;
 
 /// The plans of 0.2 named no format.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// This file lies beside a plan from its making until its venue is bootstrapped. Only then does `up` bootstrap.
 const NEW_MARK: &str = "awaits-bootstrap";
 /// The venue and this many brokers start with a key. More can be added while the cluster runs.

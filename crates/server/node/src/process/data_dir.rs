@@ -15,7 +15,7 @@ use crate::{Config, files::lock_folder};
 /// The stamp is an empty file whose name says it all, so that no torn write can leave it half made.
 const STAMP_PREFIX: &str = "owner.";
 /// Change it whenever the same log would give other files, as replicas repair each other byte for byte.
-const FORMAT: &str = ".format-3";
+const FORMAT: &str = ".format-4";
 
 /// An empty file too, whose name ends with a generation.
 const SUCCESSOR_PREFIX: &str = "superseded-by.";
