@@ -23,8 +23,6 @@ pub struct Tables {
     last_intact: Seq,
     /// The first transaction of each stretch that is missing or damaged.
     holes: Vec<Seq>,
-    /// The first transaction of each file after the last intact one that cannot be read.
-    unreadable: Vec<Seq>,
     /// The last transaction that `legs/` or the index has a sign of, and the object with that sign.
     pub last_sign: (Seq, String),
     /// How many API keys its last file says had been revoked.
@@ -40,13 +38,10 @@ impl Tables {
         let objects = store.list("transactions")?;
         let firsts =
             objects.iter().filter_map(|object| first_of(&object.key)).filter(|first| first.0 > 0).collect();
-        let (last, last_intact, holes, unreadable) = Default::default();
-        let mut tables =
-            Self { files, firsts, last, last_intact, holes, unreadable, last_sign, revocation_count: 0 };
+        let (last, last_intact, holes) = Default::default();
+        let mut tables = Self { files, firsts, last, last_intact, holes, last_sign, revocation_count: 0 };
         for &first in tables.firsts.iter().rev() {
-            let opened = transactions::open(&tables.files, first);
-            tables.unreadable.extend(opened.as_ref().is_err_and(is_unreadable).then_some(first));
-            let Some(file) = if_intact(opened)? else { continue };
+            let Some(file) = if_intact(transactions::open(&tables.files, first))? else { continue };
             let last = Seq(first.0 + file.row_count() - 1);
             tables.last = tables.last.max(last);
             tables.revocation_count = tables.revocation_count.max(file.revocation_count());
@@ -63,9 +58,12 @@ impl Tables {
         self.last
     }
 
-    /// The key of a file that cannot be read, and is named after a later transaction than this one.
-    pub fn unreadable_after(&self, seq: Seq) -> Option<String> {
-        self.unreadable.iter().copied().find(|&first| first > seq).map(transactions::key)
+    /// The key of an object that cannot be read, and is named after a later transaction than this one.
+    pub fn unreadable_after(&self, seq: Seq) -> io::Result<Option<String>> {
+        let store = &self.files.store;
+        Ok(named_after(store, seq)?
+            .into_iter()
+            .find(|key| store.get(key).is_err_and(|it| is_unreadable(&it))))
     }
 
     /// The last transaction in any file that is intact, which is where a [trim](Self::trim) leaves them.
@@ -77,7 +75,7 @@ impl Tables {
     pub fn check(&mut self, after: Seq) -> io::Result<&[Seq]> {
         let skipped = self.firsts.partition_point(|first| first.0 <= after.0 + 1).saturating_sub(1);
         let mut next = if skipped == 0 { Some(Seq(1)) } else { None };
-        let (files, firsts) = (&self.files, &self.firsts[skipped..]);
+        let (files, firsts) = (&self.files, &self.firsts.split_off(skipped));
         let check = |&first: &Seq| {
             files.check(&transactions::key(first)).and_then(|_| transactions::open(files, first))
         };
@@ -87,6 +85,7 @@ impl Tables {
             if file.is_none() && next > Some(first) {
                 continue;
             }
+            self.firsts.push(first);
             self.holes.extend(next.filter(|&next| next < first));
             next = file.map(|file| Seq(first.0 + file.row_count()));
             self.holes.extend(next.is_none().then_some(first));
@@ -119,15 +118,7 @@ impl Tables {
     /// Sets aside all that was made from transactions after the last intact file, so that the archives store those again.
     /// A recovery may give them other times, and end their files elsewhere.
     pub fn trim(&self, store: &VenueStore) -> io::Result<()> {
-        for folder in [MANIFESTS, FOLDER, "legs", "transactions"] {
-            for Object { key, .. } in store.list(folder)? {
-                let reach = Span::of_key(&key).map(|span| span.last).or(first_of(&key));
-                if reach > Some(self.last_intact) {
-                    store.set_aside(&key)?;
-                }
-            }
-        }
-        Ok(())
+        named_after(store, self.last_intact)?.iter().try_for_each(|key| store.set_aside(key))
     }
 
     /// The first transaction of the first row group that is known to begin after this one.
@@ -156,7 +147,9 @@ impl Tables {
 
     /// Where the files of either table end. One that is made again must not run over those that follow it.
     pub fn file_ends(&self) -> io::Result<BTreeSet<Seq>> {
-        let mut firsts = BTreeSet::from_iter(self.firsts.iter().copied());
+        // A name after the last intact file may be a stray's, and the file is set aside anyway.
+        let mut firsts =
+            BTreeSet::from_iter(self.firsts.iter().copied().filter(|&it| it <= self.last_intact));
         for Object { key, .. } in self.files.store.list("legs")? {
             if let Some(first) = first_of(&key).filter(|first| !firsts.contains(first)) {
                 firsts.extend(if_intact(self.files.check(&key))?.map(|_| first));
@@ -171,6 +164,17 @@ impl Tables {
         let limit = (last.0 + 1).saturating_sub(first.0) as usize;
         Ok(if_intact(transactions::read(&file, first, limit))?.unwrap_or_default())
     }
+}
+
+/// The objects that are named after a later transaction than this one, each before those that it was made from.
+fn named_after(store: &VenueStore, seq: Seq) -> io::Result<Vec<String>> {
+    let is_later = |key: &String| Span::of_key(key).map(|span| span.last).or(first_of(key)) > Some(seq);
+    let mut keys = Vec::new();
+    for folder in [FOLDER, "legs", "transactions"] {
+        keys.extend(store.list(folder)?.into_iter().map(|object| object.key).filter(is_later));
+    }
+    keys.sort_by_key(|key| !key.starts_with(MANIFESTS));
+    Ok(keys)
 }
 
 fn last_in_legs(files: &ParquetFiles) -> io::Result<(Seq, String)> {

@@ -266,8 +266,11 @@ impl<'a> Survey<'a> {
                 cut.seq
             );
         }
-        let unreadable = self.archives[0].1.unreadable_end.clone().or(self.tables.unreadable_after(last));
-        if let Some(key) = unreadable.filter(|_| !is_end_known) {
+        if is_end_known {
+            return Ok(());
+        }
+        let in_tables = self.tables.unreadable_after(last).context("cannot read the store")?;
+        if let Some(key) = self.archives[0].1.unreadable_end.clone().or(in_tables) {
             bail!(
                 "{key} in the store cannot be read, and may hold transactions after {last}; put it right, or {WAY_OUT}"
             );

@@ -255,7 +255,7 @@ fn an_unreadable_object_is_passed_over_unless_it_may_be_the_only_copy_of_the_end
         wreck.run.cluster.store.make_unreadable(&wreck.last_key(folder));
         assert_eq!(kept(&wreck.run.recover_in_store(&everything)), Some(wreck.late.0), "{folder}");
     }
-    for folder in ["backup/0/pieces", "transactions"] {
+    for folder in ["backup/0/pieces", "transactions", "legs", "index"] {
         wreck.lose_late_objects(|key| key.starts_with(folder));
         let late =
             wreck.late.1.keys().filter(|key| key.starts_with(folder) && !wreck.early.1.contains_key(*key));
