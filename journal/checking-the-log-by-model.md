@@ -26,7 +26,7 @@ The default takes about 20 s on six cores of a busy machine, and each of the oth
 Bounds this small could hide anything. So each run also takes one protection away at a time, and must find a fork. It does for all five, within some 20 steps: no witnesses with a majority of old disks,
 empty disks that count, a marker that is not committed, a vote in the term of joining, and `resume` on an old disk. The last is why that command tells the operator not to.
 
-Since 0.4 it also runs [two lives of one replica](bugs/log-replaced-sequencer-returns.md), with two more protections to take away. That is 4.0 million states with the first leader doubled, and 3.4 with a follower.
+Since 0.4 it also runs [two lives of one replica](bugs/log-replaced-sequencer-returns.md), with two more protections to take away. That is 3.7 million states with the first leader doubled, and 3.3 with a follower.
 
 ## What it found
 

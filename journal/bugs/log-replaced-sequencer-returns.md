@@ -14,7 +14,7 @@ is connected under its name, and the node dials that name's address, to believe 
 An old machine's disk counts as an old disk, of which there may still be only a minority at once, and on which `resume` must not be confirmed.
 
 **Test.** [twins.rs](../../crates/platform/replicated-log/tests/log/twins.rs), beginning with `only_the_side_with_the_newer_life_commits_and_the_older_recovers_once_that_is_gone`, and
-`of_two_processes_with_one_file_only_the_one_at_the_address_is_linked_whichever_came_first` in [the links' tests](../../crates/platform/runtime/tests/links.rs). The simulation deals the fault as a kind of partition.
+`of_two_processes_with_one_file_only_the_one_at_the_address_is_linked_whichever_came_first` in [the links' tests](../../crates/platform/runtime/tests/links.rs). The simulation deals the fault as a kind of partition, and 16 of its 200 seeds catch the planted bug `count-an-older-life`.
 [The model](../../tests/log-model/src/lives.rs) holds with the rule. It forks if older lives count, and also if a replica knows only of the lives that have spoken to it.
 
 **Cost.** Each message between replicas grows by about 12 bytes for each replica and 11 more. When a replica starts, each of its peers waits for one more fsync, the leader too. After a machine has lost power, its first call to a

@@ -21,6 +21,12 @@ pub struct Lives {
     in_first_round: [u8; REPLICAS],
 }
 
+impl Lives {
+    pub fn aside_mut(&mut self) -> Option<&mut Replica> {
+        self.aside.as_mut().map(|(replica, _)| replica)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     /// The replica starts from an old or an empty disk, while its earlier process goes on.

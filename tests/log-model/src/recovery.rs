@@ -173,7 +173,7 @@ fn restart(state: &mut State, id: usize, memory: Memory, check: &Check) -> Optio
     state.restarts += 1;
     let memory = if memory == Memory::True { memory_of(&state.replicas[id]) } else { memory };
     state.replicas[id].role = Role::Recovering(Recovery { memory, ..Recovery::default() });
-    for replica in &mut state.replicas {
+    for replica in state.replicas.iter_mut().chain(state.lives.aside_mut()) {
         match &mut replica.role {
             Role::Leader(leadership) => leadership.length_at_start[id] = replica.log.len() as u8,
             Role::Recovering(recovery) => {

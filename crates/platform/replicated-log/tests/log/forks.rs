@@ -69,9 +69,14 @@ fn a_cold_start_with_a_disk_of_another_history_changes_no_log_and_waits_until_th
     }
 }
 
+/// If that history has had more starts, its disk knows of newer lives than those that are at work.
 #[test]
-fn a_disk_of_another_history_does_not_join_a_working_majority() {
-    let mut cluster = with_one_forked_disk(10, 1);
+fn a_disk_of_another_history_does_not_join_a_working_majority_or_unseat_it() {
+    [1, 5].into_iter().for_each(start_forked_beside_a_majority);
+}
+
+fn start_forked_beside_a_majority(forked_starts: usize) {
+    let mut cluster = with_one_forked_disk(10, forked_starts);
     let forked = cluster.disks[0].snapshot();
     cluster.disks[0].wipe();
     cluster.all().for_each(|index| cluster.start(index));
