@@ -100,7 +100,7 @@ It is still no cure: in our load, 200 brokers share six threads, and those pay m
 The rest queued in the load, which spent half of its time on first touches of memory for them. Over HTTP its pools also passed the limit of 12,288 connections, and half of the outcomes were unknown. [Calls are no longer broken](bugs/gateway-overload-resets-http1.md) at that limit.
 So T8 is missed for plain calls whenever the refusals alone exceed the processors. With one executor and 20,000 a second, which is about three times its capacity, nothing was unknown and refusals took at most 146 ms at the p99.
 
-**A session that brings more than its gateway can read** queues in its own connection, where no deadline sees it. It took 300,000 single requests a second at each gateway to show that, with waits of 3 s and no refusal. That is not mended.
+**A session that brings more than its gateway can read** queues in its own connection, where no deadline sees it. It took 300,000 single requests a second at each gateway to show that, with waits of 3 s and no refusal. That is [mended](bugs/gateway-session-queues-without-deadline.md) since.
 
 ## Memory under attack
 

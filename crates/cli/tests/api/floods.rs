@@ -1,6 +1,6 @@
 //! A broker that asks for too much is refused, and another is served meanwhile.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_client::rpc::{
     InstallRule, Submission, Submissions, SubmitRequest, Transaction, Transfer, answer, failure_of,
@@ -9,7 +9,7 @@ use keelhaul_client::rpc::{
 use keelhaul_protocol::{NodeId, Role, api::Code};
 use reqwest::Method;
 use serde_json::json;
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::sleep};
 
 use crate::{Caller, Refused, Venue, transfer, until};
 
@@ -118,4 +118,40 @@ async fn proofs_that_must_wait_do_not_hold_up_the_same_brokers_queries() {
         let answer = broker.call_once(Method::POST, "/v1/query", query).await;
         assert!(!matches!(answer, Err(Refused(429, ..))), "{answer:?}");
     }
+}
+
+/// The gateway runs only now and then, but never stands still for long. If the machine makes it do so, or lets it finish
+/// too soon, this begins again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_that_outruns_its_gateway_is_refused_and_then_ended() {
+    let (venue, gateway) = (Venue::empty(), NodeId { role: Role::Gateway, index: 0 });
+    let broker = venue.broker(1, 0);
+    let message = Submissions { submissions: vec![Submission::default(); 1_000], ..Default::default() };
+    until(async || {
+        let mut client = KeelhaulClient::connect(broker.url.clone()).await.unwrap();
+        let messages = futures_util::stream::iter(vec![message.clone(); 1_000]);
+        let mut answers = client.session(broker.grpc(messages)).await.ok()?.into_inner();
+        let reading = tokio::spawn(async move {
+            let mut has_refusals = false;
+            loop {
+                let answers = match answers.message().await {
+                    Ok(message) => message?.answers,
+                    Err(end) => {
+                        return (has_refusals && end.message().contains("refuse in time")).then_some(end);
+                    }
+                };
+                has_refusals |= answers.iter().any(|it| matches!(it.result, Some(answer::Result::Error(_))));
+            }
+        });
+        while !reading.is_finished() {
+            venue.cluster.pause(gateway).unwrap();
+            sleep(Duration::from_millis(100)).await;
+            venue.cluster.resume(gateway).unwrap();
+            sleep(Duration::from_millis(10)).await;
+        }
+        let end = reading.await.unwrap()?;
+        assert_eq!(failure_of(&end).unwrap().code, Code::Overloaded);
+        Some(())
+    })
+    .await;
 }

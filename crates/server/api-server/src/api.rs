@@ -130,7 +130,7 @@ impl Api {
             }
         };
         let response = if form == Form::Typed {
-            grpc::call(&caller, request).await?
+            grpc::call(&caller, request, &self.pulse).await?
         } else {
             request.extensions_mut().insert(caller.clone());
             let Ok(response) = self.router.clone().call(request.map(Body::new)).await;

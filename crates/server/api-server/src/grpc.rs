@@ -4,7 +4,12 @@
 //! library's own server would take two buffers of 8 KiB for each call, and encode an answer only when the client is ready
 //! to read it, so that nobody could count it.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Extension, Router,
@@ -24,7 +29,7 @@ use keelhaul_protocol::api::{Code, Failure};
 use prost::Message;
 use tonic::{Status, metadata::GRPC_CONTENT_TYPE, server::NamedService};
 
-use crate::{body, caller::Caller, handlers, memory::Reservation, session};
+use crate::{body, caller::Caller, handlers, memory::Reservation, pulse::Pulse, session};
 
 /// What the path of each call that needs a key begins with.
 pub const PREFIX: &str = "/keelhaul.v1.Keelhaul/";
@@ -36,14 +41,24 @@ pub const OPEN_MESSAGE_BYTES_MAX: usize = 4 << 10;
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
 /// Whether the message is compressed, and its length.
 const HEAD_BYTES: usize = 5;
+/// A stream is read this far beyond the message that is next. It is a window's worth, so what waits unseen behind it
+/// waits no longer than what is seen.
+const AHEAD_BYTES_MAX: usize = 2 << 20;
+const ARRIVAL_PRECISION: Duration = Duration::from_millis(10);
 
 /// Runs a call. It fails only before any of its answer is sent.
-pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Response, Failure> {
+pub async fn call(
+    caller: &Arc<Caller>,
+    request: Request<Incoming>,
+    pulse: &Arc<Pulse>,
+) -> Result<Response, Failure> {
     let ((mut head, mut body), memory) = (request.into_parts(), &caller.memory);
     let method = &head.uri.path()[PREFIX.len()..];
     if method == SESSION {
         let reader = head.extensions.remove().expect("the port was told that it is a stream");
-        let answers = session::open(caller, Messages { body, reader, buffer: BytesMut::new() })?;
+        let messages =
+            Messages { body: Some(body), reader, buffer: BytesMut::new(), arrivals: VecDeque::new() };
+        let answers = session::open(caller, messages, pulse.clone())?;
         return Ok(respond_each(answers, caller.clone()));
     }
     let mut bytes = body::read(&mut body, HEAD_BYTES + MESSAGE_BYTES_MAX, memory).await?;
@@ -106,25 +121,55 @@ fn length(bytes: &[u8]) -> Result<Option<usize>, Failure> {
 
 /// The messages of a stream from the client.
 pub struct Messages {
-    body: Incoming,
+    /// There is none once the client has ended or broken the stream.
+    body: Option<Incoming>,
     reader: Arc<BodyReader>,
     buffer: BytesMut,
+    /// When each part of the buffer arrived, and how many of its bytes are left.
+    arrivals: VecDeque<(Instant, usize)>,
 }
 
 impl Messages {
-    /// The next message, or `None` once the client has ended or broken the stream. The buffer does not shrink, so `memory`
+    /// The next message and when its end arrived, or `None` after the last. The buffer does not shrink, so `memory`
     /// keeps the most that it has held.
-    pub async fn next(&mut self, memory: &Reservation) -> Result<Option<Bytes>, Failure> {
-        loop {
-            if let Some(length) = length(&self.buffer)?.filter(|&length| length <= self.buffer.len()) {
-                return Ok(Some(self.buffer.split_to(length).freeze().split_off(HEAD_BYTES)));
+    pub async fn next(&mut self, memory: &Reservation) -> Result<Option<(Bytes, Instant)>, Failure> {
+        let length = loop {
+            match length(&self.buffer)? {
+                Some(length) if length <= self.buffer.len() => break length,
+                _ if self.body.is_none() => return Ok(None),
+                _ => self.read_piece(memory).await?,
             }
-            let Ok(Some(piece)) = self.reader.read(body::next_piece(&mut self.body)).await else {
-                return Ok(None);
-            };
-            memory.grow_to(self.buffer.len() + piece.len())?;
-            self.buffer.extend_from_slice(&piece);
+        };
+        // Nobody knows how long anything has waited in the window, so it is moved here, and the window fills again.
+        while self.body.is_some()
+            && self.buffer.len() < length + AHEAD_BYTES_MAX
+            && let Some(outcome) = self.read_piece(memory).now_or_never()
+        {
+            outcome.and(memory.grow_to(2 * self.buffer.len() - length))?;
         }
+        let mut left = length;
+        while let Some((_, bytes)) = self.arrivals.pop_front_if(|&mut (_, bytes)| bytes < left) {
+            left -= bytes;
+        }
+        let (arrived_at, bytes) = self.arrivals.front_mut().expect("the message has arrived");
+        *bytes -= left;
+        Ok(Some((self.buffer.split_to(length).freeze().split_off(HEAD_BYTES), *arrived_at)))
+    }
+
+    async fn read_piece(&mut self, memory: &Reservation) -> Result<(), Failure> {
+        let body = self.body.as_mut().expect("it has not ended");
+        let Ok(Some(piece)) = self.reader.read(body::next_piece(body)).await else {
+            self.body = None;
+            return Ok(());
+        };
+        memory.grow_to(self.buffer.len() + piece.len())?;
+        self.buffer.extend_from_slice(&piece);
+        let now = Instant::now();
+        match self.arrivals.back_mut() {
+            Some((time, bytes)) if now < *time + ARRIVAL_PRECISION => *bytes += piece.len(),
+            _ => self.arrivals.push_back((now, piece.len())),
+        }
+        Ok(())
     }
 }
 

@@ -1,16 +1,24 @@
 //! A gRPC session: many submissions in each message, admitted in order and answered as they finish.
 //!
 //! Each submission holds some of its broker's memory until its answer is taken by the transport. A session takes no
-//! more once that memory is spent, its key has ended or the gateway is stopping.
+//! more once that memory is spent, its key has ended, the gateway is stopping, or it brings more than can even be refused.
 //! It then answers what it has taken, and ends with the cause.
 
-use std::{sync::Arc, task::Poll};
+use std::{
+    sync::Arc,
+    task::Poll,
+    time::{Duration, Instant},
+};
 
 use futures_util::{FutureExt, Stream, StreamExt, poll, stream};
 use keelhaul_api_types::{self as rpc, Answer, Answers, Submission, Submissions, SubmitReply, answer};
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_http_server::spawn;
-use keelhaul_protocol::{api::Failure, keys::KeyProof};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    keys::KeyProof,
+    timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT},
+};
 use prost::Message;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -23,6 +31,7 @@ use crate::{
     grpc::Messages,
     handlers::submit,
     memory::Reservation,
+    pulse::Pulse,
 };
 
 /// A session counts as at least this much, which its client may send before any of it is read.
@@ -31,6 +40,13 @@ const SESSION_BYTES: usize = 2 << 20;
 const ENVELOPE_BYTES: usize = 512;
 /// The answers that are ready go in one message, which is closed at this size.
 const ANSWERS_BYTES: usize = 256 << 10;
+/// A submission that has waited this long to be taken is refused.
+const LATE: Duration = FAILOVER_MAX;
+/// But one is taken after so many, or the refusals could take all the time that there is.
+const REFUSED_IN_A_ROW_MAX: u32 = 4;
+/// One that has waited this long ends its session, which refuses all the rest at once. As long again may have passed
+/// before it was seen to arrive.
+const TOO_LATE: Duration = GATEWAY_CALL_TIMEOUT.checked_div(2).unwrap();
 
 /// What must be remembered of a submission or a ping to answer it.
 pub struct SessionTicket {
@@ -67,6 +83,7 @@ impl SessionTicket {
 
 struct Session {
     caller: Arc<Caller>,
+    pulse: Arc<Pulse>,
     outbox: mpsc::UnboundedSender<Finished>,
 }
 
@@ -74,10 +91,11 @@ struct Session {
 pub fn open(
     caller: &Arc<Caller>,
     messages: Messages,
+    pulse: Arc<Pulse>,
 ) -> Result<impl Stream<Item = Result<Answers, Failure>> + use<>, Failure> {
     caller.memory.add(SESSION_BYTES)?;
     let ((outbox, mut finished), (ended, end)) = (mpsc::unbounded_channel(), oneshot::channel());
-    let session = Session { caller: caller.clone(), outbox };
+    let session = Session { caller: caller.clone(), pulse, outbox };
     spawn(async move {
         _ = ended.send(tokio::select! {
             biased;
@@ -101,7 +119,8 @@ impl Session {
     }
 
     async fn take_all(&self, mut messages: Messages) -> Result<(), Failure> {
-        while let Some(bytes) = messages.next(&self.caller.memory).await? {
+        let mut refused_in_a_row = 0;
+        while let Some((bytes, arrived_at)) = messages.next(&self.caller.memory).await? {
             self.caller.service.ensure_running()?;
             let decoded = self.caller.quota.memory.reserve(0)?;
             let Submissions { submissions, ping, ping_id } = rpc::decode(bytes, |bytes| decoded.add(bytes))?;
@@ -110,10 +129,26 @@ impl Session {
                 self.caller.service.send(Ticket::Session(self.ticket(ping_id)?), Call::Ping, Some(place));
             }
             for submission in submissions {
-                self.take(submission).await?;
+                let refusal = self.refusal(arrived_at)?.filter(|_| refused_in_a_row < REFUSED_IN_A_ROW_MAX);
+                refused_in_a_row = if refusal.is_some() { refused_in_a_row + 1 } else { 0 };
+                match refusal {
+                    Some(refusal) => self.ticket(submission.id)?.finish(Err(refusal)),
+                    None => self.take(submission).await?,
+                }
             }
         }
         Ok(())
+    }
+
+    /// The answer to a submission that is late. It fails if the session is to end, which no standstill makes it do.
+    fn refusal(&self, arrived_at: Instant) -> Result<Option<Failure>, Failure> {
+        let now = Instant::now();
+        match (now > arrived_at + LATE).then(|| self.pulse.refusal(now)) {
+            Some(refusal) if refusal.code == Code::Overloaded && now > arrived_at + TOO_LATE => {
+                Err(refusal.code.because("this session brings more than this gateway can refuse in time"))
+            }
+            refusal => Ok(refusal),
+        }
     }
 
     async fn take(&self, Submission { id, key, request }: Submission) -> Result<(), Failure> {
