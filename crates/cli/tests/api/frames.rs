@@ -13,6 +13,7 @@ use crate::{Caller, TIMEOUT, Venue};
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
+const PING: u8 = 6;
 const WINDOW_UPDATE: u8 = 8;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
@@ -83,6 +84,20 @@ async fn a_session_answers_all_the_small_messages_that_came_while_its_gateway_wa
         answered += rpc::decode::<Answers>(message.into(), |_| Ok(())).unwrap().answers.len();
     }
     assert_eq!(answered, COUNT);
+}
+
+#[tokio::test]
+async fn small_messages_that_are_on_their_way_when_a_session_ends_do_not_cost_it_its_connection() {
+    let venue = Venue::empty();
+    let mut socket = open_session(&venue.broker(1, 0), 1 << 30).await;
+    // Each says that it is compressed, so the first ends the session.
+    socket.write_all(&frame(DATA, 0, 1, &[1, 0, 0, 0, 0]).repeat(30_000)).await.unwrap();
+    socket.write_all(&frame(PING, 0, 0, &[0; 8])).await.unwrap();
+    let mut awaited = vec![HEADERS, PING];
+    while !awaited.is_empty() {
+        let (kind, ..) = next_frame(&mut socket).await.expect("the connection is not closed");
+        awaited.retain(|&it| it != kind);
+    }
 }
 
 /// Each may be sent 2 MiB that it does not read, and a broker's connections may hold 384.

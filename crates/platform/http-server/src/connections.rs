@@ -14,7 +14,7 @@ use std::{
         Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures_util::task::AtomicWaker;
@@ -32,6 +32,8 @@ use crate::{
 pub(crate) const IDLE_PERIOD: Duration = Duration::from_secs(5);
 /// Connections that are in use may pass their budget by this factor.
 const SURGE_FACTOR: usize = 3;
+/// A client that is overloaded itself may take this long from connecting to sending its request.
+const GRACE: Duration = Duration::from_secs(2);
 /// A dismissed connection is closed when so many periods have ended: one to make a call in, and one for its answer.
 const LEAVING_PERIODS_MAX: u8 = 3;
 
@@ -89,6 +91,7 @@ pub struct Connection(pub(crate) Arc<Record>);
 pub(crate) struct Record {
     number: u64,
     address: SocketAddr,
+    opened_at: Instant,
     owner: OnceLock<Owner>,
     pub task: Arc<Task>,
     pub open_requests: AtomicUsize,
@@ -202,6 +205,22 @@ impl Connections {
         Arc::new(Self { budgets, growth_bytes: 0.into(), is_stopping: false.into(), open: Mutex::default() })
     }
 
+    /// Whether one more newcomer would push out others that have only just connected. That is no reason to wait if one
+    /// address has over an eighth of them, or it could keep everybody out.
+    pub fn is_full_of_newcomers(&self, now: Instant) -> bool {
+        let (strangers, most) = (&self.lock().strangers, self.budgets.strangers_max());
+        let is_young = |connection: &Connection| now < connection.0.opened_at + GRACE;
+        let mut counts = FxHashMap::<_, usize>::default();
+        let is_modest = |connection: &Connection| {
+            let count = counts.entry(connection.0.address.ip()).or_default();
+            *count += 1;
+            *count <= most / 8
+        };
+        strangers.len() >= most
+            && strangers.values().nth(most / SURGE_FACTOR).is_some_and(is_young)
+            && strangers.values().all(is_modest)
+    }
+
     /// Takes in a newcomer, which `task` will serve.
     pub fn admit(self: &Arc<Self>, address: SocketAddr, task: Arc<Task>) -> Connection {
         let mut open = self.lock();
@@ -215,6 +234,7 @@ impl Connections {
         let connection = Connection(Arc::new(Record {
             number,
             address,
+            opened_at: Instant::now(),
             owner: OnceLock::new(),
             task,
             open_requests: AtomicUsize::new(0),

@@ -40,6 +40,8 @@ const STALL_MIN: Duration = Duration::from_millis(50);
 const SHED_BACKLOG_MIN: usize = 64;
 /// However many requests are late, a share gets to serve one after shedding this many.
 const SHED_IN_A_ROW_MAX: u32 = 4;
+/// A new connection takes up to four steps to bring its first request, so each is late after this long.
+const NEWCOMER_DEADLINE: Duration = QUEUE_DEADLINE.checked_div(4).unwrap();
 /// The newcomers may be every broker at once, so they weigh as much as one in so many of the shares that wait.
 const NEWCOMERS_PART: usize = 2;
 
@@ -92,6 +94,8 @@ struct Account<Step> {
     shed_in_a_row: u32,
     /// How many of the steps under way still go before the next late request.
     ahead: usize,
+    /// Whether the last newcomer's step was the newest.
+    took_newest: bool,
 }
 
 pub(crate) struct FairQueue<Step> {
@@ -160,7 +164,11 @@ impl<Step> FairQueue<Step> {
             return Err(released_at);
         };
         let account = self.accounts.get_mut(&claim.share).expect("it was just found");
-        let ((since, step), is_shed) = account.pop(now);
+        let ((since, step), is_shed) = if claim.share == Share::Newcomers {
+            (account.pop_newcomer(now), false)
+        } else {
+            account.pop(now)
+        };
         account.running += 1;
         if account.is_empty() {
             self.waiting.remove(&(served, claim.share));
@@ -240,9 +248,18 @@ impl<Step> FairQueue<Step> {
 
 impl<Step> Account<Step> {
     fn new(now: Instant) -> Self {
-        let (under_way, new, served, uncharged, is_hurried, running, shed_in_a_row, ahead) =
-            Default::default();
-        Self { under_way, new, served, uncharged, is_hurried, paid_up_at: now, running, shed_in_a_row, ahead }
+        Self {
+            under_way: VecDeque::new(),
+            new: VecDeque::new(),
+            served: Duration::ZERO,
+            uncharged: Duration::ZERO,
+            is_hurried: false,
+            paid_up_at: now,
+            running: 0,
+            shed_in_a_row: 0,
+            ahead: 0,
+            took_newest: false,
+        }
     }
 
     /// The lower this is, the sooner it is served.
@@ -256,6 +273,15 @@ impl<Step> Account<Step> {
 
     fn debt(&self, now: Instant) -> Duration {
         self.paid_up_at.saturating_duration_since(now)
+    }
+
+    /// While newcomers are late, every other step is the newest. A client that gives up on a late call connects again,
+    /// so if all were served in order, all could be served too late for ever.
+    fn pop_newcomer(&mut self, now: Instant) -> (Instant, Step) {
+        let is_late = self.under_way.front().is_some_and(|&(since, _)| now > since + NEWCOMER_DEADLINE);
+        self.took_newest = is_late && !self.took_newest;
+        let step = if self.took_newest { self.under_way.pop_back() } else { self.under_way.pop_front() };
+        step.expect("a waiting share has a step")
     }
 
     /// A step, and whether its request is to be shed.

@@ -122,7 +122,12 @@ pub async fn serve(
     loop {
         let take =
             async |places: &Arc<Semaphore>| places.clone().acquire_owned().await.expect("it is never closed");
-        let accept = async { (take(&unbegun).await, take(&files).await, listener.accept().await) };
+        let accept = async {
+            while connections.is_full_of_newcomers(Instant::now()) {
+                sleep(PAUSE).await;
+            }
+            (take(&unbegun).await, take(&files).await, listener.accept().await)
+        };
         let Some((place, file, accepted)) = stopping.run_until_cancelled(accept).await else { break };
         let Ok((socket, address)) = accepted else {
             sleep(PAUSE).await;

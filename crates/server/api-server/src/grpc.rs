@@ -25,8 +25,12 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Incoming;
 use keelhaul_api_types::{self as rpc, DESCRIPTORS, status_of};
 use keelhaul_http_server::{BodyReader, Connection};
-use keelhaul_protocol::api::{Code, Failure};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    timing::REQUEST_DEADLINE,
+};
 use prost::Message;
+use tokio::time::timeout;
 use tonic::{Status, metadata::GRPC_CONTENT_TYPE, server::NamedService};
 
 use crate::{body, caller::Caller, handlers, memory::Reservation, pulse::Pulse, session};
@@ -154,6 +158,15 @@ impl Messages {
         let (arrived_at, bytes) = self.arrivals.front_mut().expect("the message has arrived");
         *bytes -= left;
         Ok(Some((self.buffer.split_to(length).freeze().split_off(HEAD_BYTES), *arrived_at)))
+    }
+
+    /// Reads away what the client sends until it has seen the last answer. Small frames that nobody reads would cost it
+    /// its connection first.
+    pub async fn discard(self) {
+        let Self { body: Some(mut body), reader, buffer, .. } = self else { return };
+        drop(buffer);
+        let read_all = async { while let Ok(Some(_)) = reader.read(body::next_piece(&mut body)).await {} };
+        _ = timeout(REQUEST_DEADLINE, read_all).await;
     }
 
     async fn read_piece(&mut self, memory: &Reservation) -> Result<(), Failure> {

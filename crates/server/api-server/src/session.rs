@@ -90,7 +90,7 @@ struct Session {
 /// Serves a session, until the client has stopped sending and has all its answers.
 pub fn open(
     caller: &Arc<Caller>,
-    messages: Messages,
+    mut messages: Messages,
     pulse: Arc<Pulse>,
 ) -> Result<impl Stream<Item = Result<Answers, Failure>> + use<>, Failure> {
     caller.memory.add(SESSION_BYTES)?;
@@ -99,9 +99,11 @@ pub fn open(
     spawn(async move {
         _ = ended.send(tokio::select! {
             biased;
-            end = session.take_all(messages) => end,
+            end = session.take_all(&mut messages) => end,
             end = session.watch_key() => end,
         });
+        drop(session);
+        messages.discard().await;
     });
     let answers = stream::poll_fn(move |context| {
         let first = finished.poll_recv(context);
@@ -118,7 +120,7 @@ impl Session {
         }
     }
 
-    async fn take_all(&self, mut messages: Messages) -> Result<(), Failure> {
+    async fn take_all(&self, messages: &mut Messages) -> Result<(), Failure> {
         let mut refused_in_a_row = 0;
         while let Some((bytes, arrived_at)) = messages.next(&self.caller.memory).await? {
             self.caller.service.ensure_running()?;

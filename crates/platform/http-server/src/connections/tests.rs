@@ -1,5 +1,3 @@
-use std::time::Instant;
-
 use super::*;
 use crate::scheduler::Scheduler;
 
@@ -153,4 +151,17 @@ async fn a_connection_that_waits_to_be_read_is_not_idle() {
     port.let_all_fall_idle();
     assert!(!pool.iter().any(Connection::is_evicted));
     drop(resume);
+}
+
+#[tokio::test]
+async fn newcomers_get_time_to_send_a_request_unless_one_address_crowds_the_port() {
+    for (hosts, is_waited_for) in [(8, true), (7, false)] {
+        let (port, began) = (Port::new(), Instant::now());
+        for number in 0..96 {
+            assert!(!port.0.is_full_of_newcomers(began));
+            port.connect(number % hosts, None);
+        }
+        assert_eq!(port.0.is_full_of_newcomers(began), is_waited_for);
+        assert!(!port.0.is_full_of_newcomers(Instant::now() + GRACE));
+    }
 }

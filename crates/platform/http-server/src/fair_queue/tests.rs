@@ -262,3 +262,11 @@ fn newcomers_have_a_third_of_the_time_beside_any_number_of_brokers() {
     let steps = (0..9000).filter(|_| port.run(STEP).claim.share == Share::Newcomers).count();
     assert!((2800..3200).contains(&steps), "{steps}");
 }
+
+#[test]
+fn late_newcomers_are_served_from_both_ends() {
+    let mut port = Port::new(1);
+    port.ask(Share::Newcomers, 100);
+    port.now += NEWCOMER_DEADLINE + STEP;
+    assert_eq!([(); 4].map(|()| port.run(STEP).step), [99, 0, 98, 1]);
+}
