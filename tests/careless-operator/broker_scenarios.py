@@ -114,6 +114,37 @@ def interrupted_submit(venue, brokers, chance):
     judge(venue, brokers)
 
 
+def file_mended_or_grown(venue, brokers, chance):
+    """A run of `submit` fails, and its file is changed. However the next run ends, no line may be paid twice."""
+    begin(venue, brokers)
+    brokers.start()
+
+    def lines(count):
+        return [json.dumps({**brokers.transaction(2), "by": 2}) + "\n" for _ in range(count)]
+
+    def submit(file):
+        return ["submit", file, "--as", 2, "--cluster", venue.dir / "cluster.json"]
+
+    mended, good = venue.work / "mended.jsonl", lines(30_000)
+    mended.write_text("".join([*good[:20_000], good[20_000].replace('"by": 2', '"by": 3'), *good[20_001:]]))
+    require(venue.run(*submit(mended)).returncode != 0, "another broker's line was taken")
+    mended.write_text("".join(good))
+    require(venue.run(*submit(mended)).returncode == 0, "a mended file was refused, though none of it had been sent")
+    for is_killed in (False, True):
+        grown = venue.work / f"grown-{is_killed}.jsonl"
+        grown.write_text("".join(lines(60_000)))
+        before, first_run = brokers.highest(), venue.spawn([venue.program, *submit(grown)])
+        while brokers.highest() < before + 3000:
+            time.sleep(0.005)
+        with open(grown, "a") as file:
+            file.writelines(lines(10))
+        if is_killed:
+            first_run.kill()
+        if first_run.wait() != 0:
+            venue.run(*submit(grown))
+    judge(venue, brokers)
+
+
 def what_a_broker_sees(venue, brokers, chance):
     begin(venue, brokers)
     payment = {"op": "transfer", "from": 110, "to": 120, "asset": 2, "amount": 5}
@@ -280,5 +311,5 @@ def keys_at_a_gateway_that_is_cut_off(venue, brokers, chance):
 
 SCENARIOS = [
     ids, interrupted_submit, what_a_broker_sees, answers_never_read, feeds_never_read, flood_of_dry_runs,
-    keys_at_a_gateway_that_is_cut_off,
+    keys_at_a_gateway_that_is_cut_off, file_mended_or_grown,
 ]

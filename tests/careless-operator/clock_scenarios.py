@@ -33,15 +33,19 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 """
 
 
-def begin_with_clocks(venue, brokers):
-    """Gives each node, and the operator, a clock of its own."""
-    begin(venue, brokers)
+def give_clocks(venue, names):
     library = venue.work / "clock.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=LIBRARY, text=True, check=True)
-    for name in [*venue.nodes, "operator"]:
+    for name in names:
         file = venue.work / f"{name}.clock"
         file.write_bytes(bytes(8))
         venue.environments[name] = {"LD_PRELOAD": str(library), "CLOCK_AHEAD": str(file)}
+
+
+def begin_with_clocks(venue, brokers):
+    """Gives each node, and the operator, a clock of its own."""
+    begin(venue, brokers)
+    give_clocks(venue, [*venue.nodes, "operator"])
     venue.stop()
     venue.start()
     venue.wait_healthy()
@@ -136,6 +140,24 @@ def stale_readings_of_clocks(venue, brokers, chance):
     require_true_time(venue, brokers)
 
 
+def born_with_fast_clocks(venue, brokers, chance):
+    """Every clock is two minutes fast from the start, and is put right. Then the majority pauses, again and again."""
+    give_clocks(venue, [None])
+    venue.born_ahead = brokers.clock_ahead = 120
+    set_clocks(venue, [None], venue.born_ahead)
+    begin(venue, brokers)
+    set_clocks(venue, [None], 0)
+    brokers.clock_ahead = 0
+    brokers.start(senders=12)
+    for _ in range(5):
+        stopped = chance.sample(venue.named("sequencer"), 2)
+        for number in (signal.SIGSTOP, signal.SIGCONT):
+            for name in stopped:
+                venue.signal(name, number)
+            time.sleep(chance.uniform(2, 7))
+    judge(venue, brokers)
+
+
 def keys_by_wrong_clocks(venue, brokers, chance):
     """A key lasts as long as was asked, whichever gateway made it or is shown it."""
     begin_with_clocks(venue, brokers)
@@ -191,5 +213,5 @@ def recovered_by_a_wrong_clock(venue, brokers, chance):
 
 SCENARIOS = [
     clocks_jump, clocks_jump_amid_restarts, small_jump_of_25_seconds, time_server_wrong, stale_readings_of_clocks,
-    keys_by_wrong_clocks, recovered_after_clocks_jump, recovered_by_a_wrong_clock,
+    born_with_fast_clocks, keys_by_wrong_clocks, recovered_after_clocks_jump, recovered_by_a_wrong_clock,
 ]

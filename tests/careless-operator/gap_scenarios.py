@@ -4,8 +4,11 @@ import copy
 import json
 import shutil
 
-from brokers import Request, code_of, last_seq
-from operator_steps import ask_about_everything, begin, flip_a_bit, known_bug, make_unreadable, recover
+from brokers import ACCOUNTS, Request, code_of, last_seq
+from operator_steps import (
+    ask_about_everything, begin, flip_a_bit, known_bug, make_unreadable, recover, wait_for_a_whole_backup,
+)
+from tables import require_each_row_once
 from venue import call, require, wait_for
 from verdict import judge
 
@@ -74,9 +77,38 @@ def recovered_from_any_losses(venue, brokers, chance):
             for url in venue.gateways:
                 wait_for("the revoked key's refusal", lambda url=url: call(url, "/v1/status", key["key"])[0] == 401, 20)
             ask_about_everything(record)
-            judge(venue, record, anonymous)
+            require_each_row_once(venue, len(judge(venue, record, anonymous)))
             venue.stop()
     require(len(confirmed) > 1, f"too few of these losses could be bridged: {confirmed}")
+
+
+def lost_history_arrives_late(venue, brokers, chance):
+    """The venue is recovered from a copy of the store that lags. The files of the history that it gave up then arrive."""
+    begin(venue, brokers)
+    kept = venue.wait_settled()
+    venue.stop()
+    venue.copy("old")
+    venue.start(*(name for name in venue.nodes if name not in venue.named("poster")))
+    brokers.trade(3000)
+    venue.wait_settled("stored")
+    venue.stop()
+    venue.copy("lost")
+    venue.put_back("old", "store")
+    venue.empty(*venue.named("sequencer", "archive"))
+    recover(venue, brokers, kept, "--take-over")
+    brokers.trade(4000)
+    venue.wait_settled()
+    for folder in ("transactions", "legs", "index"):
+        venue.note(f"the lost history's {folder} arrive", "spoilt object")
+        shutil.copytree(venue.work / "lost/store" / folder, venue.store / folder, dirs_exist_ok=True)
+    for _ in range(2):
+        for account in ACCOUNTS:
+            brokers.look("statement", account, f"/v1/accounts/{account}/statement")
+        brokers.probe(3)
+        venue.kill(*venue.named("archive"))
+        venue.start()
+    require(wait_for_a_whole_backup(venue), "the archives had everything, yet did not mend the store")
+    require_each_row_once(venue, len(judge(venue, brokers)))
 
 
 def use_streams(brokers, numbers, *names):
@@ -87,7 +119,7 @@ def use_streams(brokers, numbers, *names):
     brokers.trade(500)
 
 
-def streams_after_a_gap(venue, brokers, names, also_lost=()):
+def streams_after_a_gap(venue, brokers, names, lost=()):
     """Each stream's name says whether it is used before, in and after a stretch that only the base ledger keeps."""
     begin(venue, brokers)
     numbers, kept = {}, {}
@@ -97,10 +129,8 @@ def streams_after_a_gap(venue, brokers, names, also_lost=()):
         kept[period] = set(venue.objects("transactions"))
     venue.stop()
     venue.empty(*venue.named("sequencer", "archive"))
-    shutil.rmtree(venue.store / "backup")
-    shutil.rmtree(venue.store / "snapshots", ignore_errors=True)
-    for folder in also_lost:
-        shutil.rmtree(venue.store / folder)
+    for folder in ("backup", "snapshots", *lost):
+        shutil.rmtree(venue.store / folder, ignore_errors=True)
     for path in kept["in"] - kept["before"]:
         path.unlink()
     anonymous = recover(venue, brokers, last, "--take-over")
@@ -124,17 +154,40 @@ def streams_after_a_gap(venue, brokers, names, also_lost=()):
 
 
 def streams_across_a_gap(venue, brokers, chance):
-    streams_after_a_gap(venue, brokers, ["before", "before-in", "before-in-after", "before-after", "in-after", "after"])
+    names = ["before", "before-in", "before-in-after", "before-after", "in-after", "after"]
+    streams_after_a_gap(venue, brokers, names, ["index"])
 
 
 def stream_within_a_gap(venue, brokers, chance):
     streams_after_a_gap(venue, brokers, ["in"])
 
 
-@known_bug("the stream in is at 4, not")
-def stream_within_a_gap_that_has_no_index(venue, brokers, chance):
-    """No source has the stream's name, so it cannot be told from a new one."""
+@known_bug("the stream in is at 4, not {'next': 1}")
+def stream_without_a_trace(venue, brokers, chance):
     streams_after_a_gap(venue, brokers, ["in"], ["index"])
 
 
-SCENARIOS = [recovered_from_any_losses, streams_across_a_gap, stream_within_a_gap, stream_within_a_gap_that_has_no_index]
+@known_bug("a revoked key works again")
+def revocation_without_a_trace(venue, brokers, chance):
+    """The disks and the store are put back to before a revocation, and the base ledger has what followed."""
+    begin(venue, brokers)
+    key = venue.get("/v1/keys", body={"broker": 1})[1]
+    brokers.trade(500)
+    venue.wait_settled()
+    venue.stop()
+    venue.copy("old")
+    venue.up()
+    require(call(venue.gateways[0], f"/v1/keys/{key['id']}", venue.keys["0"], method="DELETE")[0] == 200, "not revoked")
+    brokers.trade(500)
+    last = venue.wait_settled()
+    venue.stop()
+    venue.put_back("old", "store", *venue.named("sequencer", "archive"))
+    if venue.operate("recover").returncode == 0:
+        recover(venue, brokers, last, "--take-over")
+        require(call(venue.gateways[0], "/v1/status", key["key"])[0] != 200, "a revoked key works again")
+
+
+SCENARIOS = [
+    recovered_from_any_losses, lost_history_arrives_late, streams_across_a_gap, stream_within_a_gap,
+    stream_without_a_trace, revocation_without_a_trace,
+]

@@ -83,7 +83,8 @@ class Venue:
         self.journal = open(folder / "journal.txt", "a", buffering=1)
         self.nodes, self.pids, self.children, self.parent = {}, {}, [], None
         self.deeds, self.sequencers, self.slot_ms = Counter(), 3, 600
-        self.environments = {}  # What is added to each node's, and to that of the "operator".
+        self.environments = {}  # What is added to each node's, to that of the "operator", and under None to `up`'s.
+        self.born_ahead = 0  # A new venue believes its clocks, which may be so many seconds fast.
         self.pauses, self.late_answers = [], []
 
     def note(self, text, deed=None):

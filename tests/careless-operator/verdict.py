@@ -81,7 +81,7 @@ def read_log(venue, gateway):
         log += page["entries"]
 
 
-def check_request(request, log, places, anonymous):
+def check_request(request, log, places, anonymous, time_error_max):
     found = [places.get(mark_of(tx)) for tx in request.txs]
     about = f"{request.reference}, whose transactions are at {found[:3]},"
     for copy in request.copies:
@@ -107,7 +107,7 @@ def check_request(request, log, places, anonymous):
     if first_answer and found[0] not in anonymous:
         stamp, began = time_of_entry(entries[0]), min(copy.sent for copy in request.copies)
         error = max(time_of_day(began) - stamp, stamp - time_of_day(first_answer))
-        require(error < TIME_ERROR_MAX, f"{about} has the time {entries[0]['time']}, which is {error:.1f} s off")
+        require(error < time_error_max, f"{about} has the time {entries[0]['time']}, which is {error:.1f} s off")
     for copy in request.acknowledgements():
         require(copy.body["results"] == results, f"{about} was told {copy.body['results'][:2]}, not {results[:2]}")
         require(copy.sent < first_answer or copy.body.get("replayed") is True, f"{about} was repeated, not replayed")
@@ -122,7 +122,7 @@ def check_record(brokers, log, anonymous=()):
             require(places.setdefault(mark, seq) == seq, f"paid twice, at {places[mark]} and at {entry}")
     require(all(a["time"] <= b["time"] for a, b in itertools.pairwise(log)), "time went back along the log")
     for request in brokers.requests:
-        check_request(request, log, places, anonymous)
+        check_request(request, log, places, anonymous, TIME_ERROR_MAX + brokers.venue.born_ahead)
 
     answers = sorted((copy.answered, last_seq(copy)) for r in brokers.requests for copy in r.acknowledgements())
     highest = [0, *itertools.accumulate((seq for _, seq in answers), max)]
@@ -181,7 +181,8 @@ def judge(venue, brokers, anonymous=()):
     brokers.trade(300)
     acknowledged = [request for request in brokers.requests if request.acknowledgements()]
     in_doubt = [request for request in brokers.requests if request.is_in_doubt()]
-    for request in in_doubt + random.sample(acknowledged, min(100, len(acknowledged))):
+    expired = [request for request in brokers.requests if any(copy.status == 410 for copy in request.copies)]
+    for request in in_doubt + expired[-300:] + random.sample(acknowledged, min(100, len(acknowledged))):
         if anonymous:
             brokers.send(request)
         else:
