@@ -87,7 +87,8 @@ def recovered_while_it_was_paused(venue, brokers, chance):
     brokers.wait_for_more()
     for name in site:
         venue.signal(name, signal.SIGSTOP)
-    kept = take_over(venue, spare)
+    require(venue.run("recover", "--dir", spare, "--confirm").returncode != 0, "a venue that only hangs was taken over")
+    kept = take_over(venue, spare, "--take-over")
     for name in site:
         venue.signal(name, signal.SIGCONT)
     time.sleep(5)
