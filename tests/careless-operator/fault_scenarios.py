@@ -8,7 +8,7 @@ import time
 from collections import Counter
 
 from brokers import Exchange
-from operator_steps import begin, leader, lose_every_disk
+from operator_steps import begin, known_bug, leader, lose_every_disk
 from venue import PRUNING, Broken, require, wait_for
 from verdict import check_record, judge
 
@@ -139,6 +139,15 @@ def without_posters(venue, brokers, chance):
     judge(venue, brokers)
 
 
+@known_bug("a majority is up, and nothing is served")
+def majority_back_without_the_third(venue, brokers, chance):
+    """One sequencer is gone for good, and another restarts."""
+    begin(venue, brokers)
+    venue.kill("sequencer-0", "sequencer-1")
+    venue.start("sequencer-1")
+    require(brokers.probe(15) > 0, "a majority is up, and nothing is served")
+
+
 def final_through_restarts(venue, brokers, chance):
     begin(venue, brokers)
     highest = dict.fromkeys(venue.gateways, 0)
@@ -237,5 +246,6 @@ def falsified_record(venue, brokers, chance):
 
 SCENARIOS = [
     storm, storm_with_pruning, stalling_leaders, stalling_leaders_of_five, deafened_gateway, terminated_gateways,
-    without_posters, final_through_restarts, proofs_without_a_majority, falsified_record,
+    without_posters, final_through_restarts, proofs_without_a_majority, majority_back_without_the_third,
+    falsified_record,
 ]

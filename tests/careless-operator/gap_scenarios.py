@@ -119,7 +119,7 @@ def use_streams(brokers, numbers, *names):
     brokers.trade(500)
 
 
-def streams_after_a_gap(venue, brokers, names, lost=()):
+def streams_after_a_gap(venue, brokers, names, also_lost=()):
     """Each stream's name says whether it is used before, in and after a stretch that only the base ledger keeps."""
     begin(venue, brokers)
     numbers, kept = {}, {}
@@ -129,7 +129,7 @@ def streams_after_a_gap(venue, brokers, names, lost=()):
         kept[period] = set(venue.objects("transactions"))
     venue.stop()
     venue.empty(*venue.named("sequencer", "archive"))
-    for folder in ("backup", "snapshots", *lost):
+    for folder in ("backup", "snapshots", *also_lost):
         shutil.rmtree(venue.store / folder, ignore_errors=True)
     for path in kept["in"] - kept["before"]:
         path.unlink()
@@ -163,7 +163,8 @@ def stream_within_a_gap(venue, brokers, chance):
 
 
 @known_bug("the stream in is at 4, not {'next': 1}")
-def stream_without_a_trace(venue, brokers, chance):
+def stream_within_a_gap_that_has_no_index(venue, brokers, chance):
+    """No source has the stream's name, so it cannot be told from a new one."""
     streams_after_a_gap(venue, brokers, ["in"], ["index"])
 
 
@@ -189,5 +190,5 @@ def revocation_without_a_trace(venue, brokers, chance):
 
 SCENARIOS = [
     recovered_from_any_losses, lost_history_arrives_late, streams_across_a_gap, stream_within_a_gap,
-    stream_without_a_trace, revocation_without_a_trace,
+    stream_within_a_gap_that_has_no_index, revocation_without_a_trace,
 ]
