@@ -22,8 +22,9 @@ const DURABLE_ROLES: [Role; 3] = [Role::Sequencer, Role::Archive, Role::Ledger];
 type Procedure = fn(&mut Operator);
 
 /// By the words in the table's first column.
-const PROCEDURES: [(&str, Procedure); 11] = [
+const PROCEDURES: [(&str, Procedure); 12] = [
     ("add an executor", add_an_executor),
+    ("add a gateway, resolver or poster", add_a_node_of_each_other_role),
     ("remove an executor", remove_an_executor),
     ("replace a sequencer, archive or ledger", replace_every_node_with_a_disk),
     ("restart all nodes, as for an upgrade", restart_all_nodes),
@@ -41,6 +42,16 @@ fn add_an_executor(operator: &mut Operator) {
     operator.machines.push((host.clone(), Role::Executor));
     operator.init("");
     operator.start_node(&host);
+}
+
+fn add_a_node_of_each_other_role(operator: &mut Operator) {
+    for role in [Role::Gateway, Role::Resolver, Role::Poster] {
+        let host = operator.buy_machine();
+        operator.machines.push((host.clone(), role));
+        operator.init("");
+        operator.start_node(&host);
+        operator.await_health(&host);
+    }
 }
 
 fn remove_an_executor(operator: &mut Operator) {
