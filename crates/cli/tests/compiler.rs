@@ -28,6 +28,9 @@ fn hostile_rule() -> Vec<u8> {
 
 fn start(arguments: &[&str], input: &[u8]) -> Child {
     let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+    if arguments == ["compile-rule"] {
+        command.envs(keelhaul_rule_engine::COMPILER_ENVIRONMENT);
+    }
     let mut child = command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     child.stdin.as_mut().unwrap().write_all(input).unwrap();
     child

@@ -20,6 +20,11 @@ const MEMORY_BYTES_MAX: u64 = 256 << 20;
 /// On a core. A busy machine does not use it up.
 const SECONDS_MAX: u64 = 10;
 
+/// What the child is started with. Otherwise the allocator takes a gibibyte of addresses before the limit is set, and
+/// hands them out after.
+pub const COMPILER_ENVIRONMENT: [(&str, &str); 2] =
+    [("MIMALLOC_ARENA_RESERVE", "32MiB"), ("MIMALLOC_PURGE_DELAY", "0")];
+
 static COMMAND: OnceLock<&str> = OnceLock::new();
 
 /// From now on, each rule is compiled by this same program, started with one argument. It must then call
@@ -71,9 +76,7 @@ fn compile_in_child(
     let mut child = Command::new("/proc/self/exe")
         .arg0("keelhaul")
         .arg(argument)
-        // Otherwise the allocator takes a gibibyte of addresses before the limit is set, and hands them out after.
-        .env("MIMALLOC_ARENA_RESERVE", "32MiB")
-        .env("MIMALLOC_PURGE_DELAY", "0")
+        .envs(COMPILER_ENVIRONMENT)
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::null())

@@ -24,7 +24,7 @@ mod space;
 mod step;
 mod watchdog;
 
-pub use isolation::{compile_in_children, serve_compilation};
+pub use isolation::{COMPILER_ENVIRONMENT, compile_in_children, serve_compilation};
 use keelhaul_rules::{Arguments, Failure, Host, InvalidRule, Returned};
 pub use runner::Runner;
 
