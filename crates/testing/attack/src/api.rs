@@ -67,14 +67,19 @@ impl Caller {
     pub async fn insist(&self, method: Method, path: &str, body: &Value) -> anyhow::Result<Value> {
         const PASSING: [&str; 5] =
             ["overloaded", "settlement_backlog", "unavailable", "outcome_unknown", "no_answer"];
-        let began = Instant::now();
+        let (began, mut is_in_doubt) = (Instant::now(), false);
         loop {
             match self.call(method.clone(), path, body.to_string().into()).await {
                 Ok(body) => return Ok(serde_json::from_slice(&body)?),
+                // The earlier copy has deleted it.
+                Err(error) if method == Method::DELETE && is_in_doubt && error["code"] == "not_found" => {
+                    return Ok(Value::Null);
+                }
                 Err(error)
                     if PASSING.iter().any(|code| error["code"] == *code)
                         && began.elapsed() < RETRY_TIME_MAX =>
                 {
+                    is_in_doubt |= error["code"] == "outcome_unknown" || error["code"] == "no_answer";
                     tokio::time::sleep(Duration::from_millis(20)).await;
                 }
                 Err(error) => bail!("{method} {path} failed: {error}"),
