@@ -11,5 +11,5 @@ It still halts nothing unasked.
 
 **Test.** `a_second_history_misleads_no_search` and `a_challenge_of_a_batch_with_a_second_history_is_upheld_though_it_was_rejected_before`, in [forgeries.rs](../../crates/ledger/audit/tests/settlement/forgeries.rs).
 
-**Cost.** `verify`, `prove`, audits from a snapshot and a recovery that needs bodies from the ledger now read it from the start: up to 1.89 GB, and half a megabyte of memory, for each day of the chain.
+**Cost.** `verify`, `prove`, audits from a snapshot and a recovery that needs bodies from the ledger now read it from the start: up to 1.89 GB, and under a megabyte of memory, for each day of the chain.
 A batch can have two verdicts, of which the last counts.

@@ -17,7 +17,7 @@ use serde::Serialize;
 use crate::{
     Error, Executed, LedgerSource, Outline,
     auditor::Auditor,
-    seek::{self, Start},
+    seek,
     source::{FinalEntries, unchecked},
     state_file,
 };
@@ -67,7 +67,7 @@ impl<'a> Audit<'a> {
 
     /// Starts from the newest snapshot before the batch `last`, beyond which the audit cannot go, or without that from
     /// the newest whose batch is final. If there is no such snapshot, it starts from the first entry. So it does if the
-    /// entries on the way do not form one chain, to find the first batch that is wrong.
+    /// entries on the way show a fault, to find the first batch that is wrong.
     pub fn start_near(
         source: &'a mut dyn LedgerSource,
         snapshots: &dyn SnapshotSource,
@@ -94,10 +94,14 @@ impl<'a> Audit<'a> {
         last: Option<BatchNumber>,
     ) -> Result<Self, Error> {
         let Some(manifest) = manifest else { return Self::start(source) };
+        let mut reader = seek::reader_before(source, outline, manifest.batch(), last)?;
+        let header = match seek::read_through(source, &mut reader, manifest.batch()) {
+            Err(Error::Wrong(_)) => return Self::start(source),
+            header => header?,
+        };
         let serial =
             seek::load(snapshots, manifest).map_err(|error| seek::refusal(manifest.batch(), error))?;
-        let auditor = Start::after(source, outline, manifest.batch(), last)?.with_state(serial)?;
-        Self::new(source, auditor)
+        Self::new(source, seek::with_state(reader, &header, serial)?)
     }
 
     /// Starts where [`Self::save`] left off.
@@ -239,7 +243,7 @@ pub(crate) fn find_snapshot(
         Ok(Some(manifest)) if manifest.batch() > last => {
             Err(seek::refusal(manifest.batch(), "it is not the one asked for"))
         }
-        Ok(found) => Ok(found),
+        Ok(found) => Ok(found.filter(|manifest| manifest.batch() > BatchNumber(0))),
         Err(error) => {
             Err(unchecked(format!("cannot use the newest snapshot up to batch {}: {error}", last.0)))
         }

@@ -4,7 +4,7 @@
 //! to a second one. Only the entries before it show that a header is the first of its number. So all of those are
 //! read, and held to each other. No body is decoded for that, and nothing is executed.
 
-use keelhaul_ledger_format::Watermarks;
+use keelhaul_ledger_format::{CodecSegment, Watermarks};
 use keelhaul_protocol::{
     ledger::{self, Author, EntryRef, Height, PAGE_ENTRIES_MAX},
     settlement::{BatchNumber, Header},
@@ -29,13 +29,14 @@ pub struct Anchored {
     pub is_final: bool,
 }
 
-/// Where things stand after one of the venue's entries. None of these falls from one entry to the next.
+/// Where things stand after one of the venue's entries. No batch or offset falls from one entry to the next.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Milestone {
     entry: EntryRef,
     pub anchored: BatchNumber,
     pub published: BatchNumber,
     pub offset: u64,
+    segment: CodecSegment,
 }
 
 /// The one chain of headers that starts at the first entry, as far as it has been read.
@@ -128,12 +129,13 @@ impl Outline {
         }
         match self.state.skim(entry) {
             Ok(state) => {
-                let Watermarks { anchored, published, cursor, .. } = state.watermarks;
+                let Watermarks { anchored, published, segment, cursor, .. } = state.watermarks;
                 self.milestones.push(Milestone {
                     entry: state.link,
                     anchored: anchored.batch,
                     published: published.batch,
                     offset: cursor.offset,
+                    segment,
                 });
                 self.state = state;
             }
@@ -148,6 +150,13 @@ impl Outline {
 
     pub(crate) fn has_published(&self, batch: BatchNumber) -> bool {
         self.state.watermarks.published.batch >= batch
+    }
+
+    /// Where to begin decoding, to come to the end of a batch: at the segment that the entries before its own name.
+    pub(crate) fn segment_before(&self, batch: BatchNumber) -> CodecSegment {
+        let earlier = &self.milestones[..self.milestones.partition_point(|at| at.published < batch)];
+        let named = earlier.last().filter(|at| at.segment.after.batch < at.published);
+        named.map_or_else(CodecSegment::default, |at| at.segment)
     }
 
     /// The first entry with which the chain has reached some point, unless a rewrite has taken it since.

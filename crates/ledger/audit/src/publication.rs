@@ -9,8 +9,8 @@ use keelhaul_protocol::{
 use crate::{
     Error, LedgerSource, Outline,
     reader::Reader,
-    seek::Start,
-    source::{FinalEntries, unchecked},
+    seek::{read_through, reader_before},
+    source::unchecked,
 };
 
 /// Checks that the final entries hold a batch's transactions, with the hash in its header.
@@ -26,23 +26,12 @@ impl Outline {
         if let Some(flaw) = self.flaw() {
             return Err(flaw.into());
         }
-        let top = source.head()?.finalized.height;
-        let mut reader = match batch.0.saturating_sub(1) {
-            0 => Reader::genesis(),
-            before => Start::after(source, self, BatchNumber(before), Some(batch))?.reader,
+        let Some(before) = batch.0.checked_sub(1).filter(|_| self.has_published(batch)) else {
+            return Err(unchecked(format!("batch {} is not in the final chain", batch.0)));
         };
-        let mut entries = FinalEntries::default();
-        while reader.state.watermarks.published.batch < batch {
-            if reader.next_frame().is_some() {
-                continue;
-            }
-            if reader.is_stopped() || reader.state.link.height >= top {
-                let unpublished = || unchecked(format!("batch {} is not in the final chain", batch.0));
-                return Err(reader.state.invalid.map_or_else(unpublished, Error::Wrong));
-            }
-            reader.take(&entries.after(source, reader.state.link)?);
-        }
-        Ok(())
+        // A false claim of the entry that ends the batch before is this one's fault.
+        let mut reader = reader_before(source, self, BatchNumber(before), Some(batch))?;
+        read_through(source, &mut reader, batch).map(drop)
     }
 }
 
@@ -58,8 +47,14 @@ impl Published {
         let (mut outline, top) = (Outline::default(), source.head()?.included().height);
         // Posters step over an entry that they cannot read, so a flaw does not end the search.
         outline.read(source, top, |outline| outline.has_published(batch))?;
-        let start = outline.has_published(batch).then(|| Start::after(source, &outline, batch, None));
-        Ok(start.transpose()?.map(|start| Self(start.reader)))
+        if !outline.has_published(batch) {
+            return Ok(None);
+        }
+        let mut reader = reader_before(source, &outline, batch, None)?;
+        match read_through(source, &mut reader, batch) {
+            Err(Error::Wrong(_)) => Ok(None),
+            end => end.map(|_| Some(Self(reader))),
+        }
     }
 
     /// The next transactions, and the number of the first. They are of one batch.

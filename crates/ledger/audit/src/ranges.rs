@@ -17,9 +17,7 @@ use std::{
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_snapshot::{Manifest, SnapshotSource};
 
-use crate::{
-    Audit, Error, InvalidBatch, LedgerSource, Outline, Summary, audit::find_snapshot, seek::find_body_end,
-};
+use crate::{Audit, Error, InvalidBatch, LedgerSource, Outline, Summary, audit::find_snapshot};
 
 /// Ranges differ in cost, so each thread gets a few.
 const RANGES_PER_THREAD: u64 = 2;
@@ -37,11 +35,10 @@ pub fn audit_ranges<Ledger: LedgerSource>(
     snapshots: &dyn SnapshotSource,
     threads: NonZeroUsize,
 ) -> Result<Findings, Error> {
-    let mut ledger = connect()?;
-    let outline = Outline::of_final(&mut ledger, None)?;
+    let outline = Outline::of_final(&mut connect()?, None)?;
     let starts = match outline.flaw() {
         Some(_) => vec![None],
-        None => choose_starts(&mut ledger, &outline, snapshots, threads.get() as u64 * RANGES_PER_THREAD)?,
+        None => choose_starts(&outline, snapshots, threads.get() as u64 * RANGES_PER_THREAD)?,
     };
     let audit_range = |range: usize, last: Option<BatchNumber>| -> Result<Findings, Error> {
         let mut ledger = connect()?;
@@ -74,7 +71,6 @@ pub fn audit_ranges<Ledger: LedgerSource>(
 
 /// Where the ranges start: at the first entry, and then at snapshots that are about evenly spread.
 fn choose_starts(
-    ledger: &mut dyn LedgerSource,
     outline: &Outline,
     snapshots: &dyn SnapshotSource,
     ranges: u64,
@@ -89,8 +85,7 @@ fn choose_starts(
         if length < end.seq.0 / ranges {
             continue;
         }
-        let segment_start =
-            find_body_end(ledger, outline, before)?.map_or(0, |(.., segment)| segment.after.seq.0);
+        let segment_start = outline.segment_before(before).after.seq.0;
         if manifest.header.last.0.saturating_sub(segment_start) / WARM_UP_RATIO_MAX <= length {
             range_end = manifest.header.last.0;
             starts.push(Some(manifest));

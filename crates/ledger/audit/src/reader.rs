@@ -11,12 +11,12 @@ use keelhaul_codec::Decoder;
 use keelhaul_ledger_format::{BatchEnd, CodecSegment, Cursor, DecodeError, Frame, Payload, Watermarks};
 use keelhaul_protocol::{
     Hash,
-    ledger::{self, Author, EntryRef, Height},
+    ledger::{self, Author, EntryRef},
     settlement::{BatchNumber, Header},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Defect, InvalidBatch};
+use crate::{Defect, InvalidBatch, source::VenueEntry};
 
 /// All of a reader but its codec. Taken at the start of a segment, it is enough to read on from there.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -47,26 +47,11 @@ pub(crate) struct DecodedFrame {
     pub transactions: Vec<Transaction>,
 }
 
-/// What a reader that starts in the middle of the chain passes over.
-///
-/// The codec learns as it goes, so a batch can be decoded only after all before it in its segment. The reader
-/// decodes those to teach its decoder, and checks nothing about them.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct WarmUp {
-    /// The entry in which the first batch to check begins. The reader's watermarks already stand at its end.
-    pub through: Height,
-    /// How many bytes of the next entry's body come before the segment.
-    pub skipped_bytes: usize,
-    /// How many transactions are still to be passed over.
-    pub transactions: u64,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Reader {
     pub state: ReaderState,
     /// The state at the start of the current segment.
     pub segment_start: ReaderState,
-    warm_up: WarmUp,
     decoder: Option<Decoder>,
     /// How many transactions of the open batch were decoded, and their hash.
     decoded: u64,
@@ -76,6 +61,22 @@ pub(crate) struct Reader {
 impl ReaderState {
     pub fn genesis() -> Self {
         Self { root: keelhaul_state::genesis_root(), ..Self::default() }
+    }
+
+    /// The state at the start of a segment, which begins in this entry. The headers after `before` are yet to be anchored.
+    pub fn at_segment(entry: &VenueEntry, before: &Header, start: Cursor) -> Option<Self> {
+        let (entry, Payload { watermarks: claimed, body, .. }) = entry;
+        let kept_bytes = usize::try_from(claimed.cursor.offset.checked_sub(start.offset)?).ok()?;
+        let mut state = Self {
+            link: entry.link(),
+            claimed: Some(*claimed),
+            watermarks: Watermarks { published: BatchEnd::after(before), ..*claimed },
+            unread: body.slice(body.len().checked_sub(kept_bytes)?..),
+            read: start,
+            ..Self::default()
+        };
+        state.set_last_header(before);
+        Some(state)
     }
 
     /// Makes this the header that the next one must follow.
@@ -146,12 +147,12 @@ impl ReaderState {
 }
 
 impl Reader {
-    pub fn new(state: ReaderState, warm_up: WarmUp) -> Self {
-        Self { segment_start: state.clone(), state, warm_up, ..Self::default() }
+    pub fn new(state: ReaderState) -> Self {
+        Self { segment_start: state.clone(), state, ..Self::default() }
     }
 
     pub fn genesis() -> Self {
-        Self::new(ReaderState::genesis(), WarmUp::default())
+        Self::new(ReaderState::genesis())
     }
 
     /// Whether no further entry can change the verdict.
@@ -168,20 +169,11 @@ impl Reader {
         if entry.author != Author::Venue {
             return;
         }
-        let is_warming_up = entry.height <= self.warm_up.through;
-        if !is_warming_up {
-            state.bytes += entry.payload.len() as u64;
-        }
+        state.bytes += entry.payload.len() as u64;
         let Payload { headers, watermarks, body } = match read_payload(entry) {
             Ok(payload) => payload,
             Err(defect) => return state.reject_open_batch(defect),
         };
-        if is_warming_up {
-            let kept = body.get(std::mem::take(&mut self.warm_up.skipped_bytes)..).unwrap_or_default();
-            state.unread = [&state.unread[..], kept].concat().into();
-            state.claimed = (entry.height == self.warm_up.through).then_some(watermarks);
-            return;
-        }
         state.anchor_all(headers);
         state.watermarks.cursor = state.watermarks.cursor.past(&body);
         if state.watermarks.cursor != watermarks.cursor {
@@ -203,7 +195,6 @@ impl Reader {
     }
 
     fn read_frame(&mut self) -> Result<Option<DecodedFrame>, Defect> {
-        self.pass_over_frames()?;
         let unread = self.state.unread.clone();
         let Some((frame, size)) = Frame::read(&unread).map_err(|_| Defect::Undecodable)? else {
             // After a bad header the watermarks cannot agree, and that header is the better explanation.
@@ -221,22 +212,6 @@ impl Reader {
         let first = Seq(header.first.0 + self.decoded);
         self.count(&header, &transactions)?;
         Ok(Some(DecodedFrame { header, first, transactions }))
-    }
-
-    /// Decodes and drops the frames at hand that come before the first batch to check.
-    fn pass_over_frames(&mut self) -> Result<(), Defect> {
-        while self.warm_up.transactions > 0 {
-            let unread = self.state.unread.clone();
-            let Some((frame, size)) = Frame::read(&unread).map_err(|_| Defect::Undecodable)? else { break };
-            if frame.opens_segment {
-                self.decoder = Some(Decoder::new());
-            }
-            let count = self.decode(frame, size)?.len() as u64;
-            // No frame spans two batches, so the count comes out even.
-            self.warm_up.transactions =
-                self.warm_up.transactions.checked_sub(count).ok_or(Defect::Undecodable)?;
-        }
-        Ok(())
     }
 
     /// Decodes the first unread frame, which has this size, and moves past it.
@@ -273,6 +248,10 @@ impl Reader {
         }
         if self.decoded > due || std::mem::take(&mut self.hasher).finalize() != header.transactions_hash {
             return Err(Defect::Transactions);
+        }
+        // A start in the middle goes by the first entry that claims a batch, so no body may end unclaimed.
+        if self.state.claimed.is_some_and(|claimed| claimed.published.batch < header.number) {
+            return Err(Defect::FalseWatermarks(self.state.link.height));
         }
         self.decoded = 0;
         self.state.headers.pop_front();

@@ -1,14 +1,14 @@
 //! Starting in the middle of the chain, after the batch of a snapshot.
 //!
-//! An [`Outline`] leads to that batch's header, the end of its body, and the start of the codec's segment that holds
-//! it. So only one segment is decoded. Where a body ends is the venue's claim, but a false one cannot make a wrong
-//! batch pass: its transactions must still have the hash in its header, and lead from the root before it to its own.
+//! Where a body ends and where a segment of the codec begins are the venue's claims, which only decoding can check. So
+//! the reader begins at the segment that the entries *before* the batch's own name, and checks all from there on. If the
+//! chain holds through that batch, those entries are true, and the reader finds just what one from the first entry would.
 
 use std::io;
 
-use keelhaul_ledger_format::{BatchEnd, CodecSegment, Watermarks};
+use keelhaul_ledger_format::{BatchEnd, CodecSegment};
 use keelhaul_protocol::{
-    ledger::{EntryRef, Height, PAGE_ENTRIES_MAX},
+    ledger::{Height, PAGE_ENTRIES_MAX},
     settlement::{BatchNumber, Header},
 };
 use keelhaul_snapshot::{Manifest, SnapshotSource, read_state};
@@ -17,7 +17,7 @@ use keelhaul_state::Serial;
 use crate::{
     Error, LedgerSource, Outline,
     auditor::Auditor,
-    reader::{Reader, ReaderState, WarmUp},
+    reader::{Reader, ReaderState},
     source::{not_served, read_venue_entry},
 };
 
@@ -33,89 +33,81 @@ pub(crate) fn refusal(batch: BatchNumber, reason: impl std::fmt::Display) -> Err
     Error::Unchecked(format!("the snapshot after batch {} is refused: {reason}", batch.0))
 }
 
-/// A place in the chain just after a batch, which lacks only the state there.
-pub(crate) struct Start {
-    /// That batch's header, as the ledger has it.
-    header: Header,
-    pub reader: Reader,
+/// Joins a reader that stands after a batch with that batch's snapshot, unless the snapshot is false.
+pub(crate) fn with_state(mut reader: Reader, header: &Header, mut serial: Serial) -> Result<Auditor, Error> {
+    if serial.root() != header.root {
+        return Err(refusal(header.number, "it does not have the state root that is on the ledger"));
+    }
+    reader.state.bytes = 0;
+    let mut auditor = Auditor::resume(reader, serial, BatchEnd::after(header));
+    auditor.first_batch = auditor.verified.next_batch();
+    Ok(auditor)
 }
 
-impl Start {
-    /// Finds the end of a batch whose body the outline has reached.
-    ///
-    /// If `last` is given, the reader can go no further than the entry in which that batch ends. That spares
-    /// reading the headers of a whole backlog.
-    pub fn after(
-        source: &mut dyn LedgerSource,
-        outline: &Outline,
-        batch: BatchNumber,
-        last: Option<BatchNumber>,
-    ) -> Result<Self, Error> {
-        let lost = || Error::Unchecked(format!("the ledger's watermarks do not lead to batch {}", batch.0));
-        let (header_height, header) = outline.find_header(source, batch)?.ok_or_else(lost)?;
-        let (through, claimed, segment) = find_body_end(source, outline, batch)?.ok_or_else(lost)?;
-        let (link, skipped_bytes) = find_segment(source, outline, segment)?.ok_or_else(lost)?;
-        let transactions = header.last.0.checked_sub(segment.after.seq.0).ok_or_else(lost)?;
-
-        let mut state = ReaderState::genesis();
-        state.link = link;
-        state.read = segment.start;
-        state.segment = Some(segment);
-        state.watermarks = Watermarks { published: BatchEnd::after(&header), segment, ..claimed };
-        state.set_last_header(&header);
-        let needed = match last {
-            Some(last) => outline.first_entry_where(source, |at| at.published >= last)?,
-            None => None,
-        };
-        // The entry that ends `last` may also begin the batch after those that it completes.
-        let needed = needed.map(|(_, payload)| payload.watermarks.published.next_batch());
-        let is_complete = read_headers(source, &mut state, header_height, through, needed)?;
-        if !is_complete && state.invalid.is_none() {
-            state.set_last_header(&outline.find_header(source, claimed.anchored.batch)?.ok_or_else(lost)?.1);
-        }
-        Ok(Self { header, reader: Reader::new(state, WarmUp { through, skipped_bytes, transactions }) })
-    }
-
-    /// Joins it with a snapshot's state, unless that is false.
-    pub fn with_state(self, mut serial: Serial) -> Result<Auditor, Error> {
-        if serial.root() != self.header.root {
-            return Err(refusal(self.header.number, "it does not have the state root that is on the ledger"));
-        }
-        let mut auditor = Auditor::resume(self.reader, serial, BatchEnd::after(&self.header));
-        auditor.first_batch = auditor.verified.next_batch();
-        Ok(auditor)
-    }
-}
-
-/// The entry in which a batch's body ends, that entry's watermarks, and a segment from which to decode up to there.
-pub(crate) fn find_body_end(
+/// A reader from which [`read_through`] leads to the end of this batch, or of a later one that the outline has reached.
+///
+/// If `last` is given, the reader can go no further than the entry in which that batch ends. That spares
+/// reading the headers of a whole backlog.
+pub(crate) fn reader_before(
     source: &mut dyn LedgerSource,
     outline: &Outline,
     batch: BatchNumber,
-) -> Result<Option<(Height, Watermarks, CodecSegment)>, Error> {
-    let Some((entry, payload)) = outline.first_entry_where(source, |at| at.published >= batch)? else {
-        return Ok(None);
-    };
-    // That entry may go on into a later segment, but the entry before it cannot.
-    let segment = match payload.watermarks.segment {
-        segment if segment.after.batch <= batch => segment,
-        _ => source.watermarks_at(Height(entry.height.0 - 1))?.segment,
-    };
-    Ok(Some((entry.height, payload.watermarks, segment)))
+    last: Option<BatchNumber>,
+) -> Result<Reader, Error> {
+    let state = find_segment(source, outline, outline.segment_before(batch), last)?;
+    Ok(state.map_or_else(Reader::genesis, Reader::new))
 }
 
-/// The entry before the one in which a segment begins, and how much of that one's body comes before the segment.
+/// Decodes up to the end of a batch, and gives its header. A fault shows that the chain is wrong, but not where it first is.
+pub(crate) fn read_through(
+    source: &mut dyn LedgerSource,
+    reader: &mut Reader,
+    batch: BatchNumber,
+) -> Result<Header, Error> {
+    let mut page = Vec::new().into_iter();
+    loop {
+        while let Some(frame) = reader.next_frame() {
+            if reader.state.watermarks.published.batch == batch {
+                return Ok(frame.header);
+            }
+        }
+        if let Some(invalid) = reader.state.invalid.filter(|_| reader.is_stopped()) {
+            return Err(invalid.into());
+        }
+        let link = reader.state.link;
+        if page.len() == 0 {
+            page = source.entries(link.height.next(), PAGE_ENTRIES_MAX)?.1.into_iter();
+        }
+        let entry = page.next().filter(|entry| entry.parent == link.hash);
+        reader.take(&entry.ok_or_else(|| not_served(link.height.next()))?);
+    }
+}
+
+/// The state at the start of a segment. `None` if that is the first, or the watermarks do not lead there.
 fn find_segment(
     source: &mut dyn LedgerSource,
     outline: &Outline,
-    segment: CodecSegment,
-) -> Result<Option<(EntryRef, usize)>, Error> {
-    let found = outline.first_entry_where(source, |at| at.offset > segment.start.offset)?;
-    Ok(found.and_then(|(entry, payload)| {
-        let kept_bytes = usize::try_from(payload.watermarks.cursor.offset - segment.start.offset).ok()?;
-        let before = EntryRef { height: Height(entry.height.0 - 1), hash: entry.parent, slot: 0 };
-        Some((before, payload.body.len().checked_sub(kept_bytes)?))
-    }))
+    CodecSegment { after, start }: CodecSegment,
+    last: Option<BatchNumber>,
+) -> Result<Option<ReaderState>, Error> {
+    let Some((from, before)) = outline.find_header(source, after.batch)? else { return Ok(None) };
+    let Some(entry) = outline.first_entry_where(source, |at| at.offset > start.offset)? else {
+        return Ok(None);
+    };
+    let Some(mut state) = ReaderState::at_segment(&entry, &before, start) else { return Ok(None) };
+    let needed = match last {
+        Some(last) => outline.first_entry_where(source, |at| at.published >= last)?,
+        None => None,
+    };
+    // The entry that ends `last` may also begin the batch after those that it completes.
+    let needed = needed.map(|(_, payload)| payload.watermarks.published.next_batch());
+    let is_complete = read_headers(source, &mut state, from, entry.0.height, needed)?;
+    if !is_complete && state.invalid.is_none() {
+        let anchored = entry.1.watermarks.anchored.batch;
+        let Some((_, newest)) = outline.find_header(source, anchored)? else { return Ok(None) };
+        state.set_last_header(&newest);
+    }
+    Ok(Some(state))
 }
 
 /// Anchors the headers that follow the reader's last, which is in the entry at `from`, up to the entry at `through`.

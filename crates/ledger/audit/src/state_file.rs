@@ -10,7 +10,7 @@ use keelhaul_state::{Serial, State};
 
 use crate::{
     auditor::Auditor,
-    reader::{Reader, ReaderState, WarmUp},
+    reader::{Reader, ReaderState},
 };
 
 /// What follows the file's checksum.
@@ -39,6 +39,6 @@ pub(crate) fn decode(bytes: &[u8]) -> Option<(Auditor, EntryRef)> {
         .and_then(|(_, contents)| postcard::from_bytes::<Contents>(contents).ok())?;
     let mut state = State::genesis(Shard::WHOLE);
     state.apply_all(writes.iter());
-    let reader = Reader::new(segment_start, WarmUp::default());
+    let reader = Reader::new(segment_start);
     Some((Auditor::resume(reader, Serial::resume(state), verified), last_read))
 }

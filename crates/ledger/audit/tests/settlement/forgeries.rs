@@ -7,7 +7,7 @@ use keelhaul_audit::{Audit, Defect, Error, InvalidBatch, LedgerSource, Referee, 
 use keelhaul_base_ledger::Chain;
 use keelhaul_clearing::{AssetId, BrokerId, FeatureLevel, Operation, Packed, Price, Seq, Transaction};
 use keelhaul_ledger_format::{
-    BodyEncoder, CodecSegment, Frame, Notice, Payload, Verdict, Watermarks, compose,
+    BatchEnd, BodyEncoder, CodecSegment, Frame, Notice, Payload, Verdict, Watermarks, compose,
 };
 use keelhaul_protocol::{
     Message, Role,
@@ -213,6 +213,124 @@ fn a_challenge_of_a_batch_with_a_second_history_is_upheld_though_it_was_rejected
     extend(&mut stage.chain(), second_history().1);
     stage.run_for(SLOT * 5);
     assert_eq!([2, 3].map(|batch| challenge(&mut stage, batch).wrong), [Some(BatchNumber(5)); 2]);
+}
+
+/// The watermarks once these batches follow `before` in a segment of their own, and their bodies.
+fn fresh_segment(before: Watermarks, after: usize, through: usize) -> (Watermarks, Bytes) {
+    let History { headers, transactions } = honest();
+    let published = after.checked_sub(1).map_or_else(BatchEnd::default, |it| BatchEnd::after(&headers[it]));
+    let mut stream = BodyEncoder::new(CodecSegment { after: published, start: before.cursor });
+    for (header, body) in headers.iter().zip(transactions.chunks(BATCH)).take(through).skip(after) {
+        body.iter().for_each(|transaction| _ = stream.push(header, transaction.clone()).unwrap());
+    }
+    let entry = compose(&before, &[], &stream).unwrap();
+    (entry.watermarks, entry.body)
+}
+
+/// A first entry with all the headers, and then one for each of these.
+fn chain_of_bodies(bodies: impl FnOnce(Watermarks) -> Vec<(Watermarks, Bytes)>) -> Chain {
+    let no_stream = BodyEncoder::new(CodecSegment::default());
+    let first = compose(&Watermarks::default(), &honest().headers, &no_stream).unwrap();
+    let rest = bodies(first.watermarks).into_iter();
+    let rest = rest.map(|(watermarks, body)| Payload { headers: Vec::new(), watermarks, body });
+    chain_of([first].into_iter().chain(rest).map(|entry| entry.encode()))
+}
+
+/// The first wrong batch that an audit finds from the snapshot after batch 2.
+fn wrong_from_snapshot(chain: &mut Chain, last: Option<u64>) -> Option<InvalidBatch> {
+    let mut audit = Audit::start_near(chain, &store_of(&honest(), [2]), last.map(BatchNumber)).unwrap();
+    while Some(audit.summary().batches) != last {
+        match audit.step() {
+            Ok(Some(_)) => {}
+            Ok(None) => break,
+            Err(Error::Wrong(invalid)) => return Some(invalid),
+            Err(error) => panic!("{error}"),
+        }
+    }
+    None
+}
+
+#[test]
+fn a_false_start_of_a_segment_hides_no_wrong_body_from_those_who_start_there() {
+    let mut chain = chain_of_bodies(|anchoring| {
+        let first = fresh_segment(anchoring, 0, 1);
+        let (mut watermarks, second) = fresh_segment(first.0, 1, 2);
+        let mut garbage = Vec::new();
+        Frame { opens_segment: false, block: b"garbage" }.write(&mut garbage);
+        watermarks.cursor = watermarks.cursor.past(&garbage);
+        let (watermarks, rest) = fresh_segment(watermarks, 2, 4);
+        vec![first, (watermarks, [&second[..], &garbage, &rest].concat().into())]
+    });
+    let invalid = InvalidBatch { batch: BatchNumber(3), defect: Defect::Undecodable };
+    assert!(matches!(audit(&mut chain), Err(Error::Wrong(found)) if found == invalid));
+    let found = [Some(3), Some(4), None].map(|last| wrong_from_snapshot(&mut chain, last));
+    let is_final = [2, 3, 4].map(|batch| confirm_published(&mut chain, BatchNumber(batch)).is_ok());
+    assert_eq!((found, is_final), ([Some(invalid); 3], [true, false, false]));
+    assert_ranges_agree(&chain, &store_of(&honest(), 1..=3), "a false start");
+}
+
+#[test]
+fn a_body_that_the_watermarks_leave_out_makes_its_own_batch_wrong() {
+    // Were batch 4 the first to be wrong, a second stream could lead those who start at a snapshot past its fault.
+    let mut chain = chain_of_bodies(|anchoring| {
+        let first = fresh_segment(anchoring, 0, 1);
+        let (truth, unclaimed) = fresh_segment(first.0, 1, 3);
+        let hiding = Watermarks { cursor: truth.cursor, ..first.0 };
+        vec![first, (hiding, unclaimed), fresh_segment(hiding, 1, 4)]
+    });
+    let invalid = InvalidBatch { batch: BatchNumber(2), defect: Defect::FalseWatermarks(Height(3)) };
+    assert_eq!(wrong_from_snapshot(&mut chain, Some(4)), Some(invalid));
+    assert!(matches!(audit(&mut chain), Err(Error::Wrong(found)) if found == invalid));
+}
+
+/// Bodies in short segments, now and then out of turn or after garbage, under watermarks that now and then lie.
+fn random_bodies(mut truth: Watermarks, rng: &mut ChaCha8Rng) -> Vec<(Watermarks, Bytes)> {
+    let (mut entries, mut seen, mut done) = (Vec::new(), vec![truth], 0);
+    while done < 4 {
+        let mut body = Vec::new();
+        if rng.random_ratio(1, 12) {
+            Frame { opens_segment: rng.random(), block: b"garbage" }.write(&mut body);
+            truth.cursor = truth.cursor.past(&body);
+        }
+        while done < 4 && rng.random_ratio(3, 5) {
+            let after = if rng.random_ratio(1, 8) { rng.random_range(0..4) } else { done };
+            done = rng.random_range(after + 1..=after + 2).min(4);
+            let (watermarks, bytes) = fresh_segment(truth, after, done);
+            truth = watermarks;
+            seen.push(truth);
+            body.extend(bytes);
+        }
+        let (mut claim, other) = (truth, seen[rng.random_range(0..seen.len())]);
+        match rng.random_range(0..16) {
+            0 => claim.published = other.published,
+            1 => claim.segment = other.segment,
+            2 => claim.segment.start.offset += rng.random_range(0..3000),
+            3 => claim.segment.after.batch.0 = rng.random_range(0..6),
+            _ => {}
+        }
+        entries.push((claim, body.into()));
+    }
+    entries
+}
+
+#[test]
+fn whatever_is_wrong_after_a_snapshot_is_found_from_it() {
+    let (mut rng, store, mut caught) = (ChaCha8Rng::seed_from_u64(1), store_of(&honest(), 1..=3), 0);
+    for round in 0..100 {
+        let mut chain = chain_of_bodies(|anchoring| random_bodies(anchoring, &mut rng));
+        assert_ranges_agree(&chain, &store, &format!("round {round}"));
+        let invalid = match audit(&mut chain) {
+            Err(Error::Wrong(invalid)) if invalid.batch.0 <= 2 => continue,
+            Err(Error::Wrong(invalid)) => Some(invalid),
+            _ => None,
+        };
+        assert_eq!(wrong_from_snapshot(&mut chain, None), invalid, "round {round}");
+        if let Some(InvalidBatch { batch, .. }) = invalid {
+            assert!(confirm_published(&mut chain, batch).is_err(), "round {round}");
+            caught += 1;
+        }
+    }
+    assert!(caught >= 10, "only {caught} were caught");
 }
 
 /// An entry that anchors the first batch, and has none of its body.
