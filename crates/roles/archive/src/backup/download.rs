@@ -20,6 +20,9 @@ use crate::{
     storage::{batches, checkpoint::Manifest, segment::Segment},
 };
 
+/// Each round is shorter than the last, unless the store is slower than the venue.
+const ROUNDS_MAX: usize = 10;
+
 /// Leaves everything durable but the manifest, which would make the checkpoint count. The disk has been holding the
 /// finished segments `own`. The manifest's segments may have holes, if any piece was left out.
 pub(super) fn download(
@@ -27,19 +30,14 @@ pub(super) fn download(
     files: &mut Files,
     own: Vec<Segment>,
 ) -> Result<Option<Manifest>, JobError> {
-    let backup = store.backup();
-    let pieces = Place::list(&*backup)?;
-    let mut by_headers = pieces.clone();
-    by_headers.sort_by_key(|place| std::cmp::Reverse(place.headers));
-    let last_header = Piece::first_intact(&*backup, by_headers)?.map(|it| it.end.headers).unwrap_or_default();
     let mut download = Download {
-        backup,
+        backup: store.backup(),
         files,
         segments: own.into_iter().map(|segment| (segment.end.position.index, segment)).collect(),
         written: BTreeSet::new(),
+        listed: BTreeSet::new(),
     };
-    download.pages(last_header.0 / PAGE_HEADERS)?;
-    download.pieces(pieces, last_header)?;
+    let last_header = download.catch_up()?;
     let manifest = download.newest_checkpoint(store, last_header)?;
     manifest.iter().try_for_each(|manifest| download.writes(manifest.position.index))?;
     Ok(manifest)
@@ -52,9 +50,31 @@ struct Download<'a> {
     segments: BTreeMap<LogIndex, Segment>,
     /// The segments of which a piece has come.
     written: BTreeSet<LogIndex>,
+    /// The pieces of earlier rounds.
+    listed: BTreeSet<Place>,
 }
 
 impl Download<'_> {
+    /// Fetches the headers and the history, and says which header is the last. The log is pruned up to each snapshot that
+    /// is stored meanwhile, so it goes round again for what has been added until there was none.
+    fn catch_up(&mut self) -> Result<BatchNumber, JobError> {
+        let (mut last_header, mut snapshots) = (BatchNumber::default(), Snapshot::list(&*self.backup)?);
+        for _ in 0..ROUNDS_MAX {
+            let mut pieces = Place::list(&*self.backup)?;
+            pieces.retain(|&place| self.listed.insert(place));
+            let mut by_headers = pieces.clone();
+            by_headers.sort_by_key(|place| std::cmp::Reverse(place.headers));
+            let furthest = Piece::first_intact(&*self.backup, by_headers)?;
+            last_header = furthest.map_or(last_header, |piece| last_header.max(piece.end.headers));
+            self.pages(last_header.0 / PAGE_HEADERS)?;
+            self.pieces(pieces, last_header)?;
+            if std::mem::replace(&mut snapshots, Snapshot::list(&*self.backup)?) == snapshots {
+                break;
+            }
+        }
+        Ok(last_header)
+    }
+
     fn pages(&mut self, count: u64) -> Result<(), JobError> {
         let mut wanted = Vec::new();
         for page in 0..count {
