@@ -5,7 +5,10 @@
 **Cause.** `Node::reconfigure` did nothing by default. Posters, executors and the watch on each disk kept the nodes that they had started with. And a write that finds no room waits for it, so a full sequencer never came to prune.
 
 **Fix.** Every node must now implement `reconfigure`, and the watch on a disk keeps no list. Under a quarter of its reserve, a sequencer or an archive takes in nothing more and only prunes, whatever the gateways do.
+At first an archive only stopped asking for blocks, though each answer brought the next request, and its lag then began a refill. Now it drops the blocks, and begins no refill or checkpoint without room.
+And such a sequencer still answered `resume`, which then told its peers to go on waiting for it. Now it is silent there too.
 
-**Test.** In [`upkeep.rs`](../../crates/testing/sim-cluster/src/run/tests/upkeep.rs): `a_gateway_that_is_added_hears_the_posters_and_brakes_for_full_disks`, `a_resolver_that_is_added_hears_the_executors` and `disks_that_fill_without_any_brake_are_pruned_when_the_store_is_back`.
+**Test.** In [`upkeep.rs`](../../crates/testing/sim-cluster/src/run/tests/upkeep.rs): `a_gateway_that_is_added_hears_the_posters_and_brakes_for_full_disks`, `a_resolver_that_is_added_hears_the_executors`, `disks_that_fill_without_any_brake_are_pruned_when_the_store_is_back`,
+`archives_that_fill_without_any_brake_are_pruned_when_settlement_is_back` and `a_cold_start_can_be_resumed_without_a_sequencer_whose_disk_is_exhausted`.
 
-**Cost.** A sequencer or archive drops out with up to 256 MiB still free, where it used to go on to the last byte.
+**Cost.** A sequencer or archive drops out with up to 256 MiB still free, where it used to go on to the last byte. A cold start then needs `resume`. An archive that is under its reserve does not refill for mere lag.

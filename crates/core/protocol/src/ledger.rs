@@ -243,8 +243,9 @@ pub enum LedgerMessage {
     Response { id: u64, response: Response },
     /// From a replica to its leader: another node's request, whose `Response` it will pass back.
     Forward { id: u64, author: Author, request: Request },
-    /// From a leader that has reads to answer, to the other replicas: do you still follow me?
-    ConfirmLeader { round: u64 },
+    /// From a leader that has reads to answer, to the other replicas: do you still follow me? This and the answer name
+    /// their sender's life, as a process that was replaced must have no say.
+    ConfirmLeader { round: u64, life: (u64, u64) },
     /// From a replica that does.
-    LeaderConfirmed { round: u64 },
+    LeaderConfirmed { round: u64, life: (u64, u64) },
 }

@@ -51,6 +51,8 @@ pub struct ForkCheck {
     pub seq: Seq,
     /// What the archives have in its place.
     pub finding: Finding,
+    /// Whether the poster has lost touch with the ledger, which may have newer headers by now.
+    pub is_stale: bool,
 }
 
 /// What the archives have in the place of a header on the base ledger.
@@ -67,7 +69,7 @@ pub enum Finding {
 impl ForkCheck {
     /// Explains to an operator why the venue cannot go on, unless it can.
     pub fn objection(&self) -> Option<String> {
-        let Self { batch: BatchNumber(batch), seq, finding } = self;
+        let Self { batch: BatchNumber(batch), seq, finding, .. } = self;
         let advice = "if it was restored from an earlier copy, stop it, and run `keelhaul recover`";
         match finding {
             Finding::Same => None,

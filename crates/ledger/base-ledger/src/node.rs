@@ -215,7 +215,10 @@ impl Ledger {
                 return Ok(io.now());
             }
         }
-        Ok(self.leadership.as_mut().map_or(Time::MAX, |leadership| leadership.reads.advance(io)))
+        Ok(self
+            .leadership
+            .as_mut()
+            .map_or(Time::MAX, |leadership| leadership.reads.advance(self.replica.life(), io)))
     }
 
     fn respond(&self, caller: Caller, mut response: Response, io: &mut dyn Io) {
@@ -326,12 +329,17 @@ impl Node for Ledger {
                 self.enqueue(author, request, Caller::Node(from, id));
             }
             // A replica forgets its leader as soon as it takes part in a later term.
-            (Role::Ledger, Message::Ledger(LedgerMessage::ConfirmLeader { round }))
-                if self.replica.leader() == Some(from) =>
+            (Role::Ledger, Message::Ledger(LedgerMessage::ConfirmLeader { round, life }))
+                if self.replica.leader() == Some(from) && !self.replica.is_outlived(from, life) =>
             {
-                io.send(from, Message::Ledger(LedgerMessage::LeaderConfirmed { round }));
+                io.send(
+                    from,
+                    Message::Ledger(LedgerMessage::LeaderConfirmed { round, life: self.replica.life() }),
+                );
             }
-            (Role::Ledger, Message::Ledger(LedgerMessage::LeaderConfirmed { round })) => {
+            (Role::Ledger, Message::Ledger(LedgerMessage::LeaderConfirmed { round, life }))
+                if !self.replica.is_outlived(from, life) =>
+            {
                 if let Some(leadership) = &mut self.leadership {
                     leadership.reads.on_confirmation(from, round);
                 }

@@ -49,12 +49,15 @@ impl<Read> ReadIndex<Read> {
     }
 
     /// Sends a round if a read needs one, and says when to be called again.
-    pub fn advance(&mut self, io: &mut dyn Io) -> Time {
+    pub fn advance(&mut self, life: (u64, u64), io: &mut dyn Io) -> Time {
         let Some(&(needed, _)) = self.waiting.back() else { return Time::MAX };
         if needed > self.round || io.now() >= self.sent_at + RETRY_PERIOD {
             self.round += 1;
             self.sent_at = io.now();
-            io.send_each(self.confirmed.keys().copied(), LedgerMessage::ConfirmLeader { round: self.round });
+            io.send_each(
+                self.confirmed.keys().copied(),
+                LedgerMessage::ConfirmLeader { round: self.round, life },
+            );
         }
         self.sent_at + RETRY_PERIOD
     }

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     },
 };
 use keelhaul_replicated_log::StoppedLog;
-use keelhaul_sim_world::{Delivery, NetworkConditions, World};
+use keelhaul_sim_world::{Delivery, NetworkConditions, World, twin_of};
 use rand::Rng;
 
 const SLOT: Duration = Duration::from_millis(300);
@@ -42,13 +42,14 @@ impl Cluster {
     }
 
     fn start(&mut self, index: usize) {
+        let ledger = self.open(index, self.disks[index].clone());
+        self.world.start(replica(index), ledger);
+    }
+
+    fn open(&self, index: usize, disk: SimulatedDisk) -> Ledger {
         let topology =
             Topology { nodes: (0..3).map(replica).collect(), shards: 1, slot: SLOT, ..Topology::default() };
-        let disk = Box::new(self.disks[index].clone());
-        self.world.start(
-            replica(index),
-            Ledger::new(replica(index), &topology, self.settings.clone(), disk).unwrap(),
-        );
+        Ledger::new(replica(index), &topology, self.settings.clone(), Box::new(disk)).unwrap()
     }
 
     /// Asks one replica once, and checks its answer against all earlier ones.
@@ -268,6 +269,37 @@ fn a_deposed_leader_never_answers_with_an_older_head() {
         let response = cluster.try_ask(leader, Request::Head);
         assert!(response.is_none_or(|response| response.head.finalized.height >= newest), "seed {seed}");
     }
+}
+
+/// The leader and the older process of a follower's name both slept while the others went on.
+#[test]
+fn a_deposed_leader_is_not_confirmed_by_a_life_that_was_outlived() {
+    let mut cluster = Cluster::new(7, NO_REWRITES);
+    cluster.post_for(5 * SLOT);
+    let leader = (0..3).find(|&index| cluster.world.report(replica(index)).unwrap().leader).unwrap();
+    let [doubled, other] = [1, 2].map(|step| (leader + step) % 3);
+    let twin = twin_of(replica(doubled));
+    cluster.world.set_paused(replica(doubled), true);
+    let ledger = cluster.open(doubled, SimulatedDisk::new());
+    cluster.world.start(twin, ledger);
+    [leader, other].into_iter().for_each(|peer| cluster.world.lead_to_twin(replica(doubled), replica(peer)));
+    assert!(cluster.world.run_until(TIMEOUT, |world| world.report(twin).unwrap().is_ready()));
+
+    cluster.world.set_paused(replica(leader), true);
+    cluster.world.heal();
+    cluster.world.lead_to_twin(replica(doubled), replica(other));
+    cluster.world.cut(replica(other), replica(leader));
+    cluster.world.run_for(15 * SLOT);
+    let newest = cluster.try_ask(other, Request::Head).unwrap().head.revision;
+
+    // What would tell the older process of the newer is lost.
+    cluster.world.set_filter(|_, _, message| match message {
+        Message::Consensus(_) => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    [leader, doubled].into_iter().for_each(|index| cluster.world.set_paused(replica(index), false));
+    let response = cluster.try_ask(leader, Request::Head);
+    assert!(response.is_none_or(|response| response.head.revision >= newest), "the head went back");
 }
 
 #[test]

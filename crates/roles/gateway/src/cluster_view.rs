@@ -41,7 +41,7 @@ pub(crate) struct ClusterView {
     logged_outage: Option<String>,
     settled: Option<SettlementProgress>,
     poster_heard_at: Time,
-    /// Present while the posters are silent.
+    /// Present while the posters are silent, or out of touch with the ledger.
     pub observer: Option<Observer>,
     pub fork_guard: ForkGuard,
     pub disk_brake: DiskBrake,
@@ -111,7 +111,9 @@ impl ClusterView {
     }
 
     pub fn on_posters_check(&mut self, check: ForkCheck, now: Time) {
-        (self.poster_heard_at, self.observer) = (now, None);
+        if !check.is_stale {
+            (self.poster_heard_at, self.observer) = (now, None);
+        }
         self.fork_guard.on_check(check);
     }
 

@@ -1,9 +1,9 @@
 //! Keeps a gateway from serving a history that the base ledger contradicts.
 //!
 //! If every disk of the venue is put back to an earlier copy, nothing inside the cluster can tell: only the base
-//! ledger remembers more. The posters compare the two, or the gateway itself while they are silent. A gateway that has
-//! just started waits for the finding before it serves,
-//! unless the ledger is out of reach, because an outage of the ledger must not stop the venue.
+//! ledger remembers more. The posters compare the two, or the gateway itself while none is in touch. A gateway
+//! that has just started waits for the finding before it serves, unless the ledger is out of reach, because an outage of
+//! the ledger must not stop the venue.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -50,7 +50,9 @@ impl ForkGuard {
         if check.finding == Finding::Different && self.fork.is_none() {
             self.fork = check.objection();
         }
-        self.check = Some(check);
+        if !check.is_stale || self.check.is_none_or(|known| known.seq <= check.seq) {
+            self.check = Some(check);
+        }
     }
 
     pub fn on_progress(&mut self, resolver: NodeId, executed: Seq, now: Time) {
@@ -101,8 +103,11 @@ impl ForkGuard {
     }
 
     fn may_start(&self, executed: Seq, now: Time) -> bool {
-        if self.check.is_some_and(|check| check.finding == Finding::Same && executed >= check.seq) {
-            return true;
+        if let Some(check) =
+            self.check.filter(|check| check.finding == Finding::Same && executed >= check.seq)
+        {
+            // An old header proves little, so the gateway first gets the time to find a newer one.
+            return !check.is_stale || now >= LEDGER_TIMEOUT;
         }
         let is_recent = |heard_at: &Time| now < *heard_at + LEDGER_TIMEOUT;
         // Replicas that are all up will have a leader as soon as they have read their logs.
@@ -151,7 +156,7 @@ mod tests {
     }
 
     fn check(finding: Finding) -> ForkCheck {
-        ForkCheck { batch: BatchNumber(3), seq: Seq(100), finding }
+        ForkCheck { batch: BatchNumber(3), seq: Seq(100), finding, is_stale: false }
     }
 
     #[test]

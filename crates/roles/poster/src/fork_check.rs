@@ -102,7 +102,7 @@ impl ForkChecker {
     /// What is known of the ledger's newest header.
     pub fn result(&self) -> Option<ForkCheck> {
         let BatchEnd { batch, seq } = self.target.0;
-        self.finding.map(|(finding, _)| ForkCheck { batch, seq, finding })
+        self.finding.map(|(finding, _)| ForkCheck { batch, seq, finding, is_stale: false })
     }
 
     /// Whether the ledger's newest header was the venue's own when last checked, however long ago.

@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     ledger::{Append, ENTRY_BYTES_MAX, LedgerMessage, Reply, Request},
     log::LogMessage,
     results::ResultMessage,
-    settlement::SettlementProgress,
+    settlement::{ForkCheck, SettlementProgress},
     timing::{CatchUp, Periodic},
 };
 
@@ -26,6 +26,8 @@ use crate::{
 
 /// How often `SettlementProgress` is repeated, and a halt proposed again.
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(400);
+/// A ledger that has been silent for this long may have gone on with another poster.
+const LEDGER_SILENCE_MAX: Duration = Duration::from_secs(1);
 const DIVERGED: &str =
     "the base ledger holds other compressed bytes than this poster makes, so it posts headers only";
 
@@ -34,6 +36,7 @@ const DIVERGED: &str =
 pub struct Poster {
     topology: Topology,
     ledger: ReplicaClient,
+    ledger_heard_at: Time,
     watcher: LedgerWatcher,
     fork_checker: ForkChecker,
     headers: HeaderFeed,
@@ -143,13 +146,18 @@ impl Poster {
         if !is_due && !has_changed {
             return;
         }
+        let is_stale = io.now() > self.ledger_heard_at + LEDGER_SILENCE_MAX;
         if let Some(message) = self.progress.clone().map(Message::Settlement) {
-            io.send_each(self.topology.of(Role::Gateway), message.clone());
+            // A gateway that has restarted could not tell that it has shown later stages before.
+            io.send_each(self.topology.of(Role::Gateway).filter(|_| !is_stale), message.clone());
             io.send_each(self.topology.of(Role::Archive), message);
         }
         // This lets a gateway start, so it comes after the stages.
         if let Some(check) = self.fork_checker.result() {
-            io.send_each(self.topology.of(Role::Gateway), Message::ForkCheck(check));
+            io.send_each(
+                self.topology.of(Role::Gateway),
+                Message::ForkCheck(ForkCheck { is_stale, ..check }),
+            );
         }
     }
 
@@ -175,6 +183,7 @@ impl Node for Poster {
     fn receive(&mut self, _from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Ledger(LedgerMessage::Response { id, response }) => {
+                self.ledger_heard_at = io.now();
                 self.appends += u64::from(matches!(response.reply, Reply::Accepted(_)));
                 self.appends_rejected += u64::from(matches!(response.reply, Reply::Rejected(_)));
                 let has_more_to_read = self.watcher.receive(response, io.now());

@@ -12,7 +12,7 @@ pub mod payload;
 mod subscribers;
 mod witnesses;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io::ErrorKind};
 
 use keelhaul_disk::{Disk, DiskWatch};
 use keelhaul_protocol::{
@@ -99,8 +99,12 @@ impl Sequencer {
         })
     }
 
-    /// Carries out an operator's order, if there is one, and says how this sequencer stands.
+    /// Carries out an operator's order, if there is one, and says how this sequencer stands. One whose disk is exhausted
+    /// is as silent here as it is to its peers, so that they can be told to go on without it.
     pub fn answer_operator(&mut self, order: Option<Order>, io: &mut dyn Io) -> Result<Survey, Fatal> {
+        if self.disk_watch.is_exhausted() {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let mut survey = self.replica.answer_operator(order.clone(), io)?;
         if order.is_some_and(|order| order.confirms_clocks() && order.was_taken(&survey)) {
             self.clocks.confirm(io);

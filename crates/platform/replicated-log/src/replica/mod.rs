@@ -20,6 +20,7 @@ use keelhaul_protocol::{
 use self::standing::Review;
 use crate::{
     election::Election,
+    lives::Life,
     log::weight,
     member::{Member, peer_of},
     persistence::{self, Durable, Persistence},
@@ -273,6 +274,17 @@ impl Replica {
     pub fn leader(&self) -> Option<NodeId> {
         let leader = self.member.raft.leader_id;
         (leader != raft::INVALID_ID).then(|| self.member.node_of(leader))
+    }
+
+    /// The number and the incarnation of this replica's life, for any message of its owner's that counts towards a majority.
+    pub fn life(&self) -> (u64, u64) {
+        let Life { number, incarnation } = self.member.lives.own;
+        (number, incarnation.0)
+    }
+
+    /// Whether a newer [`life`](Self::life) of that peer is known, so that this one must not be counted.
+    pub fn is_outlived(&self, peer: NodeId, (number, incarnation): (u64, u64)) -> bool {
+        self.member.lives.is_outlived(peer_of(peer), Life { number, incarnation: Incarnation(incarnation) })
     }
 
     /// Whether it has caught up since it started, and takes part.

@@ -70,8 +70,11 @@ impl Archive {
             }
         }
         // Until a sequencer has been heard, it is not known how much of the log is pruned.
-        if (!self.is_whole() || self.is_stranded(now)) && self.log_pruned.is_some() && self.refill.is_due(now)
-        {
+        let is_needed = (!self.is_whole() || self.is_stranded(now)) && self.log_pruned.is_some();
+        // A refill that filled the disk would keep it from being pruned. Mere lag can wait until that is done.
+        let is_cramped =
+            if self.is_whole() { self.disk_watch.is_low() } else { self.disk_watch.is_exhausted() };
+        if is_needed && !is_cramped && self.refill.is_due(now) {
             let beyond = self.is_whole().then_some(self.storage.position().index);
             self.refill.start(beyond, &self.storage, &mut self.files, now)?;
         }

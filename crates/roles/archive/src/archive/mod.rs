@@ -156,6 +156,8 @@ impl Archive {
         io: &mut dyn Io,
     ) -> Result<(), Fatal> {
         match message {
+            // Each answer brings the next request, so it is not enough to stop asking.
+            ArchiveMessage::Blocks(_) if self.disk_watch.is_exhausted() => {}
             ArchiveMessage::Blocks(blocks) => {
                 let blocks = self.block_fetcher.on_blocks(
                     from,
@@ -353,8 +355,12 @@ impl Archive {
 
     /// Works towards the next checkpoint, and says when to look again.
     fn compact(&mut self, now: Time) -> Result<Time, Fatal> {
+        // One that filled the disk would keep the archive from ever pruning.
         let has_room = self.disk_watch.has_room_for(self.storage.checkpoints.newest.state().end);
-        let is_urgent = has_room && self.is_pressed(now);
+        if !has_room && !self.compactor.task.is_busy() {
+            return Ok(Time::MAX);
+        }
+        let is_urgent = self.is_pressed(now);
         let made = self.compactor.advance(&mut self.storage, &mut self.files, is_urgent, now);
         if let Some(manifest) = self.tolerate(made)?.flatten() {
             let (seq, bytes) = (manifest.position.seq.0, manifest.state().end);

@@ -182,17 +182,17 @@ impl Run {
         (minority, majority)
     }
 
-    fn copy_disks(&mut self) -> BTreeMap<NodeId, DiskImage> {
+    pub(super) fn copy_disks(&mut self) -> BTreeMap<NodeId, DiskImage> {
         self.cluster.nodes().into_iter().map(|id| (id, self.cluster.drive(id).disk.snapshot())).collect()
     }
 }
 
 impl Cluster {
-    fn survey(&mut self, role: Role) -> Surveys {
+    pub(super) fn survey(&mut self, role: Role) -> Surveys {
         self.of(role).into_iter().map(|id| (id, self.tell_replica(id, None))).collect()
     }
 
-    fn tell_replica(&mut self, id: NodeId, order: Option<Order>) -> Option<Survey> {
+    pub(super) fn tell_replica(&mut self, id: NodeId, order: Option<Order>) -> Option<Survey> {
         let answer = match id.role {
             Role::Sequencer => {
                 self.world.call(id, |node: &mut Sequencer, io| node.answer_operator(order, io))

@@ -16,7 +16,10 @@ const fn archive(index: u16) -> NodeId {
 
 /// A venue that has traded until its archives released all that they would, and whose resolvers keep no spare blocks.
 fn seasoned_venue() -> Result<Run, Violation> {
-    let mut run = Run::new(0);
+    season(Run::new(0))
+}
+
+fn season(mut run: Run) -> Result<Run, Violation> {
     let scenario = &mut run.cluster.scenario;
     scenario.topology.slot = Duration::from_millis(300);
     scenario.request_gap = Duration::from_millis(50);

@@ -4,8 +4,10 @@
 use keelhaul_clearing::{BrokerId, Operation, RuleId, Transaction};
 use keelhaul_gateway::Submission;
 use keelhaul_protocol::{Message, settlement::SettlementProgress};
+use keelhaul_replicated_log::operator;
 use keelhaul_rules::Module;
 use keelhaul_sim_world::Delivery;
+use keelhaul_store::{MemoryStore, Store};
 
 use super::*;
 use crate::cluster::venue_key;
@@ -146,4 +148,150 @@ fn a_gateway_that_has_never_heard_of_the_ledger_does_not_say_that_nothing_is_fin
     restart_gateways_without(&mut run, &[Role::Poster, Role::Ledger])?;
     assert_eq!(settlement(&mut run)?, None);
     Ok(())
+}
+
+/// An archive keeps the whole of the segment that is being posted, so a small disk needs small ones.
+fn venue_for_small_archives() -> Result<Run, Violation> {
+    let mut run = Run::new(0);
+    run.cluster.scenario.poster_segment_bytes = 256 << 10;
+    season(run)
+}
+
+/// Sends more than these archives' disks can hold, while nothing becomes final, and then lets the posters return.
+fn fill_without_posters(run: &mut Run, archives: &[NodeId]) -> Result<(), Violation> {
+    let disks: Vec<_> = archives.iter().map(|&id| run.cluster.drive(id).disk.clone()).collect();
+    cramp(run, archives, 16 << 20);
+    run.nemesis.keep_down(&run.cluster.of(Role::Poster), &mut run.cluster);
+    for _ in 0..280 {
+        install_ballast(run, 0);
+        run.pass(Duration::from_millis(20))?;
+        // A real node would wait in a write that finds no room, and never come to prune.
+        assert!(disks.iter().all(|disk| disk.space().unwrap().free_bytes > 128 << 10), "a disk is full");
+    }
+    assert!(disks.iter().all(|disk| disk.space().unwrap().free_bytes < 2 << 20));
+    run.nemesis.release();
+    Ok(())
+}
+
+/// The others have room, so nothing brakes.
+#[test]
+fn an_archive_with_a_small_disk_stops_short_of_filling_it_and_catches_up_on_a_larger_one()
+-> Result<(), Violation> {
+    let mut run = venue_for_small_archives()?;
+    fill_without_posters(&mut run, &[archive(0)])?;
+    run.cluster.drive(archive(0)).disk.set_capacity(None);
+    run.heal()?;
+    run.await_finality().map(drop)
+}
+
+fn exhaust(run: &mut Run, id: NodeId) {
+    let mut disk = run.cluster.drive(id).disk.clone();
+    disk.set_capacity(Some(disk.used_bytes() + (21 << 20)));
+    disk.write("another program's", 0, &vec![0; 20 << 20]).unwrap();
+}
+
+#[test]
+fn a_venue_trades_and_settles_without_any_one_archive_whose_disk_is_exhausted() -> Result<(), Violation> {
+    for id in ARCHIVES {
+        let mut run = seasoned_venue()?;
+        exhaust(&mut run, id);
+        pass_with_all_up(&mut run, 5)?;
+        run.await_service()?;
+        let end = run.await_finality()?;
+        run.wait(|run| match run.cluster.call_and_wait(Call::Overview) {
+            Ok(Reply::Overview(overview)) if overview.stored == end => None,
+            _ => Some(format!("not all is stored without {id}")),
+        })?;
+        run.cluster.drive(id).disk.remove("another program's").unwrap();
+        run.heal()?;
+        run.check()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cold_start_can_be_resumed_without_a_sequencer_whose_disk_is_exhausted() -> Result<(), Violation> {
+    let mut run = seasoned_venue()?;
+    let sequencers = run.cluster.of(Role::Sequencer);
+    exhaust(&mut run, sequencers[0]);
+    run.pass(Duration::from_secs(1))?;
+    sequencers[1..].iter().for_each(|&id| run.cluster.kill(id));
+    run.pass(Duration::from_secs(1))?;
+    for (id, order) in operator::resume(&run.cluster.survey(Role::Sequencer)).unwrap() {
+        run.cluster.tell_replica(id, Some(order));
+    }
+    run.await_service()
+}
+
+/// The first poster hears no more from the ledger, and the others post on without it.
+fn cut_off_a_poster(run: &mut Run) -> Result<(), Violation> {
+    let cut_off = run.cluster.of(Role::Poster)[0];
+    run.cluster.world.set_filter(move |from, to, _| {
+        if from.role == Role::Ledger && to == cut_off { Delivery::Drop } else { Delivery::Pass }
+    });
+    run.pass(Duration::from_secs(2))
+}
+
+/// Returns what is final by then.
+fn settle_and_stop_the_other_posters(run: &mut Run) -> Result<Seq, Violation> {
+    run.await_service()?;
+    let finalized = run.await_finality()?;
+    run.nemesis.keep_down(&run.cluster.of(Role::Poster)[1..], &mut run.cluster);
+    Ok(finalized)
+}
+
+#[test]
+fn a_gateway_that_restarts_does_not_take_the_stages_from_a_poster_that_is_cut_off_from_the_ledger()
+-> Result<(), Violation> {
+    let mut run = seasoned_venue()?;
+    cut_off_a_poster(&mut run)?;
+    let finalized = settle_and_stop_the_other_posters(&mut run)?;
+    restart_gateways_without(&mut run, &[])?;
+    assert!(settlement(&mut run)?.unwrap().finalized >= finalized, "`final` went back");
+    Ok(())
+}
+
+#[test]
+fn a_venue_that_was_restored_is_not_served_on_the_word_of_a_poster_that_is_cut_off_from_the_ledger()
+-> Result<(), Violation> {
+    let mut run = seasoned_venue()?;
+    cut_off_a_poster(&mut run)?;
+    let (disks, store) = (run.copy_disks(), MemoryStore::default());
+    for object in run.cluster.store.list("").unwrap() {
+        store.put(&object.key, run.cluster.store.get(&object.key).unwrap()).unwrap();
+    }
+    run.pass(Duration::from_secs(2))?;
+    settle_and_stop_the_other_posters(&mut run)?;
+    for id in run.cluster.nodes().into_iter().filter(|id| !matches!(id.role, Role::Poster | Role::Ledger)) {
+        run.cluster.kill(id);
+        run.cluster.drive(id).disk.restore(&disks[&id]);
+    }
+    (run.cluster.store, run.is_trading) = (store, true);
+    let restored = run.cluster.world.now();
+    run.pass(Duration::from_secs(8))?;
+    let submits = &run.clients.record.submits;
+    assert!(
+        !submits.iter().any(|it| it.sent > restored && it.answer.is_ok()),
+        "numbers were given out again"
+    );
+    let outage = run.cluster.call_and_wait(Call::Overview)?.unwrap_overview().outage;
+    assert!(outage.as_ref().is_some_and(|outage| outage.starts_with("the base ledger holds")), "{outage:?}");
+    Ok(())
+}
+
+#[test]
+fn gateways_that_restart_while_the_ledger_is_down_serve() -> Result<(), Violation> {
+    restart_gateways_without(&mut seasoned_venue()?, &[Role::Ledger])
+}
+
+#[test]
+fn archives_that_fill_without_any_brake_are_pruned_when_settlement_is_back() -> Result<(), Violation> {
+    let mut run = venue_for_small_archives()?;
+    run.cluster.world.set_filter(|_, _, message| match message {
+        Message::Room(_) => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    fill_without_posters(&mut run, &ARCHIVES)?;
+    run.heal()?;
+    run.await_finality().map(drop)
 }
