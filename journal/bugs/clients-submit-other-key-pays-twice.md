@@ -8,4 +8,4 @@
 
 **Test.** [`submit.rs`](../../crates/cli/tests/api/submit.rs), `a_file_that_is_mended_or_grows_or_comes_with_another_key_is_not_paid_twice`.
 
-**Cost.** One more read for such a file. A broker that lacks the venue's key cannot learn that the venue has submitted its file.
+**Cost.** One more read for such a file. A broker that lacks the venue's key cannot learn that the venue has submitted its file, as it may not read the venue's streams: see `known_issue_a_broker_pays_again_for_a_file_that_the_venue_has_submitted`.

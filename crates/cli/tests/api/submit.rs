@@ -2,7 +2,9 @@
 
 use std::{fs, io::Write, process::Stdio};
 
-use crate::{Venue, until};
+use serde_json::json;
+
+use crate::{Caller, Venue, transfer, until};
 
 impl Venue {
     async fn executed(&self) -> u64 {
@@ -11,6 +13,24 @@ impl Venue {
 
     fn write(&self, name: &str, lines: &[&str]) {
         fs::write(self.dir.path().join(name), lines.join("\n")).unwrap();
+    }
+
+    /// What account 10 has paid.
+    async fn paid(&self) -> u64 {
+        1000 - self.broker(1, 0).balance(10).await.as_str().unwrap().parse::<u64>().unwrap()
+    }
+
+    /// Runs `submit` so that it stops once its lines are applied, and gives the name that it offers.
+    fn submit_unfinished(&self, words: &str) -> String {
+        offered(&self.refusal(&submit(&format!("{words} --results /dev/full")))).to_owned()
+    }
+
+    /// Writes the cluster's file as another machine has it, with these brokers' keys.
+    fn copy_for_another_machine(&self, brokers: &[u16]) {
+        let mut manifest = self.manifest.clone();
+        manifest.keys.retain(|broker, _| brokers.contains(broker));
+        fs::create_dir(self.dir.path().join("elsewhere")).unwrap();
+        self.write("elsewhere/cluster.json", &[&serde_json::to_string(&manifest).unwrap()]);
     }
 
     /// Runs a command that must fail, and gives what it said.
@@ -78,6 +98,10 @@ fn payment(by: u16, amount: u64) -> String {
     format!(r#"{{"op":"transfer","by":{by},"from":10,"to":11,"asset":1,"amount":{amount}}}"#)
 }
 
+fn submit(words: &str) -> String {
+    format!("submit {words} --cluster cluster.json")
+}
+
 /// The name that an error offers for `--stream`.
 fn offered(said: &str) -> &str {
     let (_, offer) =
@@ -88,8 +112,7 @@ fn offered(said: &str) -> &str {
 #[tokio::test]
 async fn a_file_that_is_mended_or_grows_or_comes_with_another_key_is_not_paid_twice() {
     let venue = Venue::funded().await;
-    let submit = |words: &str| format!("submit {words} --cluster cluster.json");
-    let paid = async || 1000 - venue.broker(1, 0).balance(10).await.as_str().unwrap().parse::<u64>().unwrap();
+    let paid = async || venue.paid().await;
     let [one, two, forbidden] = [payment(1, 1), payment(1, 2), payment(2, 2)];
 
     venue.write("file", &[&[&*one; 500][..], &["", &forbidden]].concat());
@@ -131,4 +154,77 @@ async fn a_file_that_is_mended_or_grows_or_comes_with_another_key_is_not_paid_tw
     assert_eq!(offered(&venue.refusal(&submit("growing"))), offered(&said));
     venue.run(&submit(&format!("growing --stream {}", offered(&said))));
     assert_eq!((venue.executed().await, paid().await), (before + 20_001, 11));
+}
+
+#[tokio::test]
+async fn a_file_that_is_mended_so_that_only_the_venue_may_submit_it_is_not_paid_twice() {
+    let venue = Venue::funded().await;
+    let one = payment(1, 1);
+    venue.write("file", &[&one]);
+    let name = venue.submit_unfinished("file --as 1");
+    venue.write("file", &[&one, &payment(2, 2)]);
+    for run in ["file".to_owned(), format!("file --stream {name}")] {
+        assert!(venue.refusal(&submit(&run)).contains("broker 1's key"));
+    }
+    assert_eq!(venue.paid().await, 1);
+}
+
+#[tokio::test]
+async fn a_mended_file_is_not_paid_twice_if_the_first_runs_request_lands_late() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    // The run leaves its note, but nothing that it sends is taken.
+    let key = venue.broker(0, 0).post("/v1/keys", json!({"broker": 1, "read_only": true})).await.unwrap();
+    let key = key["key"].as_str().unwrap();
+    for gateway in 0..venue.manifest.gateways.len() {
+        let reader = Caller { key: key.to_owned(), ..venue.broker(1, gateway) };
+        until(async || reader.get("/v1/status").await.ok()).await;
+    }
+    let name = offered(&venue.refusal(&submit(&format!("file --key {key}")))).to_owned();
+    venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
+    assert_eq!(offered(&venue.refusal(&submit("file --as 1"))), name);
+    // This is what a gateway that was paused would pass on.
+    venue.broker(1, 0).submit(&name, 1, json!([transfer(10, 11, 1)])).await.unwrap();
+    venue.run(&submit(&format!("file --as 1 --stream {name}")));
+    assert_eq!(venue.paid().await, 3);
+}
+
+#[tokio::test]
+async fn every_version_of_a_file_that_went_on_under_its_first_name_stays_known() {
+    let venue = Venue::funded().await;
+    let lines = [1, 2, 4, 8].map(|amount| payment(1, amount));
+    let lines = lines.each_ref().map(String::as_str);
+    (1..=4).for_each(|count| venue.write(&count.to_string(), &lines[..count]));
+    let name = venue.submit_unfinished("1");
+    for later in ["2", "3", "4"] {
+        venue.run(&submit(&format!("{later} --stream {name}")));
+    }
+    for earlier in ["1", "2", "3"] {
+        assert!(venue.refusal(&submit(earlier)).contains("has only"));
+    }
+    venue.run(&submit("4"));
+    assert_eq!(venue.paid().await, 15);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a line was paid twice")]
+async fn known_issue_a_file_that_is_mended_on_another_machine_is_paid_twice() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    venue.submit_unfinished("file");
+    venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
+    venue.copy_for_another_machine(&[0, 1]);
+    venue.command("submit file --cluster elsewhere/cluster.json").output().unwrap();
+    assert!(venue.paid().await <= 3, "a line was paid twice");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a line was paid twice")]
+async fn known_issue_a_broker_pays_again_for_a_file_that_the_venue_has_submitted() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    venue.run(&submit("file"));
+    venue.copy_for_another_machine(&[1]);
+    venue.command("submit file --as 1 --cluster elsewhere/cluster.json").output().unwrap();
+    assert_eq!(venue.paid().await, 1, "a line was paid twice");
 }
