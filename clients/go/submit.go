@@ -12,6 +12,9 @@ import (
 	"keelhaul.example/keelhaul/pb"
 )
 
+// A gateway reads no longer message.
+const messageBytesMax = 8 << 20
+
 // Request is up to 8,000 transactions, which are sequenced in their order.
 type Request struct {
 	// ID makes it safe to send the request again. Submit makes one if it is empty. To survive a crash, make it with
@@ -68,6 +71,10 @@ func (c *Client) submit(ctx context.Context, request Request, wasSent bool) (*pb
 		attempt := &call{method: pb.Keelhaul_Submit_FullMethodName, request: message, reply: reply}
 		if inDoubt {
 			attempt.unrefused = 1
+		} else if proto.Size(message) > messageBytesMax {
+			// If it were sent and an answer were lost, no refusal could end the doubt.
+			refusal := &Error{kind: ErrRefused, Code: "too_large", Message: "a request holds at most 8 MiB"}
+			return nil, verdict(refusal, false, request.ID, all.Results)
 		}
 		pieceCtx, cancel := context.WithDeadline(ctx, began.Add(c.gateways.options.Timeout))
 		failure := c.gateways.do(pieceCtx, attempt)

@@ -29,7 +29,9 @@ func main() {
 	options := must(keelhaul.ReadClusterFile(os.Args[1], 1))
 	options.Timeout, options.ReportOverload = time.Duration(number(os.Args[2]))*time.Second, os.Args[3] == "report"
 	client := must(keelhaul.New(options))
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+	lines := bufio.NewScanner(os.Stdin)
+	lines.Buffer(nil, 16<<20)
+	for lines.Scan() {
 		words := strings.Fields(lines.Text())
 		say := func(answer ...any) { fmt.Println(append([]any{words[0]}, answer...)...) }
 		go func() {

@@ -26,6 +26,8 @@ PAUSE_MIN, PAUSE_MAX = 0.02, 0.5
 # A gateway answers within 5 s, and its feed says something every second.
 COPY_TIMEOUT = aiohttp.ClientTimeout(total=6, connect=5)
 FEED_TIMEOUT = aiohttp.ClientTimeout(total=None, connect=2.5, sock_read=2.5)
+# A gateway reads no longer body.
+BODY_BYTES_MAX = 32 << 20
 
 NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
 # The last three come from an answer that is not the API's, such as a proxy's page.
@@ -128,6 +130,9 @@ class Gateways:
         self.seen = max(self.seen, seq)
 
     async def submit(self, request: Request, deadline: float) -> list[Result]:
+        if len(request.body or b"") > BODY_BYTES_MAX and not request.in_doubt:
+            # If it were sent and an answer were lost, no refusal could end the doubt.
+            raise Refused("too_large", "a request holds at most 32 MiB of JSON")
         results = answers.results(await self.call(request, deadline))
         self.note(results[-1].seq if results else 0)
         return results

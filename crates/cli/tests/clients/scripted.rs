@@ -183,6 +183,7 @@ async fn each_client_settles_a_request_that_went_in_pieces_or_can_never_be_appli
         an_id_stands_for_its_whole_request_and_no_other(&mut one, &mut other).await;
         one.taker += 1;
         a_refusal_of_the_contents_ends_all_doubt(&mut one).await;
+        a_request_that_no_gateway_would_read_is_never_in_doubt(&mut one).await;
         each_piece_has_the_whole_timeout(
             &mut Scene::start(&venue, taker + 2, language, 1, SHORT_TIMEOUT, true).await,
         )
@@ -240,6 +241,32 @@ async fn a_refusal_of_the_contents_ends_all_doubt(scene: &mut Scene) {
     scene.relay.next().await.refuse(refusal(Code::Expired));
     scene.assert_begins(&answer.next().await, "refused expired");
     scene.assert_paid(0).await;
+}
+
+/// They take over 8 MiB in gRPC, and over 32 MiB in JSON.
+fn too_many_amounts() -> String {
+    vec!["1000000000000000000"; 450_000].join(" ")
+}
+
+async fn a_request_that_no_gateway_would_read_is_never_in_doubt(scene: &mut Scene) {
+    let mut answer = scene.pay("submit", "-", &too_many_amounts());
+    let lose_an_answer = async {
+        scene.relay.next().await.cut();
+        scene.relay.next().await.refuse(refusal(Code::TooLarge));
+        std::future::pending().await
+    };
+    let answer = tokio::select! { answer = answer.next() => answer, never = lose_an_answer => never };
+    scene.assert_begins(&answer, "refused too_large");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it stays in doubt")]
+async fn known_issue_a_resend_that_no_gateway_would_read_stays_in_doubt() {
+    let venue = Venue::start(1, false);
+    let client = Driver::start(Language::Python, &venue.manifest, SHORT_TIMEOUT, false);
+    let id = id_aged(Duration::from_secs(3_600));
+    let answer = client.ask(format!("resend {id} 1 2 {}", too_many_amounts())).await;
+    assert!(!answer.starts_with("unknown "), "it stays in doubt");
 }
 
 async fn each_piece_has_the_whole_timeout(scene: &mut Scene) {

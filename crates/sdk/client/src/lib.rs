@@ -162,7 +162,8 @@ impl Client {
     /// Opens a stream that expects number `next`. Nobody else may write to it meanwhile.
     ///
     /// To survive a crash, save `next` with the transactions, and afterwards submit them again from there. They may have
-    /// been applied, so until the stream meets a new number it waits out refusals, and if it fails it is in doubt.
+    /// been applied, or may yet be, so this stream waits out refusals, and if it fails it is in doubt. Once all that was
+    /// saved has its results, [`Self::fresh_stream`] can go on from there.
     pub fn stream(&self, name: &str, next: u64) -> Stream {
         self.open(StreamStart { name: name.to_owned(), next, may_repeat: true })
     }

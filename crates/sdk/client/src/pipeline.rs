@@ -9,8 +9,8 @@
 //! So after a refusal for overload, only a *window* of requests is sent again, which grows as TCP's does. And if refusals
 //! are reported, the requests behind it are refused with it. No answer costs more time for a long queue than a short one.
 //!
-//! A stream that is opened after a crash may be repeating what was sent before it. Until a request proves to be new,
-//! a refusal says nothing of its numbers either.
+//! A stream that is opened after a crash may be repeating what was sent before it, so a refusal says nothing of its
+//! numbers either. That lasts even after a request has proved to be new, for the ones behind it may land late.
 //!
 //! A request that is too costly to be taken whole is split, and its pieces take its place and its numbers.
 
@@ -316,8 +316,6 @@ impl Queue for Pipeline {
             // Results are good whichever attempt brings them.
             (result, _) => {
                 let own_doing = entry.in_doubt;
-                // Numbers are used in order, so if these were new, no later one has been used.
-                self.may_repeat &= place > 0 || !result.as_ref().is_ok_and(|it| !it.replayed);
                 entry.request.finish(result.map(|it| Results {
                     replayed: it.replayed && !own_doing,
                     maybe_replayed: it.replayed && own_doing,

@@ -202,14 +202,10 @@ fn what_is_behind_a_reported_overload_is_not_sent_round_and_round() {
 }
 
 #[test]
-fn after_a_crash_nothing_is_called_refused_until_a_request_has_proved_to_be_new() {
-    // The sender that crashed had one request applied. The last request here is refused, or cannot be sent at all.
-    for (earlier, is_sent, expected) in [
-        (0, false, Code::OutcomeUnknown),
-        (0, true, Code::OutcomeUnknown),
-        (1, true, Code::OutcomeUnknown),
-        (2, true, Code::Halted),
-    ] {
+fn after_a_crash_nothing_is_called_refused() {
+    // The sender that crashed had one request applied, and the others may be held up in a gateway. So even after one
+    // that proves to be new, the next may be applied. The last request here is refused, or cannot be sent at all.
+    for (earlier, is_sent) in [(0, false), (0, true), (1, true), (2, true)] {
         let (mut pipeline, now) = (Pipeline::new(1, OnRefusal::Report).repeating(true), Instant::now());
         let (mut log, (done, told)) = (vec![marked(0)], std::sync::mpsc::channel());
         for request in 0..=earlier {
@@ -230,6 +226,7 @@ fn after_a_crash_nothing_is_called_refused_until_a_request_has_proved_to_be_new(
             }
         }
         pipeline.expire(now);
-        assert_eq!(told.try_iter().last().unwrap().unwrap_err().code, expected, "after {earlier}");
+        let failure = told.try_iter().last().unwrap().unwrap_err();
+        assert_eq!(failure.code, Code::OutcomeUnknown, "after {earlier}");
     }
 }
