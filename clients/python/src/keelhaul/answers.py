@@ -143,7 +143,7 @@ class Status:
     sequenced: int
     executed: int
     anchored: int | None
-    """This and the next two are None at a gateway that has not been able to look at the base ledger since it started."""
+    """This and the next two are None at a gateway that has not reached the base ledger since it started."""
     published: int | None
     final: int | None
     backed_up: int

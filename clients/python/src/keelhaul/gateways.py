@@ -259,7 +259,7 @@ class Gateways:
         return answer
 
     async def _events(self, url: str, first: int) -> AsyncGenerator[tuple[list[Any], int, bool], None]:
-        """One gateway's feed, until it fails. It gives any entries, where to go on from, and whether that is the end."""
+        """One gateway's feed, until it fails: any entries, where to go on from, and whether that is the end."""
         try:
             async with self._session().get(f"{url}/v1/feed?from={first:d}", timeout=FEED_TIMEOUT) as response:
                 if response.status != 200:

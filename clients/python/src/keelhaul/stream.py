@@ -89,7 +89,7 @@ class AsyncStream:
     async def _settle(self, submission: Submission) -> list[Result]:
         try:
             if self._open not in (None, submission):
-                raise Refused("in_doubt", "an earlier request has no known outcome, and its caller must resend it first")
+                raise Refused("in_doubt", "an earlier request has no known outcome: its caller must resend it first")
             was_sent, self._open = self._may_repeat or self._open is submission, submission
             return await self._send(submission, was_sent=was_sent)
         finally:
