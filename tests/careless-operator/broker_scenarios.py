@@ -267,7 +267,8 @@ def flood_of_dry_runs(venue, brokers, chance):
     begin(venue, brokers)
     key = venue.get("/v1/keys", body={"broker": 1})[1]
     group = {"op": "atomic", "txs": [{"op": "transfer", "from": 10, "to": 11, "asset": 1, "amount": 1}] * 16}
-    trade = {"op": "trade", "buyer": 2**32 - 2, "seller": 2**32 - 1, "asset": 2**32 - 1, "quantity": 2**62, "price": 2**62}
+    trade = {"op": "trade", "buyer": 2**32 - 2, "seller": 2**32 - 1, "asset": 2**32 - 1,
+             "quantity": 2**62, "price": 2**62}
     bulky = {"op": "atomic", "txs": [trade] * 16}
     bodies = [json.dumps({"dry_run": True, "txs": [tx] * 8000}).encode() for tx in (group, bulky)]
     brokers.start()

@@ -217,7 +217,7 @@ def middle_of_a_log_deleted(venue, brokers, chance):
 
 
 def config_cut_short(venue, brokers, chance):
-    """A node's file is copied only in part, or a resolver's has another key. If the node joins, it is left on its own."""
+    """A node's file is copied only in part, or a resolver's has another key. If it joins, it is left on its own."""
     begin(venue, brokers)
     brokers.start()
 
@@ -250,7 +250,7 @@ def config_cut_short(venue, brokers, chance):
 
 
 def replaced_machine_returns(venue, brokers, chance):
-    """A sequencer's successor takes its address. The old machine boots on another, and the network splits between them."""
+    """A sequencer's successor takes its address. The old machine boots on another, and the network parts them."""
     begin(venue, brokers)
     brokers.start(senders=12)
     for turn in range(3):
@@ -262,7 +262,7 @@ def replaced_machine_returns(venue, brokers, chance):
         venue.start()
         venue.wait_healthy()
         # One side has the old machine and the leader, if that is not the new machine, and the other has the rest.
-        peers = sorted(set(venue.named("sequencer")) - {twin}, key=lambda name, first=leader(venue): name != first)
+        peers = sorted(set(venue.named("sequencer")) - {twin}, key=leader(venue).__ne__)
         east = [peers[0], "gateway-0", "resolver-0"]
         west = [name for name in venue.nodes if name not in east]
         cuts = ", ".join(f'{{ from = "{twin}", to = "{name}" }}' for name in west if name != twin)

@@ -131,7 +131,8 @@ def without_posters(venue, brokers, chance):
     begin(venue, brokers)
     brokers.start()
     venue.kill(*venue.named("poster"))
-    for roles in (["gateway"], ["resolver"], ["executor"], ["gateway", "resolver", "executor"], ["sequencer", "gateway"]):
+    for roles in (["gateway"], ["resolver"], ["executor"], ["gateway", "resolver", "executor"],
+                  ["sequencer", "gateway"]):
         venue.kill(*venue.named(*roles))
         venue.start(*venue.named(*roles))
         brokers.wait_for_more(500)
@@ -163,7 +164,8 @@ def final_through_restarts(venue, brokers, chance):
 
     brokers.start()
     brokers.also(watch)
-    for others in [[], ["poster"], ["ledger"], ["poster", "ledger"], ["poster", "archive"], ["resolver", "sequencer"]] * 2:
+    for others in [[], ["poster"], ["ledger"], ["poster", "ledger"], ["poster", "archive"],
+                   ["resolver", "sequencer"]] * 2:
         venue.wait_settled("final")
         venue.kill(*venue.named("gateway", *others))
         venue.start(*venue.named("gateway"))

@@ -6,7 +6,13 @@ import shutil
 
 from brokers import ACCOUNTS, Request, code_of, last_seq
 from operator_steps import (
-    ask_about_everything, begin, flip_a_bit, known_bug, make_unreadable, recover, wait_for_a_whole_backup,
+    ask_about_everything,
+    begin,
+    flip_a_bit,
+    known_bug,
+    make_unreadable,
+    recover,
+    wait_for_a_whole_backup,
 )
 from tables import require_each_row_once
 from venue import call, require, wait_for
@@ -24,7 +30,8 @@ def lose_some(venue, chance):
         else:
             whole.append(name)
     for folder in FOLDERS:
-        objects, harm = venue.objects(folder), chance.choice(["none", "none", "all", "end", "one", "flip", "unreadable"])
+        objects = venue.objects(folder)
+        harm = chance.choice(["none", "none", "all", "end", "one", "flip", "unreadable"])
         place = chance.randrange(len(objects) or 1)
         victims = {"none": [], "all": objects, "end": objects[place:]}.get(harm, objects[place : place + 1])
         venue.note(f"{folder}: {harm}, {[path.name for path in victims[:3]]}", victims and "spoilt object")
@@ -66,7 +73,8 @@ def recovered_from_any_losses(venue, brokers, chance):
             require(not enough, f"recover refused, though {whole} are whole: {report.get('refusal')} {done.stderr}")
             continue
         kept, is_shown = int(report["kept_through"]), folders or ends or "index" in whole
-        require(kept >= (last if is_shown else final), f"recover offers {kept} of {last}, with {whole} whole and {ends}")
+        require(kept >= (last if is_shown else final),
+                f"recover offers {kept} of {last}, with {whole} whole and {ends}")
         require(kept in boundaries, f"recover offers {kept}, which is within a request")
         kind = frozenset(gap["from_ledger"] for gap in report["bridged"]), kept == last
         if kind[0] and kind not in confirmed:
@@ -83,7 +91,7 @@ def recovered_from_any_losses(venue, brokers, chance):
 
 
 def lost_history_arrives_late(venue, brokers, chance):
-    """The venue is recovered from a copy of the store that lags. The files of the history that it gave up then arrive."""
+    """The venue is recovered from a copy of the store that lags. Then the files of the history given up arrive."""
     begin(venue, brokers)
     kept = venue.wait_settled()
     venue.stop()

@@ -7,7 +7,9 @@ from brokers import new_id
 from venue import Broken, require, wait_for
 
 # A module whose `check` returns -7.
-DENYING_RULE = bytes.fromhex("0061736d01000000010c0160077e7e7e7e7e7e7e017e0302010007090105636865636b00000a0601040042790b")
+DENYING_RULE = bytes.fromhex(
+    "0061736d01000000010c0160077e7e7e7e7e7e7e017e0302010007090105636865636b00000a0601040042790b"
+)
 
 
 def begin(venue, brokers, settings=(), count=2000):

@@ -110,7 +110,8 @@ def nodes_added(venue, brokers, chance):
     venue.start()
     venue.wait_healthy()
     (added,) = set(venue.gateways) - set(old_gateways)
-    wait_for("the new gateway's `final`", lambda: int(venue.get("/v1/status", gateway=added)[1].get("final", 0)) > final, 30)
+    wait_for("the new gateway's `final`",
+             lambda: int(venue.get("/v1/status", gateway=added)[1].get("final", 0)) > final, 30)
     venue.kill(*(name for name in before if name in venue.named("gateway", "resolver", "poster")))
     brokers.wait_for_more()
     venue.wait_settled()

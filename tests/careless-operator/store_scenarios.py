@@ -9,7 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 from brokers import Brokers, code_of
 from operator_steps import (
-    begin, contents, flip_a_bit, lose_every_disk, make_unreadable, rehearse, wait_for_a_whole_backup,
+    begin,
+    contents,
+    flip_a_bit,
+    lose_every_disk,
+    make_unreadable,
+    rehearse,
+    wait_for_a_whole_backup,
 )
 from venue import PRUNING, Venue, require, wait_for
 from verdict import judge

@@ -231,7 +231,8 @@ class Venue:
         return call(self.nodes[name]["url"], "/health")
 
     def metric(self, name, metric):
-        found = re.search(rf'(?m)^keelhaul_{metric}{{node="{name}".* (\S+)$', call(self.nodes[name]["url"], "/metrics")[1])
+        text = call(self.nodes[name]["url"], "/metrics")[1]
+        found = re.search(rf'(?m)^keelhaul_{metric}{{node="{name}".* (\S+)$', text)
         return float(found[1]) if found else 0
 
     def wait_healthy(self, *names):
