@@ -6,11 +6,12 @@ use std::{
         Arc,
         atomic::{AtomicU16, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use axum::{Extension, Router, http::StatusCode, routing::get};
 use keelhaul_http_server::{Budgets, Connection, Share, is_shed, serve};
+use keelhaul_timing::REQUEST_DEADLINE;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -206,4 +207,51 @@ async fn first_requests_that_wait_among_handshakes_are_not_shed() {
         socket.read_exact(&mut start).await.unwrap();
         assert_eq!(&start, b"HTTP/1.1 200");
     }
+}
+
+/// How many calls come at once to a port that can refuse only half as many by their deadline.
+const FLOOD: usize = 250;
+
+/// A real gateway takes some tens of microseconds to refuse a call, so the same takes a few hundred thousand there.
+async fn assert_flood_is_answered_in_time(send_and_hear_all: impl AsyncFnOnce(SocketAddr)) {
+    let refuse = async |Extension(connection): Extension<Connection>| {
+        connection.identify(7, Share::Calls);
+        std::thread::sleep(REQUEST_DEADLINE * 2 / FLOOD as u32);
+        StatusCode::TOO_MANY_REQUESTS
+    };
+    let address = start(Router::new().route("/", get(refuse)), Budgets::default());
+    let began = Instant::now();
+    _ = tokio::time::timeout(REQUEST_DEADLINE, send_and_hear_all(address)).await;
+    assert!(began.elapsed() < REQUEST_DEADLINE, "some calls have no answer in time");
+}
+
+/// The port could turn new connections away while it is that far behind.
+#[tokio::test]
+#[should_panic(expected = "some calls have no answer in time")]
+async fn known_issue_more_new_connections_come_than_can_be_refused_one_by_one() {
+    assert_flood_is_answered_in_time(async |address| drop(ask_at_once(address, FLOOD).await)).await;
+}
+
+/// The port could refuse all that are late with one GOAWAY.
+#[tokio::test]
+#[should_panic(expected = "some calls have no answer in time")]
+async fn known_issue_more_calls_come_over_http2_than_can_be_refused_one_by_one() {
+    const HEADERS: u8 = 1;
+    const RST_STREAM: u8 = 3;
+    const GOAWAY: u8 = 7;
+    /// The preface, and empty settings.
+    const OPENING: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    let get = |stream: u32| [&[0, 0, 3, HEADERS, 5][..], &stream.to_be_bytes(), &[0x82, 0x86, 0x84]].concat();
+    assert_flood_is_answered_in_time(async |address| {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let calls: Vec<_> = (1..).step_by(2).take(FLOOD).flat_map(get).collect();
+        socket.write_all(&[OPENING, &calls].concat()).await.unwrap();
+        let (mut head, mut answered) = ([0; 9], 0);
+        while answered < FLOOD && head[3] != GOAWAY {
+            socket.read_exact(&mut head).await.unwrap();
+            socket.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()]).await.unwrap();
+            answered += usize::from(matches!(head[3], HEADERS | RST_STREAM));
+        }
+    })
+    .await;
 }
