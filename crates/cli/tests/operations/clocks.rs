@@ -3,7 +3,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Output},
 };
 
 use keelhaul_node::{LocalCluster, Options};
@@ -140,4 +140,58 @@ fn up_resumes_after_any_stop_and_other_starts_ask_an_operator_after_an_implausib
     });
     keelhaul(&dir, "resume --dir . --confirm");
     until("an id is taken two months later", || send(&cluster, 60 * DAY)["error"].is_null());
+}
+
+#[test]
+fn to_resume_without_a_sequencer_does_not_confirm_a_jump_of_the_clocks() {
+    let (dir, clock) = (TempDir::new().unwrap(), WrongClock::new("sequencer", 0));
+    let mut cluster = clock.start(dir.path());
+    until("an id is taken", || send(&cluster, 0)["error"].is_null());
+    let sequencers: Vec<_> = cluster.topology().of(Role::Sequencer).collect();
+    sequencers.iter().for_each(|&id| cluster.kill(id).unwrap());
+    clock.set(30 * DAY);
+    sequencers[1..].iter().for_each(|&id| cluster.restart(id).unwrap());
+    until("there are two things to decide", || {
+        let report = String::from_utf8(resume(dir.path()).stdout).unwrap();
+        report.contains("can go on") && report.contains("days ahead")
+    });
+    let report = keelhaul(&dir, "resume --dir . --confirm");
+    assert!(report.contains("They have resumed") && !report.contains("is now what most"), "{report}");
+    assert!(keelhaul(&dir, "resume --dir .").contains("days ahead"));
+    keelhaul(&dir, "resume --dir . --confirm");
+    until("an id is taken a month later", || send(&cluster, 30 * DAY)["error"].is_null());
+}
+
+/// It fails until the sequencers have heard their witnesses.
+fn resume(dir: &Path) -> Output {
+    Command::new(PROGRAM).args(["resume", "--dir", "."]).current_dir(dir).output().unwrap()
+}
+
+/// Only its own clock could tell it whether the key has expired.
+#[test]
+#[should_panic(expected = "a good key is refused")]
+fn known_issue_a_gateway_that_starts_without_a_majority_refuses_keys_that_expire() {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = start(&dir, Options::default());
+    let key = add_key(&cluster, 0, DAY);
+    let read = |cluster: &LocalCluster| {
+        post(cluster, 1, Some(&key), "/v1/query", json!({"accounts": [], "min_seq": "0"}))["error"].clone()
+    };
+    until("the key works", || read(&cluster).is_null());
+    cluster
+        .topology()
+        .of(Role::Sequencer)
+        .collect::<Vec<_>>()
+        .into_iter()
+        .for_each(|id| cluster.kill(id).unwrap());
+    cluster.kill(node("gateway-1")).unwrap();
+    cluster.restart(node("gateway-1")).unwrap();
+    until("the gateway answers", || {
+        cluster.metric(node("gateway-1"), "keys_version").is_some_and(|it| it > 0.0)
+    });
+    until("the key works again", || {
+        let error = read(&cluster);
+        assert!(!error.to_string().contains("learn the time"), "a good key is refused");
+        error.is_null()
+    });
 }

@@ -9,7 +9,7 @@
 //! and each few seconds of their own time. A bucket is dropped whole. Nothing is hashed, so there is no table to grow
 //! and no choice of ids makes a search slow.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::collections::BTreeMap;
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
@@ -19,7 +19,11 @@ use keelhaul_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{closed::Closed, paged_map::PagedMap};
+use crate::{
+    closed::Closed,
+    gaps::{Gaps, Likeness},
+    paged_map::PagedMap,
+};
 
 /// The room that all brokers' ids share, which is about 250 MB. A broker may hold only as many as there is room left
 /// for. So one alone can use half of it, which is 100,000 requests a second, and whoever holds the most is refused first.
@@ -31,7 +35,6 @@ pub const IDS_MAX: usize = 21 << 20;
 /// How much of the ids' own time one bucket covers.
 const PERIOD_MS: u64 = 4_096;
 const AGE_MAX_MS: u64 = RequestId::AGE_MAX.as_millis() as u64;
-const SKEW_MAX_MS: u64 = Skew::PLAUSIBLE_MAX.as_millis() as u64;
 
 /// A period's number, and a broker.
 pub(crate) type BucketKey = (u64, BrokerId);
@@ -58,9 +61,7 @@ pub(crate) struct Ids {
     total: usize,
     /// For each broker, the times of the ids that have been forgotten or found too old.
     closed: BTreeMap<BrokerId, Closed>,
-    /// Each stretch of the log that was recovered without its ids: the log's time before it, and a time after it.
-    /// That is not known until the log has gone on.
-    pub gaps: Vec<(Timestamp, Option<Timestamp>)>,
+    pub gaps: Gaps,
 }
 
 /// The time of a bundle, as its ids are judged by it.
@@ -69,7 +70,7 @@ pub(crate) struct Ids {
 #[derive(Clone, Copy)]
 pub(crate) struct Now {
     earliest: u64,
-    latest: u64,
+    pub latest: u64,
     shown: u64,
 }
 
@@ -79,20 +80,6 @@ impl Now {
         let other = if skew.is_plausible() { shown } else { time.0 };
         Self { earliest: time.0.min(other), latest: time.0.max(other), shown }
     }
-}
-
-/// What is known of a request, for the question whether it may be in a gap.
-///
-/// The ids of a gap go by the clocks of that time, and its bounds by those before and after it. So the more there is to
-/// lose by a wrong answer, the more room is left for wrong clocks.
-#[derive(Clone, Copy)]
-pub(crate) enum Likeness {
-    /// No gap has its transactions.
-    Other,
-    /// Only its id is known.
-    Unknown,
-    /// A gap has its transactions, so to apply it may be to pay twice.
-    Same,
 }
 
 fn locate(broker: BrokerId, id: RequestId) -> (BucketKey, Suffix) {
@@ -113,21 +100,10 @@ impl Ids {
         {
             return Some(Precedent::Id { first: Seq(bucket.base.0 + u64::from(offset)) });
         }
-        let may_be_lost = self.may_be_lost(id.window_ms(), likeness);
         let is_closed = self.closed.get(&broker).is_some_and(|closed| closed.contains(id.made_at_ms()));
+        // No clock is trusted to say that a gap's transactions should be sent again under a new id.
+        let may_be_lost = self.gaps.may_hold(broker, id, likeness) || is_closed && likeness == Likeness::Same;
         (may_be_lost || is_closed).then_some(Precedent::OldId { may_be_lost })
-    }
-
-    fn may_be_lost(&self, window: RangeInclusive<u64>, likeness: Likeness) -> bool {
-        self.gaps.iter().any(|(from, until)| {
-            let (before, after) = match likeness {
-                Likeness::Other => (0, 0),
-                Likeness::Unknown if until.is_some() => (SKEW_MAX_MS, SKEW_MAX_MS),
-                Likeness::Unknown | Likeness::Same => (u64::MAX, SKEW_MAX_MS),
-            };
-            from.0.saturating_sub(before) <= *window.end()
-                && until.is_none_or(|until| *window.start() <= until.0 + after)
-        })
     }
 
     /// Why a request in the log cannot have its id, if it cannot. Its sender may be told that it never will.
@@ -143,6 +119,8 @@ impl Ids {
         let is_in_dispute = (is_old || is_ahead) && window.contains(&now.shown);
         if is_old && !is_in_dispute {
             self.closed.entry(broker).or_default().add(id.made_at_ms(), id.made_at_ms());
+        } else if (is_old || is_ahead) && likeness == Likeness::Same {
+            self.gaps.note_early(broker, id);
         }
         match self.precedent(broker, id, likeness) {
             Some(precedent) => Err(Disposition::Repeat(precedent)),
@@ -157,13 +135,6 @@ impl Ids {
         let is_known = matches!(self.precedent(broker, id, Likeness::Other), Some(Precedent::Id { .. }));
         if !is_known && self.take(broker, id, first).is_err() {
             self.closed.entry(broker).or_default().add(id.made_at_ms(), id.made_at_ms());
-        }
-    }
-
-    /// Ends the gaps that nothing has followed yet. A time from before a gap says nothing of its end.
-    pub fn end_gaps(&mut self, now: Now) {
-        for (_, until) in self.gaps.iter_mut().filter(|(from, _)| from.0 <= now.latest) {
-            until.get_or_insert(Timestamp(now.latest));
         }
     }
 

@@ -7,6 +7,7 @@
 mod authorization;
 mod channels;
 mod closed;
+mod gaps;
 mod ids;
 mod orphans;
 mod paged_map;
@@ -34,7 +35,8 @@ pub use crate::ids::IDS_MAX;
 pub use crate::streams::{STREAMS_PER_BROKER_MAX, StreamKey};
 use crate::{
     channels::Channels,
-    ids::{Ids, Likeness, Now},
+    gaps::Likeness,
+    ids::{Ids, Now},
     streams::Streams,
 };
 
@@ -128,7 +130,7 @@ impl Registry {
             return Admitted::Nothing;
         }
         let now = self.take_stamp(bundle.time, bundle.skew);
-        self.ids.end_gaps(now);
+        self.ids.gaps.pass(now.latest);
         Admitted::Bundle(bundle.requests.iter().map(|request| self.admit_request(request, now)).collect())
     }
 

@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     log::{Command, Reference, Request},
 };
 
-use crate::{Registry, StreamKey, ids::Likeness};
+use crate::{Registry, StreamKey, gaps::Likeness};
 
 impl Registry {
     /// Takes in an entry that follows a gap, on the word of whoever executed it. `sequenced` says for each request
@@ -73,7 +73,7 @@ impl Registry {
     /// have been among them is never again taken for new, nor said to have expired. If nothing says `until` when that was,
     /// the next bundle does, whose time a majority of the sequencers has agreed on.
     pub fn lose_ids(&mut self, from: Timestamp, until: Option<Timestamp>) {
-        self.ids.gaps.push((from, until));
+        self.ids.gaps.add(from, until);
     }
 
     /// Notes that the latest transactions were recovered without their streams. No stream that may have had them takes

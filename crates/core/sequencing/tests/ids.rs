@@ -187,6 +187,7 @@ fn a_gap_ends_with_the_next_bundle_and_ids_that_cannot_be_in_it_get_their_answer
     let times = [NOW - DAY, NOW - 65_001, NOW + MINUTE, restart + 10_000, restart + 10_001];
     let found = times.map(|time| submit(registry, restart + 1_000, 2, RequestId::new(time, 0)));
     assert_eq!(found, [OLD, OLD, LOST, LOST, sequenced(3)]);
+    submit(registry, restart + 15 * MINUTE, 3, RequestId::new(0, 0));
     let later = restart + 16 * MINUTE;
     assert_eq!(submit(registry, later, 1, RequestId::new(later, 0)), sequenced(5));
 }
@@ -204,6 +205,96 @@ fn a_request_from_a_gap_is_neither_new_nor_expired_though_the_clocks_around_it_w
             assert_eq!(precedent(registry, 1, id), Some(LOST));
         }
     }
+}
+
+const MADE_IN_GAP: u64 = NOW + DAY;
+
+/// The same, in a venue that has come back with clocks that are hours behind the gap's ids, and one such id.
+fn with_slow_restart() -> (Registry, RequestId) {
+    let (mut registry, restart) = (with_open_gap(), MADE_IN_GAP - DAY / 4);
+    submit(&mut registry, restart, 3, RequestId::new(restart, 1));
+    (registry, RequestId::new(MADE_IN_GAP, 0))
+}
+
+/// Lets an hour of that venue's time pass in trading.
+fn trade_on(registry: &mut Registry) {
+    let start = registry.time().0;
+    for time in (1..=60).map(|minutes| start + minutes * MINUTE) {
+        submit(registry, time, 3, RequestId::new(time, 1));
+    }
+}
+
+#[test]
+fn an_id_from_a_gap_stays_in_doubt_when_slow_clocks_are_soon_put_right() {
+    for corrected in [MADE_IN_GAP + 30_000, MADE_IN_GAP + 40 * MINUTE] {
+        let (mut registry, id) = with_slow_restart();
+        assert_eq!(precedent(&registry, 1, id), Some(LOST));
+        submit(&mut registry, corrected, 3, RequestId::new(corrected, 1));
+        assert_eq!(precedent(&registry, 1, id), Some(LOST));
+        assert_eq!(submit(&mut registry, corrected, 1, id), LOST);
+        let fresh = RequestId::new(corrected + 11_000, 0);
+        assert_eq!(submit(&mut registry, corrected + 11_000, 1, fresh), sequenced(5));
+    }
+}
+
+#[test]
+fn a_resend_from_a_gap_that_is_ahead_of_slow_clocks_is_not_taken_when_its_time_comes() {
+    let (mut registry, id) = with_slow_restart();
+    trade_on(&mut registry);
+    let (now, other) = (registry.time().0, RequestId::new(MADE_IN_GAP, 1));
+    assert_eq!([submit(&mut registry, now, 1, id), submit(&mut registry, now, 2, other)], [LOST, IdAhead]);
+    assert_eq!(submit(&mut registry, now, 1, RequestId::new(now, 0)), sequenced(123));
+    assert_eq!(submit(&mut registry, MADE_IN_GAP, 1, id), LOST);
+    assert_eq!(precedent(&registry, 1, id), Some(LOST));
+    assert_eq!(submit(&mut registry, MADE_IN_GAP, 2, other), sequenced(125));
+}
+
+#[test]
+fn a_resend_from_a_gap_is_never_called_expired_however_long_the_clocks_were_slow() {
+    let (mut registry, id) = with_slow_restart();
+    (0..7).for_each(|_| trade_on(&mut registry));
+    let now = registry.time().0;
+    assert_eq!([1, 2].map(|broker| submit(&mut registry, now, broker, id)), [LOST, OLD]);
+}
+
+#[test]
+fn a_lookup_doubts_what_the_time_leaps_over_after_a_gap_but_not_for_ever() {
+    let (mut registry, id) = with_slow_restart();
+    trade_on(&mut registry);
+    assert_eq!(precedent(&registry, 1, id), Some(LOST));
+    for day in 0..6 {
+        let morning = MADE_IN_GAP + day * DAY + 60 * MINUTE;
+        assert_eq!(submit(&mut registry, morning, 1, RequestId::new(morning, 0)), sequenced(123 + 2 * day));
+        let of_the_night = precedent(&registry, 2, RequestId::new(MADE_IN_GAP + day * DAY, 0));
+        assert_eq!(of_the_night, (day < 4).then_some(LOST));
+    }
+}
+
+/// Nothing tells it from a new request for the same payment, by a broker whose clock agrees with the venue's.
+#[test]
+#[should_panic(expected = "it was applied again")]
+fn known_issue_a_first_resend_is_taken_just_as_clocks_that_stayed_slow_reach_its_id() {
+    let (mut registry, id) = with_slow_restart();
+    (0..6).for_each(|_| trade_on(&mut registry));
+    assert_eq!(submit(&mut registry, MADE_IN_GAP, 1, id), LOST, "it was applied again");
+}
+
+#[test]
+#[should_panic(expected = "the lookup denies the gap's id")]
+fn known_issue_a_lookup_misses_an_id_of_a_gap_after_clocks_that_stayed_slow() {
+    let (mut registry, id) = with_slow_restart();
+    (0..7).for_each(|_| trade_on(&mut registry));
+    assert_eq!(precedent(&registry, 1, id), Some(LOST), "the lookup denies the gap's id");
+}
+
+/// Nothing tells it from a resend, by a broker whose clock is a little fast.
+#[test]
+#[should_panic(expected = "a new id is in doubt")]
+fn known_issue_an_id_that_is_made_just_after_a_gap_is_in_doubt_for_good() {
+    let (registry, restart) = (&mut with_open_gap(), NOW + DAY);
+    submit(registry, restart, 3, RequestId::new(restart, 0));
+    let found = submit(registry, restart + MINUTE, 2, RequestId::new(restart + 5_000, 0));
+    assert_eq!(found, sequenced(3), "a new id is in doubt");
 }
 
 #[test]

@@ -630,3 +630,63 @@ fn one_sequencer_that_saw_a_jump_outweighs_all_that_started_during_it() {
     }
     assert_eq!(scene.seconds_ahead(9), 0);
 }
+
+#[test]
+fn machines_that_were_suspended_go_on_at_once() {
+    for (are_all, sleep_ms) in [(false, 60_000), (true, MONTH_MS)] {
+        let mut scene = Scene::new();
+        let leader = scene.leader().unwrap();
+        let sleepers = if are_all { scene.sequencers() } else { vec![leader] };
+        sleepers.iter().for_each(|&id| scene.world.set_paused(id, true));
+        scene.wait(sleep_ms as u64);
+        sleepers.iter().for_each(|&id| scene.world.set_paused(id, false));
+        scene.hear_witnesses(Position::default());
+        assert_eq!(scene.seconds_ahead(0), 0);
+    }
+}
+
+#[test]
+fn one_saved_time_that_is_old_or_damaged_neither_stops_a_start_nor_lets_a_jump_in() {
+    for is_damaged in [false, true] {
+        let mut scene = Scene::new();
+        let leader = scene.leader().unwrap();
+        scene.sequencers().into_iter().for_each(|id| scene.world.kill(id));
+        let disk = &mut scene.disks[usize::from(leader.index)].clone();
+        match is_damaged {
+            true => keelhaul_disk::record::replace(disk, "reckoning", b"?").unwrap(),
+            false => keelhaul_sequencer::save_reckoning(disk, keelhaul_protocol::Timestamp(1)).unwrap(),
+        }
+        scene.set_clock_errors(MONTH_MS);
+        scene.start_cold(Position::default());
+        scene.wait(40_000);
+        assert!(!scene.commit(0));
+        scene.set_clock_errors(0);
+        scene.leader().unwrap();
+        assert!(scene.commit(0));
+        assert_eq!(scene.seconds_ahead(1), 0);
+    }
+}
+
+/// The sequencers see just what they would after a stop of nine hours.
+#[test]
+#[should_panic(expected = "the log's time is ahead")]
+fn known_issue_a_jump_that_all_restart_in_is_believed_if_it_lasts() {
+    let mut scene = Scene::new();
+    scene.leader().unwrap();
+    scene.set_clock_errors(9 * HOUR_MS);
+    scene.start_cold(Position::default());
+    scene.wait(35_000);
+    scene.set_clock_errors(0);
+    assert_eq!(scene.seconds_ahead(0), 0, "the log's time is ahead");
+}
+
+/// The sequencers see just what they would if their clocks had been slow, and were corrected.
+#[test]
+#[should_panic(expected = "right ids are malformed")]
+fn known_issue_a_wrong_step_of_some_minutes_is_followed_if_it_lasts() {
+    let mut scene = Scene::new();
+    scene.leader().unwrap();
+    scene.set_clock_errors(-300_000);
+    scene.wait(180_000);
+    assert!(scene.seconds_ahead(0) >= -10, "right ids are malformed");
+}

@@ -44,7 +44,8 @@ pub(crate) fn bootstrap_orders(plan: &Plan) -> Result<Orders, Refusal> {
 }
 
 /// Says how the logs of the venue in `dir` stand, and if `is_confirmed`, has them go on without the silent replicas,
-/// and by the time that most sequencers' clocks show.
+/// or else by the time that most sequencers' clocks show. It never does both, as whoever has come to resume a log may not
+/// know that the clocks have jumped.
 pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
     let plan = Plan::open_existing(dir)?;
     let (mut report, mut orders, mut ledger_failure) = (String::new(), Vec::new(), None);
@@ -84,13 +85,16 @@ pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
     } else if is_confirmed {
         give(&plan, &orders)?;
         await_leaders(&plan, &orders)?;
-        if doubt.is_some() {
+        if orders.is_empty() {
             decide(SURVEY_TIMEOUT, || confirm_clocks(&plan))?;
-            report += "The venue's time is now what most sequencers' clocks show. ";
-        }
-        if !orders.is_empty() {
+            report += "The venue's time is now what most sequencers' clocks show.";
+        } else {
             report +=
                 "They have resumed. Replace each replica that is gone with one that has an empty folder.";
+            if doubt.is_some() {
+                report +=
+                    " The clocks were not confirmed: check them, and if they are right, run this again.";
+            }
         }
     } else if orders.is_empty() {
         report += "Nothing was changed. Check the clocks first, since the log's time can never go back.";

@@ -29,6 +29,12 @@ impl ClockFaults {
         }
     }
 
+    /// Leaves the clocks to a test.
+    #[cfg(test)]
+    pub fn end(&mut self) {
+        self.next_change = Time::MAX;
+    }
+
     pub fn step(&mut self, cluster: &mut Cluster) {
         let now = cluster.world.now();
         if now < self.next_change {

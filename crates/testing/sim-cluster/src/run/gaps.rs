@@ -151,3 +151,22 @@ fn files_that_are_made_again_after_a_recovery_end_where_they_did() -> Result<(),
     }
     Ok(())
 }
+
+#[test]
+fn a_repeat_from_a_gap_is_in_doubt_though_no_time_survived_and_the_new_clocks_are_hours_behind()
+-> Result<(), Violation> {
+    let mut run = quiet_venue()?;
+    let requests = run.requests(0..12);
+    assert!(run.send(&requests).iter().all(Result::is_ok));
+    run.await_finality()?;
+    run.strike(Loss::Everything)?;
+    ["backup", "transactions"].into_iter().for_each(|folder| run.delete(&run.objects(folder)));
+    run.clock_faults.end();
+    let sequencers = run.cluster.of(Role::Sequencer);
+    sequencers.iter().for_each(|&id| run.cluster.world.set_wall_clock_error(id, -9 * 3_600_000));
+    run.recover()?;
+    for answer in run.send(&requests) {
+        assert_eq!(answer, Err(Code::Unavailable));
+    }
+    Ok(())
+}
