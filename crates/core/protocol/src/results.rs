@@ -143,7 +143,7 @@ pub enum Read {
     Stream(StreamId),
     /// Whether a request with this reference would be a repeat.
     Precedent(Reference),
-    /// Every change made to the keys that the cluster started with.
+    /// How the keys in force differ from those that the cluster started with.
     Keys,
     /// Every asset that has a rule.
     Rules,

@@ -9,6 +9,7 @@ mod channels;
 mod closed;
 mod gaps;
 mod ids;
+mod keys;
 mod orphans;
 mod paged_map;
 mod pages;
@@ -17,14 +18,14 @@ mod streams;
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
+use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Hash, Timestamp,
     archive::Position,
     chain::{Fork, Link},
     clocks::Skew,
     keys::KeyGrant,
-    log::{Bundle, Command, KeyChange, LogIndex, Reference, Request, StreamId},
+    log::{Bundle, Command, LogIndex, Reference, Request, StreamId},
     results::{Disposition, Precedent},
     settlement::BatchNumber,
 };
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::authorization::{Authorizer, Submitter};
 pub use crate::ids::IDS_MAX;
+pub use crate::keys::{EXPIRED_KEYS_SHOWN, KEYS_MAX};
 pub use crate::streams::{STREAMS_PER_BROKER_MAX, StreamKey};
 use crate::{
     channels::Channels,
@@ -39,10 +41,6 @@ use crate::{
     ids::{Ids, Now},
     streams::Streams,
 };
-
-/// The most API keys that can ever be added. A revoked key is remembered too, and gateways are sent all of them in
-/// one message, of at most 3 MB, at each change.
-pub const KEYS_MAX: usize = 65_536;
 
 /// What one entry of the log amounts to.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -155,36 +153,6 @@ impl Registry {
             Request::SetKey(change) => self.set_key(change),
             Request::Unauthorized => Disposition::Unauthorized,
         }
-    }
-
-    fn set_key(&mut self, change: &KeyChange) -> Disposition {
-        if self.keys.get(&change.author) == Some(&None) {
-            return Disposition::AuthorRevoked;
-        }
-        let unchanged = change.initial_venue_keys.iter().filter(|key| !self.keys.contains_key(*key));
-        // A key that expires or can only read would not keep the venue from locking itself out.
-        let lasting = Some(KeyGrant::full(BrokerId::VENUE));
-        let added = self.keys.iter().filter(|(_, grant)| **grant == lasting);
-        let venue_keys: Vec<_> = unchanged.chain(added.map(|(key, _)| key)).collect();
-        if venue_keys == [&change.key] && change.grant != lasting {
-            return Disposition::LastVenueKey;
-        }
-        // This is a late copy of the request that added the key, and must not undo the revocation.
-        if self.keys.get(&change.key) == Some(&None) {
-            return Disposition::KeySet;
-        }
-        // A revocation is never refused for lack of room.
-        if self.keys.len() >= KEYS_MAX && change.grant.is_some() {
-            return Disposition::TooManyKeys;
-        }
-        self.change_key(change.key, change.grant);
-        Disposition::KeySet
-    }
-
-    fn change_key(&mut self, id: Hash, grant: Option<KeyGrant>) {
-        self.keys.insert(id, grant);
-        self.keys_version += 1;
-        self.revocation_count += u64::from(grant.is_none());
     }
 
     /// A repeat comes before the halt, so that a broker can still learn what it was told before.

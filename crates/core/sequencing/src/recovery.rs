@@ -53,10 +53,11 @@ impl Registry {
         }
     }
 
-    /// Adds the keys that it does not know, and revokes those that have no grant.
+    /// Adds the keys that it does not know, and revokes those that have no grant. These grants replace its own, since after
+    /// a gap it may have taken a late copy of a request for the one that added the key.
     pub fn merge_keys(&mut self, changes: Vec<(Hash, Option<KeyGrant>)>) {
         for (id, grant) in changes {
-            if self.keys.get(&id).is_none_or(|known| known.is_some() && grant.is_none()) {
+            if self.keys.get(&id).is_none_or(|known| known.is_some() && *known != grant) {
                 self.change_key(id, grant);
             }
         }

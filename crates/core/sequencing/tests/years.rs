@@ -2,15 +2,16 @@
 
 use keelhaul_clearing::{BrokerId, Date, Operation, Transaction};
 use keelhaul_protocol::{
-    NodeId, Role, Timestamp,
+    Hash, NodeId, Role, Timestamp,
     keys::KeyGrant,
     log::{Bundle, Channel, Command, KeyChange, LogIndex, Reference, Request, StreamId},
-    results::Disposition::{self, KeySet, Sequenced},
+    results::Disposition::{self, KeySet, Sequenced, TooManyKeys},
 };
-use keelhaul_sequencing::{Admitted, KEYS_MAX, Registry};
+use keelhaul_sequencing::{Admitted, EXPIRED_KEYS_SHOWN, KEYS_MAX, Registry};
 
 const MINUTE: u64 = 60_000;
 const DAY: u64 = 24 * 60 * MINUTE;
+const VENUE: Hash = [0; 32];
 
 fn send(registry: &mut Registry, time: u64, request: Request) -> Disposition {
     let (gateway, index) = (NodeId { role: Role::Gateway, index: 0 }, registry.position().index);
@@ -28,20 +29,89 @@ fn send(registry: &mut Registry, time: u64, request: Request) -> Disposition {
     }
 }
 
+fn key(number: usize) -> Hash {
+    blake3::hash(&number.to_le_bytes()).into()
+}
+
+fn until(time: u64) -> Option<KeyGrant> {
+    Some(KeyGrant { expires: Some(Timestamp(time)), ..KeyGrant::full(BrokerId(1)) })
+}
+
+fn change(author: Hash, key: Hash, grant: Option<KeyGrant>) -> Request {
+    Request::SetKey(KeyChange { key, grant, author, initial_venue_keys: vec![VENUE] })
+}
+
+fn with_keys(count: usize, grant: impl Fn(usize) -> Option<KeyGrant>) -> Registry {
+    let mut registry = Registry::default();
+    registry.merge_keys((0..count).map(|number| (key(number), grant(number))).collect());
+    registry
+}
+
+/// As 200 brokers have after a year, with a key each for each day.
+fn a_years_keys() -> Registry {
+    with_keys(200 * 365, |number| until((number as u64 / 200 + 1) * DAY))
+}
+
 #[test]
-#[should_panic(expected = "a key is refused")]
-fn known_issue_each_broker_gets_a_key_each_day_for_a_year() {
-    let (mut registry, venue) = (Registry::default(), [0; 32]);
-    let key = |number: usize| *blake3::hash(&number.to_le_bytes()).as_bytes();
-    let grant = |expires| Some(KeyGrant { expires: Some(Timestamp(expires)), ..KeyGrant::full(BrokerId(1)) });
-    registry.merge_keys((0..KEYS_MAX).map(|it| (key(it), grant((it as u64 / 200 + 1) * DAY))).collect());
-    let change = KeyChange {
-        key: key(KEYS_MAX),
-        grant: grant(366 * DAY),
-        author: venue,
-        initial_venue_keys: vec![venue],
-    };
-    assert_eq!(send(&mut registry, 365 * DAY, Request::SetKey(change)), KeySet, "a key is refused");
+fn only_the_keys_in_force_take_room() {
+    let add = |number: usize| change(VENUE, key(1_000_000 + number), until(400 * DAY));
+    assert_eq!(send(&mut a_years_keys(), 365 * DAY, add(0)), KeySet);
+    assert_eq!(send(&mut with_keys(KEYS_MAX, |_| None), 0, add(0)), KeySet);
+
+    let mut full = with_keys(KEYS_MAX, |_| until(DAY));
+    let answers = [add(0), change(VENUE, key(0), None), add(1), add(2)].map(|it| send(&mut full, 0, it));
+    assert_eq!(answers, [TooManyKeys, KeySet, KeySet, TooManyKeys]);
+}
+
+#[test]
+fn the_venue_replaces_its_key_though_there_is_room_for_no_other() {
+    let (mut full, mut own) = (with_keys(KEYS_MAX, |_| until(DAY)), VENUE);
+    let lasting = Some(KeyGrant::full(BrokerId::VENUE));
+    for next in [[1; 32], [2; 32]] {
+        let steps = [change(own, next, lasting), change(own, [9; 32], lasting), change(next, own, None)];
+        assert_eq!(steps.map(|it| send(&mut full, 0, it)), [KeySet, TooManyKeys, KeySet]);
+        own = next;
+    }
+}
+
+#[test]
+fn gateways_are_told_of_the_keys_in_force_of_the_last_to_expire_and_of_first_keys_that_are_revoked() {
+    let (mut registry, first, today) = (a_years_keys(), [7; 32], 364 * DAY);
+    let initial_keys =
+        [(VENUE, BrokerId::VENUE), (first, BrokerId(7))].map(|(id, it)| (id, KeyGrant::full(it)));
+    for revoked in [first, key(200 * 364)] {
+        assert_eq!(send(&mut registry, today, change(VENUE, revoked, None)), KeySet);
+    }
+    let told = registry.keys_for_gateways(&initial_keys.into());
+    let count = |grant| told.iter().filter(|it| it.1 == grant).count();
+    assert_eq!((count(until(today + DAY)), count(until(today))), (199, 200));
+    assert!(told.contains(&(first, None)));
+    assert_eq!(told.len(), 199 + EXPIRED_KEYS_SHOWN + 1);
+}
+
+#[test]
+fn no_late_copy_of_its_request_lengthens_a_keys_life_even_through_a_recovery() {
+    let mut registry = Registry::default();
+    send(&mut registry, 0, change(VENUE, key(1), until(DAY)));
+    send(&mut registry, 0, change(VENUE, key(2), until(DAY)));
+    let mut stored = registry.keys();
+    send(&mut registry, 0, change(VENUE, key(2), None));
+    let kept = registry.keys();
+    stored.extend(&kept);
+
+    // This one has lost those entries in a gap.
+    let mut recovered = Registry::default();
+    for time in [MINUTE, 400 * DAY] {
+        for copy in [1, 2].map(|number| change(VENUE, key(number), until(time + DAY))) {
+            assert_eq!(send(&mut registry, time, copy.clone()), KeySet);
+            send(&mut recovered, time, copy);
+        }
+        assert_eq!(registry.keys(), kept);
+    }
+    for _ in 0..2 {
+        recovered.merge_keys(stored.clone());
+        assert_eq!((recovered.keys(), recovered.revocation_count()), (kept.clone(), 1));
+    }
 }
 
 #[test]

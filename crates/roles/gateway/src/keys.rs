@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
-    Hash,
+    Hash, Timestamp,
     keys::{KeyGrant, Keyring},
 };
 use tracing::info;
@@ -42,7 +42,7 @@ impl Keys {
         self.current.is_none() || self.version() < version
     }
 
-    pub fn learn(&mut self, version: u64, changes: &[(Hash, Option<KeyGrant>)]) {
+    pub fn learn(&mut self, version: u64, changes: &[(Hash, Option<KeyGrant>)], time: Timestamp) {
         if !self.is_older_than(version) {
             return;
         }
@@ -57,7 +57,8 @@ impl Keys {
         for (key, grant) in ring.iter().filter(|(key, _)| !before.contains_key(*key)) {
             info!(key = %short_id(key), broker = grant.broker.0, read_only = grant.is_read_only, expires = grant.expires.map(tracing::field::display), version, "an API key was added");
         }
-        for (key, grant) in before.iter().filter(|(key, _)| !ring.contains_key(*key)) {
+        let gone = before.iter().filter(|(key, _)| !ring.contains_key(*key));
+        for (key, grant) in gone.filter(|(_, grant)| !grant.has_expired(time)) {
             info!(key = %short_id(key), broker = grant.broker.0, version, "an API key was revoked");
         }
         self.current = Some((version, Arc::new(ring)));

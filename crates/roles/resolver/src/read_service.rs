@@ -14,6 +14,7 @@ use keelhaul_clearing::{AccountId, BrokerId, RuleId, Seq, View};
 use keelhaul_protocol::{
     Io, NodeId, Time,
     api::{BROKER_QUERY_BALANCES_MAX, QUERY_BALANCES_MAX},
+    keys::Keyring,
     log::LogIndex,
     results::{AccountDetails, Holdings, Read, ReadResult, ResultMessage},
     timing,
@@ -88,15 +89,27 @@ struct BrokerReads {
     none_ready_at: Option<(Seq, LogIndex, LogIndex)>,
 }
 
-#[derive(Default)]
+#[cfg_attr(test, derive(Default))]
 pub(crate) struct ReadService {
     readers: BTreeMap<BrokerId, BrokerReads>,
     gateways: BTreeMap<NodeId, GatewayLoad>,
+    means: Means,
+}
+
+/// What answers take besides the pipeline.
+#[cfg_attr(test, derive(Default))]
+struct Means {
     /// For dry runs.
     runner: Runner,
+    initial_keys: Keyring,
 }
 
 impl ReadService {
+    pub fn new(initial_keys: Keyring) -> Self {
+        let means = Means { runner: Runner::default(), initial_keys };
+        Self { readers: BTreeMap::new(), gateways: BTreeMap::new(), means }
+    }
+
     pub fn push(&mut self, reader: BrokerId, gateway: NodeId, id: u64, pending: PendingRead) {
         if self.readers.get(&reader).is_some_and(|reads| reads.pending.contains_key(&(gateway, id))) {
             return;
@@ -120,7 +133,7 @@ impl ReadService {
     pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
         let (now, mut wake) = (io.now(), Time::MAX);
         self.readers.retain(|&broker, reader| {
-            wake = wake.min(reader.serve(broker, pipeline, &mut self.gateways, &mut self.runner, now, io));
+            wake = wake.min(reader.serve(broker, pipeline, &mut self.gateways, &mut self.means, now, io));
             !reader.pending.is_empty() || reader.paid_up_at > now
         });
         wake
@@ -133,7 +146,7 @@ impl BrokerReads {
         broker: BrokerId,
         pipeline: &Pipeline,
         gateways: &mut BTreeMap<NodeId, GatewayLoad>,
-        runner: &mut Runner,
+        means: &mut Means,
         now: Time,
         io: &mut dyn Io,
     ) -> Time {
@@ -161,7 +174,7 @@ impl BrokerReads {
             {
                 // What rules take cannot be estimated.
                 let began = matches!(pending.read, Read::DryRun(..)).then(|| io.now());
-                let found = find(broker, &pending.read, pipeline, runner, io);
+                let found = find(broker, &pending.read, pipeline, means, io);
                 let time = began.map_or_else(|| time_taken(&pending.read, &found), |began| io.now() - began);
                 self.paid_up_at = self.paid_up_at.max(now) + time * divisor;
                 load.paid_up_at = load.paid_up_at.max(now) + time * 3 / 2;
@@ -212,7 +225,8 @@ fn find_accounts(reader: BrokerId, accounts: &[AccountId], pipeline: &Pipeline) 
     ReadResult::Accounts(found)
 }
 
-fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, runner: &mut Runner, io: &dyn Io) -> ReadResult {
+fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, means: &mut Means, io: &dyn Io) -> ReadResult {
+    let Means { runner, initial_keys } = means;
     match read {
         Read::DryRun(transactions, wants_legs) => {
             ReadResult::DryRun(rehearse(reader, transactions, *wants_legs, &pipeline.state, runner, io))
@@ -231,7 +245,10 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, runner: &mut Runner,
         Read::Precedent(reference) => {
             ReadResult::Precedent(pipeline.registry.precedent(reference), pipeline.sequenced())
         }
-        Read::Keys => ReadResult::Keys(pipeline.registry.keys_version(), pipeline.registry.keys()),
+        Read::Keys => ReadResult::Keys(
+            pipeline.registry.keys_version(),
+            pipeline.registry.keys_for_gateways(initial_keys),
+        ),
         Read::Brokers(ranges) => {
             let accounts = ranges.iter().flat_map(|&(first, count)| first.range(count));
             ReadResult::Brokers(accounts.map(|id| pipeline.state.account(id).map(|it| it.broker)).collect())
@@ -259,7 +276,7 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, runner: &mut Runner,
 #[cfg(test)]
 mod tests {
     use keelhaul_clearing::{Account, Amount, AssetId, Packed, Shard, Write};
-    use keelhaul_protocol::{Message, Role, Timestamp};
+    use keelhaul_protocol::{Message, Role, Timestamp, keys::KeyGrant};
     use keelhaul_sequencing::Registry;
     use keelhaul_state::State;
 
@@ -319,6 +336,19 @@ mod tests {
         let [(0, venue), (1, carrier), (2, other)] = &io.answers[..] else { panic!("{}", io.answers.len()) };
         assert!(matches!(venue, ReadResult::Accounts(found) if found.len() == 1_000));
         assert!(matches!((carrier, other), (ReadResult::TooLarge, ReadResult::NotCarried(AccountId(1)))));
+    }
+
+    #[test]
+    fn a_gateway_hears_of_a_revocation_only_if_it_began_with_the_key() {
+        let (first, added, mut registry) = ([1; 32], [2; 32], Registry::default());
+        registry.merge_keys(vec![(first, None), (added, None)]);
+        let mut service = ReadService::new([(first, KeyGrant::full(BrokerId(1)))].into());
+        let pending =
+            PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: Time::ZERO };
+        service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, 0, pending);
+        let mut io = Recorder::default();
+        service.serve(&Pipeline::new(State::genesis(Shard::WHOLE), registry), &mut io);
+        assert!(matches!(&io.answers[..], [(0, ReadResult::Keys(2, told))] if told[..] == [(first, None)]));
     }
 
     #[test]

@@ -148,7 +148,9 @@ impl<Ticket> Gateway<Ticket> {
         let Some(continuation) = self.requests.close(id, from) else { return };
         self.read_answered_at = io.now();
         match &found {
-            ReadResult::Keys(version, changes) => self.keys.learn(*version, changes),
+            ReadResult::Keys(version, changes) => {
+                self.keys.learn(*version, changes, self.cluster.progress.time)
+            }
             ReadResult::Rules(digest, assets) => self.admission.rules.learn(*digest, assets),
             _ => {}
         }

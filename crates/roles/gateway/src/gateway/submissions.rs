@@ -242,7 +242,7 @@ impl<Ticket> Gateway<Ticket> {
             ),
             Disposition::TooManyIds => Code::Overloaded
                 .because("this broker has used too many ids in the last minute: put more in each request, or use a stream"),
-            Disposition::TooManyKeys => Code::Forbidden.because("the venue may add no more keys"),
+            Disposition::TooManyKeys => Code::Forbidden.because("too many keys are in force; revoke one first"),
             Disposition::Halted => halted(),
         };
         self.fail(job.ticket, failure);

@@ -28,10 +28,13 @@ pub async fn add_key(caller: &Caller, request: rpc::AddKeyRequest) -> Result<rpc
     let key = match request.seed.len() {
         0 => hex::encode(rand::random::<[u8; KEY_BYTES]>()),
         1..KEY_BYTES => return Err(Code::Malformed.because("field `seed` needs at least 24 random bytes")),
-        _ => hex::encode(
-            &blake3::derive_key("keelhaul API key", &[&broker.to_le_bytes(), &request.seed[..]].concat())
-                [..KEY_BYTES],
-        ),
+        _ => {
+            // A key keeps the terms that it was added with, so other terms make another key.
+            let seconds = request.valid_for_seconds.map_or(u64::MAX, u64::from).to_le_bytes();
+            let parts: [&[u8]; _] =
+                [&broker.to_le_bytes(), &[request.read_only().into()], &seconds, &request.seed];
+            hex::encode(&blake3::derive_key("keelhaul API key", &parts.concat())[..KEY_BYTES])
+        }
     };
     let id = KeyProof::of(&key).key_id();
     let expires = match request.valid_for_seconds {
@@ -44,6 +47,8 @@ pub async fn add_key(caller: &Caller, request: rpc::AddKeyRequest) -> Result<rpc
     };
     let grant = KeyGrant { broker: BrokerId(broker), is_read_only: request.read_only(), expires };
     set_key(caller, id, Some(grant)).await?;
+    // An earlier copy of the request may have set its expiry.
+    let grant = caller.service.keyring().get(&id).copied().unwrap_or(grant);
     Ok(rpc::Key { key: Some(key), ..describe(&id, grant) })
 }
 
