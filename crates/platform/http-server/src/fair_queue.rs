@@ -43,7 +43,8 @@ const SHED_IN_A_ROW_MAX: u32 = 4;
 /// A new connection takes up to four steps to bring its first request, so each is late after this long.
 const NEWCOMER_DEADLINE: Duration = QUEUE_DEADLINE.checked_div(4).unwrap();
 /// The newcomers may be every broker at once, so they weigh as much as one in so many of the shares that wait.
-const NEWCOMERS_PART: usize = 2;
+/// With much more they make the calls of open connections late, and each late call brings another newcomer.
+const NEWCOMERS_PART: usize = 16;
 
 /// Whose work a step is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -255,12 +255,12 @@ fn work_that_never_ends_leaves_late_requests_their_turns() {
 }
 
 #[test]
-fn newcomers_have_a_third_of_the_time_beside_any_number_of_brokers() {
+fn newcomers_neither_starve_among_many_brokers_nor_take_much_of_their_time() {
     let mut port = Port::new(1);
     (1..=200).for_each(|broker| port.ask(Share::Calls(broker), 50));
     port.ask(Share::Newcomers, 9000);
     let steps = (0..9000).filter(|_| port.run(STEP).claim.share == Share::Newcomers).count();
-    assert!((2800..3200).contains(&steps), "{steps}");
+    assert!((450..600).contains(&steps), "{steps}");
 }
 
 #[test]
