@@ -373,11 +373,13 @@ impl<Ticket> Admission<Ticket> {
         self.refuse_queue(id, Code::Overloaded.because("more is offered than the cluster can take"));
     }
 
-    /// Refuses all of a broker's requests that wait: what follows a refusal in a stream is of no use.
+    /// Refuses all of a broker's requests that wait: what follows a refusal in a stream is of no use. Only the urgent
+    /// ones at the front stay, which go next.
     fn refuse_queue(&mut self, id: BrokerId, failure: Failure) {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         broker.gaps.clear();
-        let queue = std::mem::take(&mut broker.queue);
+        let urgent_count = broker.queue.iter().take_while(|(_, reservation)| reservation.is_urgent).count();
+        let queue = broker.queue.split_off(urgent_count);
         for (job, reservation) in &queue {
             job.submission().inspect(|submission| broker.add_gap(submission));
             broker.held -= reservation.size;

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 use keelhaul_sim_world::Delivery;
 
 use crate::{
-    Scene,
+    Scene, gateway,
     load::{CASH, Load, SECONDS, market, offer, submit, transfers},
     model::{BOND, CAPPED_EXOTIC, EXOTIC},
     ms, submission,
@@ -68,12 +68,13 @@ fn a_broker_that_has_stalled_the_log_may_for_a_time_make_only_payments() {
 }
 
 #[test]
-#[ignore = "a known miss: the calls that go before the first is seen to be slow hold up the others for 364 ms"]
-fn a_broker_that_behaves_and_then_makes_slow_calls_does_no_harm() {
+#[should_panic(expected = "the first slow calls hold up the others")]
+fn known_issue_a_broker_that_behaves_and_then_makes_slow_calls_does_no_harm() {
     let polite = Load { asset: BOND, rate: 4_000, size: 1, during_ms: 0..3_000, ..attackers(1) };
     let abuse = Load { rule_us: 5_000, during_ms: 3_000..SECONDS * 1_000, ..polite.clone() };
     let [polite, _, others] = offer(&mut scene(), [polite, abuse, honest(2_000)], |_, _| {});
-    assert_eq!(polite.refused, 0);
+    assert_eq!((polite.refused, others.refused, others.unknown), (0, 0, 0));
+    assert!(others.wait_max_ms <= 300, "the first slow calls hold up the others: {others:?}");
     others.assert_unharmed();
 }
 
@@ -209,6 +210,25 @@ fn the_venue_can_freeze_and_revoke_when_all_else_is_refused() {
     let replies: Vec<_> = (0..1_000).flat_map(|_| overloaded.step()).collect();
     assert!(replies.iter().any(|(_, reply)| reply.is_err()));
     assert_eq!(replies.iter().filter(|(ticket, reply)| *ticket == 1 && reply.is_ok()).count(), 2);
+}
+
+#[test]
+fn a_freeze_is_taken_though_it_comes_in_the_turn_in_which_the_venues_queue_is_refused() {
+    let freeze = Operation::SetFrozen { account: AccountId(1), frozen: true };
+    let freeze = submit(0, [Transaction { by: BrokerId::VENUE, operation: freeze }].iter().collect());
+    let (mut scene, mut replies) = (scene(), Vec::new());
+    for _ in 0..200 {
+        (0..4).for_each(|broker| scene.call(0, 0, submit(broker, transfers(CASH, 1, 8_000))));
+        // Each freeze is the first thing that the gateway sees after its deadlines have passed.
+        scene.world.set_paused(gateway(0), true);
+        scene.world.run_for(ms(4));
+        scene.world.set_paused(gateway(0), false);
+        scene.call(0, 1, freeze.clone());
+        replies.extend(scene.step());
+    }
+    replies.extend((0..1_000).flat_map(|_| scene.step()));
+    assert!(replies.iter().any(|(ticket, reply)| *ticket == 0 && reply.is_err()));
+    assert_eq!(replies.iter().filter(|(ticket, reply)| *ticket == 1 && reply.is_ok()).count(), 200);
 }
 
 #[test]
