@@ -13,6 +13,8 @@ If you read only a few, read these, in this order:
 5. [Posting without memory](posting.md): how each batch reaches the ledger exactly once.
 6. [Admission by measurement](admission-by-measurement.md): serving every honest broker, and refusing the flooder. [Refusing on evidence](refusing-on-evidence.md) and [Late rather than refused](late-rather-than-refused.md) mend it for noisy machines.
 
+[The bugs of 0.3](bugs/README.md) have a page each, and [what their repairs cost](what-the-repairs-cost.md) is summed up.
+
 ## All entries
 
 **Executing transactions**

@@ -1,3 +1,114 @@
 # The bugs of 0.3
 
-An outside check of 0.3 found these. Each page says how one showed, what caused it, how it was mended and which test shows it.
+An outside check of 0.3 found most of these, and attempts to break their repairs found the rest. Each page says how one showed, what caused it, how it was mended,
+which test shows it and what the repair cost. Some are mended only in part, or not at all: [the known issues](../../README.md#known-issues) list those.
+[What the repairs cost](../what-the-repairs-cost.md) has the speed and the formats.
+
+## The log and the clocks
+
+- [An expired key worked again when clocks were set back](log-expired-key-works.md)
+- [An id was called expired, and then applied](log-expired-then-applied.md)
+- [A passing jump of the clocks froze the log's time for a month](log-jump-freezes-time.md)
+- [A lost sector and then a new leader aborted a sequencer](log-overruled-after-lost-header-aborts.md)
+- [A recovery on a machine with a slow clock let an id be applied twice](log-recover-slow-clock-pays-twice.md)
+- [A replaced sequencer came back, and both voted](log-replaced-sequencer-returns.md)
+- [To resume a log without a replica also confirmed a jump of the clocks](log-resume-confirms-a-jump.md)
+- [A jump that a broker shared closed its ids for a month](log-shared-jump-closes-ids.md)
+- [A venue that came back from a gap with very slow clocks could apply an id twice](log-slow-clocks-end-a-gap-too-soon.md)
+- [Old readings of the peers' clocks made right ids malformed](log-stale-clock-readings.md)
+
+## The store and recovery
+
+- [A true repeat got `id_conflict` after a recovery](store-false-id-conflict.md)
+- [An empty S3 object named `owner/` aborted every sequencer and archive](store-folder-marker-kills-venue.md)
+- [A recovery kept the first part of a request](store-half-a-request-kept.md)
+- [After a gap, ids that could not be in it were in doubt for ever](store-id-in-doubt-for-ever.md)
+- [After a gap, `recover` ignored the checkpoint that would have let it go on](store-later-checkpoint-ignored.md)
+- [Lookups denied what a recovery had taken from the base ledger](store-lookups-in-a-gap.md)
+- [Files of a history that a recovery gave up passed for the new one's](store-lost-history-replayed.md)
+- [One old lost file and a lost index ended storing for ever](store-old-hole-stops-storing.md)
+- [`recover` went ahead beside a venue that had lost only its store](store-old-venue-trades-on.md)
+- [`recover --confirm` never finished with a folder on another file system](store-recover-across-file-systems.md)
+- [`recover` dropped transactions that its sources showed, and deleted the evidence](store-recover-drops-what-is-shown.md)
+- [An emptied archive never refilled from a slow store](store-refill-never-catches-up.md)
+- [A revoked key paid again after a recovery](store-revoked-key-returns.md)
+- [A file that was made again after a recovery repeated the rows of later ones](store-rows-repeated-after-recovery.md)
+- [An empty file with a huge number in its name aborted `recover`](store-stray-name-aborts.md)
+- [After a gap a stream said too low a number, and used its numbers again](store-stream-behind-after-a-gap.md)
+- [An object that gave an I/O error was never mended, and hid the damage behind it](store-unreadable-object.md)
+
+## Operating a venue
+
+- [A gateway that was added had no brake, and filled the sequencers' disks](ops-added-gateway-has-no-brake.md)
+- [An executor's certificate passed for the gateway on its machine](ops-any-certificate-poses-as-gateway.md)
+- [A resolver whose file was cut short forked the venue](ops-cut-config-forks-resolvers.md)
+- [`storage_full` never ended, though all was final and stored](ops-full-disk-never-heals.md)
+- [Daily keys use up the venue's keys in eleven months](ops-keys-run-out.md)
+- [A `rotate` that failed skipped a step when it was run again](ops-rotate-skips-a-step.md)
+- [A machine that was taken off the list could join again](ops-stolen-file-rejoins.md)
+- [A file a minute uses up a broker's streams in 46 days](ops-streams-run-out.md)
+
+## Rules and execution
+
+- [An executor kept the wrong module for a rule's id, and its verdicts were believed](exec-hedged-chunk-installs-wrong-module.md)
+- [A broker whose stall outlasted the gateway's patience was never restrained or named](exec-long-stall-is-not-restrained.md)
+- [A resolver did not notice that the log had gone back, if the same term had another leader](exec-resolver-misses-leader-of-restored-log.md)
+- [One valid rule exhausted the memory of every resolver and executor](exec-rule-exhausts-compiler-memory.md)
+- [One broker stopped the venue with a rule that is usually quick, and the venue could not step in](exec-slow-rule-stalls-venue.md)
+
+## Settlement and audit
+
+- [A poster that was cut off from the ledger vouched for a venue that had been restored](poster-cut-off-vouches.md)
+- [`audit --follow --transactions` left lines out after a failed write](settle-audit-listing-gap.md)
+- [A stranger's cancelled reads took the ledger's replicas to gigabytes](settle-cancelled-reads-exhaust-ledger.md)
+- [An archive that restarted forgot a tie between executors, and took the false root](settle-disputed-root-forgotten.md)
+- [Empty frames suppressed the warning of withheld bodies](settle-empty-frames-hide-withholding.md)
+- [A false start of a segment hid a wrong body from audits that began at a snapshot](settle-false-segment-hides-wrong-body.md)
+- [A gateway that restarted said that nothing was final](settle-final-goes-back.md)
+- [A second history on the ledger passed for the first](settle-forked-chain-passes-audit.md)
+- [An upheld challenge never halted the venue if the secrets were replaced first](settle-halt-lost-in-rotation.md)
+- [A challenge beyond an unknown feature level stopped the referee at every start](settle-referee-exits-at-unknown-level.md)
+
+## Gateways and ports
+
+- [The demo's address paid twice for one `Idempotency-Key`](gateway-demo-drops-idempotency-key.md)
+- [One key's dry runs stopped all reads at a gateway, and the key could not be revoked there](gateway-dry-runs-block-reads.md)
+- [The venue's freeze was refused as `overloaded`](gateway-freeze-refused-with-the-queue.md)
+- [On loopback, a stranger could pass one node's handshake on to another](gateway-handshake-relay.md)
+- [A stranger's idle connections used up a node's open files](gateway-out-of-files.md)
+- [Under overload, calls over HTTP/1.1 were reset and got no answer](gateway-overload-resets-http1.md)
+- [A gateway that could not read all its calls served none](gateway-overload-serves-nobody.md)
+- [After a short pause, a gateway refused honest calls on new connections](gateway-pause-refuses-honest.md)
+- [A revoked key kept its feed at a gateway that was cut off from the resolvers](gateway-revoked-key-keeps-feed.md)
+- [A pause of its gateway cut a busy session off](gateway-session-cut-after-pause.md)
+- [A session that outran its gateway queued with no deadline](gateway-session-queues-without-deadline.md)
+- [What a client had sent, and nobody had read, was not counted](gateway-uncounted-memory.md)
+- [A listener that did not read stopped every broker's feeds](gateway-unread-feed-stops-all.md)
+- [The feeds of a machine that had vanished still counted against its broker](gateway-vanished-host-keeps-feeds.md)
+
+## Clients and commands
+
+- [A feed that no gateway could serve neither delivered nor failed](clients-feed-stands-still-in-silence.md)
+- [Go's ids stayed ahead after its clock was put right](clients-go-ids-stay-in-the-future.md)
+- [A malformed request with one lost answer was in doubt for ever](clients-malformed-request-in-doubt-for-ever.md)
+- [Python's feed never said `pruned`](clients-python-feed-hides-pruned.md)
+- [A forked child's exit left its parent deaf](clients-python-fork-deafens-parent.md)
+- [After a crash, a stream said `Refused` for a payment that was applied](clients-python-stream-refused-after-crash.md)
+- [`resend` on a shared stream gave one task another's results](clients-python-stream-resend-gives-anothers-results.md)
+- [`keys revoke` revoked a key, and failed with `not_found`](clients-revoke-says-not-found.md)
+- [The Rust client named a piece's id for a split request that was in doubt](clients-rust-split-request-names-wrong-id.md)
+- [With a slow clock, the Rust client spun and then blamed the gateways](clients-slow-clock-says-no-gateway-answers.md)
+- [A request in thousands of pieces stayed in doubt for ever](clients-split-request-never-settles.md)
+- [A request that went in pieces could not be told from a shorter one with the same id](clients-split-request-refused-though-applied.md)
+- [Clients stayed with a gateway that did not know their key](clients-stick-to-gateway-that-lacks-new-key.md)
+- [`submit` named one reading of a file and sent another](clients-submit-file-changes-while-it-runs.md)
+- [A file that was mended after `submit` had stopped was paid again from its start](clients-submit-mended-file-pays-twice.md)
+- [`submit` paid a file again in a shell that lacked the broker's key](clients-submit-other-key-pays-twice.md)
+
+## Found by holding a run to the promises
+
+- [A gateway that was cut off called a new key unknown or revoked](promises-cut-off-gateway-denies-valid-key.md)
+- [One gateway's clock decided how long a key lived](promises-key-life-by-one-gateways-clock.md)
+- [Gateways that restarted while no poster was up never served](promises-no-poster-no-service.md)
+- [A gateway that is sent more plain calls than it can even refuse answers late](promises-overload-gives-no-answer.md)
+- [Proofs that waited got their broker's queries refused](promises-proofs-block-reads-without-majority.md)
