@@ -191,7 +191,7 @@ impl TableChecker {
 
 fn check(files: &ParquetFiles, catalog: &Catalog, held: &Range<Seq>, key: &str) -> io::Result<Finding> {
     if let Some(folder) = key.strip_suffix('/') {
-        return set_aside_given_up(files, catalog, folder);
+        return set_aside_leftovers(files, catalog, folder);
     }
     let run = catalog.runs.iter().find(|run| Span::of_key(key) == Some(run.span));
     if let Some(run) = run.filter(|run| run.span.manifest_key() == key) {
@@ -231,14 +231,15 @@ fn check(files: &ParquetFiles, catalog: &Catalog, held: &Range<Seq>, key: &str) 
     files.store.delete(&run.span.manifest_key()).map(|()| Finding::Mended)
 }
 
-fn set_aside_given_up(files: &ParquetFiles, catalog: &Catalog, folder: &str) -> io::Result<Finding> {
+/// A damaged file that the index has passed over would never be made again, and its rows are in another by now.
+fn set_aside_leftovers(files: &ParquetFiles, catalog: &Catalog, folder: &str) -> io::Result<Finding> {
     let is_unknown = |first| catalog.file_span(first).is_none_or(|span| span.first != first);
     let mut finding = Finding::Intact(0);
     for Object { key, .. } in files.store.list(folder)? {
-        if tables::first_of(&key).is_some_and(is_unknown)
-            && files.open(key.clone(), &[]).is_err_and(|error| is_given_up(&error))
-        {
-            warn!(key, "a file of a history that was given up has come back, and is set aside");
+        let Some(first) = tables::first_of(&key).filter(|&first| is_unknown(first)) else { continue };
+        let is_leftover = |error| is_given_up(&error) || is_damage(&error) && first <= catalog.stored();
+        if files.check(&key).is_err_and(is_leftover) {
+            warn!(key, "a file that is left over from before a recovery is set aside");
             files.store.set_aside(&key)?;
             finding = Finding::Mended;
         }

@@ -129,7 +129,9 @@ impl Historian {
         if let Some((seq, stored)) = self.unconfirmed()
             && let Some(bundle) = bundles.iter().find(|bundle| (bundle.first..=bundle.last()).contains(&seq))
         {
-            if !bundle.entries().any(|entry| entry.seq == seq && fingerprint(&entry) == stored) {
+            // A recovery answers for the tables that it kept, and gives other times to what it takes from the base ledger.
+            let was_kept = self.files.store.tables_kept().last().is_some_and(|&kept| seq.0 <= kept);
+            if !was_kept && !bundle.entries().any(|entry| entry.seq == seq && fingerprint(&entry) == stored) {
                 let evidence = format!("its transaction {seq} is not this archive's");
                 return Err(another_history("a table in the store", evidence));
             }

@@ -104,7 +104,7 @@ pub fn rehearse(sources: &mut Sources) -> Rehearsal {
 /// Shuts every earlier generation out of the store, and only then reads what it keeps and writes the next one's backup.
 ///
 /// It does nothing unless the rehearsal succeeded. If it fails later or is interrupted, the generation that it began
-/// never counts, and it can be called again.
+/// must not be started, and it can be called again.
 pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(Recovered, Report)> {
     let (rehearsed, earlier) = rehearsal.rebuilt.context(rehearsal.report.refusal.unwrap_or_default())?;
     let generation = lineage::unused_generation(sources)?;
@@ -115,9 +115,10 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     let mut survey = Survey::take(sources, &mut report)?;
     let earlier = (survey.lineage.generation == rehearsed).then_some(earlier);
     let rebuilt = replay::run(&mut survey, Some(&store), earlier)?;
+    survey.lineage.succeed(rebuilt.cut, survey.tables.last_intact(), &rebuilt.kept, &store)?;
+    // Until the new generation counts, another run would need these as sources.
     remove_lost_snapshots(&store, &rebuilt.headers).context("cannot write to the store")?;
     survey.tables.trim(&store).context("cannot write to the store")?;
-    survey.lineage.succeed(rebuilt.cut, survey.tables.last_intact(), &rebuilt.kept, &store)?;
     Ok((
         Recovered {
             generation,

@@ -393,8 +393,9 @@ impl<'a, 'b> Replay<'a, 'b> {
             registry.lose_ids(from, until);
             for (first, last) in survey.lineage.lost.iter().copied().chain(self.kept.lost()) {
                 let opened = survey.tables.streams_opened(Seq(first), Seq(last));
-                registry.lose_openings(opened.context("cannot read the store")?);
+                survey.lineage.opened.extend(opened.context("cannot read the store")?);
             }
+            registry.lose_openings(survey.lineage.opened.iter().copied().collect());
         }
         let time = registry.time();
         let start = match self.output {

@@ -11,6 +11,7 @@ use keelhaul_protocol::{
     Role,
     archive::Position,
     chain::Link,
+    keys::Keyring,
     settlement::{BatchNumber, Header},
 };
 use keelhaul_sequencing::{Authorizer, Registry};
@@ -44,6 +45,7 @@ pub(crate) struct Survey<'a> {
     /// For each later generation that does not count, how far its backup reaches.
     later_backups: Vec<(u32, Seq)>,
     pub authorizer: Authorizer,
+    initial_keys: Keyring,
     accepts_lost_revocations: bool,
 }
 
@@ -119,6 +121,7 @@ impl<'a> Survey<'a> {
             indexed,
             later_backups,
             authorizer: Authorizer::new(sources.initial_keys.clone()),
+            initial_keys: sources.initial_keys.clone(),
             accepts_lost_revocations: sources.accepts_lost_revocations,
         })
     }
@@ -195,18 +198,30 @@ impl<'a> Survey<'a> {
     }
 
     /// Gives a registry the changes to keys that gaps have kept from it, and fails if a revocation is in no source.
-    pub fn complete_keys(&self, registry: &mut Registry) -> anyhow::Result<()> {
+    pub fn complete_keys(&mut self, registry: &mut Registry) -> anyhow::Result<()> {
         let keys = StoredKeys::read(&self.store).context("cannot read the store")?;
         registry.merge_keys(keys.changes);
         let counts = self.archives.iter().map(|(_, remains)| remains.revocation_count);
-        let shown = counts.fold(keys.revocation_count.max(self.tables.revocation_count), u64::max);
+        let others = [keys.revocation_count, self.tables.revocation_count, self.lineage.revocation_count];
+        let shown = counts.chain(others).fold(0, u64::max);
         let known = registry.revocation_count();
         ensure!(
             known >= shown || self.accepts_lost_revocations,
             "only {known} of the {shown} keys that were revoked are known, so another would work again; bring an older copy \
              of keys/ or of the backup, or give --accept-lost-revocations and revoke it again before brokers can connect"
         );
+        // No count need be left from after the last revocation.
+        let grants = self.initial_keys.iter().map(|(&id, &grant)| (id, Some(grant))).chain(registry.keys());
+        for (id, grant) in BTreeMap::from_iter(grants) {
+            let copy = StoredKeys::revocation_of(id);
+            ensure!(
+                grant.is_none() || !keys.damaged.contains(&copy) || self.accepts_lost_revocations,
+                "{copy} in the store is damaged or cannot be read, so that key would work again; put it right, or give \
+                 --accept-lost-revocations and revoke it again before brokers can connect"
+            );
+        }
         registry.make_up_revocations(shown);
+        self.lineage.revocation_count = registry.revocation_count();
         Ok(())
     }
 

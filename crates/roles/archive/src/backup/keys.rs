@@ -50,6 +50,11 @@ impl StoredKeys {
         }
         Ok(stored)
     }
+
+    /// The key of the object that says that an API key is revoked.
+    pub fn revocation_of(id: Hash) -> String {
+        key_of(&(id, None))
+    }
 }
 
 /// Stores each change at once, and then reads all of them back, over and over.

@@ -1,5 +1,7 @@
 //! Recoveries from tables that are damaged or cut short, and what the venue stores and says afterwards.
 
+mod again;
+
 use keelhaul_clearing::{BrokerId, json};
 use keelhaul_gateway::{Results, Submission};
 use keelhaul_protocol::{RequestId, api::Code, log::Reference};

@@ -1,0 +1,218 @@
+//! Recoveries that are interrupted or repeated, and losses that come on top of a gap.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use keelhaul_archive::Remains;
+use keelhaul_protocol::{
+    Hash,
+    keys::KeyGrant,
+    log::StreamId,
+    results::{Read, ReadResult},
+};
+use keelhaul_store::{MemoryStore, Owner, VenueStore};
+
+use super::*;
+
+const KEY: Hash = [7; 32];
+
+/// A store that takes only so many more changes.
+struct Dying(MemoryStore, AtomicI64);
+
+impl Dying {
+    fn spend(&self) -> io::Result<&MemoryStore> {
+        (self.1.fetch_sub(1, Ordering::Relaxed) > 0).then_some(&self.0).ok_or(io::ErrorKind::TimedOut.into())
+    }
+}
+
+impl Store for Dying {
+    fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        self.spend()?.put(key, bytes)
+    }
+
+    fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool> {
+        self.spend()?.create(key, bytes)
+    }
+
+    fn delete(&self, key: &str) -> io::Result<()> {
+        self.spend()?.delete(key)
+    }
+
+    fn get(&self, key: &str) -> io::Result<Bytes> {
+        self.0.get(key)
+    }
+
+    fn size(&self, key: &str) -> io::Result<u64> {
+        self.0.size(key)
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
+        self.0.list(folder)
+    }
+
+    fn is_simulated(&self) -> bool {
+        true
+    }
+}
+
+fn stream() -> StreamId {
+    StreamId { broker: BrokerId::VENUE, name: "desk".to_owned() }
+}
+
+impl Run {
+    /// Adds a key and revokes it, opens a stream, and loses every disk once that is final.
+    fn stricken() -> Result<Self, Violation> {
+        let mut run = quiet_venue()?;
+        for grant in [Some(KeyGrant::full(BrokerId(1))), None] {
+            run.cluster.call_and_wait(Call::SetKey {
+                key: KEY,
+                grant,
+                author: crate::cluster::venue_key(),
+            })?;
+            run.pass(Duration::from_secs(1))?;
+        }
+        let reference = Some(Reference::Stream(stream(), 1));
+        assert!(run.send(&[Submission { reference, ..run.requests(0..1).remove(0) }])[0].is_ok());
+        run.await_finality()?;
+        run.strike(Loss::Everything)?;
+        Ok(run)
+    }
+
+    fn lose(&self, folders: &[&str]) {
+        folders.iter().for_each(|folder| self.delete(&self.objects(folder)));
+    }
+
+    fn copy_of_revocation(&self) -> String {
+        self.objects("keys").into_iter().find(|it| it.key.ends_with(".revoked")).unwrap().key
+    }
+
+    fn refusal(&mut self) -> String {
+        self.with_sources(&[], |sources| {
+            keelhaul_recovery::rehearse(sources).report.refusal.unwrap_or_default()
+        })
+    }
+
+    /// Unless it needs more changes to the store than these, gives the number that the stream then expects at least.
+    fn recover_within(&mut self, change_count: i64) -> Option<u64> {
+        let objects = Arc::new(Dying(self.cluster.store.clone(), change_count.into()));
+        let store =
+            VenueStore::new(objects, Owner { venue: "simulated".into(), generation: 0, key: [0; 32] });
+        let (recovered, _) = self.with_sources(&[], |sources| {
+            sources.store = store.clone();
+            let rehearsal = keelhaul_recovery::rehearse(sources);
+            keelhaul_recovery::recover(sources, rehearsal).ok()
+        })?;
+        let mut backup = Remains::of_backup(&store.of_generation(recovered.generation)).unwrap();
+        Some(backup.load(recovered.start).unwrap().unwrap().1.stream_next(&stream()))
+    }
+}
+
+#[test]
+fn wherever_a_recovery_is_interrupted_the_next_knows_as_much() -> Result<(), Violation> {
+    let mut run = Run::stricken()?;
+    run.lose(&["backup", "transactions"]);
+    let (remains, objects) = (run.cluster.store.clone(), run.objects(""));
+    for change_count in 0.. {
+        run.cluster.store = MemoryStore::default();
+        objects.iter().for_each(|it| run.cluster.store.put(&it.key, remains.get(&it.key).unwrap()).unwrap());
+        if run.recover_within(change_count).is_some() {
+            break;
+        }
+        assert_eq!(run.recover_within(i64::MAX), Some(2), "after {change_count} changes");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_second_recovery_without_a_snapshot_knows_the_streams_that_the_first_found() -> Result<(), Violation> {
+    let mut run = Run::stricken()?;
+    for _ in 0..2 {
+        run.lose(&["backup", "transactions"]);
+        assert_eq!(run.recover_within(i64::MAX), Some(2));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_second_recovery_without_a_snapshot_knows_how_many_keys_were_revoked() -> Result<(), Violation> {
+    let mut run = Run::stricken()?;
+    run.recover_within(i64::MAX).unwrap();
+    run.cluster.store.delete(&run.copy_of_revocation()).unwrap();
+    run.lose(&["backup/1/snapshots", "transactions"]);
+    assert!(run.refusal().contains("only 0 of the 1 keys"));
+    Ok(())
+}
+
+#[test]
+fn a_revocation_whose_only_copy_is_unreadable_or_damaged_is_not_passed_over() -> Result<(), Violation> {
+    let mut run = Run::stricken()?;
+    let (copy, store) = (run.copy_of_revocation(), run.cluster.store.clone());
+    store.make_unreadable(&copy);
+    assert_eq!(run.refusal(), "", "the backup has it");
+    run.lose(&["backup", "transactions"]);
+    assert!(run.refusal().contains(&copy));
+    store.put(&copy, "rubbish".into()).unwrap();
+    assert!(run.refusal().contains(&copy));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the revoked key works again")]
+fn known_issue_a_lost_revocation_does_not_show_if_only_the_base_ledger_is_left_from_after_it() {
+    let mut run = Run::stricken().unwrap();
+    run.cluster.store.delete(&run.copy_of_revocation()).unwrap();
+    run.lose(&["backup", "transactions", "legs", "index"]);
+    if run.refusal().is_empty() {
+        run.recover().unwrap();
+        let read = Call::Read { reader: BrokerId::VENUE, read: Read::Keys, min_seq: None };
+        let Reply::Found(_, ReadResult::Keys(_, keys)) = run.cluster.call_and_wait(read).unwrap() else {
+            panic!("the keys are not given")
+        };
+        assert!(!keys.iter().any(|&(id, grant)| id == KEY && grant.is_some()), "the revoked key works again");
+    }
+}
+
+/// A venue that has lost every disk, and has a file in each table for each of its requests.
+fn with_four_files() -> Result<Run, Violation> {
+    let mut run = quiet_venue()?;
+    for number in 0..4 {
+        assert!(run.send(&run.requests(number..number + 1))[0].is_ok());
+        run.pass(2 * run.cluster.scenario.topology.slot)?;
+    }
+    run.await_finality()?;
+    run.strike(Loss::Everything)?;
+    Ok(run)
+}
+
+/// The index has the true times of what the base ledger gave without any.
+#[test]
+fn an_index_that_ends_in_a_gap_is_not_taken_for_another_history() -> Result<(), Violation> {
+    let mut run = with_four_files()?;
+    run.lose(&["backup"]);
+    run.delete(&run.objects("transactions")[2..3]);
+    run.delete(&run.objects("index/manifests")[1..]);
+    assert!(
+        run.objects("index/manifests")[0].key.contains(&format!("0{}", 3 * REQUEST_SIZE)),
+        "three were merged"
+    );
+    assert_eq!(run.recover()?.kept_through, 4 * REQUEST_SIZE);
+    Ok(())
+}
+
+/// Nothing proves where the second file began, so the two are made again as one.
+#[test]
+fn a_damaged_file_of_legs_does_not_stay_beside_one_that_has_its_rows_too() -> Result<(), Violation> {
+    let mut run = with_four_files()?;
+    let damaged = run.objects("legs").remove(2).key;
+    run.cluster.store.put(&damaged, "rubbish".into()).unwrap();
+    run.delete(&run.objects("transactions")[1..3]);
+    run.lose(&["index"]);
+    run.recover()?;
+    run.wait(|run| run.cluster.store.get(&damaged).is_ok_and(|it| it == "rubbish").then(|| "it stays".into()))
+}
