@@ -20,6 +20,9 @@ So the waits are no longer. Sessions take about 3% more processor time, which is
 We did not measure the highest rates, or separate machines. One cost is known and unmeasured: `verify`, `prove` and an audit from a snapshot
 [now read the ledger from its start](bugs/settle-forked-chain-passes-audit.md).
 
+One case is worse. When 200 brokers with empty HTTP/1.1 pools stepped to 14,000 calls a second at a gateway of one core, on a busy machine, 0.3.0 refused up to 640 calls, and none waited over 0.7 s.
+0.4 served them all, but its longest waits were 1.1 and 5.6 s in two runs.
+
 ## Formats and protocols
 
 - **Private formats:** the messages between nodes, the handshake, the log's bundles, the registry, the archives' files, the store's proofs, `plan.json` and the nodes' configuration all changed.

@@ -23,6 +23,8 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An empty S3 object named `owner/` aborted every sequencer and archive](store-folder-marker-kills-venue.md)
 - [A recovery kept the first part of a request](store-half-a-request-kept.md)
 - [After a gap, ids that could not be in it were in doubt for ever](store-id-in-doubt-for-ever.md)
+- [After a recovery every archive took the venue's own index for another history](store-index-ends-in-a-gap.md)
+- [A recovery that was interrupted took sources away from the next run](store-interrupted-recovery-forgets.md)
 - [After a gap, `recover` ignored the checkpoint that would have let it go on](store-later-checkpoint-ignored.md)
 - [Lookups denied what a recovery had taken from the base ledger](store-lookups-in-a-gap.md)
 - [Files of a history that a recovery gave up passed for the new one's](store-lost-history-replayed.md)

@@ -39,8 +39,17 @@ impl<V: View> Rules<V> for Tracer {
             Some(answer)
         };
         let run = self.runner.run(rule.0, view.rule(rule).expect("it is installed"), arguments, &mut host);
-        let (seq, arguments) = (self.seq, *arguments);
-        self.traces.push(Trace { seq, rule, arguments, read_set, verdict: run.verdict, cost: run.cost });
+        let (seq, module, arguments) =
+            (self.seq, view.rule(rule).expect("it is installed").hash(), *arguments);
+        self.traces.push(Trace {
+            seq,
+            rule,
+            module,
+            arguments,
+            read_set,
+            verdict: run.verdict,
+            cost: run.cost,
+        });
         run.verdict
     }
 }

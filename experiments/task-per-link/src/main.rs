@@ -12,7 +12,7 @@ use std::{
 };
 
 use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology};
-use keelhaul_runtime::{ClusterView, Faults, Identity, Runtime, Sockets};
+use keelhaul_runtime::{ClusterView, Faults, Identity, Listing, NodeKey, Runtime, Sockets};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::tcp::{OwnedReadHalf, OwnedWriteHalf},
@@ -65,6 +65,8 @@ fn openers(in_flight: usize) -> Vec<Message> {
 fn inline(in_flight: usize) -> io::Result<Duration> {
     let listeners = [TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?];
     let addresses = [listeners[0].local_addr()?.to_string(), listeners[1].local_addr()?.to_string()];
+    let key = |id: NodeId| NodeKey::new(&[id.index as u8; 32]);
+    let listing = |(id, address)| (id, Listing { address, keys: [key(id).fingerprint()].into() });
     let cluster_view = ClusterView {
         topology: Topology {
             nodes: NODES.into(),
@@ -72,13 +74,13 @@ fn inline(in_flight: usize) -> io::Result<Duration> {
             slot: Duration::from_secs(1),
             ..Topology::default()
         },
-        addresses: NODES.into_iter().zip(addresses).collect(),
+        listings: NODES.into_iter().zip(addresses).map(listing).collect(),
         faults: Faults::default(),
     };
     let ((done, finished), mut handles) = (channel(), Vec::new());
     for (id, listener) in NODES.into_iter().zip(listeners) {
         let (runtime, handle) = Runtime::new(
-            Identity { id, secret: [0; 32], other_secret: None, tls: None },
+            Identity { id, key: key(id), terms: Default::default(), tls: None },
             cluster_view.clone(),
             listener,
             Sockets::Inline,
