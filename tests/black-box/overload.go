@@ -17,7 +17,8 @@ func overloadOfPlainCalls() (bool, error) {
 			plays = append(plays, func() {
 				served, refused := o.offerCalls(4000*(i+1), 6*time.Second)
 				o.say("%d calls were served, and %d refused", served, refused)
-				o.observe(claim, served > 0 && refused > 0, "%d served and %d refused", served, refused)
+				// The first rates may be within a quick machine's capacity, but the last must be an overload.
+				o.observe(claim, served > 0 && (refused > 0 || i+1 < *rounds), "%d served and %d refused", served, refused)
 				o.expectService(claim, "afterwards")
 			})
 		}
