@@ -237,8 +237,6 @@ def bridged_from_the_tables(venue, brokers, chance):
 
 def bridged_from_the_ledger(venue, brokers, chance):
     anonymous = hole_in_the_backup(venue, brokers, chance, ["transactions", "legs", "index"])
-    # The guide forbids sending a stream's numbers from such a gap again.
-    brokers.requests = [request for request in brokers.requests if "id" in request.reference]
     judge(venue, brokers, anonymous)
     judge(venue, brokers, anonymous | lose_every_disk(venue, brokers))
     # Once more with no snapshot, so that the gap now comes from the tables, where it has no ids.
@@ -292,7 +290,6 @@ def stall_until_recovered(venue, brokers, stage, folders=()):
         # Until the recovery, that is the documented answer about history which the store has lost.
         brokers.reads[before:] = [read for read in brokers.reads[before:] if code_of(read[2].body) != "pruned"]
     anonymous = recover(venue, brokers, brokers.highest(), "--take-over")
-    brokers.requests = [request for request in brokers.requests if "id" in request.reference or not anonymous]
     judge(venue, brokers, anonymous)
 
 
