@@ -103,7 +103,7 @@ The two files that the judge reads held 2.2 GB, and were not kept. The record ha
 
 ### At `822b0ff5`, and just before
 
-The product changed again after these runs. [The promises](../docs/promises.md#where-it-stands) say what was repeated then, and what failed.
+The product changed again after these runs. [The record](../benchmarks/results/independent-check/ed97bddd.txt) says what was repeated then, and what failed.
 
 [At `822b0ff5`](../benchmarks/results/independent-check/822b0ff5.txt) all was kept: the black box's 20 scenarios and its upgrade, the operator's 58 scenarios, and the customer's run. The black box's two long scenarios were not run.
 The operator also kept all 58 at `5f9acf92`. [At `1a5e01e4`](../benchmarks/results/independent-check/before-the-last-fixes.txt), **two of the black box's 20 scenarios failed.** Neither the product nor the check was changed for them.
