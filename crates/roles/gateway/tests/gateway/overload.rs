@@ -64,12 +64,12 @@ fn the_silences_of_an_overloaded_cluster_do_not_put_off_the_refusals() {
     }
 }
 
-/// Results take 55 ms whatever the load, which is longer than restrained brokers alone may keep the log's queue.
+/// Results take 70 ms whatever the load, which is longer than restrained brokers alone may keep the log's queue.
 #[test]
 fn a_large_broker_that_was_refused_in_a_surge_is_served_again_soon_after() {
     let mut scene = Scene::new(1, 1_000_000, Settings::default());
     scene.world.set_filter(|from, _, _| {
-        if from.role == Role::Resolver { Delivery::Delay(ms(55)) } else { Delivery::Pass }
+        if from.role == Role::Resolver { Delivery::Delay(ms(70)) } else { Delivery::Pass }
     });
     let large = Load { brokers: 1..2, during_ms: 0..5_000, ..market(150_000) };
     let surge = Load { brokers: 1..2, during_ms: 2_000..2_200, ..market(4_000_000) };
@@ -156,7 +156,7 @@ fn flood(asset: AssetId, rule_us: u64, size: u64) {
         );
         assert!(flood.confirmed() > 0 && flood.refused > 0 && first.refused == 0, "{flood:?} {first:?}");
         later.assert_unharmed();
-        assert_eq!(first.unknown, 0);
+        assert_eq!((first.unknown, later.late), (0, 0));
     }
 }
 

@@ -56,6 +56,17 @@ fn a_request_that_is_too_costly_is_told_how_much_of_it_fits() {
 }
 
 #[test]
+#[should_panic(expected = "a request that is priced at 300 ms is taken")]
+fn known_issue_a_request_is_split_only_once_its_broker_has_held_up_the_log() {
+    let mut scene = vetting_scene();
+    for _ in 0..4 {
+        scene.ask(0, submit(2, transfers(BOND, 500, 190))).unwrap();
+    }
+    let answer = scene.ask(0, submit(2, transfers(BOND, 500, 600)));
+    assert!(answer.is_err_and(|it| it.code == Code::TooLarge), "a request that is priced at 300 ms is taken");
+}
+
+#[test]
 fn a_broker_that_has_stalled_the_log_may_for_a_time_make_only_payments() {
     let mut scene = scene();
     scene.ask(0, submit(1, transfers(BOND, 120_000, 30))).unwrap();
@@ -74,7 +85,7 @@ fn known_issue_a_broker_that_behaves_and_then_makes_slow_calls_does_no_harm() {
     let abuse = Load { rule_us: 5_000, during_ms: 3_000..SECONDS * 1_000, ..polite.clone() };
     let [polite, _, others] = offer(&mut scene(), [polite, abuse, honest(2_000)], |_, _| {});
     assert_eq!((polite.refused, others.refused, others.unknown), (0, 0, 0));
-    assert!(others.wait_max_ms <= 300, "the first slow calls hold up the others: {others:?}");
+    assert!(others.late == 0, "the first slow calls hold up the others: {others:?}");
     others.assert_unharmed();
 }
 
