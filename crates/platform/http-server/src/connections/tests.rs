@@ -136,6 +136,16 @@ async fn a_broker_that_fills_the_port_and_will_not_leave_keeps_no_other_out() {
     assert!(others.iter().all(|it| it.owner().is_some() && !it.is_dismissed() && !it.is_evicted()));
 }
 
+/// HTTP/1.1 cannot announce a close between two calls, so a pool that comes back to such a connection may lose a call.
+#[tokio::test]
+#[should_panic(expected = "closed without notice")]
+async fn known_issue_a_pool_that_rests_for_some_seconds_loses_connections_though_the_port_has_room() {
+    let port = Port::new();
+    let pool: Vec<_> = (0..12).map(|_| port.connect(1, Some(1))).collect();
+    port.let_all_fall_idle();
+    assert!(!pool.iter().any(Connection::is_evicted), "some are closed without notice");
+}
+
 #[tokio::test]
 async fn a_connection_that_waits_to_be_read_is_not_idle() {
     let port = Port::new();
