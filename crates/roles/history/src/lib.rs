@@ -250,7 +250,7 @@ impl Historian {
             )
             .counter(
                 "history_damage_total",
-                "ParquetFiles of the tables and the index that were found missing or damaged.",
+                "Files of the tables and the index that were found missing or damaged.",
                 self.checker.damage_count,
             )
             .gauge(
