@@ -54,3 +54,9 @@ fn settlement_resumes_on_the_seeds_where_it_once_stalled() {
         assert_eq!(simulate(seed).failure.map(|failure| failure.to_string()), None, "seed {seed}");
     }
 }
+
+/// Its backup has over 2,000 pieces, so that two checks of it take more than a minute.
+#[test]
+fn a_large_backup_is_checked_at_its_pace() {
+    assert_eq!(simulate(2_000_689).failure.map(|failure| failure.to_string()), None);
+}

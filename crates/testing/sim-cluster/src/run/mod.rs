@@ -25,6 +25,7 @@ use keelhaul_protocol::{
     settlement::BatchNumber,
 };
 use keelhaul_sim_world::World;
+use keelhaul_store::Store;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 
 pub use self::mistakes::Mistake;
@@ -52,6 +53,10 @@ const STORM_GAPS: u64 = 6;
 const TIMES_PER_BYTE: [Duration; 3] = [Duration::ZERO, Duration::from_nanos(30), Duration::from_nanos(300)];
 /// How long the cluster may take for each part of its recovery.
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
+/// An archive's check of the backup is slow on purpose. It takes up to this long for each small piece...
+const CHECK_TIME_PER_PIECE: Duration = Duration::from_micros(17_500);
+/// ...and rests this long before the next check.
+const CHECK_PAUSE: Duration = Duration::from_secs(5);
 
 struct Run {
     rng: SeededRng,
@@ -137,7 +142,10 @@ impl Run {
         let archive = self.cluster.of(Role::Archive)[0];
         // One check may be under way already.
         let wanted = self.cluster.report(archive).metric("backup_checks_total") + 2;
-        self.wait(|run| {
+        let objects = self.cluster.store.list("").unwrap_or_default();
+        let piece_count = objects.iter().filter(|object| object.key.contains("/pieces/")).count();
+        let paced = 2 * (CHECK_TIME_PER_PIECE * piece_count as u32 + CHECK_PAUSE);
+        self.wait_up_to(RECOVERY_MAX.max(paced), |run| {
             let report = run.cluster.report(archive);
             (report.metric("backup_checks_total") < wanted).then(|| format!("checks stall: {report:?}"))
         })?;
@@ -172,11 +180,19 @@ impl Run {
     }
 
     /// Lets time pass until `lacking` has nothing more to say.
-    fn wait(&mut self, mut lacking: impl FnMut(&mut Self) -> Option<String>) -> Result<(), Violation> {
+    fn wait(&mut self, lacking: impl FnMut(&mut Self) -> Option<String>) -> Result<(), Violation> {
+        self.wait_up_to(RECOVERY_MAX, lacking)
+    }
+
+    fn wait_up_to(
+        &mut self,
+        limit: Duration,
+        mut lacking: impl FnMut(&mut Self) -> Option<String>,
+    ) -> Result<(), Violation> {
         let began = self.cluster.world.now();
         while let Some(lack) = lacking(self) {
-            if self.cluster.world.now() > began + RECOVERY_MAX {
-                return Err(Check::Recovery.fails(format!("{RECOVERY_MAX:?} after {began:?}, {lack}")));
+            if self.cluster.world.now() > began + limit {
+                return Err(Check::Recovery.fails(format!("{limit:?} after {began:?}, {lack}")));
             }
             self.pass(POLL_PERIOD)?;
         }
