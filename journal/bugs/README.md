@@ -114,3 +114,8 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Gateways that restarted while no poster was up never served](promises-no-poster-no-service.md)
 - [A gateway that is sent more plain calls than it can even refuse answers late](promises-overload-gives-no-answer.md)
 - [Proofs that waited got their broker's queries refused](promises-proofs-block-reads-without-majority.md)
+
+## Tests and dependencies
+
+- [Two dependencies had security advisories](dependencies-have-advisories.md)
+- [The simulation gave the backup's check less time than its pace needs](simulation-hurries-the-backups-check.md)
