@@ -43,6 +43,7 @@ class Exchange:
     answered: float
     status: int
     body: object
+    path: str = ""
 
 
 @dataclass
@@ -160,7 +161,7 @@ class Brokers:
     def look(self, kind, subject, path, body=None):
         sent, key = time.monotonic(), self.venue.keys[str(subject.broker if kind == "request" else 0)]
         status, answer = self.venue.ask(random.choice(self.venue.gateways), path, key, body)
-        self.reads.append((kind, subject, Exchange(sent, time.monotonic(), status, answer)))
+        self.reads.append((kind, subject, Exchange(sent, time.monotonic(), status, answer, path)))
 
     def keep_doing(self, work):
         try:

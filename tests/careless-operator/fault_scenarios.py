@@ -7,7 +7,7 @@ import threading
 import time
 from collections import Counter
 
-from brokers import Exchange
+from brokers import Exchange, new_id
 from operator_steps import begin, known_bug, leader, lose_every_disk
 from venue import PRUNING, Broken, require, wait_for
 from verdict import check_record, judge
@@ -210,6 +210,15 @@ def falsified_record(venue, brokers, chance):
         failed = next(entry for entry in log if entry["tx"]["op"] == "sweep")
         log += [{**failed, "seq": str(len(log) + 1), "time": log[-1]["time"]}]
 
+    def call_a_repeat_malformed(record, log):
+        request = next(it for it in record.requests if "id" in it.reference and it.acknowledgements())
+        true_id, request.reference = request.reference["id"], {"id": new_id(-3600)}
+        for entry in log:
+            if entry.get("id") == true_id:
+                entry.update(request.reference)
+        record.reads = []
+        request.copies.append(Exchange(time.monotonic(), time.monotonic(), 400, {"error": {"code": "malformed"}}))
+
     refusal = Exchange(0, 0, 503, {"error": {"code": "unavailable"}})
     expiry = Exchange(0, 0, 410, {"error": {"code": "expired"}})
     expiry_now = Exchange(time.monotonic(), time.monotonic(), 410, expiry.body)
@@ -221,6 +230,7 @@ def falsified_record(venue, brokers, chance):
         "a refusal that was applied": lambda record, log: setattr(acknowledged(record), "copies", [refusal]),
         "an expiry that was applied": lambda record, log: acknowledged(record).copies.append(expiry),
         "a fresh id that expired": lambda record, log: record.new_request().copies.append(expiry_now),
+        "a repeat that was malformed, as its id was ahead": call_a_repeat_malformed,
         "a time that stands still": lambda record, log: [entry.update(time=log[0]["time"]) for entry in log],
         "a stale query": lambda record, log: read(record, "query").update(seq="6"),
         "a false statement": lambda record, log: read(record, "statement").update(closing={"1": "-1"}),

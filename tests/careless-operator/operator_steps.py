@@ -2,8 +2,9 @@
 
 import base64
 import json
+import re
 
-from brokers import new_id
+from brokers import code_of, new_id
 from venue import Broken, require, wait_for
 
 # A module whose `check` returns -7.
@@ -33,15 +34,37 @@ def known_bug(words):
     return mark
 
 
-def make_the_archives_prune(venue, through):
-    """An archive prunes nothing until it holds some files of 32 MiB. Large rules stand in for millions of payments."""
+def large_rule(number):
+    """Installs a rule of 60 KB. Such rules stand in for millions of payments."""
     filler = bytes.fromhex("00e0d40300") + bytes(59_999)  # A custom section.
-    large = {"op": "install_rule", "rule": 9, "wasm": base64.b64encode(DENYING_RULE + filler).decode()}
+    return {"op": "install_rule", "rule": number, "wasm": base64.b64encode(DENYING_RULE + filler).decode()}
+
+
+def make_the_archives_prune(venue, through):
+    """An archive prunes nothing until it holds some files of 32 MiB."""
     for _ in range(40):
-        answer = venue.get("/v1/transactions", body={"id": new_id(), "txs": [large] * 33})
+        answer = venue.get("/v1/transactions", body={"id": new_id(), "txs": [large_rule(9)] * 33})
         require(answer[0] == 200, f"large rules got {answer}")
     archives = venue.named("archive")
     wait_for("pruning", lambda: all(venue.metric(name, "pruned_seq") > through for name in archives), 120)
+
+
+def take_out_pruned(brokers, since, pruned_through):
+    """Takes the reads that were rightly told `pruned` out of the record, and returns them. `judge` fails on any other.
+
+    That answer is for history which the store has lost, and it names the first transaction that is kept. So it is right
+    only after the loss, to a read by number that begins before that transaction, and if the archives have no earlier.
+    """
+
+    def is_right(kind, _, read):
+        if kind not in ("entry", "statement") or (read.status, code_of(read.body)) != (410, "pruned"):
+            return False
+        wanted = int(re.search(r"(?:transactions/|from=)(\d+)", read.path)[1])
+        return read.answered > since and wanted < int(read.body["error"]["next"]) <= pruned_through + 1
+
+    taken = [read for read in brokers.reads if is_right(*read)]
+    brokers.reads = [read for read in brokers.reads if not is_right(*read)]
+    return taken
 
 
 def leader(venue):

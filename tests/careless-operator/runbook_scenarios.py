@@ -1,10 +1,21 @@
 """The operator runs a venue that `init` has made, and follows the runbooks to the letter."""
 
+import contextlib
 import json
 import shutil
+import subprocess
 import time
 
-from operator_steps import contents, make_the_archives_prune, must_fail, rehearse, wait_for_a_whole_backup
+from brokers import code_of, new_id
+from operator_steps import (
+    contents,
+    large_rule,
+    make_the_archives_prune,
+    must_fail,
+    rehearse,
+    take_out_pruned,
+    wait_for_a_whole_backup,
+)
 from venue import PRUNING, require, wait_for
 from verdict import judge
 
@@ -119,6 +130,62 @@ def nodes_added(venue, brokers, chance):
     judge(venue, brokers)
 
 
+@contextlib.contextmanager
+def small_disks_for_the_sequencers(venue):
+    """This needs the right to mount: run it under `unshare --mount`. Yields a way to ask for the least free bytes."""
+    venue.slot_ms = 48  # For the ledger to carry the large rules.
+    require(init(venue).returncode == 0, "init failed")
+    with contextlib.ExitStack() as mounts:
+        disks = [venue.data(name) for name in venue.named("sequencer")]
+        for disk in disks:
+            disk.mkdir(parents=True, exist_ok=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "disk", disk], check=True)
+            mounts.callback(subprocess.run, ["umount", disk], check=True)
+        mounts.callback(venue.stop)
+        yield lambda: min(shutil.disk_usage(disk).free for disk in disks)
+
+
+def add_a_megabyte(venue, gateway, first_rule=None):
+    """Returns the code of the refusal, if any. Given a first number, the rules are new, and so the state grows too."""
+    time.sleep(0.1)
+    txs = [large_rule(first_rule + place if first_rule else 9) for place in range(17)]
+    return code_of(venue.ask(gateway, "/v1/transactions", venue.keys["0"], {"id": new_id(), "txs": txs})[1])
+
+
+def added_gateway_brakes(venue, brokers, chance):
+    """The store is away, and the sequencers' disks fill through a gateway that was not there when they started."""
+    with small_disks_for_the_sequencers(venue) as least_free:
+        begin(venue, brokers)
+        old_gateways = venue.gateways
+        require(init(venue, SITES + "127.0.8.5 gateway site=north\n").returncode == 0, "init refused another gateway")
+        venue.start()
+        venue.wait_healthy()
+        (added,) = set(venue.gateways) - set(old_gateways)
+        venue.note("the store is away", "lost store")
+        venue.store.rename(venue.work / "away")
+        is_braked = any(add_a_megabyte(venue, added) == "storage_full" for _ in range(150))
+        require(is_braked, f"the new gateway never said `storage_full`, and {least_free() >> 20} MiB are free")
+        require(brokers.send(brokers.requests[0], added).status == 200, "a repeat was refused")
+        brokers.probe(3)
+        require(least_free() > 0 and all(map(venue.is_up, venue.nodes)), "a disk has filled, or a node has died")
+        (venue.work / "away").rename(venue.store)
+        wait_for("the new gateway to serve", lambda: brokers.send(brokers.new_request(), added).status == 200, 60)
+        judge(venue, brokers)
+
+
+def disks_fill_with_no_fault(venue, brokers, chance):
+    """The state grows as large as the sequencers' disks, so no checkpoint falls due by itself before they are full."""
+    with small_disks_for_the_sequencers(venue):
+        begin(venue, brokers)
+        for turn in range(260):
+            if add_a_megabyte(venue, venue.gateways[0], 10 + turn % 100 * 17) == "storage_full":
+                venue.note("the sequencers' disks are full", "full disk")
+                venue.wait_settled()
+                wait_for("the end of `storage_full`", lambda: brokers.send(brokers.new_request()).status == 200, 60)
+        require(venue.deeds["full disk"], "the disks never filled, so this shows nothing")
+        judge(venue, brokers)
+
+
 def store_moved(venue, brokers, chance):
     begin(venue, brokers, PRUNING)
     venue.kill(*venue.named("archive"))
@@ -165,14 +232,28 @@ def store_lost_after_the_archives_pruned(venue, brokers, chance):
     begin(venue, brokers, PRUNING)
     make_the_archives_prune(venue, through=2000)
     lose_the_store(venue, PRUNING)
-    venue.kill(*venue.named("archive"))
+    archives = venue.named("archive")
+    venue.kill(*archives)
+    lost_at = time.monotonic()  # Until the archives start on the new store, the old one is merely away.
     venue.start()
     brokers.wait_for_more()
     venue.wait_settled("backed_up")
-    venue.kill(*venue.named("archive"))  # So that the last transactions are in the sequencers' logs alone.
+    # The first archive to have a transaction answers for it, so all is there from where any of them begins.
+    pruned_through = int(min(venue.metric(name, "pruned_seq") for name in archives))
+    for seq in (1, 2000, pruned_through, pruned_through + 1):
+        brokers.look("entry", seq, f"/v1/transactions/{seq}")
+        brokers.look("statement", 10, f"/v1/accounts/10/statement?from={seq}&limit=200")
+    venue.kill(*archives)  # So that the last transactions are in the sequencers' logs alone.
     brokers.wait_for_more(100)
     brokers.stop()
-    judge(venue, brokers, recover(venue, brokers, brokers.highest()))
+    pruned = take_out_pruned(brokers, lost_at, pruned_through)
+    venue.note(f"the archives have pruned {pruned_through}, and {len(pruned)} reads were told so: {pruned[-3:]}")
+    anonymous = recover(venue, brokers, brokers.highest())
+    venue.wait_healthy()
+    for kind, subject, read in pruned:
+        require(venue.get(read.path)[0] == 200, f"{read.path} is still not served after the recovery")
+        brokers.look(kind, subject, read.path)
+    judge(venue, brokers, anonymous)
 
 
 def most_ledgers_lost(venue, brokers, chance):
@@ -194,5 +275,6 @@ def most_ledgers_lost(venue, brokers, chance):
 
 SCENARIOS = [
     site_replaced_in_another, init_without_the_mount, store_moved, store_lost_for_good, store_lost_after_pruning,
-    store_lost_after_the_archives_pruned, most_ledgers_lost, nodes_added,
+    store_lost_after_the_archives_pruned, most_ledgers_lost, nodes_added, added_gateway_brakes,
+    disks_fill_with_no_fault,
 ]

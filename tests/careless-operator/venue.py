@@ -283,5 +283,5 @@ class Venue:
         return sorted(path for folder in folders for path in (self.store / folder).rglob("*") if path.is_file())
 
     def panics(self):
-        logs = [self.work / "stderr.txt", *self.work.glob("*/logs/*.log")]
+        logs = [*self.work.glob("stderr.txt"), *self.work.glob("*/logs/*.log")]
         return [line for log in logs for line in log.read_text(errors="replace").splitlines() if "panicked" in line]

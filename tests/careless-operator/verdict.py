@@ -81,14 +81,17 @@ def read_log(venue, gateway):
         log += page["entries"]
 
 
-def check_request(request, log, places, anonymous, time_error_max):
+def check_request(request, log, places, anonymous, time_error_max, acknowledged_before):
     found = [places.get(mark_of(tx)) for tx in request.txs]
     about = f"{request.reference}, whose transactions are at {found[:3]},"
     for copy in request.copies:
         code = code_of(copy.body)
         age = time_of_day(copy.answered) - time_of_id(request.reference["id"]) if "id" in request.reference else 0
         if code == "malformed" and age - (copy.answered - copy.sent) < -10:
-            continue  # The broker's clock was ahead.
+            # The broker's clock was ahead. That refuses a new request, but a repeat is owed its results.
+            is_repeat = any(found) and max(filter(None, found)) <= acknowledged_before(copy.sent)
+            require(not is_repeat, f"{about} was applied, and then called malformed: {copy}")
+            continue
         require(copy.status in (0, 200) or STATUS_OF_CODE.get(code) == copy.status, f"{about} got {copy}")
         require(code != "expired" or not -10 <= age <= 60, f"{about} was called expired at the age of {age:.1f} s")
         require(code not in ("id_conflict", "stream_conflict"), f"{about} was always the same, yet got {copy}")
@@ -121,8 +124,6 @@ def check_record(brokers, log, anonymous=()):
         if (mark := mark_of(entry["tx"])) is not None and entry["tx"]["asset"] == 1:
             require(places.setdefault(mark, seq) == seq, f"paid twice, at {places[mark]} and at {entry}")
     require(all(a["time"] <= b["time"] for a, b in itertools.pairwise(log)), "time went back along the log")
-    for request in brokers.requests:
-        check_request(request, log, places, anonymous, TIME_ERROR_MAX + brokers.venue.born_ahead)
 
     answers = sorted((copy.answered, last_seq(copy)) for r in brokers.requests for copy in r.acknowledgements())
     highest = [0, *itertools.accumulate((seq for _, seq in answers), max)]
@@ -130,6 +131,8 @@ def check_record(brokers, log, anonymous=()):
     def acknowledged_before(moment):
         return highest[bisect.bisect_left(answers, (moment, 0))]
 
+    for request in brokers.requests:
+        check_request(request, log, places, anonymous, TIME_ERROR_MAX + brokers.venue.born_ahead, acknowledged_before)
     for request in brokers.requests:
         for copy in request.acknowledgements()[:1]:
             began = min(other.sent for other in request.copies)
