@@ -4,6 +4,7 @@ package main
 // program reads, and the store can be made to fail as a remote one does: slowly, and without saying whether a write took effect.
 
 import (
+	"encoding/json"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,6 +25,9 @@ import (
 
 // bucketTrouble stands between each request and its serving, unless it is nil.
 var bucketTrouble atomic.Pointer[trouble]
+
+// bucketMarkers gives each folder an empty object whose key ends in a slash, as many tools for S3 do.
+var bucketMarkers atomic.Bool
 
 type trouble func(w http.ResponseWriter, serve func(http.ResponseWriter))
 
@@ -57,6 +62,9 @@ func serveObject(w http.ResponseWriter, request *http.Request, body []byte) {
 	switch {
 	case request.Method == "GET" && query.Has("list-type"):
 		listObjects(w, query)
+	case bucketMarkers.Load() && strings.HasSuffix(request.URL.Path, "/") && len(query) == 0:
+		w.Header().Set("ETag", `"0"`)
+		http.ServeContent(w, request, "", time.Now(), strings.NewReader(""))
 	case request.Method == "GET" || request.Method == "HEAD":
 		err = getObject(w, request, path)
 	case request.Method == "PUT" && len(query) == 0 && request.Header.Get("If-Match") == "" && request.Header.Get("X-Amz-Copy-Source") == "":
@@ -134,11 +142,17 @@ func listObjects(w http.ResponseWriter, query url.Values) {
 	prefix := query.Get("prefix")
 	filepath.WalkDir(objectPath(prefix[:strings.LastIndex(prefix, "/")+1]), func(path string, entry fs.DirEntry, err error) error {
 		key := strings.TrimPrefix(path, objectPath("")+"/")
-		if err != nil || entry.IsDir() || !strings.HasPrefix(key, prefix) || key <= query.Get("start-after") {
+		isMarker := err == nil && entry.IsDir() && bucketMarkers.Load() && path != objectPath("")
+		if isMarker {
+			key += "/"
+		}
+		if err != nil || entry.IsDir() && !isMarker || !strings.HasPrefix(key, prefix) || key <= query.Get("start-after") {
 			return nil
 		}
 		if name, _, nested := strings.Cut(key[len(prefix):], "/"); nested && query.Has("delimiter") {
 			listing.CommonPrefixes = append(listing.CommonPrefixes, folder{prefix + name + "/"})
+		} else if isMarker {
+			listing.Contents = append(listing.Contents, object{key, time.Now().UTC().Format(time.RFC3339), `"0"`, 0})
 		} else if info, err := entry.Info(); err == nil {
 			listing.Contents = append(listing.Contents, object{key, info.ModTime().UTC().Format(time.RFC3339), tagOf(info), info.Size()})
 		}
@@ -209,5 +223,35 @@ func failingBucket() (bool, error) {
 			})
 		}
 		return plays
+	})
+}
+
+// folderMarkers has markers in the bucket while each role that uses it restarts, while archives refill, and for a rehearsal of `recover`.
+func folderMarkers() (bool, error) {
+	const claim = "store: markers of folders are passed over"
+	return operate(firstMachines, func(*process) {}, func(o *operator) []func() {
+		backsUp := func() {
+			var status struct {
+				BackedUp uint64 `json:"backed_up,string"`
+			}
+			o.awaitHealth()
+			o.expectService(claim, "with markers")
+			target := o.acknowledged.Load()
+			o.observe(claim, eventually(serviceLimit, func() bool { o.ask(0, 0, "/v1/status", nil, &status); return status.BackedUp >= target }), "%d is not backed up", target)
+		}
+		return []func(){
+			func() { backsUp(); bucketMarkers.Store(true); time.Sleep(8 * time.Second); backsUp() },
+			func() { o.crash("lost-role", o.role("sequencer"), nil); backsUp() },
+			func() { o.crash("lost-every-archive", o.role("archive"), (*process).emptyDisk); backsUp() },
+			func() {
+				var report struct {
+					Kept uint64 `json:"kept_through"`
+				}
+				target := o.acknowledged.Load()
+				backsUp()
+				output, err := exec.Command(o.program, "recover", "--dir", filepath.Join(*folder, "venue"), "--json").Output()
+				o.observe(claim, err == nil && json.Unmarshal(output, &report) == nil && report.Kept >= target, "%d is backed up, and `recover` says %v %s", target, err, output)
+			},
+		}
 	})
 }

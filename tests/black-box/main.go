@@ -16,7 +16,7 @@ import (
 
 const usage = `usage: independent-check local --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check remote --cluster FILE --seconds S --quiet S [--keelhaul PROGRAM]
-       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters|surges|bucket|archives|halt|catchup|stranded|overload --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
+       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters|surges|bucket|archives|halt|catchup|stranded|overload|thefts|sessions|markers --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
        independent-check surface|limits|false-root --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check recheck --record FILE
        independent-check tamper --record FILE
@@ -49,7 +49,8 @@ func main() {
 	modes := map[string]func() (bool, error){"local": local, "remote": remote, "recheck": recheck, "surface": surface, "limits": limits, "false-root": falseRoot,
 		"operations": operations, "endurance": endurance, "cuts": cuts, "sites": sites, "impatient": impatient, "upgrade": upgrade, "disasters": disasters,
 		"archives": archives, "halt": haltAmidRotation, "surges": surging, "bucket": failingBucket, "catchup": catchingUp,
-		"stranded": strandedReads, "overload": overloadOfPlainCalls, "tamper": func() (bool, error) { return tamper(*recordPath), nil }}
+		"stranded": strandedReads, "overload": overloadOfPlainCalls, "thefts": thefts, "sessions": pausedSessions, "markers": folderMarkers,
+		"tamper": func() (bool, error) { return tamper(*recordPath), nil }}
 	if len(os.Args) < 2 || modes[os.Args[1]] == nil {
 		fmt.Println(usage)
 		flag.PrintDefaults()
