@@ -19,7 +19,13 @@ import (
 	"keelhaul/independent-check/model"
 )
 
-const hedgeAfter = 250 * time.Millisecond
+// hedgeAfter is when a request counts as late. Pools wait longer, and so keep opening connections to a gateway that has paused.
+func hedgeAfter() time.Duration {
+	if *kind == "pools" {
+		return 2 * time.Second
+	}
+	return 250 * time.Millisecond
+}
 
 type brokers struct {
 	callers  map[int]*caller
@@ -143,7 +149,7 @@ func (b *brokers) deliver(r *request) (last Copy, fits int) {
 				ended, fits := b.send(r, gateway)
 				answers <- answer{ended, fits}
 			})
-			sent, open, hedge = sent+1, open+1, time.After(hedgeAfter)
+			sent, open, hedge = sent+1, open+1, time.After(hedgeAfter())
 		} else if open == 0 {
 			break
 		}

@@ -28,6 +28,7 @@ var (
 	accounts    = flag.Int("accounts", 3_000_000, "load: the market's accounts")
 	rate        = flag.Float64("rate", 80_000, "load: transactions of the market a second; a twentieth more are the customer's own")
 	seconds     = flag.Int("seconds", 60, "load, faults: for how long")
+	kind        = flag.String("kind", "usual", "load, faults: usual, rough or pools, as README.md describes them")
 	segmentSize = flag.Uint64("segment", 2_500_000, "follow: how many transactions are replayed at a time")
 	gentle      = flag.Int("gentle", 0, "judge: the load's first seconds, in which at most one machine was faulty at a time")
 	falsify     = flag.Bool("falsify", false, "judge: also put lies into the record, each of which must be found")
@@ -37,11 +38,14 @@ var cluster struct {
 	Gateways, Ledgers []string
 	Keys              map[int]string
 	CA                string
-	Nodes             []struct {
-		Name, URL string
-		Pid       int
-		Command   []string
-	}
+	Nodes             []node
+}
+
+type node struct {
+	Name, Role, URL string
+	Pid             int
+	Command         []string
+	DataDir         string `json:"data_dir"`
 }
 
 func main() {
@@ -94,6 +98,9 @@ type caller struct {
 }
 
 func newCaller(key string) *caller {
+	if *kind == "pools" && key != "" {
+		return &caller{key, &http.Client{Timeout: 6 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 4}}}
+	}
 	authorities, protocols := x509.NewCertPool(), new(http.Protocols)
 	authorities.AppendCertsFromPEM([]byte(cluster.CA))
 	protocols.SetHTTP1(key == "") // Only gateways promise HTTP/2.
