@@ -7,6 +7,7 @@ mod programs;
 mod relay;
 mod rust_driver;
 mod scripted;
+mod silence;
 mod venue;
 
 use std::time::Duration;

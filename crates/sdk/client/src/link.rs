@@ -12,7 +12,8 @@ use keelhaul_api_types::{
     Answers, MESSAGE_BYTES_MAX, Submission, Submissions, answer, failure_of, keelhaul_client::KeelhaulClient,
 };
 use keelhaul_clearing::{Outcome, Seq};
-use tokio::sync::mpsc;
+use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
+use tokio::{sync::mpsc, time::timeout};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{
     Request,
@@ -71,7 +72,7 @@ pub fn dial(url: &str, ca: Option<&str>) -> Result<Rpc, Failure> {
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES);
     if url.starts_with("https:") {
-        let tls = ClientTlsConfig::new().ca_certificates(ca.map(Certificate::from_pem));
+        let tls = ClientTlsConfig::new().ca_certificates(ca.map(Certificate::from_pem)).timeout(KEEP_ALIVE);
         endpoint = endpoint.tls_config(tls).map_err(unusable)?;
     }
     Ok(Rpc::new(endpoint.connect_lazy()).max_decoding_message_size(MESSAGE_BYTES_MAX))
@@ -93,8 +94,10 @@ pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Send
     let sessions = async {
         loop {
             let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
-            match rpc.session(with_key(ReceiverStream::new(queue), &key)).await {
-                Ok(response) => {
+            match timeout(CLIENT_ATTEMPT_TIMEOUT, rpc.session(with_key(ReceiverStream::new(queue), &key)))
+                .await
+            {
+                Ok(Ok(response)) => {
                     let mut messages = response.into_inner();
                     tell(Event::Opened(sender)).await;
                     while let Ok(Some(answers)) = messages.message().await {
@@ -102,7 +105,8 @@ pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Send
                     }
                     tell(Event::Closed).await;
                 }
-                Err(status) => {
+                Err(_) => {}
+                Ok(Err(status)) => {
                     if let Some(failure) = failure_of(&status).filter(|failure| !failure.code.is_retryable())
                     {
                         tell(Event::Refused(failure)).await;
