@@ -85,6 +85,27 @@ class WithAsyncio(ClusterTest):
 
         asyncio.run(run())
 
+    def test_a_task_whose_request_finished_as_it_gave_up_does_not_resend_anothers(self) -> None:
+        async def run() -> None:
+            async with self.connect() as client:
+                stream = await client.stream("in-turn")
+                own, others = ([tx.transfer(24, 25, asset=1, amount=amount)] for amount in (1, 2))
+
+                async def leave_in_doubt() -> None:
+                    submitting = asyncio.create_task(stream.submit(others))
+                    await asyncio.sleep(0)
+                    submitting.cancel()
+                    await asyncio.wait([submitting])
+
+                # As after a timeout that fired just too late, this task never sees its results.
+                await stream.submit(own)
+                await asyncio.create_task(leave_in_doubt())
+                with self.assertRaisesRegex(ValueError, "several"):
+                    await stream.resend()
+                self.assertEqual((await stream.resend(others))[0].amount, 2)
+
+        asyncio.run(run())
+
     def test_tasks_pay_and_the_feed_misses_nothing_while_gateways_are_killed_and_frozen(self) -> None:
         faults = {10: ("gateway-0", signal.SIGKILL), 20: ("gateway-1", signal.SIGSTOP)}
 

@@ -1,6 +1,7 @@
 """A broker's numbered stream, on which requests are applied in order, and each at most once."""
 
 import asyncio
+import threading
 import time
 from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass, field
@@ -25,6 +26,14 @@ class Submission:
     is_awaited: bool = False
 
 
+def _caller() -> object:
+    """The task that is running, or else the thread."""
+    try:
+        return asyncio.current_task()
+    except RuntimeError:
+        return threading.current_thread()
+
+
 class AsyncStream:
     """Get one from `AsyncClient.stream`. It has one request under way at a time, so tasks that share it take turns.
 
@@ -39,6 +48,9 @@ class AsyncStream:
         self._unsettled: list[Submission] = []
         self._open: Submission | None = None
         self._lock = asyncio.Lock()
+        # Who submitted last, and whether there were ever two callers, or two calls at once.
+        self._caller: object = None
+        self._is_shared = False
 
     @property
     def in_doubt(self) -> bool:
@@ -57,7 +69,10 @@ class AsyncStream:
         If the venue finds the request too costly to take whole, it is sent in pieces, in order. A failure
         after the first piece is then `OutcomeUnknown`, and `resend` goes on with the rest.
         """
-        listed = list(txs)
+        listed, caller = list(txs), _caller()
+        is_overlapping = any(it.is_awaited or it is not self._open for it in list(self._unsettled))
+        self._is_shared |= is_overlapping or self._caller not in (None, caller)
+        self._caller = caller
         # It is noted here, since a task may be cancelled before its first step.
         submission = Submission(listed, len(listed), legs)
         self._unsettled.append(submission)
@@ -67,15 +82,16 @@ class AsyncStream:
         """Finishes the `submit` of these transactions, which was in doubt or was cancelled. They are applied only once.
 
         A caller that has the stream to itself may leave them out. It raises `ValueError` if there is no such `submit`,
-        or if it cannot tell which is meant.
+        or if they are left out on a stream that several tasks or threads have submitted to.
         """
         listed = None if txs is None else list(txs)
         async with self._lock:
             meant = [it for it in self._unsettled if not it.is_awaited and listed in (None, it.txs)]
             if not meant:
                 raise ValueError("no such request is in doubt")
-            if listed is None and len(meant) > 1:
-                raise ValueError("several callers' requests are unfinished, so give resend() the transactions")
+            # A caller that was interrupted just as its own request finished would take another's for it.
+            if listed is None and self._is_shared:
+                raise ValueError("several callers have used this stream, so give resend() the transactions")
             return await self._settle(self._open if self._open and self._open in meant else meant[0])
 
     async def _submit(self, submission: Submission) -> list[Result]:
