@@ -33,6 +33,20 @@ async fn the_demos_front_pays_once_for_one_idempotency_key() {
     }
 }
 
+#[tokio::test]
+async fn the_demos_front_takes_as_long_a_body_as_a_gateway_and_refuses_more_with_a_code() {
+    let (venue, (listener, url)) = (Venue::funded().await, listen().await);
+    let _commands = keelhaul_demo::front(listener, venue.manifest.clone()).unwrap();
+    let send = async |length: usize| {
+        let mut body = json!({"id": new_id().to_string(), "txs": [transfer(10, 11, 1)]}).to_string();
+        body += &" ".repeat(length - body.len());
+        let request = reqwest::Client::new().post(format!("{url}/v1/transactions")).body(body);
+        request.bearer_auth(&venue.manifest.keys[&1]).send().await.unwrap().json::<Value>().await.unwrap()
+    };
+    until(async || send(3 << 20).await.get("results").cloned()).await;
+    assert_eq!(send((32 << 20) + 1).await["error"]["code"], "too_large");
+}
+
 /// A way to a gateway, which breaks in place of the first answer that holds `word` after a request has held it.
 async fn losing_one_answer(gateway: &str, word: String) -> String {
     let ((listener, url), gateway) = (listen().await, gateway.trim_start_matches("http://").to_owned());

@@ -15,7 +15,7 @@ use std::{
 use anyhow::Context;
 use axum::{
     Json, Router,
-    body::{Body, Bytes},
+    body::{Body, to_bytes},
     extract::{Path, State},
     http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header::AUTHORIZATION},
     response::{IntoResponse, Response},
@@ -23,6 +23,7 @@ use axum::{
 };
 use futures_util::stream;
 use keelhaul_clearing::BrokerId;
+use keelhaul_client::rpc::MESSAGE_BYTES_MAX;
 use keelhaul_manifest::Manifest;
 use keelhaul_node::LocalCluster;
 use keelhaul_protocol::{
@@ -122,8 +123,12 @@ async fn pass_on(
     method: Method,
     uri: Uri,
     mut headers: HeaderMap,
-    body: Bytes,
+    body: Body,
 ) -> Response {
+    // A sender that has broken off reads no answer.
+    let Ok(body) = to_bytes(body, MESSAGE_BYTES_MAX).await else {
+        return refuse(Code::TooLarge.because("a request holds at most 32 MiB"));
+    };
     let path = uri.path_and_query().map(|path| path.as_str()).filter(|path| path.starts_with('/'));
     OWN_HEADERS.into_iter().for_each(|name| _ = headers.remove(name));
     let (gateways, first) = (&front.manifest.gateways, front.preferred.load(Ordering::Relaxed));
