@@ -12,7 +12,7 @@ import (
 	"keelhaul.example/keelhaul/pb"
 )
 
-// A gateway reads no longer message.
+// A gateway reads no longer message. Every request that it would take fits, so no client can have had a longer one applied.
 const messageBytesMax = 8 << 20
 
 // Request is up to 8,000 transactions, which are sequenced in their order.
@@ -65,14 +65,17 @@ func (c *Client) submit(ctx context.Context, request Request, wasSent bool) (*pb
 		rest := request.Txs[len(all.Results):]
 		piece, id, reply := rest[:min(size, len(rest))], pieceID(whole, len(all.Results)), &pb.SubmitReply{}
 		message := &pb.SubmitRequest{Id: &id, Txs: piece, Legs: &request.Legs}
-		if len(piece) < len(request.Txs) {
+		if len(all.Results) > 0 {
 			message.PieceOf = proto.Uint32(uint32(len(request.Txs)))
+		} else if len(piece) < len(request.Txs) {
+			// The venue sees all the transactions, and so holds the id to those that come later too.
+			message.Txs, message.Take = request.Txs, proto.Uint32(uint32(len(piece)))
 		}
 		attempt := &call{method: pb.Keelhaul_Submit_FullMethodName, request: message, reply: reply}
 		if inDoubt {
 			attempt.unrefused = 1
-		} else if proto.Size(message) > messageBytesMax {
-			// If it were sent and an answer were lost, no refusal could end the doubt.
+		}
+		if proto.Size(message) > messageBytesMax {
 			refusal := &Error{kind: ErrRefused, Code: "too_large", Message: "a request holds at most 8 MiB"}
 			return nil, verdict(refusal, false, request.ID, all.Results)
 		}

@@ -74,6 +74,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 ## Gateways and ports
 
 - [The demo's address paid twice for one `Idempotency-Key`](gateway-demo-drops-idempotency-key.md)
+- [The demo's address refused a body of over 2 MB, and gave no code](gateway-demo-refuses-long-bodies.md)
 - [One key's dry runs stopped all reads at a gateway, and the key could not be revoked there](gateway-dry-runs-block-reads.md)
 - [The venue's freeze was refused as `overloaded`](gateway-freeze-refused-with-the-queue.md)
 - [On loopback, a stranger could pass one node's handshake on to another](gateway-handshake-relay.md)
@@ -93,18 +94,23 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A feed that no gateway could serve neither delivered nor failed](clients-feed-stands-still-in-silence.md)
 - [Go's ids stayed ahead after its clock was put right](clients-go-ids-stay-in-the-future.md)
 - [A malformed request with one lost answer was in doubt for ever](clients-malformed-request-in-doubt-for-ever.md)
+- [A resend that was too long for a gateway to read stayed in doubt for ever](clients-overlong-resend-stays-in-doubt.md)
+- [An id that was reused for a list with the same first piece applied the other list's tail](clients-piece-does-not-bind-its-tail.md)
+- [Python's `resend()` without transactions could finish another task's request](clients-python-bare-resend-takes-anothers.md)
 - [Python's feed never said `pruned`](clients-python-feed-hides-pruned.md)
 - [A forked child's exit left its parent deaf](clients-python-fork-deafens-parent.md)
 - [After a crash, a stream said `Refused` for a payment that was applied](clients-python-stream-refused-after-crash.md)
 - [`resend` on a shared stream gave one task another's results](clients-python-stream-resend-gives-anothers-results.md)
 - [`keys revoke` revoked a key, and failed with `not_found`](clients-revoke-says-not-found.md)
 - [The Rust client named a piece's id for a split request that was in doubt](clients-rust-split-request-names-wrong-id.md)
+- [The Rust client waited for ever for a handshake or a session that a gateway left unanswered](clients-rust-waits-for-ever-for-a-session.md)
 - [With a slow clock, the Rust client spun and then blamed the gateways](clients-slow-clock-says-no-gateway-answers.md)
 - [A request in thousands of pieces stayed in doubt for ever](clients-split-request-never-settles.md)
 - [A request that went in pieces could not be told from a shorter one with the same id](clients-split-request-refused-though-applied.md)
 - [Clients stayed with a gateway that did not know their key](clients-stick-to-gateway-that-lacks-new-key.md)
 - [`submit` named one reading of a file and sent another](clients-submit-file-changes-while-it-runs.md)
 - [A file that was mended after `submit` had stopped was paid again from its start](clients-submit-mended-file-pays-twice.md)
+- [A file that was mended after `submit` had stopped was paid again from another machine](clients-submit-mended-on-another-machine-pays-twice.md)
 - [`submit` paid a file again in a shell that lacked the broker's key](clients-submit-other-key-pays-twice.md)
 
 ## Found by holding a run to the promises

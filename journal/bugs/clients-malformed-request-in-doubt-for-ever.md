@@ -8,4 +8,4 @@
 
 **Test.** `a_refusal_of_the_contents_ends_all_doubt` and `a_request_that_no_gateway_would_read_is_never_in_doubt` in [the conformance suite](../../crates/cli/tests/clients/scripted.rs), for all four clients.
 
-**Cost.** A field in errors, and a trailer. A message that is too long for its transport is not marked, since another transport may have taken it. So a *resend* of one stays unknown, which `known_issue_a_resend_that_no_gateway_would_read_stays_in_doubt` shows.
+**Cost.** A field in errors, and a trailer. A message that is too long for its transport is not marked, since a shorter spelling of it may have been taken. The clients [never send one](clients-overlong-resend-stays-in-doubt.md).

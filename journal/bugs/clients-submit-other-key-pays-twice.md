@@ -4,8 +4,8 @@
 
 **Cause.** A stream's name means nothing outside its broker.
 
-**Fix.** A file that is all one broker's can be submitted by that broker and by the venue. Before a new stream is begun, the other's is looked at with its key from `cluster.json`. If the broker's key is not there, the venue's is used only if it was asked for.
+**Fix.** A file that is all one broker's has one stream, `file-of-broker-7-…`, and to the venue's key that name means the broker's stream. So whichever key comes second gets the first one's results, even if both run at once. At first `submit` looked at the other's stream with its key from `cluster.json`, but a broker seldom has the venue's, and so paid again. A name that the user chose is still the key's own, and there [the venue's record of runs](clients-submit-mended-on-another-machine-pays-twice.md) refuses the second.
 
-**Test.** [`submit.rs`](../../crates/cli/tests/api/submit.rs), `a_file_that_is_mended_or_grows_or_comes_with_another_key_is_not_paid_twice`.
+**Test.** [`submit.rs`](../../crates/cli/tests/api/submit.rs), `a_broker_without_the_venues_key_does_not_pay_again_what_the_venue_has_submitted` and `no_broker_can_use_or_end_anothers_run`.
 
-**Cost.** One more read for such a file. A broker that lacks the venue's key cannot learn that the venue has submitted its file, as it may not read the venue's streams: see `known_issue_a_broker_pays_again_for_a_file_that_the_venue_has_submitted`.
+**Cost.** Such a stream takes only that broker's lines, so if the venue mends the file with another's, those go in a file of their own. Its entries show the broker as `stream_broker`, whichever key was used, and a rule that they call counts as that broker's if it holds up the log.

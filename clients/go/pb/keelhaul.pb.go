@@ -140,8 +140,10 @@ type SubmitRequest struct {
 	// Gives the results that they would have had just now, always in `results`, and sequences nothing. It takes no
 	// id and no stream.
 	DryRun *bool `protobuf:"varint,17,opt,name=dry_run,json=dryRun,proto3,oneof" json:"dry_run,omitempty"`
-	// If this is one piece of a request that was `too_large`: how many transactions the whole has. It needs an `id`.
-	PieceOf       *uint32 `protobuf:"varint,18,opt,name=piece_of,json=pieceOf,proto3,oneof" json:"piece_of,omitempty"`
+	// For a later piece of a request that was `too_large`: how many transactions the whole has. It needs an `id`.
+	PieceOf *uint32 `protobuf:"varint,18,opt,name=piece_of,json=pieceOf,proto3,oneof" json:"piece_of,omitempty"`
+	// For the first piece, which holds all the transactions: how many of them to apply. Its `id` then stands for all.
+	Take          *uint32 `protobuf:"varint,19,opt,name=take,proto3,oneof" json:"take,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *SubmitRequest) GetDryRun() bool {
 func (x *SubmitRequest) GetPieceOf() uint32 {
 	if x != nil && x.PieceOf != nil {
 		return *x.PieceOf
+	}
+	return 0
+}
+
+func (x *SubmitRequest) GetTake() uint32 {
+	if x != nil && x.Take != nil {
+		return *x.Take
 	}
 	return 0
 }
@@ -2520,6 +2529,337 @@ func (x *StateReply) GetCursor() []byte {
 	return nil
 }
 
+// One version of a file, and the stream on which it is sent.
+type FileRun struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// Digests of 16 bytes: of all its transactions, of its first, and of its path if it has one.
+	Contents []byte `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
+	First    []byte `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
+	Path     []byte `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	// The `by` of its first transaction.
+	FirstBy       uint32 `protobuf:"varint,5,opt,name=first_by,json=firstBy,proto3" json:"first_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileRun) Reset() {
+	*x = FileRun{}
+	mi := &file_keelhaul_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileRun) ProtoMessage() {}
+
+func (x *FileRun) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileRun.ProtoReflect.Descriptor instead.
+func (*FileRun) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *FileRun) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *FileRun) GetContents() []byte {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
+func (x *FileRun) GetFirst() []byte {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *FileRun) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *FileRun) GetFirstBy() uint32 {
+	if x != nil {
+		return x.FirstBy
+	}
+	return 0
+}
+
+type FileRunChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*FileRunChange_Begin
+	//	*FileRunChange_Finish
+	//	*FileRunChange_Abandon
+	Change        isFileRunChange_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileRunChange) Reset() {
+	*x = FileRunChange{}
+	mi := &file_keelhaul_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileRunChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileRunChange) ProtoMessage() {}
+
+func (x *FileRunChange) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileRunChange.ProtoReflect.Descriptor instead.
+func (*FileRunChange) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *FileRunChange) GetChange() isFileRunChange_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *FileRunChange) GetBegin() *FileRun {
+	if x != nil {
+		if x, ok := x.Change.(*FileRunChange_Begin); ok {
+			return x.Begin
+		}
+	}
+	return nil
+}
+
+func (x *FileRunChange) GetFinish() *FileRun {
+	if x != nil {
+		if x, ok := x.Change.(*FileRunChange_Finish); ok {
+			return x.Finish
+		}
+	}
+	return nil
+}
+
+func (x *FileRunChange) GetAbandon() string {
+	if x != nil {
+		if x, ok := x.Change.(*FileRunChange_Abandon); ok {
+			return x.Abandon
+		}
+	}
+	return ""
+}
+
+type isFileRunChange_Change interface {
+	isFileRunChange_Change()
+}
+
+type FileRunChange_Begin struct {
+	Begin *FileRun `protobuf:"bytes,1,opt,name=begin,proto3,oneof"`
+}
+
+type FileRunChange_Finish struct {
+	// This also ends the versions that began before it on its stream.
+	Finish *FileRun `protobuf:"bytes,2,opt,name=finish,proto3,oneof"`
+}
+
+type FileRunChange_Abandon struct {
+	// Ends all the versions on this stream.
+	Abandon string `protobuf:"bytes,3,opt,name=abandon,proto3,oneof"`
+}
+
+func (*FileRunChange_Begin) isFileRunChange_Change() {}
+
+func (*FileRunChange_Finish) isFileRunChange_Change() {}
+
+func (*FileRunChange_Abandon) isFileRunChange_Change() {}
+
+type FileRunRecorded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileRunRecorded) Reset() {
+	*x = FileRunRecorded{}
+	mi := &file_keelhaul_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileRunRecorded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileRunRecorded) ProtoMessage() {}
+
+func (x *FileRunRecorded) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileRunRecorded.ProtoReflect.Descriptor instead.
+func (*FileRunRecorded) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{36}
+}
+
+// A run of the same file, an unfinished one with its path or its first transaction, or a finished one with its first
+// transaction and its stream's name.
+type EarlierRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whose stream it used.
+	Broker uint32 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
+	// Empty if it is the venue's, and the caller is a broker that asked about another name.
+	Stream        string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	SameFile      bool   `protobuf:"varint,3,opt,name=same_file,json=sameFile,proto3" json:"same_file,omitempty"`
+	Finished      bool   `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierRun) Reset() {
+	*x = EarlierRun{}
+	mi := &file_keelhaul_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierRun) ProtoMessage() {}
+
+func (x *EarlierRun) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierRun.ProtoReflect.Descriptor instead.
+func (*EarlierRun) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *EarlierRun) GetBroker() uint32 {
+	if x != nil {
+		return x.Broker
+	}
+	return 0
+}
+
+func (x *EarlierRun) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *EarlierRun) GetSameFile() bool {
+	if x != nil {
+		return x.SameFile
+	}
+	return false
+}
+
+func (x *EarlierRun) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+type EarlierRuns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []*EarlierRun          `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierRuns) Reset() {
+	*x = EarlierRuns{}
+	mi := &file_keelhaul_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierRuns) ProtoMessage() {}
+
+func (x *EarlierRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierRuns.ProtoReflect.Descriptor instead.
+func (*EarlierRuns) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *EarlierRuns) GetRuns() []*EarlierRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 type AddKeyRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Broker uint32                 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
@@ -2535,7 +2875,7 @@ type AddKeyRequest struct {
 
 func (x *AddKeyRequest) Reset() {
 	*x = AddKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[34]
+	mi := &file_keelhaul_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2887,7 @@ func (x *AddKeyRequest) String() string {
 func (*AddKeyRequest) ProtoMessage() {}
 
 func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[34]
+	mi := &file_keelhaul_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2900,7 @@ func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddKeyRequest.ProtoReflect.Descriptor instead.
 func (*AddKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{34}
+	return file_keelhaul_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AddKeyRequest) GetBroker() uint32 {
@@ -2600,7 +2940,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[35]
+	mi := &file_keelhaul_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2952,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[35]
+	mi := &file_keelhaul_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2965,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{35}
+	return file_keelhaul_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RevokeKeyRequest) GetId() string {
@@ -2643,7 +2983,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_keelhaul_proto_msgTypes[36]
+	mi := &file_keelhaul_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2995,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[36]
+	mi := &file_keelhaul_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +3008,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{36}
+	return file_keelhaul_proto_rawDescGZIP(), []int{41}
 }
 
 type ListKeysReply struct {
@@ -2680,7 +3020,7 @@ type ListKeysReply struct {
 
 func (x *ListKeysReply) Reset() {
 	*x = ListKeysReply{}
-	mi := &file_keelhaul_proto_msgTypes[37]
+	mi := &file_keelhaul_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +3032,7 @@ func (x *ListKeysReply) String() string {
 func (*ListKeysReply) ProtoMessage() {}
 
 func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[37]
+	mi := &file_keelhaul_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +3045,7 @@ func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysReply.ProtoReflect.Descriptor instead.
 func (*ListKeysReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{37}
+	return file_keelhaul_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListKeysReply) GetKeys() []*Key {
@@ -2731,7 +3071,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_keelhaul_proto_msgTypes[38]
+	mi := &file_keelhaul_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +3083,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[38]
+	mi := &file_keelhaul_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +3096,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{38}
+	return file_keelhaul_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Key) GetId() string {
@@ -2811,7 +3151,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x05_fitsB\b\n" +
 	"\x06_shareB\x11\n" +
 	"\x0f_retry_after_msB\b\n" +
-	"\x06_final\"\xb5\x02\n" +
+	"\x06_final\"\xd7\x02\n" +
 	"\rSubmitRequest\x12\x1b\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x88\x01\x01\x12\x19\n" +
 	"\x05first\x18\x02 \x01(\x04H\x01R\x05first\x88\x01\x01\x12*\n" +
@@ -2820,14 +3160,16 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x04legs\x18\x05 \x01(\bH\x02R\x04legs\x88\x01\x01\x12\x13\n" +
 	"\x02id\x18\x10 \x01(\tH\x03R\x02id\x88\x01\x01\x12\x1c\n" +
 	"\adry_run\x18\x11 \x01(\bH\x04R\x06dryRun\x88\x01\x01\x12\x1e\n" +
-	"\bpiece_of\x18\x12 \x01(\rH\x05R\apieceOf\x88\x01\x01B\t\n" +
+	"\bpiece_of\x18\x12 \x01(\rH\x05R\apieceOf\x88\x01\x01\x12\x17\n" +
+	"\x04take\x18\x13 \x01(\rH\x06R\x04take\x88\x01\x01B\t\n" +
 	"\a_streamB\b\n" +
 	"\x06_firstB\a\n" +
 	"\x05_legsB\x05\n" +
 	"\x03_idB\n" +
 	"\n" +
 	"\b_dry_runB\v\n" +
-	"\t_piece_of\"\xf6\x01\n" +
+	"\t_piece_ofB\a\n" +
+	"\x05_take\"\xf6\x01\n" +
 	"\vSubmitReply\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.keelhaul.v1.TransactionResultR\aresults\x122\n" +
 	"\x06packed\x18\x02 \x03(\v2\x1a.keelhaul.v1.PackedResultsR\x06packed\x122\n" +
@@ -3038,7 +3380,27 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x15\n" +
 	"\x03seq\x18\x04 \x01(\x04H\x00R\x03seq\x88\x01\x01\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursorB\x06\n" +
-	"\x04_seq\"\xb2\x01\n" +
+	"\x04_seq\"\x82\x01\n" +
+	"\aFileRun\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1a\n" +
+	"\bcontents\x18\x02 \x01(\fR\bcontents\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\fR\x05first\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\fR\x04path\x12\x19\n" +
+	"\bfirst_by\x18\x05 \x01(\rR\afirstBy\"\x93\x01\n" +
+	"\rFileRunChange\x12,\n" +
+	"\x05begin\x18\x01 \x01(\v2\x14.keelhaul.v1.FileRunH\x00R\x05begin\x12.\n" +
+	"\x06finish\x18\x02 \x01(\v2\x14.keelhaul.v1.FileRunH\x00R\x06finish\x12\x1a\n" +
+	"\aabandon\x18\x03 \x01(\tH\x00R\aabandonB\b\n" +
+	"\x06change\"\x11\n" +
+	"\x0fFileRunRecorded\"u\n" +
+	"\n" +
+	"EarlierRun\x12\x16\n" +
+	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x1b\n" +
+	"\tsame_file\x18\x03 \x01(\bR\bsameFile\x12\x1a\n" +
+	"\bfinished\x18\x04 \x01(\bR\bfinished\":\n" +
+	"\vEarlierRuns\x12+\n" +
+	"\x04runs\x18\x01 \x03(\v2\x17.keelhaul.v1.EarlierRunR\x04runs\"\xb2\x01\n" +
 	"\rAddKeyRequest\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12 \n" +
 	"\tread_only\x18\x02 \x01(\bH\x00R\breadOnly\x88\x01\x01\x12/\n" +
@@ -3060,8 +3422,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\aexpires\x18\x05 \x01(\tH\x01R\aexpires\x88\x01\x01B\x06\n" +
 	"\x04_keyB\n" +
 	"\n" +
-	"\b_expires2\xac\n" +
-	"\n" +
+	"\b_expires2\xb7\v\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12=\n" +
 	"\aSession\x12\x18.keelhaul.v1.Submissions\x1a\x14.keelhaul.v1.Answers(\x010\x01\x12;\n" +
@@ -3082,7 +3443,9 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x0eGetTransaction\x12\x1f.keelhaul.v1.TransactionRequest\x1a\x1d.keelhaul.v1.TransactionReply\x129\n" +
 	"\bGetBatch\x12\x19.keelhaul.v1.BatchRequest\x1a\x12.keelhaul.v1.Batch\x12>\n" +
 	"\bGetProof\x12\x19.keelhaul.v1.ProofRequest\x1a\x17.keelhaul.v1.ProofReply\x12>\n" +
-	"\bGetState\x12\x19.keelhaul.v1.StateRequest\x1a\x17.keelhaul.v1.StateReply\x126\n" +
+	"\bGetState\x12\x19.keelhaul.v1.StateRequest\x1a\x17.keelhaul.v1.StateReply\x12>\n" +
+	"\fListFileRuns\x12\x14.keelhaul.v1.FileRun\x1a\x18.keelhaul.v1.EarlierRuns\x12I\n" +
+	"\rRecordFileRun\x12\x1a.keelhaul.v1.FileRunChange\x1a\x1c.keelhaul.v1.FileRunRecorded\x126\n" +
 	"\x06AddKey\x12\x1a.keelhaul.v1.AddKeyRequest\x1a\x10.keelhaul.v1.Key\x12<\n" +
 	"\tRevokeKey\x12\x1d.keelhaul.v1.RevokeKeyRequest\x1a\x10.keelhaul.v1.Key\x12D\n" +
 	"\bListKeys\x12\x1c.keelhaul.v1.ListKeysRequest\x1a\x1a.keelhaul.v1.ListKeysReplyB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
@@ -3099,7 +3462,7 @@ func file_keelhaul_proto_rawDescGZIP() []byte {
 	return file_keelhaul_proto_rawDescData
 }
 
-var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_keelhaul_proto_goTypes = []any{
 	(*Error)(nil),              // 0: keelhaul.v1.Error
 	(*SubmitRequest)(nil),      // 1: keelhaul.v1.SubmitRequest
@@ -3135,96 +3498,108 @@ var file_keelhaul_proto_goTypes = []any{
 	(*ProofReply)(nil),         // 31: keelhaul.v1.ProofReply
 	(*StateRequest)(nil),       // 32: keelhaul.v1.StateRequest
 	(*StateReply)(nil),         // 33: keelhaul.v1.StateReply
-	(*AddKeyRequest)(nil),      // 34: keelhaul.v1.AddKeyRequest
-	(*RevokeKeyRequest)(nil),   // 35: keelhaul.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),    // 36: keelhaul.v1.ListKeysRequest
-	(*ListKeysReply)(nil),      // 37: keelhaul.v1.ListKeysReply
-	(*Key)(nil),                // 38: keelhaul.v1.Key
-	nil,                        // 39: keelhaul.v1.PackedResults.ReasonsEntry
-	nil,                        // 40: keelhaul.v1.AccountBalances.BalancesEntry
-	nil,                        // 41: keelhaul.v1.NodeStatus.MetricsEntry
-	(*Transaction)(nil),        // 42: keelhaul.v1.Transaction
-	(*Legs)(nil),               // 43: keelhaul.v1.Legs
-	(*Leg)(nil),                // 44: keelhaul.v1.Leg
-	(*StatementRequest)(nil),   // 45: keelhaul.v1.StatementRequest
-	(*AccountRequest)(nil),     // 46: keelhaul.v1.AccountRequest
-	(*AssetRequest)(nil),       // 47: keelhaul.v1.AssetRequest
-	(*AssetsRequest)(nil),      // 48: keelhaul.v1.AssetsRequest
-	(*Statement)(nil),          // 49: keelhaul.v1.Statement
-	(*AccountRecord)(nil),      // 50: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),        // 51: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),        // 52: keelhaul.v1.AssetsReply
+	(*FileRun)(nil),            // 34: keelhaul.v1.FileRun
+	(*FileRunChange)(nil),      // 35: keelhaul.v1.FileRunChange
+	(*FileRunRecorded)(nil),    // 36: keelhaul.v1.FileRunRecorded
+	(*EarlierRun)(nil),         // 37: keelhaul.v1.EarlierRun
+	(*EarlierRuns)(nil),        // 38: keelhaul.v1.EarlierRuns
+	(*AddKeyRequest)(nil),      // 39: keelhaul.v1.AddKeyRequest
+	(*RevokeKeyRequest)(nil),   // 40: keelhaul.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),    // 41: keelhaul.v1.ListKeysRequest
+	(*ListKeysReply)(nil),      // 42: keelhaul.v1.ListKeysReply
+	(*Key)(nil),                // 43: keelhaul.v1.Key
+	nil,                        // 44: keelhaul.v1.PackedResults.ReasonsEntry
+	nil,                        // 45: keelhaul.v1.AccountBalances.BalancesEntry
+	nil,                        // 46: keelhaul.v1.NodeStatus.MetricsEntry
+	(*Transaction)(nil),        // 47: keelhaul.v1.Transaction
+	(*Legs)(nil),               // 48: keelhaul.v1.Legs
+	(*Leg)(nil),                // 49: keelhaul.v1.Leg
+	(*StatementRequest)(nil),   // 50: keelhaul.v1.StatementRequest
+	(*AccountRequest)(nil),     // 51: keelhaul.v1.AccountRequest
+	(*AssetRequest)(nil),       // 52: keelhaul.v1.AssetRequest
+	(*AssetsRequest)(nil),      // 53: keelhaul.v1.AssetsRequest
+	(*Statement)(nil),          // 54: keelhaul.v1.Statement
+	(*AccountRecord)(nil),      // 55: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),        // 56: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),        // 57: keelhaul.v1.AssetsReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
-	42, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
+	47, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
 	4,  // 1: keelhaul.v1.SubmitReply.results:type_name -> keelhaul.v1.TransactionResult
 	5,  // 2: keelhaul.v1.SubmitReply.packed:type_name -> keelhaul.v1.PackedResults
 	3,  // 3: keelhaul.v1.SubmitReply.timing:type_name -> keelhaul.v1.RequestTiming
-	43, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
-	39, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
+	48, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
+	44, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
 	7,  // 6: keelhaul.v1.Submissions.submissions:type_name -> keelhaul.v1.Submission
 	1,  // 7: keelhaul.v1.Submission.request:type_name -> keelhaul.v1.SubmitRequest
 	9,  // 8: keelhaul.v1.Answers.answers:type_name -> keelhaul.v1.Answer
 	2,  // 9: keelhaul.v1.Answer.reply:type_name -> keelhaul.v1.SubmitReply
 	0,  // 10: keelhaul.v1.Answer.error:type_name -> keelhaul.v1.Error
 	12, // 11: keelhaul.v1.QueryReply.accounts:type_name -> keelhaul.v1.AccountBalances
-	40, // 12: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
+	45, // 12: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
 	21, // 13: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
 	21, // 14: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
-	42, // 15: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
-	44, // 16: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
+	47, // 15: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
+	49, // 16: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
 	24, // 17: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
 	29, // 18: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
 	25, // 19: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
-	41, // 20: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
+	46, // 20: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
 	21, // 21: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
 	29, // 22: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
-	38, // 23: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
-	1,  // 24: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
-	6,  // 25: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
-	10, // 26: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
-	13, // 27: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
-	18, // 28: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
-	15, // 29: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
-	16, // 30: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
-	19, // 31: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
-	45, // 32: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
-	46, // 33: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
-	47, // 34: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
-	48, // 35: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
-	22, // 36: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	26, // 37: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	28, // 38: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	30, // 39: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	32, // 40: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	34, // 41: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	35, // 42: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	36, // 43: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	2,  // 44: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	8,  // 45: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	11, // 46: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	14, // 47: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	20, // 48: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	21, // 49: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	17, // 50: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	20, // 51: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	49, // 52: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	50, // 53: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	51, // 54: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	52, // 55: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	23, // 56: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	27, // 57: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	29, // 58: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	31, // 59: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	33, // 60: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	38, // 61: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	38, // 62: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	37, // 63: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	44, // [44:64] is the sub-list for method output_type
-	24, // [24:44] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	34, // 23: keelhaul.v1.FileRunChange.begin:type_name -> keelhaul.v1.FileRun
+	34, // 24: keelhaul.v1.FileRunChange.finish:type_name -> keelhaul.v1.FileRun
+	37, // 25: keelhaul.v1.EarlierRuns.runs:type_name -> keelhaul.v1.EarlierRun
+	43, // 26: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
+	1,  // 27: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
+	6,  // 28: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
+	10, // 29: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
+	13, // 30: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
+	18, // 31: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
+	15, // 32: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
+	16, // 33: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
+	19, // 34: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
+	50, // 35: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
+	51, // 36: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
+	52, // 37: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
+	53, // 38: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
+	22, // 39: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	26, // 40: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	28, // 41: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	30, // 42: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	32, // 43: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	34, // 44: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
+	35, // 45: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
+	39, // 46: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	40, // 47: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	41, // 48: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	2,  // 49: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	8,  // 50: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	11, // 51: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	14, // 52: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	20, // 53: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	21, // 54: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	17, // 55: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	20, // 56: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	54, // 57: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	55, // 58: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	56, // 59: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	57, // 60: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	23, // 61: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	27, // 62: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	29, // 63: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	31, // 64: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	33, // 65: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	38, // 66: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
+	36, // 67: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
+	43, // 68: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	43, // 69: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	42, // 70: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	49, // [49:71] is the sub-list for method output_type
+	27, // [27:49] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_proto_init() }
@@ -3251,15 +3626,20 @@ func file_keelhaul_proto_init() {
 	file_keelhaul_proto_msgTypes[24].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[27].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[33].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[34].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[38].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[35].OneofWrappers = []any{
+		(*FileRunChange_Begin)(nil),
+		(*FileRunChange_Finish)(nil),
+		(*FileRunChange_Abandon)(nil),
+	}
+	file_keelhaul_proto_msgTypes[39].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_proto_rawDesc), len(file_keelhaul_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,11 +42,6 @@ impl ClusterArgs {
         &self.cluster
     }
 
-    /// Whether the user has said as whom to act.
-    pub fn is_key_chosen(&self) -> bool {
-        self.key.is_some() || self.acting_as.is_some()
-    }
-
     pub fn manifest(&self) -> anyhow::Result<Manifest> {
         Ok(Manifest::read(&self.cluster)?)
     }

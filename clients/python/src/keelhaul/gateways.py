@@ -26,7 +26,7 @@ PAUSE_MIN, PAUSE_MAX = 0.02, 0.5
 # A gateway answers within 5 s, and its feed says something every second.
 COPY_TIMEOUT = aiohttp.ClientTimeout(total=6, connect=5)
 FEED_TIMEOUT = aiohttp.ClientTimeout(total=None, connect=2.5, sock_read=2.5)
-# A gateway reads no longer body.
+# A gateway reads no longer body. Every request that it would take fits, so no client can have had a longer one applied.
 BODY_BYTES_MAX = 32 << 20
 
 NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
@@ -130,9 +130,10 @@ class Gateways:
         self.seen = max(self.seen, seq)
 
     async def submit(self, request: Request, deadline: float) -> list[Result]:
-        if len(request.body or b"") > BODY_BYTES_MAX and not request.in_doubt:
-            # If it were sent and an answer were lost, no refusal could end the doubt.
-            raise Refused("too_large", "a request holds at most 32 MiB of JSON")
+        if len(request.body or b"") > BODY_BYTES_MAX:
+            refusal = Refused("too_large", "a request holds at most 32 MiB of JSON")
+            refusal.is_final = True
+            raise refusal
         results = answers.results(await self.call(request, deadline))
         self.note(results[-1].seq if results else 0)
         return results

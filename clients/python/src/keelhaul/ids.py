@@ -38,8 +38,11 @@ async def submit(gateways: Gateways, id: str, txs: list[Transaction], legs: bool
     while True:
         piece = txs[len(results) : len(results) + size]
         body = {"id": _piece_id(id, len(results)), "txs": piece, "legs": legs}
-        if len(piece) < len(txs):
+        if results:
             body["piece_of"] = len(txs)
+        elif len(piece) < len(txs):
+            # The venue sees all the transactions, and so holds the id to those that come later too.
+            body |= {"txs": txs, "take": len(piece)}
         request = Request.submission(body, was_sent=in_doubt)
         try:
             results += await gateways.submit(request, deadline)

@@ -45,6 +45,9 @@ pub struct Args {
     /// Know the file by this name, and not by its contents. It may then grow, or be applied anew under another name
     #[arg(long, value_name = "NAME")]
     stream: Option<String>,
+    /// First give up the unfinished run that has this name. A file like that run's then counts as new, and is paid in full
+    #[arg(long, value_name = "NAME", conflicts_with = "stream")]
+    abandon: Option<String>,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -56,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let pipe = input::open(&args.file)?;
         return args.cluster.run(async |client, status| {
             let lines = input::lines(pipe, &args.file, BrokerId(status.broker.try_into()?));
-            apply(&args, &client, name, lines, None, || {}).await
+            apply(&args, &client, name, client.stream_next(name).await? - 1, lines, None).await
         });
     }
     let snapshot = Snapshot::take(&args.file)?;
@@ -64,28 +67,34 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let broker = BrokerId(status.broker.try_into()?);
         // A line that is malformed or forbidden is best found before anything is sent.
         let survey = Survey::of(snapshot.lines(broker)?)?;
-        let run = Run::begin(&args, &survey, &client, broker).await?;
+        let run = Run::choose(&args, &survey, &client, broker).await?;
         let ensure_current = || if args.stream.is_some() { Ok(()) } else { snapshot.ensure_current(&survey) };
         ensure_current()?;
-        let (name, lines) = (run.stream(), snapshot.lines(broker)?);
-        apply(&args, &client, name, lines, Some(survey.count), || run.leave_note()).await?;
+        run.begin().await?;
+        let name = run.stream();
+        apply(&args, &client, name, run.applied, snapshot.lines(broker)?, Some(survey.count)).await?;
         ensure_current().with_context(|| format!("to apply only what is new, give --stream {name}"))?;
-        run.finish();
+        if let Err(failure) = run.finish().await {
+            remark!(
+                "warning: every line is applied, but the venue could not be told so ({failure}). Run this again, or \
+                 a file like this one will be refused"
+            );
+        }
         Ok(())
     })
 }
 
-/// Applies those of the lines that the stream lacks, once the others have proved to be the ones that it has.
+/// Applies those of the lines that the stream lacks, once the others have proved to be the ones that it has `applied`.
 async fn apply(
     args: &Args,
     client: &Client,
     name: &str,
+    applied: u64,
     lines: impl Iterator<Item = Line>,
     total: Option<u64>,
-    before_new_lines: impl FnOnce(),
 ) -> anyhow::Result<()> {
     let mut lines = lines.inspect(warn_of_uncapped_rule()).fuse();
-    let (applied, began) = (client.stream_next(name).await? - 1, Instant::now());
+    let began = Instant::now();
     let output = args.results.as_deref().map(Output::create).transpose()?;
     let (stream, progress) = (client.fresh_stream(name, 1), progress_bar(total));
     let mut sender = Sender { stream, progress, output, succeeded: 0 };
@@ -96,7 +105,6 @@ async fn apply(
             count == applied,
             "the stream has applied {applied} transactions, and this file has only {count}"
         );
-        before_new_lines();
         sender.send(lines, next_size).await
     };
     let (sent, confirmed) = (sent.await, sender.progress.position());

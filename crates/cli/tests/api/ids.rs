@@ -221,7 +221,7 @@ async fn an_old_id_is_answered_from_the_store_after_a_restart_and_after_a_recove
     let (broker, txs) = (venue.broker(1, 0), json!([transfer(10, 20, 500), transfer(10, 20, 501)]));
     let (id, unused) = (id_at(-55), id_at(-55));
     let results = broker.submit_with_id(&id, txs.clone()).await.unwrap()["results"].clone();
-    let piece = json!({"id": id_at(-55), "piece_of": 2, "txs": [txs[0]]});
+    let piece = json!({"id": id_at(-55), "take": 1, "txs": txs});
     let of_piece = broker.post("/v1/transactions", piece.clone()).await.unwrap();
     crate::until(async || {
         // A read moves the log's time on.
@@ -262,6 +262,8 @@ async fn an_old_id_is_answered_from_the_store_after_a_restart_and_after_a_recove
         assert_eq!(broker.post("/v1/transactions", piece.clone()).await.unwrap(), replayed(of_piece.clone()));
         let whole = broker.submit_with_id(piece["id"].as_str().unwrap(), txs.clone()).await;
         assert_eq!(assert_refused(whole, 409, "id_conflict")["fits"], 1);
+        let other_tail = json!({"id": piece["id"], "take": 1, "txs": [txs[0], txs[0]]});
+        assert_refused(broker.post("/v1/transactions", other_tail).await, 409, "id_conflict");
         assert_eq!(broker.get(&format!("/v1/requests/{id}")).await.unwrap()["entries"][1]["seq"], "6");
     }
 }

@@ -2,9 +2,10 @@
 
 use std::{fs, io::Write, process::Stdio};
 
-use serde_json::json;
+use keelhaul_client::{Client, OnRefusal, Options, rpc};
+use serde_json::{Value, json};
 
-use crate::{Caller, Venue, transfer, until};
+use crate::{Venue, assert_refused, transfer, until};
 
 impl Venue {
     async fn executed(&self) -> u64 {
@@ -31,6 +32,13 @@ impl Venue {
         manifest.keys.retain(|broker, _| brokers.contains(broker));
         fs::create_dir(self.dir.path().join("elsewhere")).unwrap();
         self.write("elsewhere/cluster.json", &[&serde_json::to_string(&manifest).unwrap()]);
+    }
+
+    /// Runs `submit` on that machine, and gives what it said if it failed.
+    fn submit_elsewhere(&self, words: &str) -> Result<(), String> {
+        let mut command = self.command(&format!("submit {words} --cluster elsewhere/cluster.json"));
+        let output = command.env("HOME", self.dir.path().join("elsewhere")).output().unwrap();
+        if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
     }
 
     /// Runs a command that must fail, and gives what it said.
@@ -134,9 +142,8 @@ async fn a_file_that_is_mended_or_grows_or_comes_with_another_key_is_not_paid_tw
 
     // Nothing is unfinished now, so these are new files.
     venue.write("others", &[&one]);
-    for (first, second) in [("file --as 1", "file"), ("others", "others --as 1")] {
-        venue.run(&submit(first));
-        assert!(venue.refusal(&submit(second)).contains("was submitted with broker"));
+    for run in ["file --as 1", "file", "others", "others --as 1"] {
+        venue.run(&submit(run));
     }
     assert_eq!(paid().await, 10);
 
@@ -173,16 +180,10 @@ async fn a_file_that_is_mended_so_that_only_the_venue_may_submit_it_is_not_paid_
 async fn a_mended_file_is_not_paid_twice_if_the_first_runs_request_lands_late() {
     let venue = Venue::funded().await;
     venue.write("file", &[&payment(1, 1)]);
-    // The run leaves its note, but nothing that it sends is taken.
-    let key = venue.broker(0, 0).post("/v1/keys", json!({"broker": 1, "read_only": true})).await.unwrap();
-    let key = key["key"].as_str().unwrap();
-    for gateway in 0..venue.manifest.gateways.len() {
-        let reader = Caller { key: key.to_owned(), ..venue.broker(1, gateway) };
-        until(async || reader.get("/v1/status").await.ok()).await;
-    }
-    let name = offered(&venue.refusal(&submit(&format!("file --key {key}")))).to_owned();
+    // The run begins, and stops before it has sent anything.
+    venue.refusal(&submit("file --as 1 --results missing/results"));
     venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
-    assert_eq!(offered(&venue.refusal(&submit("file --as 1"))), name);
+    let name = offered(&venue.refusal(&submit("file --as 1"))).to_owned();
     // This is what a gateway that was paused would pass on.
     venue.broker(1, 0).submit(&name, 1, json!([transfer(10, 11, 1)])).await.unwrap();
     venue.run(&submit(&format!("file --as 1 --stream {name}")));
@@ -196,7 +197,9 @@ async fn every_version_of_a_file_that_went_on_under_its_first_name_stays_known()
     let lines = lines.each_ref().map(String::as_str);
     (1..=4).for_each(|count| venue.write(&count.to_string(), &lines[..count]));
     let name = venue.submit_unfinished("1");
-    for later in ["2", "3", "4"] {
+    // This one stops before its first new line.
+    venue.submit_unfinished(&format!("2 --stream {name}"));
+    for later in ["3", "4"] {
         venue.run(&submit(&format!("{later} --stream {name}")));
     }
     for earlier in ["1", "2", "3"] {
@@ -207,24 +210,88 @@ async fn every_version_of_a_file_that_went_on_under_its_first_name_stays_known()
 }
 
 #[tokio::test]
-#[should_panic(expected = "a line was paid twice")]
-async fn known_issue_a_file_that_is_mended_on_another_machine_is_paid_twice() {
+async fn a_file_that_is_mended_on_another_machine_is_not_paid_twice() {
     let venue = Venue::funded().await;
     venue.write("file", &[&payment(1, 1)]);
-    venue.submit_unfinished("file");
-    venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
+    let name = venue.submit_unfinished("file");
+    venue.write("mended", &[&payment(1, 1), &payment(1, 2)]);
     venue.copy_for_another_machine(&[0, 1]);
-    venue.command("submit file --cluster elsewhere/cluster.json").output().unwrap();
-    assert!(venue.paid().await <= 3, "a line was paid twice");
+    for run in ["mended", "mended --as 1"] {
+        assert_eq!(offered(&venue.submit_elsewhere(run).unwrap_err()), name);
+    }
+    venue.submit_elsewhere(&format!("mended --as 1 --stream {name}")).unwrap();
+    venue.run(&submit("mended"));
+    assert_eq!(venue.paid().await, 3);
+
+    // Every machine knows that it has finished, so a file that begins like it is a new one.
+    venue.write("file", &[&payment(1, 1), &payment(1, 4)]);
+    venue.run(&submit("file"));
+    assert_eq!(venue.paid().await, 8);
 }
 
 #[tokio::test]
-#[should_panic(expected = "a line was paid twice")]
-async fn known_issue_a_broker_pays_again_for_a_file_that_the_venue_has_submitted() {
+async fn a_run_that_is_given_up_holds_up_no_other_file() {
     let venue = Venue::funded().await;
     venue.write("file", &[&payment(1, 1)]);
+    let name = venue.submit_unfinished("file");
+    venue.write("file", &[&payment(1, 2)]);
+    assert!(venue.refusal(&submit("file")).contains(&format!("--abandon {name}")));
+    venue.run(&submit(&format!("file --abandon {name}")));
+    venue.write("file", &[&payment(1, 1), &payment(1, 4)]);
     venue.run(&submit("file"));
+    assert_eq!(venue.paid().await, 8);
+}
+
+#[tokio::test]
+async fn a_broker_without_the_venues_key_does_not_pay_again_what_the_venue_has_submitted() {
+    let venue = Venue::funded().await;
     venue.copy_for_another_machine(&[1]);
-    venue.command("submit file --as 1 --cluster elsewhere/cluster.json").output().unwrap();
-    assert_eq!(venue.paid().await, 1, "a line was paid twice");
+    venue.write("file", &[&payment(1, 1)]);
+    venue.run(&submit("file --results told"));
+    venue.submit_elsewhere("file --as 1 --results again").unwrap();
+    assert_eq!((venue.paid().await, venue.read("again")), (1, venue.read("told")));
+
+    venue.write("named", &[&payment(1, 2)]);
+    venue.run(&submit("named --stream monday"));
+    assert!(venue.submit_elsewhere("named --as 1 --stream monday").unwrap_err().contains("broker 0's key"));
+
+    // The broker is not told the name of a file that holds others' lines too.
+    venue.write("mixed", &[&payment(1, 4), &payment(2, 8)]);
+    let name = venue.submit_unfinished("mixed");
+    venue.write("own", &[&payment(1, 4)]);
+    let said = venue.submit_elsewhere("own --as 1").unwrap_err();
+    assert!(said.contains("broker 0's key") && !said.contains(&name), "{said}");
+    assert_eq!(venue.paid().await, 7);
+}
+
+#[tokio::test]
+async fn no_broker_can_use_or_end_anothers_run() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    let name = venue.submit_unfinished("file");
+    let stream = format!("/v1/streams/{name}");
+    for (broker, next) in [(0, 2), (1, 2), (2, 1)] {
+        assert_eq!(venue.broker(broker, 0).get(&stream).await.unwrap()["next"], next);
+    }
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    let abandon = rpc::file_run_change::Change::Abandon(name.clone());
+    client.with_key(&venue.manifest.keys[&2]).record_run(abandon).await.unwrap();
+    venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
+    assert_eq!(offered(&venue.refusal(&submit("file"))), name);
+
+    // Nor can the venue show a broker another's transaction on its stream.
+    let others = serde_json::from_str::<Value>(&payment(2, 1)).unwrap();
+    assert_refused(venue.broker(0, 0).submit(&name, 2, json!([others])).await, 403, "forbidden");
+}
+
+#[tokio::test]
+async fn an_unfinished_run_is_remembered_through_a_restart_of_every_node() {
+    let mut venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    let name = venue.submit_unfinished("file");
+    venue.cluster.stop_for(|_, _| Ok(())).unwrap();
+    venue.cluster.wait_until_ready(&venue.cluster.nodes()).unwrap();
+    venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
+    assert_eq!(offered(&venue.refusal(&submit("file"))), name);
 }

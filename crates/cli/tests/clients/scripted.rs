@@ -5,7 +5,11 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use keelhaul_client::{Code, Failure, RequestId, new_id};
+use keelhaul_clearing::{Packed, Transaction, json::Draft};
+use keelhaul_client::{Code, Failure, RequestId, new_id, rpc};
+use keelhaul_protocol::api::{REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
+use prost::Message;
+use serde_json::json;
 
 use crate::{
     driver::{Driver, Language},
@@ -193,7 +197,7 @@ async fn each_client_settles_a_request_that_went_in_pieces_or_can_never_be_appli
 }
 
 async fn an_id_stands_for_its_whole_request_and_no_other(first: &mut Scene, second: &mut Scene) {
-    let (all, others) = ("1 2 4 8 16", ["1 2", "1 2 4 8", "1 2 4 8 16 32"]);
+    let (all, others) = ("1 2 4 8 16", ["1 2 4 8 99", "1 2", "1 2 4 8", "1 2 4 8 16 32"]);
     let mut answer = first.pay("submit", "-", all);
     first.relay.next().await.refuse(two_fit());
     first.relay.next().await.cut().deliver().await;
@@ -207,6 +211,11 @@ async fn an_id_stands_for_its_whole_request_and_no_other(first: &mut Scene, seco
         let answer = second.settle("resend", id, amounts).await;
         second.assert_begins(&answer, "refused id_conflict");
     }
+    // Nor if that list is cut too, at the same place.
+    let mut answer = first.pay("submit", id, others[0]);
+    first.relay.next().await.refuse(two_fit());
+    let answer = tokio::select! { answer = answer.next() => answer, never = first.relay.pass_all() => never };
+    first.assert_begins(&answer, "refused id_conflict");
     let results = seqs(&second.settle("submit", id, all).await);
     assert_eq!(results.len(), 5);
     for verb in ["submit", "resend"] {
@@ -257,16 +266,24 @@ async fn a_request_that_no_gateway_would_read_is_never_in_doubt(scene: &mut Scen
     };
     let answer = tokio::select! { answer = answer.next() => answer, never = lose_an_answer => never };
     scene.assert_begins(&answer, "refused too_large");
+    let answer = scene.settle("resend", &id_aged(Duration::ZERO), &too_many_amounts()).await;
+    scene.assert_begins(&answer, "refused too_large");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it stays in doubt")]
-async fn known_issue_a_resend_that_no_gateway_would_read_stays_in_doubt() {
-    let venue = Venue::start(1, false);
-    let client = Driver::start(Language::Python, &venue.manifest, SHORT_TIMEOUT, false);
-    let id = id_aged(Duration::from_secs(3_600));
-    let answer = client.ask(format!("resend {id} 1 2 {}", too_many_amounts())).await;
-    assert!(!answer.starts_with("unknown "), "it stays in doubt");
+/// That is how a client knows that no other has had such a request applied. Nothing grows more on its way than a full group.
+#[test]
+fn every_request_that_may_be_applied_is_short_enough_to_be_read_in_any_form() {
+    let (account, amount) = (u32::MAX, i64::MAX.to_string());
+    let trade = json!({"op": "trade", "buyer": account, "seller": account, "asset": account, "quantity": amount, "price": amount});
+    let group = json!({"op": "atomic", "by": u16::MAX, "txs": vec![trade; 16]}).to_string();
+    let transaction = serde_json::from_str::<Draft>(&group).unwrap().unchecked(None).unwrap();
+    let packed_bytes = [&transaction].into_iter().collect::<Packed<Transaction>>().bytes().len();
+    let typed = rpc::SubmitRequest { txs: vec![rpc::typed::transaction(&transaction)], ..Default::default() };
+    let spaced = group.replace(',', ", ").replace(':', ": ");
+    // Modules fill the rest, and in JSON they grow by a third.
+    let rest_bytes = REQUEST_BYTES_MAX - REQUEST_TRANSACTIONS_MAX * packed_bytes;
+    assert!(REQUEST_TRANSACTIONS_MAX * typed.encoded_len() + rest_bytes < 8 << 20);
+    assert!(REQUEST_TRANSACTIONS_MAX * spaced.len() + rest_bytes * 4 / 3 < 32 << 20);
 }
 
 async fn each_piece_has_the_whole_timeout(scene: &mut Scene) {

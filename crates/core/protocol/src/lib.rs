@@ -7,6 +7,7 @@
 pub mod archive;
 pub mod chain;
 pub mod clocks;
+pub mod file_runs;
 pub mod history;
 pub mod keys;
 pub mod ledger;

@@ -11,6 +11,7 @@ use crate::{
     archive::Position,
     chain::{ChainHash, Link},
     clocks::{ClockDoubt, ClockReading, Skew},
+    file_runs::RunChange,
     keys::{HaltOrder, KeyGrant, KeyProof},
     settlement::BatchNumber,
 };
@@ -128,9 +129,17 @@ pub enum Reference<Name = String> {
     Stream(StreamId<Name>, u64),
     /// The broker whose key was shown, and an id that all the request's transactions share.
     Id(BrokerId, RequestId),
-    /// The same for one piece of a request that was too costly to be taken whole, and how many transactions that has.
-    /// Without it, nothing would tell the first piece from a shorter request under the same id.
-    Piece(BrokerId, RequestId, u32),
+    /// The same for one piece of a request that was too costly to be taken whole, and what it is a piece of. For the first
+    /// that is the whole's [`fingerprint`], so that the id stands for all of it. The others follow only a first that has
+    /// its results, and give the whole's length.
+    Piece(BrokerId, RequestId, u64),
+}
+
+/// Stands for a whole request. It has 63 bits, so that a table's column holds it.
+pub fn fingerprint(transactions: &Packed<Transaction>) -> u64 {
+    u64::from_le_bytes(
+        *blake3::hash(transactions.bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"),
+    ) >> 1
 }
 
 impl<Name: AsRef<str>> Reference<Name> {
@@ -153,8 +162,8 @@ impl<Name: AsRef<str>> Reference<Name> {
         if let Self::Id(_, id) | Self::Piece(_, id, _) = *self { Some(id) } else { None }
     }
 
-    /// If it is that of a piece, the length of the whole request.
-    pub fn piece_of(&self) -> Option<u32> {
+    /// If it is that of a piece, what that is a piece of.
+    pub fn piece_of(&self) -> Option<u64> {
         if let Self::Piece(.., whole) = *self { Some(whole) } else { None }
     }
 
@@ -208,6 +217,8 @@ pub enum Request {
     SetKey(KeyChange),
     /// What a resolver puts in a block in place of a request that its key did not allow.
     Unauthorized,
+    /// Says that a run of `keelhaul submit` begins or ends.
+    FileRun(RunChange),
 }
 
 impl Request {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash, Timestamp,
     api::REQUEST_BYTES_MAX,
+    file_runs::{EarlierRun, FileRun},
     keys::KeyGrant,
     log::{Channel, LogIndex, Reference, STREAM_NAME_BYTES_MAX, StreamId},
     settlement::BatchNumber,
@@ -48,6 +49,8 @@ pub enum Disposition {
     Unauthorized,
     /// Nothing was added, as its numbers may have been used in a stretch that was recovered without its streams.
     MayRepeat,
+    /// The run was recorded.
+    RunRecorded,
 }
 
 /// Why a request's reference cannot be taken for a new one.
@@ -162,6 +165,8 @@ pub enum Read {
         /// The most.
         limit: u32,
     },
+    /// The runs that may have sent some of this file's lines.
+    FileRuns(FileRun),
 }
 
 impl Read {
@@ -176,9 +181,9 @@ impl Read {
             Self::Assets(assets) => (assets.len(), READ_RECORDS_MAX),
             Self::AssetsFrom { limit, .. } => (*limit as usize, READ_RECORDS_MAX + 1),
             Self::Precedent(Reference::Id(..) | Reference::Piece(..)) => (1, 1),
-            Self::Stream(stream) | Self::Precedent(Reference::Stream(stream, _)) => {
-                (stream.name.len(), STREAM_NAME_BYTES_MAX)
-            }
+            Self::Stream(stream)
+            | Self::FileRuns(FileRun { stream, .. })
+            | Self::Precedent(Reference::Stream(stream, _)) => (stream.name.len(), STREAM_NAME_BYTES_MAX),
             Self::Keys | Self::Rules | Self::Account(_) => (1, 1),
         };
         (size <= most).then_some(size)
@@ -241,6 +246,8 @@ pub enum ReadResult {
     NotCarried(AccountId),
     /// The accounts that were asked for hold more balances than one answer may.
     TooLarge,
+    /// Each broker's from the oldest.
+    FileRuns(Vec<EarlierRun>),
 }
 
 /// How far a resolver has come.

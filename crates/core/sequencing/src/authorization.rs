@@ -9,7 +9,7 @@ use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use keelhaul_protocol::{
     api::REQUEST_TRANSACTIONS_MAX,
     keys::{KeyGrant, KeyProof, Keyring},
-    log::{Bundle, Reference, Request},
+    log::{Bundle, Reference, Request, STREAM_NAME_BYTES_MAX},
 };
 
 use crate::Registry;
@@ -32,7 +32,10 @@ impl Submitter {
                 Self::of_transactions(reference.as_ref().map(Reference::broker), transactions, keep)
             }
             Request::SetKey(_) => Self::Broker(BrokerId::VENUE),
-            Request::Unauthorized => Self::Nobody,
+            Request::FileRun(change) if change.stream().name.len() <= STREAM_NAME_BYTES_MAX => {
+                Self::Broker(change.stream().broker)
+            }
+            Request::FileRun(_) | Request::Unauthorized => Self::Nobody,
         }
     }
 
@@ -108,7 +111,7 @@ impl Authorizer {
                 let venues = self.initial_keys.iter().filter(|(_, grant)| grant.broker == BrokerId::VENUE);
                 change.author == proof.key_id() && venues.map(|(id, _)| id).eq(&change.initial_venue_keys)
             }
-            Request::Submit { .. } | Request::Unauthorized => true,
+            Request::Submit { .. } | Request::FileRun(_) | Request::Unauthorized => true,
         };
         tells_the_truth && (grant.broker == broker || grant.broker == BrokerId::VENUE)
     }

@@ -7,6 +7,7 @@
 mod authorization;
 mod channels;
 mod closed;
+mod file_runs;
 mod gaps;
 mod ids;
 mod keys;
@@ -18,12 +19,13 @@ mod streams;
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{Packed, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Hash, Timestamp,
     archive::Position,
     chain::{Fork, Link},
     clocks::Skew,
+    file_runs::{EarlierRun, FileRun},
     keys::KeyGrant,
     log::{Bundle, Command, LogIndex, Reference, Request, StreamId},
     results::{Disposition, Precedent},
@@ -32,11 +34,13 @@ use keelhaul_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub use crate::authorization::{Authorizer, Submitter};
+pub use crate::file_runs::FILE_RUNS_MAX;
 pub use crate::ids::IDS_MAX;
 pub use crate::keys::{EXPIRED_KEYS_SHOWN, KEYS_MAX};
 pub use crate::streams::{STREAMS_PER_BROKER_MAX, StreamKey};
 use crate::{
     channels::Channels,
+    file_runs::FileRuns,
     gaps::Likeness,
     ids::{Ids, Now},
     streams::Streams,
@@ -97,6 +101,9 @@ pub struct Registry {
     keys: BTreeMap<Hash, Option<KeyGrant>>,
     keys_version: u64,
     revocation_count: u64,
+    /// In pages too.
+    #[serde(skip)]
+    file_runs: FileRuns,
 }
 
 impl Registry {
@@ -151,6 +158,10 @@ impl Registry {
                 Disposition::Sequenced { first, count }
             }
             Request::SetKey(change) => self.set_key(change),
+            Request::FileRun(change) => {
+                self.file_runs.change(change);
+                Disposition::RunRecorded
+            }
             Request::Unauthorized => Disposition::Unauthorized,
         }
     }
@@ -229,6 +240,11 @@ impl Registry {
     /// Whether a stream may be further than that, as it may have been used in a stretch that lost its streams.
     pub fn is_stream_in_doubt(&self, stream: &StreamId) -> bool {
         self.streams.orphans.is_in_doubt(StreamKey::of(stream))
+    }
+
+    /// The runs of `keelhaul submit` that may have sent some of a file's lines, as far as `reader` may know of them.
+    pub fn earlier_runs(&self, reader: BrokerId, file: &FileRun) -> Vec<EarlierRun> {
+        self.file_runs.earlier(reader, file)
     }
 
     /// The batch whose challenge was upheld.

@@ -2,13 +2,16 @@
 //!
 //! Equal registries give equal pages, because every archive must write the same bytes.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{Hash, keys::KeyGrant};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Registry, StreamKey,
+    file_runs::Remembered,
     ids::{Bucket, BucketKey, Suffix},
     orphans::Use,
 };
@@ -21,6 +24,7 @@ enum Page {
     /// All but the entries of the large maps. It comes first.
     Head(Box<Registry>),
     Keys(Vec<(Hash, Option<KeyGrant>)>),
+    FileRuns(BrokerId, Vec<Remembered>),
     Streams(Vec<(StreamKey, u64)>),
     /// Some of one bucket, with its base.
     Ids(BucketKey, Seq, Vec<(Suffix, u32)>),
@@ -34,6 +38,7 @@ impl Registry {
     /// Encodes it, a page at a time.
     pub fn into_pages(mut self) -> impl Iterator<Item = Bytes> + Send {
         let keys = in_pages(std::mem::take(&mut self.keys).into_iter());
+        let runs = std::mem::take(&mut self.file_runs.0).into_iter();
         let streams = in_pages(std::mem::take(&mut self.streams.next).into_entries());
         let ids =
             std::mem::take(&mut self.ids.buckets).into_iter().flat_map(|(key, Bucket { base, offsets })| {
@@ -44,6 +49,7 @@ impl Registry {
         let uses = in_pages(std::mem::take(&mut self.streams.orphans.uses).into_entries());
         let pages = std::iter::once(Page::Head(Box::new(self)))
             .chain(keys.map(Page::Keys))
+            .chain(runs.map(|(broker, runs)| Page::FileRuns(broker, Arc::unwrap_or_clone(runs))))
             .chain(streams.map(Page::Streams))
             .chain(ids)
             .chain(orphans.map(Page::Orphans))
@@ -57,6 +63,7 @@ impl Registry {
         match postcard::from_bytes(page)? {
             Page::Head(head) => *self = *head,
             Page::Keys(keys) => self.keys.extend(keys),
+            Page::FileRuns(broker, runs) => _ = self.file_runs.0.insert(broker, runs.into()),
             Page::Streams(streams) => {
                 streams.into_iter().for_each(|(key, next)| self.streams.next.insert(key, next))
             }

@@ -23,6 +23,7 @@ impl Registry {
         for pair in bundle.requests.iter().zip(sequenced) {
             match pair {
                 (Request::SetKey(change), _) => _ = self.set_key(change),
+                (Request::FileRun(change), _) => self.file_runs.change(change),
                 (Request::Submit { reference, transactions }, true) => {
                     let count = transactions.len() as u32;
                     reference.iter().for_each(|reference| self.assume_used(reference, first, count));

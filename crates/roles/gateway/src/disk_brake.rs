@@ -28,6 +28,7 @@ impl Growth {
     pub fn of(task: &Task) -> Self {
         match task {
             Task::Submit { submission, .. } if !is_urgent(submission) => Self::Transactions,
+            Task::FileRun(..) => Self::Transactions,
             Task::Submit { .. } | Task::SetKey(..) => Self::Urgent,
             Task::Barrier(_) => Self::Barrier,
         }

@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{BrokerId, Detail, Outcome, Seq};
+use keelhaul_clearing::{BrokerId, Detail, Outcome, Packer, Seq, Transaction};
 use keelhaul_protocol::{
     api::{Code, Failure, REQUEST_TRANSACTIONS_MAX},
     archive::{Lookup, LookupResult},
     history::ExecutedBundle,
-    log::Reference,
+    log::{Reference, fingerprint},
     results::{Precedent, Reasons},
 };
 
@@ -91,8 +91,17 @@ pub(crate) struct Search {
     through: Seq,
     /// The next transaction to compare.
     from: Seq,
-    /// For an id: what the original was a piece of, and how many more transactions it has than the submission.
-    piece_of: Option<u32>,
+    /// For an id: the whole request that the submission is, or is a piece of.
+    whole: u64,
+    original: Box<Original>,
+}
+
+/// What has been read of the request that had an id first.
+#[derive(Default)]
+struct Original {
+    transactions: Packer<Transaction>,
+    piece_of: Option<u64>,
+    /// How many more transactions it has than the submission.
     surplus: usize,
 }
 
@@ -104,7 +113,8 @@ impl Search {
         through: Seq,
         permit: Permit,
     ) -> (Self, Lookup) {
-        let mut search = Self { permit, precedent, through, from: Seq(0), piece_of: None, surplus: 0 };
+        let whole = reference(submission).piece_of().unwrap_or_else(|| fingerprint(&submission.transactions));
+        let mut search = Self { permit, precedent, through, from: Seq(0), whole, original: Box::default() };
         let lookup = match precedent {
             Precedent::Id { first } => search.read_from(first, submission.transactions.len()),
             _ => search.locate(submission),
@@ -163,23 +173,29 @@ impl Search {
             if has_ended {
                 break;
             }
-            self.piece_of = entry.reference.and_then(|it| it.piece_of());
+            self.original.piece_of = entry.reference.and_then(|it| it.piece_of());
+            self.original.transactions.push(&entry.transaction);
             match submission.transactions.pop_front() {
                 Some(sent) if sent == entry.transaction => known.push(entry.seq, entry.outcome, entry.detail),
-                None if own.piece_of().is_some() => self.surplus += 1,
+                None if own.piece_of().is_some() => self.original.surplus += 1,
                 _ => return Err(conflict(self.precedent)),
             }
             self.from.0 += 1;
         }
-        let [sent, applied] =
-            [submission.transactions.len(), self.surplus].map(|it| (known.results.len() + it) as u32);
+        let [sent, applied] = [submission.transactions.len(), self.original.surplus]
+            .map(|it| (known.results.len() + it) as u32);
         if known.results.is_empty() || (self.from == from && !has_ended) {
             Err(self.beyond_comparison())
         } else if !has_ended && self.from <= self.through {
-            let count =
-                if self.surplus > 0 { REQUEST_TRANSACTIONS_MAX } else { submission.transactions.len() };
+            let count = if self.original.surplus > 0 {
+                REQUEST_TRANSACTIONS_MAX
+            } else {
+                submission.transactions.len()
+            };
             Ok(Some(self.read_from(self.from, count)))
-        } else if own.piece_of().unwrap_or(sent) != self.piece_of.unwrap_or(applied) {
+        } else if self.whole
+            != self.original.piece_of.unwrap_or_else(|| fingerprint(&self.original.transactions.take()))
+        {
             Err(conflict(self.precedent))
         } else if sent == applied {
             Ok(None)

@@ -6,6 +6,7 @@ use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     Time,
     api::{Code, Failure},
+    file_runs::RunChange,
     keys::KeyProof,
     log::{KeyChange, Request},
     results::Read,
@@ -50,7 +51,7 @@ impl<Ticket> Job<Ticket> {
         match &self.task {
             Task::Submit { submission, .. } => is_urgent(submission),
             Task::SetKey(..) => true,
-            Task::Barrier(_) => false,
+            Task::FileRun(..) | Task::Barrier(_) => false,
         }
     }
 
@@ -76,6 +77,7 @@ pub(crate) enum Task {
         original_results: Found,
     },
     SetKey(KeyChange, KeyProof),
+    FileRun(RunChange, KeyProof),
     /// It adds no request to its bundle. The read, if any, follows the bundle's answer.
     Barrier(Option<(BrokerId, Read)>),
 }
@@ -85,6 +87,7 @@ impl Task {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Submit { submission, .. } => submission.transactions.bytes().len() + 128,
+            Self::FileRun(..) => 256,
             _ => 0,
         }
     }
@@ -97,6 +100,7 @@ impl Task {
                 *key,
             )),
             Self::SetKey(change, author) => Some((Request::SetKey(change.clone()), *author)),
+            Self::FileRun(change, key) => Some((Request::FileRun(change.clone()), *key)),
             Self::Barrier(_) => None,
         }
     }

@@ -236,6 +236,7 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, means: &mut Means, i
             pipeline.registry.stream_next(stream),
             pipeline.registry.is_stream_in_doubt(stream),
         ),
+        Read::FileRuns(file) => ReadResult::FileRuns(pipeline.registry.earlier_runs(reader, file)),
         Read::Rules => {
             let catalog = pipeline.state.catalog();
             let with_rules = catalog.assets().filter(|(_, asset)| asset.rule != RuleId::NONE);

@@ -261,6 +261,7 @@ impl Driver {
             routed.requests.poll(now, &mut |key, label, transactions| {
                 let request = SubmitRequest {
                     id: label.map(|label| label.id.to_string()),
+                    take: label.and_then(|label| label.take),
                     piece_of: label.and_then(|label| label.piece_of),
                     stream: routed.stream.clone(),
                     first: label.is_none().then_some(key),

@@ -14,10 +14,13 @@ pub struct CallersId {
     pub was_sent: bool,
 }
 
-/// The id under which transactions are sent, and if they are a piece, the length of the whole.
+/// The id under which transactions are sent.
 #[derive(Clone, Copy)]
 pub struct Label {
     pub id: RequestId,
+    /// For a first piece, which is sent with all the transactions: how many it has.
+    pub take: Option<u32>,
+    /// For a later piece: the length of the whole.
     pub piece_of: Option<u32>,
 }
 

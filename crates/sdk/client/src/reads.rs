@@ -97,6 +97,17 @@ impl Client {
         Ok(call!(self, HEDGE_DELAY, get_stream, rpc::StreamRequest { name: name.to_owned() })?.next)
     }
 
+    /// For `keelhaul submit`: the runs that may have sent some of a file's lines.
+    pub async fn earlier_runs(&self, file: rpc::FileRun) -> Result<Vec<rpc::EarlierRun>, Failure> {
+        Ok(call!(self, HEDGE_DELAY, list_file_runs, file)?.runs)
+    }
+
+    /// For `keelhaul submit`: says that a run begins or ends. If this fails, the venue may still have heard it.
+    pub async fn record_run(&self, change: rpc::file_run_change::Change) -> Result<(), Failure> {
+        call!(self, SLOW_CALL_HEDGE_DELAY, record_file_run, rpc::FileRunChange { change: Some(change) })
+            .map(drop)
+    }
+
     /// Up to `limit` entries of the log, perhaps fewer.
     pub async fn log(&self, from: Seq, limit: u64) -> Result<LogPage, Failure> {
         let request = rpc::LogRequest { from: from.0, limit: Some(limit), packed: true, brief: true };

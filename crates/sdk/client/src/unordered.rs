@@ -48,17 +48,19 @@ impl Request {
         self.was_sent || self.copies > 0
     }
 
-    /// The first piece keeps the request's id, so that it and a late copy of the whole cannot both be applied.
-    fn label(&self) -> Label {
-        let (offset, whole) = (self.results.len() as u32, self.results.len() + self.rest.len());
-        let id = if offset == 0 {
-            self.id
-        } else {
-            let noise = Sha256::new().chain_update(self.id.0).chain_update(offset.to_be_bytes()).finalize();
-            let noise = u128::from_be_bytes(*noise.first_chunk().expect("a hash has 32 bytes"));
-            RequestId::new(self.id.made_at_ms(), noise >> 48)
-        };
-        Label { id, piece_of: (self.piece.len() < whole).then_some(whole as u32) }
+    /// The first piece keeps the request's id, so that it and a late copy of the whole cannot both be applied. It goes
+    /// with all the transactions, so that the venue holds the id to those that come later too.
+    fn message(&self) -> (Label, &Packed<Transaction>) {
+        let (offset, size) = (self.results.len(), self.piece.len());
+        if offset == 0 {
+            let take = (size < self.rest.len()).then_some(size as u32);
+            return (Label { id: self.id, take, piece_of: None }, &self.rest);
+        }
+        let noise =
+            Sha256::new().chain_update(self.id.0).chain_update((offset as u32).to_be_bytes()).finalize();
+        let noise = u128::from_be_bytes(*noise.first_chunk().expect("a hash has 32 bytes"));
+        let id = RequestId::new(self.id.made_at_ms(), noise >> 48);
+        (Label { id, take: None, piece_of: Some((offset + self.rest.len()) as u32) }, &self.piece)
     }
 
     fn cut(&mut self, size: usize) {
@@ -201,7 +203,8 @@ impl Queue for Unordered {
         for key in std::iter::from_fn(|| self.held.pop_first()).take(room).chain(self.unsent.drain(..)) {
             let request = self.requests.get_mut(&key).expect("a request that ends leaves the queues");
             request.copies += 1;
-            request.attempt = Some(send(key, Some(request.label()), &request.piece));
+            let (label, transactions) = request.message();
+            request.attempt = Some(send(key, Some(label), transactions));
         }
     }
 

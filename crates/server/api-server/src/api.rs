@@ -146,7 +146,7 @@ impl Routes for Api {
     async fn answer(&self, request: Request<Incoming>, connection: &Connection) -> (Response, Unsent) {
         let path = request.uri().path();
         let (form, writes) = if let Some(method) = path.strip_prefix(grpc::PREFIX) {
-            (Form::Typed, matches!(method, "Submit" | "AddKey" | "RevokeKey"))
+            (Form::Typed, matches!(method, "Submit" | "RecordFileRun" | "AddKey" | "RevokeKey"))
         } else if path.starts_with("/v1/") && !path.starts_with("/v1/snapshots") {
             (Form::Json, request.method() != Method::GET && path != "/v1/query")
         } else {

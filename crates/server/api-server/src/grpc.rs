@@ -105,6 +105,8 @@ pub async fn call(
         "ListAssets" => one!(books::assets),
         "GetStatus" => one!(status::status),
         "GetBatch" => one!(status::batch),
+        "ListFileRuns" => one!(file_runs::list),
+        "RecordFileRun" => one!(file_runs::record),
         "AddKey" => one!(keys::add_key),
         "RevokeKey" => one!(keys::revoke_key),
         "ListKeys" => one!(keys::list_keys),

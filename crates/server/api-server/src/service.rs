@@ -12,6 +12,7 @@ use keelhaul_protocol::{
     Timestamp,
     api::{Code, Failure},
     archive::{Lookup, LookupResult},
+    file_runs,
     keys::{KeyGrant, KeyProof, Keyring},
     log::{STREAM_NAME_BYTES_MAX, StreamId},
     results::{Read, ReadResult},
@@ -179,12 +180,12 @@ impl Service {
     }
 }
 
-/// A stream's name means nothing outside its broker, so nobody can name another's.
+/// The stream that a name means to a broker, if it may be a name.
 pub fn stream_id(broker: BrokerId, name: String) -> Result<StreamId, Failure> {
     if name.is_empty() || name.len() > STREAM_NAME_BYTES_MAX || name.contains(char::is_control) {
         return Err(Code::Malformed.because("field `stream` must be 1 to 128 bytes of printable text"));
     }
-    Ok(StreamId { broker, name })
+    Ok(file_runs::stream_of(broker, name))
 }
 
 #[tokio::test]

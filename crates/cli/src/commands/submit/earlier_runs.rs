@@ -1,188 +1,126 @@
 //! Earlier runs whose lines a new stream would apply again.
 //!
-//! The venue knows a stream by its name and its broker. So it sees nothing amiss if a file is mended after a run has
-//! stopped, or is sent once with a broker's key and once with the venue's. For the first, each run keeps a *note* on
-//! this machine until it has finished. For the second, the other key's streams are looked at too.
+//! A file that is mended after its run has stopped has other contents, and so another stream. Each run therefore tells
+//! the venue when it begins and ends, and a file that is like an unfinished one is refused until the user says which it is.
 
-use std::{
-    env, fs,
-    path::{Path, PathBuf},
+use std::os::unix::ffi::OsStrExt;
+
+use anyhow::{Context, bail, ensure};
+use keelhaul_clearing::{BrokerId, Packed, Transaction};
+use keelhaul_client::{
+    Client, Failure,
+    rpc::{EarlierRun, FileRun, file_run_change::Change},
+};
+use keelhaul_protocol::file_runs::{owner_in, stream_name, stream_of};
+
+use super::{
+    Args,
+    input::{Survey, digest},
 };
 
-use anyhow::{Context, ensure};
-use keelhaul_clearing::{BrokerId, Packed, Transaction, json};
-use keelhaul_client::{Client, Code};
-use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
-
-use super::{Args, input::Survey};
-
-#[derive(Serialize, Deserialize)]
-struct Note {
-    broker: BrokerId,
-    stream: String,
-    /// The name that the file's contents would give.
-    contents: String,
-    first_hash: String,
-    /// A pipe has none.
-    path: Option<String>,
-    /// A file that was finished under another file's name keeps its note, which is the only way to that name.
-    is_finished: bool,
-}
-
 /// One run of `submit`, among the others.
-pub struct Run {
-    note: Note,
-    folders: Vec<PathBuf>,
+pub struct Run<'a> {
+    client: &'a Client,
+    file: FileRun,
+    /// How many transactions its stream has applied.
+    pub applied: u64,
+    has_new_lines: bool,
+    /// Whether the venue lacks or has to change its record of this file, even if no line is new.
+    is_record_stale: bool,
 }
 
-impl Run {
+impl<'a> Run<'a> {
     /// Chooses the stream, and fails if that might apply some lines a second time.
-    pub async fn begin(
+    pub async fn choose(
         args: &Args,
-        file: &Survey,
-        client: &Client,
+        survey: &Survey,
+        client: &'a Client,
         broker: BrokerId,
     ) -> anyhow::Result<Self> {
-        let path = args.file.canonicalize().ok().filter(|path| path.is_file());
-        let mut note = Note {
-            broker,
-            stream: args.stream.clone().unwrap_or_else(|| file.name.clone()),
-            contents: file.name.clone(),
-            first_hash: blake3::hash(file.first.iter().collect::<Packed<Transaction>>().bytes()).to_string(),
-            path: path.map(|path| path.display().to_string()),
-            is_finished: false,
-        };
-        let folders = folders(args.cluster.path());
-        if client.stream_next(&note.stream).await? == 1 {
-            ensure_other_key_has_not_begun(args, file, client, broker, &note.stream).await?;
-            // A name is the user's word that this is another file, unless another key has used it for a like one.
-            let counts = |earlier: &Note| {
-                args.stream.is_none() || (earlier.stream == note.stream && earlier.broker != broker)
-            };
-            // A note counts even if its stream is unused, since what its run has sent may land yet.
-            let related = notes(&folders).filter(|(_, earlier)| note.may_repeat(earlier) && counts(earlier));
-            if let Some((place, earlier)) = related
-                .min_by_key(|(_, earlier)| (earlier.contents != note.contents, earlier.broker != broker))
-            {
-                let (stream, other, place) = (earlier.stream, earlier.broker, place.display());
-                ensure!(
-                    other == broker,
-                    "a run with broker {other}'s key has sent lines of this file, or of one like it: to go on with \
-                     it, use that key, and give --stream {stream}. If this is another file, delete {place}"
-                );
-                ensure!(
-                    earlier.contents == note.contents,
-                    "a run that did not finish has sent lines of a file that had this path or began as this one \
-                     does. To go on where it stopped, give --stream {stream}. If this is another file, give it a new \
-                     name with --stream, or delete {place}"
-                );
-                note.stream = stream;
-            }
+        if let Some(name) = &args.abandon {
+            client.record_run(Change::Abandon(name.clone())).await?;
         }
-        Ok(Self { note, folders })
+        let own_name = stream_name(survey.owner, &survey.contents);
+        let mut file = describe(args, survey, args.stream.as_ref().unwrap_or(&own_name));
+        let whose = |name: &str| u32::from(stream_of(broker, name.to_owned()).broker.0);
+        let takes_all_lines = |holder: u32| holder == 0 || holder == u32::from(survey.owner.0);
+        // A run that ends between the two questions is seen by the second.
+        let earlier = client.earlier_runs(file.clone()).await.context("cannot ask about earlier runs")?;
+        let mut applied = client.stream_next(&file.stream).await? - 1;
+        // A run counts even if its stream is unused, since what it has sent may land yet.
+        let counts = |run: &&EarlierRun| match &args.stream {
+            // A name is the user's word that this is another file, unless another key has used it for a like one.
+            Some(name) => run.stream == *name && run.broker != whose(name),
+            None => !run.finished || (run.same_file && owner_in(&run.stream).is_some()),
+        };
+        let nearest = earlier
+            .iter()
+            .filter(counts)
+            .min_by_key(|run| (!run.same_file, run.broker != whose(&run.stream)));
+        if let Some(EarlierRun { broker: holder, stream, same_file, .. }) = nearest.filter(|_| applied == 0) {
+            if *holder != whose(stream) {
+                bail!(
+                    "this file, or one like it, was submitted with broker {holder}'s key: to go on with it, use that \
+                     key. If this is another file, give it a new name with --stream"
+                );
+            }
+            ensure!(takes_all_lines(*holder), only_for(*holder, stream));
+            ensure!(
+                same_file,
+                "a run that did not finish has sent lines of a file that had this path or began as this one does. To go \
+                 on where it stopped, give --stream {stream}. If this is another file, give it a new name with \
+                 --stream, or give that run up with --abandon {stream}"
+            );
+            (file.stream, applied) = (stream.clone(), client.stream_next(stream).await? - 1);
+        }
+        let holder = whose(&file.stream);
+        ensure!(survey.count == 0 || takes_all_lines(holder), only_for(holder, &file.stream));
+        let mut versions = earlier.iter().filter(|run| run.stream == file.stream && run.broker == holder);
+        let is_record_stale = versions.clone().any(|run| !run.finished)
+            || (file.stream != own_name && !versions.any(|run| run.same_file));
+        Ok(Self { client, file, applied, has_new_lines: applied < survey.count, is_record_stale })
     }
 
     pub fn stream(&self) -> &str {
-        &self.note.stream
+        &self.file.stream
     }
 
-    /// Leaves a note that this file is being applied.
-    pub fn leave_note(&self) {
-        let Note { broker, stream, contents, .. } = &self.note;
-        let name = format!(
-            "{broker}-{}.json",
-            &blake3::hash(format!("{contents}{stream}").as_bytes()).to_hex()[..32]
-        );
-        if !self.folders.iter().any(|folder| self.note.write(&folder.join(&name)).is_ok()) {
-            remark!(
-                "warning: cannot write to {}, so if this run stops and the file is changed, give --stream {stream}",
-                self.folders[0].display()
-            );
+    /// A run that only asks for results again must work while the venue takes nothing new.
+    pub async fn begin(&self) -> anyhow::Result<()> {
+        if self.has_new_lines {
+            let begun = self.client.record_run(Change::Begin(self.file.clone())).await;
+            begun.context("cannot begin, and has sent none of the new lines")?;
         }
+        Ok(())
     }
 
     /// Ends this run, and those of the file's earlier versions.
-    pub fn finish(self) {
-        let is_own = |note: &Note| note.broker == self.note.broker && note.stream == self.note.stream;
-        for (place, note) in notes(&self.folders).filter(|(_, note)| is_own(note)).collect::<Vec<_>>() {
-            if note.stream.starts_with("file-") && note.stream != note.contents {
-                _ = Note { is_finished: true, ..note }.write(&place);
-            } else {
-                _ = fs::remove_file(place);
-            }
-        }
-    }
-}
-
-impl Note {
-    /// Whether this run's lines may include some that an earlier run has sent.
-    fn may_repeat(&self, earlier: &Self) -> bool {
-        let is_alike =
-            earlier.first_hash == self.first_hash || (self.path.is_some() && earlier.path == self.path);
-        let may_share_lines =
-            earlier.broker == self.broker || [earlier.broker, self.broker].contains(&BrokerId::VENUE);
-        may_share_lines && (earlier.contents == self.contents || (is_alike && !earlier.is_finished))
-    }
-
-    fn write(&self, place: &Path) -> anyhow::Result<()> {
-        let folder = place.parent().expect("a note is in a folder");
-        fs::create_dir_all(folder)?;
-        let draft = NamedTempFile::new_in(folder)?;
-        serde_json::to_writer(&draft, self)?;
-        draft.as_file().sync_data()?;
-        draft.persist(place)?;
-        Ok(())
-    }
-}
-
-/// Where notes are: beside the cluster's file, or with the user's own if that folder cannot be written.
-fn folders(cluster: &Path) -> Vec<PathBuf> {
-    let own = env::home_dir().map(|home| home.join(".local/state/keelhaul/submitted"));
-    [cluster.with_file_name("submitted")].into_iter().chain(own).collect()
-}
-
-fn notes(folders: &[PathBuf]) -> impl Iterator<Item = (PathBuf, Note)> {
-    let read = |place: PathBuf| {
-        let note = serde_json::from_slice(&fs::read(&place).ok()?).ok()?;
-        Some((place, note))
-    };
-    folders.iter().flat_map(fs::read_dir).flatten().flatten().filter_map(move |file| read(file.path()))
-}
-
-/// Looks at the stream of the other key that could have submitted this file, if that key is at hand.
-async fn ensure_other_key_has_not_begun(
-    args: &Args,
-    file: &Survey,
-    client: &Client,
-    broker: BrokerId,
-    stream: &str,
-) -> anyhow::Result<()> {
-    let Some(owner) = file.owner else { return Ok(()) };
-    let other = if broker == owner { BrokerId::VENUE } else { owner };
-    if let Some(key) = args.cluster.manifest()?.keys.get(&other.0) {
-        let client = client.with_key(key);
-        match client.stream_next(stream).await {
-            Ok(1) => return Ok(()),
-            Ok(_) => {
-                // Two brokers may well choose one name for different files.
-                let applied = client.stream_entry(stream, 1).await?.tx;
-                ensure!(
-                    json::parse(applied.as_bytes(), None).ok() != file.first,
-                    "this file was submitted with broker {other}'s key: use that again, as with --as {other}"
-                );
+    pub async fn finish(&self) -> Result<(), Failure> {
+        if !self.has_new_lines {
+            if !self.is_record_stale {
                 return Ok(());
             }
-            Err(failure) if failure.code == Code::Unauthenticated => {}
-            Err(failure) => {
-                return Err(failure).context("cannot tell whether another key has submitted this file");
-            }
+            self.client.record_run(Change::Begin(self.file.clone())).await?;
         }
+        self.client.record_run(Change::Finish(self.file.clone())).await
     }
-    ensure!(
-        args.cluster.is_key_chosen(),
-        "these lines are all broker {owner}'s, and without its key nobody can tell whether it has submitted them: \
-         give its --key, or --as 0 to submit them as the venue"
-    );
-    Ok(())
+}
+
+fn describe(args: &Args, survey: &Survey, stream: &str) -> FileRun {
+    let digest_of = |bytes: &[u8]| digest(blake3::hash(bytes)).to_vec().into();
+    let path = args.file.canonicalize().ok().filter(|path| path.is_file());
+    FileRun {
+        stream: stream.to_owned(),
+        contents: survey.contents.to_vec().into(),
+        first: digest_of(survey.first.iter().collect::<Packed<Transaction>>().bytes()),
+        first_by: survey.first.as_ref().map_or(0, |first| first.by.0.into()),
+        path: path.map(|path| digest_of(path.as_os_str().as_bytes())).unwrap_or_default(),
+    }
+}
+
+fn only_for(broker: u32, stream: &str) -> String {
+    format!(
+        "a file like this one was begun on {stream}, which takes only lines that broker {broker}'s key may submit: go on \
+         there without the others, and put those in another file"
+    )
 }

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use keelhaul_clearing::{BrokerId, Packer, Transaction};
+use keelhaul_protocol::file_runs::Digest;
 
 use crate::output::read_lines;
 
@@ -25,11 +26,11 @@ pub struct Snapshot<'a> {
 /// What a whole reading shows.
 pub struct Survey {
     pub count: u64,
-    /// A stream's name, made from the transactions. How they are spelled or spaced does not matter.
-    pub name: String,
+    /// A digest of the transactions. How they are spelled or spaced does not matter.
+    pub contents: Digest,
     pub first: Option<Transaction>,
-    /// The broker whose key could submit it all, besides the venue's.
-    pub owner: Option<BrokerId>,
+    /// The broker whose key could submit it all, or else the venue.
+    pub owner: BrokerId,
 }
 
 impl<'a> Snapshot<'a> {
@@ -54,7 +55,7 @@ impl<'a> Snapshot<'a> {
         }
         let now = Survey::of(read_lines(open(self.path)?, self.path));
         ensure!(
-            now.is_ok_and(|now| now.name == survey.name),
+            now.is_ok_and(|now| now.contents == survey.contents),
             "{} has changed since this command read it: is it still being written?",
             self.path.display()
         );
@@ -64,7 +65,7 @@ impl<'a> Snapshot<'a> {
 
 impl Survey {
     pub fn of(lines: impl Iterator<Item = Line>) -> anyhow::Result<Self> {
-        let (mut count, mut first, mut owner) = (0, None, None);
+        let (mut count, mut first, mut owner) = (0, None, BrokerId::VENUE);
         let (mut packer, mut hasher) = (Packer::default(), blake3::Hasher::new());
         for line in lines {
             let (_, transaction) = line?;
@@ -72,12 +73,18 @@ impl Survey {
             packer.push(&transaction);
             hasher.update(packer.take().bytes());
             if first.is_none() {
-                (owner, first) = (Some(transaction.by), Some(transaction.clone()));
+                (owner, first) = (transaction.by, Some(transaction.clone()));
             }
-            owner = owner.filter(|&owner| owner != BrokerId::VENUE && may_submit(owner, &transaction));
+            if !may_submit(owner, &transaction) {
+                owner = BrokerId::VENUE;
+            }
         }
-        Ok(Self { count, name: format!("file-{}", &hasher.finalize().to_hex()[..32]), first, owner })
+        Ok(Self { count, contents: digest(hasher.finalize()), first, owner })
     }
+}
+
+pub fn digest(hash: blake3::Hash) -> Digest {
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 pub fn open(path: &Path) -> anyhow::Result<File> {

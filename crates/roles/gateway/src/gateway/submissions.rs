@@ -170,7 +170,7 @@ impl<Ticket> Gateway<Ticket> {
                         io,
                     );
                 }
-                Task::Submit { .. } | Task::SetKey(..) => {
+                Task::Submit { .. } | Task::SetKey(..) | Task::FileRun(..) => {
                     let (place, &disposition) = dispositions.next().expect("every request has a disposition");
                     let usage = usages.next().unwrap_or_default();
                     self.release(
@@ -216,7 +216,7 @@ impl<Ticket> Gateway<Ticket> {
                 results.extend(numbered(first, outcomes.take(count as usize)));
                 return self.reply(job.ticket, Reply::Results(results, provenance));
             }
-            Disposition::KeySet => return self.reply(job.ticket, Reply::Reached(answer.seq)),
+            Disposition::KeySet | Disposition::RunRecorded => return self.reply(job.ticket, Reply::Reached(answer.seq)),
             Disposition::AuthorRevoked => Code::Unauthenticated.because("this key has just been revoked"),
             // An earlier copy of the request may have been sequenced while the key still worked.
             Disposition::Unauthorized => job.unless_in_doubt(

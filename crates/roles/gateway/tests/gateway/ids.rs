@@ -5,7 +5,7 @@ use keelhaul_gateway::{Call, Reply, Settings};
 use keelhaul_protocol::{
     Message, RequestId, Role, Timestamp,
     api::Code,
-    log::{Command, Reference},
+    log::{Command, Reference, fingerprint},
     results::ResultMessage,
     settlement::BatchNumber,
 };
@@ -56,31 +56,39 @@ fn only_the_very_same_transactions_are_replayed_however_old_the_id_is() {
 
 #[test]
 fn a_sender_is_told_where_its_own_request_was_cut_and_no_other() {
-    let send = |scene: &mut Scene, id, piece_of: Option<u32>, marks: &[u64]| {
-        let Call::Submit(mut request) = submission(7, None, marks.iter().copied()) else { unreachable!() };
+    // It sends so many of the marks, as a piece unless that is all.
+    let send = |scene: &mut Scene, id, take: usize, marks: &[u64]| {
+        let [Call::Submit(whole), Call::Submit(mut request)] =
+            [marks, &marks[..take]].map(|marks| submission(7, None, marks.iter().copied()))
+        else {
+            unreachable!()
+        };
         let (broker, id) = (BrokerId(7), RequestId::new(NOW, id));
-        request.reference =
-            Some(piece_of.map_or(Reference::Id(broker, id), |whole| Reference::Piece(broker, id, whole)));
+        let piece = Reference::Piece(broker, id, fingerprint(&whole.transactions));
+        request.reference = Some(if take < marks.len() { piece } else { Reference::Id(broker, id) });
         scene.ask(0, Call::Submit(request)).map(drop).map_err(|it| (it.code, it.fits))
     };
     let scene = &mut scene();
     let conflict = |fits| Err((Code::IdConflict, fits));
-    send(scene, ID, Some(4), &[10, 11]).unwrap();
-    send(scene, ID + 1, None, &[20, 21, 22]).unwrap();
-    for (id, piece_of, marks, told) in [
-        (ID, Some(4), &[10, 11][..], Ok(())),
-        (ID, Some(4), &[10], conflict(Some(2))),
-        (ID, Some(4), &[10, 11, 12], conflict(Some(2))),
-        (ID, None, &[10, 11, 12, 13], conflict(Some(2))),
-        (ID, None, &[10, 99, 12, 13], conflict(None)),
-        (ID, None, &[10, 11], conflict(None)),
-        (ID, None, &[10, 11, 12, 13, 14], conflict(None)),
-        (ID, Some(5), &[10, 11], conflict(None)),
-        (ID + 1, Some(3), &[20], conflict(Some(3))),
-        (ID + 1, Some(4), &[20], conflict(None)),
-        (ID + 1, Some(4), &[20, 21, 22], conflict(None)),
+    send(scene, ID, 2, &[10, 11, 12, 13]).unwrap();
+    send(scene, ID + 1, 3, &[20, 21, 22]).unwrap();
+    for (id, take, marks, told) in [
+        (ID, 2, &[10, 11, 12, 13][..], Ok(())),
+        (ID, 1, &[10, 11, 12, 13], conflict(Some(2))),
+        (ID, 3, &[10, 11, 12, 13], conflict(Some(2))),
+        (ID, 4, &[10, 11, 12, 13], conflict(Some(2))),
+        (ID, 4, &[10, 99, 12, 13], conflict(None)),
+        (ID, 4, &[10, 11, 12, 99], conflict(None)),
+        (ID, 2, &[10, 11, 12, 99], conflict(None)),
+        (ID, 2, &[10, 11], conflict(None)),
+        (ID, 5, &[10, 11, 12, 13, 14], conflict(None)),
+        (ID, 2, &[10, 11, 12, 13, 14], conflict(None)),
+        (ID + 1, 1, &[20, 21, 22], conflict(Some(3))),
+        (ID + 1, 1, &[20, 21, 99], conflict(None)),
+        (ID + 1, 1, &[20, 21, 22, 23], conflict(None)),
+        (ID + 1, 3, &[20, 21, 22, 23], conflict(None)),
     ] {
-        assert_eq!(send(scene, id, piece_of, marks), told, "{marks:?} of {piece_of:?}");
+        assert_eq!(send(scene, id, take, marks), told, "{take} of {marks:?}");
     }
 }
 

@@ -142,7 +142,7 @@ impl Writer {
                 .as_ref()
                 .and_then(Reference::stream)
                 .map_or(NULL, |(_, number)| number.cast_signed()),
-            entry.reference.and_then(|reference| reference.piece_of()).map_or(NULL, i64::from),
+            entry.reference.and_then(|reference| reference.piece_of()).map_or(NULL, u64::cast_signed),
             member,
             charge,
             asset,
@@ -222,7 +222,7 @@ fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
     let reference = match (stream, id) {
         (Some(name), _) => Some(Reference::Stream(StreamId { broker, name }, number)),
         (_, Some(id)) if piece_of == NULL => Some(Reference::Id(broker, id.parse().ok()?)),
-        (_, Some(id)) => Some(Reference::Piece(broker, id.parse().ok()?, piece_of as u32)),
+        (_, Some(id)) => Some(Reference::Piece(broker, id.parse().ok()?, piece_of.cast_unsigned())),
         _ => None,
     };
     Some(Entry {

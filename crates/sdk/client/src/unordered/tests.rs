@@ -31,6 +31,8 @@ impl Venue {
         is_old: bool,
     ) -> Result<Results, Failure> {
         assert_eq!(label.piece_of.map_or(transactions.len() as u64, u64::from), SIZE);
+        let transactions: Packed<_> =
+            transactions.iter().take(label.take.unwrap_or(u32::MAX) as usize).collect();
         let replayed = self.ids.contains_key(&label.id);
         let new = (!is_old).then_some((self.log.len() as u64 + 1, transactions.len()));
         let (first, count) =
@@ -88,7 +90,9 @@ fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration, ids_expire: bool) ->
                     network.push((u64::MAX, attempt, id, transactions));
                     Err(Code::OutcomeUnknown.because(""))
                 }
-                11..16 if transactions.len() > 1 => Err(Code::TooLarge.because("").with_fits(1)),
+                11..16 if id.take.unwrap_or(transactions.len() as u32) > 1 => {
+                    Err(Code::TooLarge.because("").with_fits(1))
+                }
                 choice => venue.serve(id, &transactions, ids_expire && choice == 16),
             };
             requests.answer(key, attempt, answer, now);

@@ -13,7 +13,7 @@ use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing};
 use keelhaul_protocol::{
     RequestId,
     api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX},
-    log::Reference,
+    log::{Reference, fingerprint},
     results::reasons_of,
 };
 
@@ -89,7 +89,7 @@ pub fn pack(
 /// Whatever form the transactions came in, they are encoded afresh, so that only canonical bytes reach the log.
 fn check_and_pack(
     WriteAccess { broker, key }: WriteAccess,
-    SubmitRequest { id, piece_of, stream, first, legs, dry_run, packed, .. }: SubmitRequest,
+    SubmitRequest { id, take, piece_of, stream, first, legs, dry_run, packed, .. }: SubmitRequest,
     transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
 ) -> Result<CheckedRequest, Failure> {
     let reference = match (id, stream, first) {
@@ -102,6 +102,8 @@ fn check_and_pack(
         (None, Some(_), _) => return Err(Code::Malformed.because("field `first` must be 1 or more")),
         (None, None, Some(_)) => return Err(Code::Malformed.because("field `first` needs a `stream`")),
     };
+    // On the stream of a broker's file, the venue may submit only what that broker may.
+    let owner = reference.as_ref().map_or(broker, Reference::broker);
     let too_large = || Code::TooLarge.because("a request holds at most 8,000 transactions, and 6 MiB packed");
     if transactions.size_hint().0 > REQUEST_TRANSACTIONS_MAX {
         return Err(too_large());
@@ -115,11 +117,11 @@ fn check_and_pack(
             Operation::SetFeatureLevel { level: wanted } => level = level.max(wanted),
             _ => transaction.check().map_err(|fault| malformed(index, &fault))?,
         }
-        if transaction.by != broker && broker != BrokerId::VENUE {
+        if transaction.by != owner && owner != BrokerId::VENUE {
             let message =
                 format!("txs[{index}]: field `by` may name another broker only with the venue's key");
             return Err(Code::Forbidden.because(message));
-        } else if transaction.operation.is_venue_only() && broker != BrokerId::VENUE {
+        } else if transaction.operation.is_venue_only() && owner != BrokerId::VENUE {
             let message = format!("txs[{index}]: only the venue's key may submit this operation");
             return Err(Code::Forbidden.because(message));
         } else if index == REQUEST_TRANSACTIONS_MAX {
@@ -128,16 +130,26 @@ fn check_and_pack(
         warning = warning.or_else(|| transaction.operation.warning());
         packer.push(&transaction);
     }
-    let transactions = packer.take();
+    let mut transactions = packer.take();
     if transactions.bytes().len() > REQUEST_BYTES_MAX {
         return Err(too_large());
     }
-    let reference = match (reference, piece_of) {
-        (reference, None) => reference,
-        (Some(Reference::Id(broker, id)), Some(whole))
-            if (transactions.len() + 1..=REQUEST_TRANSACTIONS_MAX).contains(&(whole as usize)) =>
-        {
+    let count = transactions.len();
+    let reference = match (reference, take, piece_of) {
+        (reference, None, None) => reference,
+        (Some(Reference::Id(broker, id)), Some(take), None) if (1..count).contains(&(take as usize)) => {
+            let whole = fingerprint(&transactions);
+            transactions = transactions.iter().take(take as usize).collect();
             Some(Reference::Piece(broker, id, whole))
+        }
+        (Some(Reference::Id(broker, id)), None, Some(whole))
+            if (count + 1..=REQUEST_TRANSACTIONS_MAX).contains(&(whole as usize)) =>
+        {
+            Some(Reference::Piece(broker, id, whole.into()))
+        }
+        (_, Some(_), _) => {
+            let message = "field `take` needs an `id` and no `piece_of`, and must be from 1 to below the length of `txs`";
+            return Err(Code::Malformed.because(message));
         }
         _ => {
             let message =

@@ -142,6 +142,7 @@ fn describe_requests(schemas: &mut Map<String, Value>) {
     let fields = [
         ("SubmitRequest", "txs", json!({"maxItems": REQUEST_TRANSACTIONS_MAX})),
         ("SubmitRequest", "id", json!({"format": "uuid"})),
+        ("SubmitRequest", "take", json!({"minimum": 1, "maximum": REQUEST_TRANSACTIONS_MAX - 1})),
         ("SubmitRequest", "piece_of", json!({"minimum": 2, "maximum": REQUEST_TRANSACTIONS_MAX})),
         ("SubmitRequest", "stream", json!({"minLength": 1, "maxLength": 128})),
         ("SubmitRequest", "first", json!({"minimum": 1})),

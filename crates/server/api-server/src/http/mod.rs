@@ -53,6 +53,7 @@ type Answer<T> = Result<Json<T>, ErrorResponse>;
 #[serde(deny_unknown_fields)]
 struct SubmitBody {
     id: Option<String>,
+    take: Option<Whole<u32>>,
     piece_of: Option<Whole<u32>>,
     stream: Option<String>,
     first: Option<Whole<u64>>,
@@ -69,6 +70,7 @@ async fn submit(mut request: Request) -> Result<impl IntoResponse, ErrorResponse
     let (caller, body) = input::body::<SubmitBody>(&mut request).await?;
     let envelope = rpc::SubmitRequest {
         id: submit::id_of(body.id, request.headers())?,
+        take: body.take.map(|take| take.0),
         piece_of: body.piece_of.map(|whole| whole.0),
         stream: body.stream,
         first: body.first.map(|first| first.0),

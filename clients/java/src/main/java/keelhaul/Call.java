@@ -18,7 +18,7 @@ final class Call<Q, A> {
     /** The pause after a refusal, unless the venue asks for a longer one. It doubles. */
     static final long PAUSE_MIN = Duration.ofMillis(20).toNanos(), PAUSE_MAX = Duration.ofMillis(500).toNanos();
     private static final long NEVER = Long.MAX_VALUE;
-    /** A gateway reads no longer message. */
+    /** A gateway reads no longer message. Every request that it would take fits, so no longer one was ever applied. */
     private static final int MESSAGE_BYTES_MAX = 8 << 20;
 
     private record Copy(ClientCall<?, ?> call, long sentAt) {}
@@ -57,9 +57,8 @@ final class Call<Q, A> {
 
     /** Sends copies until one is answered. Returns null if the request fails for good, or the deadline comes. */
     A run(long deadline) {
-        if (!isInDoubt() && request instanceof SubmitRequest it && it.getSerializedSize() > MESSAGE_BYTES_MAX) {
-            // If it were sent and an answer were lost, no refusal could end the doubt.
-            failure = new Failure("too_large", "a request holds at most 8 MiB", Duration.ZERO, 0, false);
+        if (request instanceof SubmitRequest it && it.getSerializedSize() > MESSAGE_BYTES_MAX) {
+            failure = new Failure("too_large", "a request holds at most 8 MiB", Duration.ZERO, 0, true);
             return null;
         }
         try {

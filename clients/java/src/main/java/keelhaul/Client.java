@@ -53,9 +53,12 @@ public final class Client implements AutoCloseable {
         for (int size = request.txs().size(); ; ) {
             int offset = all.getResultsCount(), left = request.txs().size() - offset, count = Math.min(size, left);
             var piece = SubmitRequest.newBuilder().setId(request.pieceId(offset).toString()).setLegs(request.legs());
-            piece.addAllTxs(request.txs().subList(offset, offset + count));
-            if (count < request.txs().size()) {
+            // The first piece shows the venue all the transactions, so that it holds the id to those that come later too.
+            piece.addAllTxs(offset == 0 ? request.txs() : request.txs().subList(offset, offset + count));
+            if (offset > 0) {
                 piece.setPieceOf(request.txs().size());
+            } else if (count < left) {
+                piece.setTake(count);
             }
             var call = new Call<>(gateways, KeelhaulGrpc.getSubmitMethod(), piece.build(), isInDoubt);
             SubmitReply reply = call.run(deadline);

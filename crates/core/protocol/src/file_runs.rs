@@ -1,0 +1,76 @@
+//! What the venue remembers of the runs of `keelhaul submit`.
+//!
+//! A file's stream is named after its contents, so the streams alone cannot show that a file is a mended version of one
+//! whose run stopped. Nor can they show whether a run has finished, which only its sender knows. So each run says
+//! through the log when it begins and ends, and whoever submits the next file, on any machine, asks first.
+
+use keelhaul_clearing::BrokerId;
+use serde::{Deserialize, Serialize};
+
+use crate::log::StreamId;
+
+const NAME_PREFIX: &str = "file-of-broker-";
+
+/// Half of a BLAKE3 hash.
+pub type Digest = [u8; 16];
+
+/// The name of the stream for a file with these contents, all of which `owner` may submit.
+pub fn stream_name(owner: BrokerId, contents: &Digest) -> String {
+    format!("{NAME_PREFIX}{owner}-{:032x}", u128::from_be_bytes(*contents))
+}
+
+/// The stream that a name means to a broker. To the venue, the name of a broker's file means that broker's stream, so
+/// that the file is applied once whichever of the two submits it. A broker can name only its own.
+pub fn stream_of(caller: BrokerId, name: String) -> StreamId {
+    let broker = owner_in(&name).filter(|_| caller == BrokerId::VENUE).unwrap_or(caller);
+    StreamId { broker, name }
+}
+
+/// The owner that a name states, if [`stream_name`] made it.
+pub fn owner_in(name: &str) -> Option<BrokerId> {
+    name.strip_prefix(NAME_PREFIX)?.split_once('-')?.0.parse().ok().map(BrokerId)
+}
+
+/// One version of a file, and the stream on which it is sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileRun {
+    /// The stream.
+    pub stream: StreamId,
+    /// Of all its transactions.
+    pub contents: Digest,
+    /// Of its first.
+    pub first: Digest,
+    /// Whose its first is.
+    pub first_by: BrokerId,
+    /// Of its path. A pipe has none.
+    pub path: Option<Digest>,
+}
+
+/// What a run says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RunChange {
+    /// It may send new lines from now on.
+    Begin(FileRun),
+    /// The version with these contents has finished, and so have those that began before it on this stream. Without
+    /// contents, all of them are given up.
+    End(StreamId, Option<Digest>),
+}
+
+impl RunChange {
+    /// The stream that it is about.
+    pub fn stream(&self) -> &StreamId {
+        let (Self::Begin(FileRun { stream, .. }) | Self::End(stream, _)) = self;
+        stream
+    }
+}
+
+/// A run that may have sent some of a file's lines.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlierRun {
+    /// Its stream. A broker learns no name of the venue's that it did not know, and gets an empty one.
+    pub stream: StreamId,
+    /// Whether its file was this very one.
+    pub is_same_file: bool,
+    /// Whether it has ended.
+    pub is_finished: bool,
+}

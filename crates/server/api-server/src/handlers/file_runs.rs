@@ -1,0 +1,55 @@
+//! Recording and finding the runs of `keelhaul submit`.
+
+use keelhaul_api_types::{self as rpc, file_run_change::Change};
+use keelhaul_clearing::BrokerId;
+use keelhaul_gateway::Call;
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    file_runs::{Digest, FileRun, RunChange},
+    results::Read,
+};
+
+use crate::{broker_quota::Work, caller::Caller, service::stream_id};
+
+pub async fn list(caller: &Caller, file: rpc::FileRun) -> Result<rpc::EarlierRuns, Failure> {
+    let read = Read::FileRuns(checked(caller, file)?);
+    let runs = caller.with_permit(Work::Lookup).await?.read(read, None).await?.1.unwrap_file_runs();
+    caller.expect_items(runs.len())?;
+    let runs = runs.into_iter().map(|run| rpc::EarlierRun {
+        broker: run.stream.broker.0.into(),
+        stream: run.stream.name,
+        same_file: run.is_same_file,
+        finished: run.is_finished,
+    });
+    Ok(rpc::EarlierRuns { runs: runs.collect() })
+}
+
+pub async fn record(caller: &Caller, request: rpc::FileRunChange) -> Result<rpc::FileRunRecorded, Failure> {
+    let change = match request.change {
+        Some(Change::Begin(file)) => RunChange::Begin(checked(caller, file)?),
+        Some(Change::Finish(file)) => {
+            let FileRun { stream, contents, .. } = checked(caller, file)?;
+            RunChange::End(stream, Some(contents))
+        }
+        Some(Change::Abandon(name)) => RunChange::End(stream_id(caller.broker, name)?, None),
+        None => return Err(Code::Malformed.because("give `begin`, `finish` or `abandon`")),
+    };
+    let call = Call::FileRun(change, caller.write_access()?.key);
+    // Admission does not see it, so only the permit keeps a broker from flooding the log.
+    caller.with_permit(Work::Lookup).await?.call(call).await?;
+    Ok(rpc::FileRunRecorded {})
+}
+
+fn checked(caller: &Caller, file: rpc::FileRun) -> Result<FileRun, Failure> {
+    let digest =
+        |bytes: &[u8]| Digest::try_from(bytes).map_err(|_| Code::Malformed.because("a digest has 16 bytes"));
+    let first_by =
+        file.first_by.try_into().map_err(|_| Code::Malformed.because("field `first_by` is over 65,535"))?;
+    Ok(FileRun {
+        stream: stream_id(caller.broker, file.stream)?,
+        contents: digest(&file.contents)?,
+        first: digest(&file.first)?,
+        first_by: BrokerId(first_by),
+        path: (!file.path.is_empty()).then(|| digest(&file.path)).transpose()?,
+    })
+}
