@@ -10,4 +10,4 @@ We first looked for a way with streams alone, named after a file's first line. B
 
 **Test.** [`submit.rs`](../../crates/cli/tests/api/submit.rs), `a_file_that_is_mended_on_another_machine_is_not_paid_twice`, `every_version_of_a_file_that_went_on_under_its_first_name_stays_known`, and the tests after them.
 
-**Cost.** One more read and two small entries of the log for each file. A new request in the log, a new page in the registry's checkpoints, and two calls in gRPC. `--abandon` takes the place of deleting a note. The venue remembers 1,024 runs for each broker, and none from a stretch that was recovered without the log.
+**Cost.** One more read and two small entries of the log for each file. A new request in the log, a new page in the registry's checkpoints, and two calls in gRPC. `--abandon` takes the place of deleting a note. The venue remembers 1,024 runs for each broker. After a recovery from the tables it takes the files of that stretch for unfinished, and knows them by their first lines alone.

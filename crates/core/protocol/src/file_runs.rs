@@ -4,7 +4,7 @@
 //! whose run stopped. Nor can they show whether a run has finished, which only its sender knows. So each run says
 //! through the log when it begins and ends, and whoever submits the next file, on any machine, asks first.
 
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use serde::{Deserialize, Serialize};
 
 use crate::log::StreamId;
@@ -14,6 +14,16 @@ const NAME_PREFIX: &str = "file-of-broker-";
 /// Half of a BLAKE3 hash.
 pub type Digest = [u8; 16];
 
+/// The first half of a hash.
+pub fn digest(hash: blake3::Hash) -> Digest {
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// The digest of a file's first transaction, or of its having none.
+pub fn digest_of_first(transaction: Option<&Transaction>) -> Digest {
+    digest(blake3::hash(transaction.into_iter().collect::<Packed<Transaction>>().bytes()))
+}
+
 /// The name of the stream for a file with these contents, all of which `owner` may submit.
 pub fn stream_name(owner: BrokerId, contents: &Digest) -> String {
     format!("{NAME_PREFIX}{owner}-{:032x}", u128::from_be_bytes(*contents))
@@ -22,13 +32,14 @@ pub fn stream_name(owner: BrokerId, contents: &Digest) -> String {
 /// The stream that a name means to a broker. To the venue, the name of a broker's file means that broker's stream, so
 /// that the file is applied once whichever of the two submits it. A broker can name only its own.
 pub fn stream_of(caller: BrokerId, name: String) -> StreamId {
-    let broker = owner_in(&name).filter(|_| caller == BrokerId::VENUE).unwrap_or(caller);
+    let broker = parse_name(&name).filter(|_| caller == BrokerId::VENUE).map_or(caller, |(owner, _)| owner);
     StreamId { broker, name }
 }
 
-/// The owner that a name states, if [`stream_name`] made it.
-pub fn owner_in(name: &str) -> Option<BrokerId> {
-    name.strip_prefix(NAME_PREFIX)?.split_once('-')?.0.parse().ok().map(BrokerId)
+/// The owner and the contents that a name states, if [`stream_name`] made it.
+pub fn parse_name(name: &str) -> Option<(BrokerId, Digest)> {
+    let (owner, contents) = name.strip_prefix(NAME_PREFIX)?.split_once('-')?;
+    Some((BrokerId(owner.parse().ok()?), u128::from_str_radix(contents, 16).ok()?.to_be_bytes()))
 }
 
 /// One version of a file, and the stream on which it is sent.

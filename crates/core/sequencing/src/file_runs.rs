@@ -2,8 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use keelhaul_clearing::BrokerId;
-use keelhaul_protocol::file_runs::{EarlierRun, FileRun, RunChange, owner_in, stream_name};
+use keelhaul_clearing::{BrokerId, Transaction};
+use keelhaul_protocol::{
+    file_runs::{EarlierRun, FileRun, RunChange, digest_of_first, parse_name, stream_name},
+    log::StreamId,
+};
 use serde::{Deserialize, Serialize};
 
 /// The most runs that are remembered of one broker's streams.
@@ -27,7 +30,8 @@ impl FileRuns {
                 runs.retain(|it| (&it.run.stream, it.run.contents) != (&run.stream, run.contents));
                 if runs.len() == FILE_RUNS_MAX {
                     // A user who has named a file can name it again, and has the least need of the record.
-                    let worth = |it: &Remembered| (!it.is_finished, owner_in(&it.run.stream.name).is_some());
+                    let worth =
+                        |it: &Remembered| (!it.is_finished, parse_name(&it.run.stream.name).is_some());
                     let least = (0..runs.len()).min_by_key(|&place| worth(&runs[place]));
                     runs.remove(least.expect("it is full"));
                 }
@@ -45,6 +49,22 @@ impl FileRuns {
                 runs.retain(|it| !(it.is_finished && is_shown(&it.run)));
             }
         }
+    }
+
+    /// Takes a file for unfinished whose stream was opened with this transaction in a stretch that lacks the runs.
+    pub fn presume(&mut self, stream: &StreamId, transaction: &Transaction) {
+        let Some((_, contents)) = parse_name(&stream.name) else { return };
+        let first = digest_of_first(Some(transaction));
+        let runs = Arc::make_mut(self.0.entry(stream.broker).or_default());
+        if runs.iter().any(|it| it.run.stream == *stream) {
+            return;
+        }
+        // It would have been refused, unless every file that began like it had ended.
+        let alike = runs.iter().filter(|it| it.run.first == first && !it.is_finished);
+        let ends: Vec<_> = alike.map(|it| RunChange::End(it.run.stream.clone(), None)).collect();
+        ends.iter().for_each(|end| self.change(end));
+        let run = FileRun { stream: stream.clone(), contents, first, first_by: transaction.by, path: None };
+        self.change(&RunChange::Begin(run));
     }
 
     /// Only the venue and the broker of a file's first line can have sent that line. A broker is told nothing of the
@@ -73,9 +93,15 @@ impl FileRuns {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_protocol::log::StreamId;
+    use keelhaul_clearing::{Date, Operation, Seq};
+    use keelhaul_protocol::{
+        NodeId, Role,
+        keys::KeyProof,
+        log::{Bundle, Channel, Command, Reference, Request},
+    };
 
     use super::*;
+    use crate::Registry;
 
     const ONE: BrokerId = BrokerId(1);
 
@@ -113,6 +139,25 @@ mod tests {
         for (first, contents) in [(7, 1), (8, 2)] {
             assert_eq!(runs.earlier(two, &file(two, first, contents)), []);
         }
+    }
+
+    #[test]
+    fn after_a_recovery_from_the_tables_the_last_file_that_began_alike_counts_as_unfinished() {
+        let line = Transaction { by: ONE, operation: Operation::SetDate { date: Date(2) } };
+        let alike = |contents| file(ONE, u128::from_be_bytes(digest_of_first(Some(&line))), contents);
+        let requests = [1, 2].map(|contents| {
+            let reference = Some(Reference::Stream(alike(contents).stream, 1));
+            (Request::Submit { reference, transactions: [&line].into_iter().collect() }, KeyProof::of("key"))
+        });
+        let gateway = NodeId { role: Role::Gateway, index: 0 };
+        let bundle = Bundle::new(Channel { gateway, nonce: 0, opened: Default::default() }, 0, requests);
+        let mut registry = Registry::default();
+        registry.assume(bundle.time, &Command::Bundle(bundle), &[true; 2], Seq(1));
+
+        let mut loaded = Registry::default();
+        registry.into_pages().for_each(|page| loaded.load_page(&page).unwrap());
+        let unfinished = EarlierRun { stream: alike(2).stream, is_same_file: false, is_finished: false };
+        assert_eq!(loaded.earlier_runs(ONE, &alike(3)), [unfinished]);
     }
 
     #[test]

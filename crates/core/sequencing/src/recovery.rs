@@ -27,6 +27,11 @@ impl Registry {
                 (Request::Submit { reference, transactions }, true) => {
                     let count = transactions.len() as u32;
                     reference.iter().for_each(|reference| self.assume_used(reference, first, count));
+                    if let Some(Reference::Stream(stream, 1)) = reference
+                        && let Some(transaction) = transactions.iter().next()
+                    {
+                        self.file_runs.presume(stream, &transaction);
+                    }
                     first.0 += u64::from(count);
                 }
                 // Its sender may have been told that it has expired.

@@ -6,17 +6,14 @@
 use std::os::unix::ffi::OsStrExt;
 
 use anyhow::{Context, bail, ensure};
-use keelhaul_clearing::{BrokerId, Packed, Transaction};
+use keelhaul_clearing::BrokerId;
 use keelhaul_client::{
     Client, Failure,
     rpc::{EarlierRun, FileRun, file_run_change::Change},
 };
-use keelhaul_protocol::file_runs::{owner_in, stream_name, stream_of};
+use keelhaul_protocol::file_runs::{digest, digest_of_first, parse_name, stream_name, stream_of};
 
-use super::{
-    Args,
-    input::{Survey, digest},
-};
+use super::{Args, input::Survey};
 
 /// One run of `submit`, among the others.
 pub struct Run<'a> {
@@ -51,7 +48,7 @@ impl<'a> Run<'a> {
         let counts = |run: &&EarlierRun| match &args.stream {
             // A name is the user's word that this is another file, unless another key has used it for a like one.
             Some(name) => run.stream == *name && run.broker != whose(name),
-            None => !run.finished || (run.same_file && owner_in(&run.stream).is_some()),
+            None => !run.finished || (run.same_file && parse_name(&run.stream).is_some()),
         };
         let nearest = earlier
             .iter()
@@ -107,14 +104,15 @@ impl<'a> Run<'a> {
 }
 
 fn describe(args: &Args, survey: &Survey, stream: &str) -> FileRun {
-    let digest_of = |bytes: &[u8]| digest(blake3::hash(bytes)).to_vec().into();
     let path = args.file.canonicalize().ok().filter(|path| path.is_file());
     FileRun {
         stream: stream.to_owned(),
         contents: survey.contents.to_vec().into(),
-        first: digest_of(survey.first.iter().collect::<Packed<Transaction>>().bytes()),
+        first: digest_of_first(survey.first.as_ref()).to_vec().into(),
         first_by: survey.first.as_ref().map_or(0, |first| first.by.0.into()),
-        path: path.map(|path| digest_of(path.as_os_str().as_bytes())).unwrap_or_default(),
+        path: path
+            .map(|path| digest(blake3::hash(path.as_os_str().as_bytes())).to_vec().into())
+            .unwrap_or_default(),
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use keelhaul_clearing::{BrokerId, Packer, Transaction};
-use keelhaul_protocol::file_runs::Digest;
+use keelhaul_protocol::file_runs::{Digest, digest};
 
 use crate::output::read_lines;
 
@@ -81,10 +81,6 @@ impl Survey {
         }
         Ok(Self { count, contents: digest(hasher.finalize()), first, owner })
     }
-}
-
-pub fn digest(hash: blake3::Hash) -> Digest {
-    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 pub fn open(path: &Path) -> anyhow::Result<File> {
