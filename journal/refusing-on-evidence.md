@@ -45,7 +45,8 @@ But that is not all of it. With three other seeds, the first second's p99 was 30
 We ran the other ten seeds with refusals again after that change, on the busy machine. Nine met the target, and seed 72 had 64,249 refused. The weakness that remains is that a cluster shows only the rate that it is offered.
 So a slow spell that puts it 300 ms behind, without ever stopping it, looks like overload.
 
-Seed 2, which once never returned, returned in both runs, and we have not found why it did not. We later read every wait in the Rust client. Only [the feed's](bugs/clients-feed-stands-still-in-silence.md) had no bound, and `bench` gives up on answers by itself, so the cause was not there.
+Seed 2, which once never returned, returned in both runs, and we have not found why it did not. We later read every wait in the Rust client and in `bench`, and tried gateways that go silent at each stage. [The feed's](bugs/clients-feed-stands-still-in-silence.md) and [a session's opening](bugs/clients-rust-waits-for-ever-for-a-session.md) had no bound, but neither can hold `bench`, which gives up on answers by itself.
+With that seed and each of its four protocols, it returned within 26 s while all gateways, sequencers or resolvers stayed paused, after a pause of its own, and with as few as 8 open files.
 
 ## The client on streams
 
