@@ -6,6 +6,7 @@
 
 **Fix.** Every node must now implement `reconfigure`, and the watch on a disk keeps no list. Under a quarter of its reserve, a sequencer or an archive takes in nothing more and only prunes, whatever the gateways do.
 At first an archive only stopped asking for blocks, though each answer brought the next request, and its lag then began a refill. Now it drops the blocks, and begins no refill or checkpoint without room.
+It still looked at its disk only ten times a second, so once it had pruned a little, the blocks that it had missed could fill a small disk at one go. Now it counts each block against the room that it last saw.
 And such a sequencer still answered `resume`, which then told its peers to go on waiting for it. Now it is silent there too.
 
 **Test.** In [`upkeep.rs`](../../crates/testing/sim-cluster/src/run/tests/upkeep.rs): `a_gateway_that_is_added_hears_the_posters_and_brakes_for_full_disks`, `a_resolver_that_is_added_hears_the_executors`, `disks_that_fill_without_any_brake_are_pruned_when_the_store_is_back`,

@@ -17,7 +17,8 @@ pub struct DiskWatch {
     free_bytes: u64,
     reserve_bytes: u64,
     room: Room,
-    is_exhausted: bool,
+    /// What may still be taken in.
+    spare_bytes: u64,
 }
 
 impl DiskWatch {
@@ -29,7 +30,7 @@ impl DiskWatch {
             free_bytes: u64::MAX,
             reserve_bytes: 0,
             room: Room::Enough,
-            is_exhausted: false,
+            spare_bytes: u64::MAX,
         };
         watch.measure(0);
         watch
@@ -55,7 +56,7 @@ impl DiskWatch {
         // A disk that cannot be measured will soon fail in a way that matters more.
         let Ok(Space { free_bytes, total_bytes }) = self.disk.space() else { return };
         let reserve_bytes = (total_bytes / 4).min(RESERVE_BYTES_MAX);
-        self.is_exhausted = free_bytes < reserve_bytes / 4;
+        self.spare_bytes = free_bytes.saturating_sub(reserve_bytes / 4);
         let reserve_bytes = reserve_bytes + needed_bytes;
         // Refusals must not start and stop all the time.
         let margin_bytes = if self.room == Room::Enough { 0 } else { reserve_bytes / 8 };
@@ -90,7 +91,14 @@ impl DiskWatch {
     /// Whether the node must take in nothing more, whatever the gateways do. A write that found no room would wait for it,
     /// and keep the node from ever making any.
     pub fn is_exhausted(&self) -> bool {
-        self.is_exhausted
+        self.spare_bytes == 0
+    }
+
+    /// Whether so much may be taken in. It counts until the next look, as a node that catches up takes in much between two.
+    pub fn admit(&mut self, bytes: u64) -> bool {
+        let is_admitted = !self.is_exhausted();
+        self.spare_bytes = self.spare_bytes.saturating_sub(bytes);
+        is_admitted
     }
 
     /// Adds the disk to a node's report.

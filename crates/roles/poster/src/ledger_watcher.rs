@@ -86,6 +86,11 @@ impl LedgerWatcher {
         self.next_request().is_some_and(|next| Some(next) != unread)
     }
 
+    /// Whether the view is that of the newest head.
+    pub fn has_read_entries(&self) -> bool {
+        self.build_view().is_ok()
+    }
+
     /// What must be read before anything may be posted.
     pub fn next_request(&self) -> Option<Request> {
         let unread = self.head.as_ref().is_some_and(|(head, _)| head.notes > self.notes_read);

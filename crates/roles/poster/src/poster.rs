@@ -26,8 +26,8 @@ use crate::{
 
 /// How often `SettlementProgress` is repeated, and a halt proposed again.
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(400);
-/// A ledger that has been silent for this long may have gone on with another poster.
-const LEDGER_SILENCE_MAX: Duration = Duration::from_secs(1);
+/// Since an older view, the ledger may have gone on with another poster.
+const VIEW_AGE_MAX: Duration = Duration::from_secs(1);
 const DIVERGED: &str =
     "the base ledger holds other compressed bytes than this poster makes, so it posts headers only";
 
@@ -36,7 +36,8 @@ const DIVERGED: &str =
 pub struct Poster {
     topology: Topology,
     ledger: ReplicaClient,
-    ledger_heard_at: Time,
+    /// When a timely answer last showed that the view was of the ledger's newest head.
+    view_confirmed_at: Option<Time>,
     watcher: LedgerWatcher,
     fork_checker: ForkChecker,
     headers: HeaderFeed,
@@ -146,7 +147,7 @@ impl Poster {
         if !is_due && !has_changed {
             return;
         }
-        let is_stale = io.now() > self.ledger_heard_at + LEDGER_SILENCE_MAX;
+        let is_stale = self.view_confirmed_at.is_none_or(|at| io.now() > at + VIEW_AGE_MAX);
         if let Some(message) = self.progress.clone().map(Message::Settlement) {
             // A gateway that has restarted could not tell that it has shown later stages before.
             io.send_each(self.topology.of(Role::Gateway).filter(|_| !is_stale), message.clone());
@@ -183,14 +184,20 @@ impl Node for Poster {
     fn receive(&mut self, _from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Ledger(LedgerMessage::Response { id, response }) => {
-                self.ledger_heard_at = io.now();
                 self.appends += u64::from(matches!(response.reply, Reply::Accepted(_)));
                 self.appends_rejected += u64::from(matches!(response.reply, Reply::Rejected(_)));
                 let has_more_to_read = self.watcher.receive(response, io.now());
                 if let Some(view) = &self.watcher.view {
                     self.catch_up.hear(view.tip.cursor.offset, io.now());
                 }
-                self.ledger.on_response(id, has_more_to_read);
+                // A late answer, as after a pause, tells of any time since it was asked for.
+                let is_late = self.ledger.is_overdue(io.now());
+                if self.ledger.on_response(id, has_more_to_read)
+                    && !is_late
+                    && self.watcher.has_read_entries()
+                {
+                    self.view_confirmed_at = Some(io.now());
+                }
             }
             Message::Archive(ArchiveMessage::LookupResult { id, result }) => {
                 self.fork_checker.receive(id, &result, io.now());

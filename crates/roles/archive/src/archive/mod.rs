@@ -159,13 +159,12 @@ impl Archive {
             // Each answer brings the next request, so it is not enough to stop asking.
             ArchiveMessage::Blocks(_) if self.disk_watch.is_exhausted() => {}
             ArchiveMessage::Blocks(blocks) => {
-                let blocks = self.block_fetcher.on_blocks(
-                    from,
-                    blocks.into_iter().map(std::sync::Arc::unwrap_or_clone).collect(),
-                    self.storage.position().index,
-                    &self.peers,
-                    io,
-                );
+                let stored = self.storage.position().index;
+                let fits =
+                    |block: &Block| block.index <= stored || self.disk_watch.admit(packed_bytes(block));
+                let blocks =
+                    blocks.into_iter().map(std::sync::Arc::unwrap_or_clone).take_while(fits).collect();
+                let blocks = self.block_fetcher.on_blocks(from, blocks, stored, &self.peers, io);
                 blocks.iter().try_for_each(Block::ensure_supported)?;
                 self.storage.append(&mut self.files, blocks, io.now())?;
             }
@@ -370,6 +369,12 @@ impl Archive {
         }
         Ok(self.compactor.task.due(now))
     }
+}
+
+/// About what a block takes on the disk.
+fn packed_bytes(Block { command, outcomes, writes, .. }: &Block) -> u64 {
+    let transactions: usize = command.requests().iter().map(|request| request.transaction_bytes()).sum();
+    (transactions + outcomes.bytes().len() + writes.bytes().len()) as u64
 }
 
 impl Node for Archive {

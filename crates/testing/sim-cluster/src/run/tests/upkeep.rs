@@ -1,9 +1,15 @@
 //! What an honest venue meets in its daily life, none of which may stop it for good: nodes that are added, disks that
 //! fill, and gateways that restart while no poster is up.
 
+use std::sync::mpsc;
+
 use keelhaul_clearing::{BrokerId, Operation, RuleId, Transaction};
 use keelhaul_gateway::Submission;
-use keelhaul_protocol::{Message, settlement::SettlementProgress};
+use keelhaul_protocol::{
+    Message,
+    ledger::{self, LedgerMessage},
+    settlement::SettlementProgress,
+};
 use keelhaul_replicated_log::operator;
 use keelhaul_rules::Module;
 use keelhaul_sim_world::Delivery;
@@ -157,6 +163,13 @@ fn venue_for_small_archives() -> Result<Run, Violation> {
     season(run)
 }
 
+/// A real node would wait in a write that finds no room, and never come to prune.
+fn assert_none_is_full(run: &mut Run, nodes: &[NodeId]) {
+    for &id in nodes {
+        assert!(run.cluster.drive(id).disk.space().unwrap().free_bytes > 128 << 10, "{id}'s disk is full");
+    }
+}
+
 /// Sends more than these archives' disks can hold, while nothing becomes final, and then lets the posters return.
 fn fill_without_posters(run: &mut Run, archives: &[NodeId]) -> Result<(), Violation> {
     let disks: Vec<_> = archives.iter().map(|&id| run.cluster.drive(id).disk.clone()).collect();
@@ -165,8 +178,7 @@ fn fill_without_posters(run: &mut Run, archives: &[NodeId]) -> Result<(), Violat
     for _ in 0..280 {
         install_ballast(run, 0);
         run.pass(Duration::from_millis(20))?;
-        // A real node would wait in a write that finds no room, and never come to prune.
-        assert!(disks.iter().all(|disk| disk.space().unwrap().free_bytes > 128 << 10), "a disk is full");
+        assert_none_is_full(run, archives);
     }
     assert!(disks.iter().all(|disk| disk.space().unwrap().free_bytes < 2 << 20));
     run.nemesis.release();
@@ -251,10 +263,11 @@ fn a_gateway_that_restarts_does_not_take_the_stages_from_a_poster_that_is_cut_of
     Ok(())
 }
 
-#[test]
-fn a_venue_that_was_restored_is_not_served_on_the_word_of_a_poster_that_is_cut_off_from_the_ledger()
--> Result<(), Violation> {
-    let mut run = seasoned_venue()?;
+/// Puts the venue back to a copy that is as old as the first poster's view, and checks that it is never served.
+fn restore_beside_a_poster_that_is_cut_off(
+    mut run: Run,
+    meanwhile: impl FnOnce(&mut Run, NodeId),
+) -> Result<(), Violation> {
     cut_off_a_poster(&mut run)?;
     let (disks, store) = (run.copy_disks(), MemoryStore::default());
     for object in run.cluster.store.list("").unwrap() {
@@ -269,6 +282,9 @@ fn a_venue_that_was_restored_is_not_served_on_the_word_of_a_poster_that_is_cut_o
     (run.cluster.store, run.is_trading) = (store, true);
     let restored = run.cluster.world.now();
     run.pass(Duration::from_secs(8))?;
+    let poster = run.cluster.of(Role::Poster)[0];
+    meanwhile(&mut run, poster);
+    run.pass(Duration::from_secs(3))?;
     let submits = &run.clients.record.submits;
     assert!(
         !submits.iter().any(|it| it.sent > restored && it.answer.is_ok()),
@@ -277,6 +293,46 @@ fn a_venue_that_was_restored_is_not_served_on_the_word_of_a_poster_that_is_cut_o
     let outage = run.cluster.call_and_wait(Call::Overview)?.unwrap_overview().outage;
     assert!(outage.as_ref().is_some_and(|outage| outage.starts_with("the base ledger holds")), "{outage:?}");
     Ok(())
+}
+
+#[test]
+fn a_venue_that_was_restored_is_not_served_on_the_word_of_a_poster_that_is_cut_off_from_the_ledger()
+-> Result<(), Violation> {
+    restore_beside_a_poster_that_is_cut_off(seasoned_venue()?, |_, _| {})
+}
+
+#[test]
+fn a_poster_that_is_back_in_touch_vouches_for_nothing_until_it_has_read_the_new_entries()
+-> Result<(), Violation> {
+    restore_beside_a_poster_that_is_cut_off(seasoned_venue()?, |run, poster| {
+        run.cluster.world.set_filter(move |_, to, message| match message {
+            Message::Ledger(LedgerMessage::Response { response, .. })
+                if to == poster && matches!(response.reply, ledger::Reply::Entries(_)) =>
+            {
+                Delivery::Drop
+            }
+            _ => Delivery::Pass,
+        });
+    })
+}
+
+/// A poster that wakes from a pause finds such an answer in its socket.
+#[test]
+fn a_poster_does_not_vouch_for_its_old_view_on_an_answer_that_comes_late() -> Result<(), Violation> {
+    let (mut run, (sender, answers)) = (seasoned_venue()?, mpsc::channel());
+    run.cluster.world.set_filter(move |from, to, message| {
+        if from.role == Role::Ledger && to.role == Role::Poster {
+            _ = sender.send((from, message.clone()));
+        }
+        Delivery::Pass
+    });
+    run.pass(Duration::from_secs(1))?;
+    let (ledger, answer) = answers.try_recv().unwrap();
+    restore_beside_a_poster_that_is_cut_off(run, |run, poster| {
+        run.cluster.world.set_filter(|_, _, _| Delivery::Pass);
+        run.cluster.world.send(ledger, poster, answer);
+        cut_off_a_poster(run).unwrap();
+    })
 }
 
 #[test]
@@ -292,6 +348,11 @@ fn archives_that_fill_without_any_brake_are_pruned_when_settlement_is_back() -> 
         _ => Delivery::Pass,
     });
     fill_without_posters(&mut run, &ARCHIVES)?;
+    // The first that they prune leaves less room than the blocks that they have missed need.
+    for _ in 0..300 {
+        run.pass(Duration::from_millis(20))?;
+        assert_none_is_full(&mut run, &ARCHIVES);
+    }
     run.heal()?;
     run.await_finality().map(drop)
 }
