@@ -13,7 +13,7 @@ venue's, which every link, data folder and store refuses. This is all else that 
 | the names of the sequencers, archives and ledgers | what a majority is | the handshake. A running node refuses a change. |
 | `shards` | which executors hash and hold which accounts | the handshake |
 | `slot_ms` | when a leader seals a batch or ends a slot | the handshake, though the log records the outcome |
-| `store`, `store_key` | the backup | each object's proof |
+| `store`, `store_key` | the backup | each object's proof, and [a mark in a store that was left](store-old-file-stops-the-backup.md) |
 | `halt_key`, the ledger's and the operator's tokens | what a leader takes in | nothing: the log records the outcome |
 | `sites`, the other nodes, `[settings]` | speed, admission and retention, and when the leading ledger rewrites | nothing: no replica's result depends on them |
 

@@ -22,6 +22,7 @@ use crate::{
 };
 
 pub(crate) const OWNER_FOLDER: &str = "owner";
+const LEFT: &str = "left";
 const SET_ASIDE_FOLDER: &str = "set-aside";
 /// A generation is marked this many times, so that the loss of one object does not disown the store.
 const MARK_COPIES: u32 = 2;
@@ -55,6 +56,11 @@ pub enum Standing {
     /// It is this venue's, but from before a recovery: it ends with this generation.
     #[display("the store is a copy from before a recovery, of generation {_0}; put the current one back")]
     Outdated(u32),
+    /// It is this venue's, but another has taken its place.
+    #[display(
+        "the venue has moved to another store; take a fresh file or plan, or to come back here, delete {OWNER_FOLDER}/*.{LEFT}.*"
+    )]
+    Left,
     /// A recovery has given it to this later generation.
     #[display("the venue was recovered, and the store has gone to its generation {_0}")]
     Superseded(u32),
@@ -80,6 +86,7 @@ pub fn is_given_up(error: &io::Error) -> bool {
 pub struct VenueStore {
     objects: SharedStore,
     owner: Owner,
+    url: Arc<str>,
     tables_kept: Arc<[u64]>,
     /// Once it is known, nothing more is read: the same keys may now hold another history.
     successor: Arc<OnceLock<u32>>,
@@ -89,7 +96,13 @@ pub struct VenueStore {
 impl VenueStore {
     /// Nothing is read or written yet, so this succeeds while the store is away.
     pub fn new(objects: SharedStore, owner: Owner) -> Self {
-        Self { objects, owner, tables_kept: Arc::default(), successor: Arc::default(), is_for_reading: false }
+        let (url, tables_kept, successor) = Default::default();
+        Self { objects, owner, url, tables_kept, successor, is_for_reading: false }
+    }
+
+    /// The same view, but knowing the URL by which it is reached.
+    pub fn at(self, url: &str) -> Self {
+        Self { url: url.into(), ..self }
     }
 
     /// A venue's store in memory, for simulations and tests. It is marked as that venue's in any condition.
@@ -107,7 +120,8 @@ impl VenueStore {
 
     /// The same store, as another generation of the venue sees it.
     pub fn of_generation(&self, generation: u32) -> Self {
-        Self::new(self.objects.clone(), Owner { generation, ..self.owner.clone() }).keeping(&self.tables_kept)
+        let owner = Owner { generation, ..self.owner.clone() };
+        Self::new(self.objects.clone(), owner).at(&self.url).keeping(&self.tables_kept)
     }
 
     /// The same view, but knowing for each generation from 0 on the last transaction of its tables that was kept.
@@ -200,8 +214,10 @@ impl VenueStore {
         if let Some(&successor) = self.successor.get() {
             return Ok(Standing::Superseded(successor));
         }
-        let (mut newest, mut other) = (None, None);
-        for Object { key, .. } in self.list_valid(OWNER_FOLDER)? {
+        let (mut newest, mut other, mut marks) = (None, None, self.list_valid(OWNER_FOLDER)?);
+        let leaving_mark = self.leaving_mark();
+        let is_left = marks.extract_if(.., |mark| mark.key == leaving_mark).count() > 0;
+        for Object { key, .. } in marks {
             let mut parts = key[OWNER_FOLDER.len() + 1..].split('.');
             let (venue, generation) = (parts.next(), parts.next().and_then(|it| it.parse().ok()));
             match generation.filter(|&it| self.marks(it).any(|mark| mark == key)) {
@@ -212,15 +228,17 @@ impl VenueStore {
         Ok(match newest {
             None => other.map_or(Standing::Empty, Standing::Foreign),
             Some(newest) if newest < self.owner.generation => Standing::Outdated(newest),
+            Some(newest) if newest == self.owner.generation && is_left => Standing::Left,
             Some(newest) if newest == self.owner.generation => Standing::Ours,
             Some(newest) => Standing::Superseded(*self.successor.get_or_init(|| newest)),
         })
     }
 
-    /// Makes a store that holds nothing the venue's. It may be repeated.
+    /// Makes a store that holds nothing the venue's, or takes back one that it has left. It may be repeated.
     pub fn found(&self) -> io::Result<()> {
         match self.standing()? {
             Standing::Ours => {}
+            Standing::Left => self.objects.delete(&self.leaving_mark())?,
             Standing::Empty => {
                 if let Some(object) = self.objects.list("")?.first() {
                     return Err(denied(format!("the store is not empty: it holds {}", object.key)));
@@ -229,6 +247,20 @@ impl VenueStore {
             other => return Err(denied(other)),
         }
         self.mark()
+    }
+
+    /// Shuts out the nodes whose files still name this store, or the others would take what those back up for safe.
+    pub fn leave(&self) -> io::Result<()> {
+        match self.standing()? {
+            Standing::Ours => self.objects.put(&self.leaving_mark(), Bytes::new()),
+            _ => Ok(()),
+        }
+    }
+
+    /// It is made of the URL, so it means nothing in a copy, or to those who reach the same store by another way.
+    fn leaving_mark(&self) -> String {
+        let name = format!("{OWNER_FOLDER}/{}.{LEFT}", self.owner.venue);
+        format!("{name}.{}", blake3::Hash::from(self.prove(&name, self.url.as_bytes())))
     }
 
     /// Takes the store from the venue's older generations, which can write nothing that counts from then on.

@@ -265,7 +265,9 @@ impl Config {
 
     /// Opens the store as this generation of the venue, which takes the store's key.
     pub fn open_store(&self) -> anyhow::Result<VenueStore> {
-        Ok(VenueStore::new(self.open_public_store()?, self.store_owner()?).keeping(&self.tables_kept))
+        Ok(VenueStore::new(self.open_public_store()?, self.store_owner()?)
+            .at(&self.store)
+            .keeping(&self.tables_kept))
     }
 
     pub(crate) fn keys(&self) -> anyhow::Result<Keyring> {

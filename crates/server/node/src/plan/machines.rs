@@ -36,7 +36,7 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         options.store.is_some() || !plan.is_new(),
         "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
     );
-    let store_before = (!plan.is_new()).then(|| plan.store());
+    let archive_before = plan.nodes(Role::Archive).next().map(|id| plan.config(id));
     let executors = list.nodes.iter().filter(|(_, role)| *role == Role::Executor).count();
     let shards = options.shards.unwrap_or(plan.shards_for(executors as u16));
     let endpoints =
@@ -49,11 +49,16 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         plan.check_sites()?;
     }
     // A venue's store that seems empty is more likely to be unmounted than to be lost.
-    if store_before != Some(plan.store()) {
+    let is_other_store = archive_before.as_ref().is_none_or(|before| before.store != plan.store());
+    if is_other_store {
         plan.found_store()?;
     }
     plan.write()?;
     plan.write_manifest(&plan.manifest())?;
+    // The old store may be lost, which is then the reason for the move.
+    if let Some(before) = archive_before.filter(|_| is_other_store) {
+        _ = before.open_store().map(|store| store.leave());
+    }
     Ok(plan)
 }
 

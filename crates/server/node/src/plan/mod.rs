@@ -204,7 +204,7 @@ impl Plan {
         let config = configs.iter().find(|it| it.store_key.is_some()).expect("there is an archive");
         let (location, owner) = (config.store_location()?, config.store_owner()?);
         keelhaul_store::make(&location)
-            .and_then(|objects| VenueStore::new(objects, owner).found())
+            .and_then(|objects| VenueStore::new(objects, owner).at(&config.store).found())
             .with_context(|| format!("cannot make the venue's store at {location}"))
     }
 

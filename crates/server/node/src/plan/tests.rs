@@ -339,3 +339,23 @@ fn a_sequencer_accepts_the_halt_key_of_a_referee_one_step_away_and_at_last_not_t
     }
     assert!(!steps[3].1.has_signed(&steps[0].0));
 }
+
+#[test]
+fn a_file_from_before_a_move_of_the_store_backs_up_nothing_until_the_venue_moves_back() {
+    let dir = TempDir::new().unwrap();
+    let old = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
+    let move_to = |name: &str| {
+        let store = Some(keelhaul_store::Location::Folder(dir.path().join(name)));
+        let plan =
+            init(&dir.path().join("machines.txt"), dir.path(), &Options { store, ..Options::default() });
+        read(&plan.unwrap(), "archive-0")
+    };
+    let backs_up = |config: &Config| config.open_store().unwrap().backup().put("piece", "".into()).is_ok();
+    let new = move_to("other");
+    assert_eq!([&old, &new].map(backs_up), [false, true]);
+    move_to("store");
+    assert_eq!([&old, &new].map(backs_up), [true, false]);
+
+    std::os::unix::fs::symlink("store", dir.path().join("alias")).unwrap();
+    assert!(backs_up(&move_to("alias")), "another way to the same store");
+}

@@ -1,0 +1,12 @@
+# One archive with an old file kept the new store from getting any backup
+
+**How it showed.** The store was moved as the guide says, but the first archive's machine did not get its new file. Every node was healthy, and transactions became final. Yet the new store's backup stayed at transaction 551 of 12,079.
+
+**Cause.** The old store still bore the venue's marks, so that archive went on backing up there. The others left the work to it, and waited for ever to find what it announced.
+
+**Fix.** `init` marks the old store as left. A node that reaches it by the old URL writes nothing there and is unhealthy, so the next archive takes over. A move back takes the mark away.
+A store that `init` cannot reach gets no mark. The backup's lag then still shows it.
+
+**Test.** `a_file_from_before_a_move_of_the_store_backs_up_nothing_until_the_venue_moves_back`, in [the plan's tests](../../crates/server/node/src/plan/tests.rs).
+
+**Cost.** One more object under `owner/` in the old store. During a move, sequencers are unhealthy until they are restarted with their new files, though they work on. `recover` refuses a plan from before the move.
