@@ -28,6 +28,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [After a gap, `recover` ignored the checkpoint that would have let it go on](store-later-checkpoint-ignored.md)
 - [Lookups denied what a recovery had taken from the base ledger](store-lookups-in-a-gap.md)
 - [Files of a history that a recovery gave up passed for the new one's](store-lost-history-replayed.md)
+- [One archive with an old file kept the new store from getting any backup](store-old-file-stops-the-backup.md)
 - [One old lost file and a lost index ended storing for ever](store-old-hole-stops-storing.md)
 - [`recover` went ahead beside a venue that had lost only its store](store-old-venue-trades-on.md)
 - [`recover --confirm` never finished with a folder on another file system](store-recover-across-file-systems.md)
@@ -44,6 +45,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A gateway that was added had no brake, and filled the sequencers' disks](ops-added-gateway-has-no-brake.md)
 - [An executor's certificate passed for the gateway on its machine](ops-any-certificate-poses-as-gateway.md)
 - [A resolver whose file was cut short forked the venue](ops-cut-config-forks-resolvers.md)
+- [A replica whose file listed no peers went on alone](ops-edited-file-makes-a-majority.md)
 - [`storage_full` never ended, though all was final and stored](ops-full-disk-never-heals.md)
 - [Daily keys use up the venue's keys in eleven months](ops-keys-run-out.md)
 - [A `rotate` that failed skipped a step when it was run again](ops-rotate-skips-a-step.md)

@@ -10,7 +10,7 @@ venue's, which every link, data folder and store refuses. This is all else that 
 | in the file | bears on | is checked by |
 |---|---|---|
 | `venue`, `generation` | the log's hash chain, and the store | the handshake, the data folder and the store |
-| the names of the sequencers, archives and ledgers | what a majority is | the handshake. A running node refuses a change. |
+| the names of the sequencers, archives and ledgers | what a majority is | the handshake, and [the data folder](ops-edited-file-makes-a-majority.md). A running node refuses a change. |
 | `shards` | which executors hash and hold which accounts | the handshake |
 | `slot_ms` | when a leader seals a batch or ends a slot | the handshake, though the log records the outcome |
 | `store`, `store_key` | the backup | each object's proof, and [a mark in a store that was left](store-old-file-stops-the-backup.md) |

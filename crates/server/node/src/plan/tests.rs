@@ -359,3 +359,20 @@ fn a_file_from_before_a_move_of_the_store_backs_up_nothing_until_the_venue_moves
     std::os::unix::fs::symlink("store", dir.path().join("alias")).unwrap();
     assert!(backs_up(&move_to("alias")), "another way to the same store");
 }
+
+#[test]
+fn a_voters_folder_refuses_a_file_from_which_another_voter_was_taken_out() {
+    let dir = TempDir::new().unwrap();
+    let plan = try_init(&dir, &format!("{MACHINES} fd00::8 ledger*2"), &[]).unwrap();
+    for (name, other) in
+        [("sequencer-0", "sequencer-1"), ("ledger-0", "ledger-2"), ("sequencer-1", "archive-0")]
+    {
+        let claim =
+            |config: &Config| crate::process::DataDir::claim(&dir.path().join(name), config).map(drop);
+        let (config, mut edited) = (read(&plan, name), read(&plan, name));
+        claim(&config).unwrap();
+        edited.nodes.remove(&other.parse().unwrap());
+        assert!(claim(&edited).is_err_and(|error| error.to_string().contains("their numbers are fixed")));
+        claim(&config).unwrap();
+    }
+}

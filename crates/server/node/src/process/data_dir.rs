@@ -10,14 +10,16 @@ use anyhow::{Context, bail, ensure};
 use keelhaul_disk::{Disk, FileDisk};
 use keelhaul_protocol::{NodeId, Role};
 
-use crate::{Config, files::lock_folder};
+use crate::{Config, files::lock_folder, plan::VOTING_ROLES};
 
 /// The stamp is an empty file whose name says it all, so that no torn write can leave it half made.
 const STAMP_PREFIX: &str = "owner.";
 /// Change it whenever the same log would give other files, as replicas repair each other byte for byte.
 const FORMAT: &str = ".format-4";
 
-/// An empty file too, whose name ends with a generation.
+/// An empty file too, whose name says how many sequencers, archives and ledgers there are.
+const VOTERS_PREFIX: &str = "voters.";
+/// Another, whose name ends with a generation.
 const SUCCESSOR_PREFIX: &str = "superseded-by.";
 
 /// The generation that a recovery has ordered a node to give way to. A restart must not undo that.
@@ -45,8 +47,10 @@ impl DataDir {
     pub fn claim(path: &Path, config: &Config) -> anyhow::Result<Self> {
         let lock = lock_folder(path)?;
         Self::check_owner(path, config)?;
-        let stamp = File::create(path.join(format!("{STAMP_PREFIX}{}", owner(config))));
-        stamp.with_context(|| format!("cannot write in {}", path.display()))?;
+        let voters = Self::check_voters(path, config)?.map(|voters| format!("{VOTERS_PREFIX}{voters}"));
+        for name in [format!("{STAMP_PREFIX}{}", owner(config))].into_iter().chain(voters) {
+            File::create(path.join(name)).with_context(|| format!("cannot write in {}", path.display()))?;
+        }
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
 
@@ -63,6 +67,19 @@ impl DataDir {
             "{} belongs to another node or cluster, or predates a recovery ({other}, not {owner}); give this node an empty folder, or the one that `keelhaul recover` made for it",
             path.display()
         )
+    }
+
+    /// A voter's file must list as many voters as ever. With fewer, it could be a majority with no link that would refuse it.
+    fn check_voters(path: &Path, config: &Config) -> anyhow::Result<Option<String>> {
+        let voters =
+            VOTING_ROLES.map(|role| format!("{}-{role}s", config.topology().of(role).count())).join(".");
+        if let Some(other) = names_after(VOTERS_PREFIX, path)?.into_iter().find(|other| *other != voters) {
+            bail!(
+                "{} is of a cluster with {other}, and this node's file lists {voters}; their numbers are fixed, so take a fresh copy of the file, and to go on without some, run `keelhaul resume` or `keelhaul recover`",
+                path.display()
+            );
+        }
+        Ok(VOTING_ROLES.contains(&config.name.role).then_some(voters))
     }
 
     pub fn successor(&self) -> Successor {
