@@ -16,7 +16,10 @@ use std::{
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use crate::{Object, Store, check_size, listing, unreadable, venue::OWNER_FOLDER};
+use crate::{
+    Object, Store, check_size, listing, unreadable,
+    venue::{OWNER_FOLDER, SET_ASIDE_FOLDER},
+};
 
 /// A folder leaves a twentieth of its file system free, up to a limit. The nodes' own files may share the disk, and
 /// they matter more: the store can wait, but the log cannot.
@@ -145,7 +148,8 @@ impl Store for Folder {
     }
 
     fn size(&self, key: &str) -> io::Result<u64> {
-        self.read(key, |path| Ok(path.metadata()?.len()))
+        let size = |found: fs::Metadata| (!found.is_dir()).then_some(found.len());
+        self.read(key, |path| size(path.metadata()?).ok_or(ErrorKind::NotFound.into()))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
@@ -156,7 +160,9 @@ impl Store for Folder {
     }
 
     fn delete(&self, key: &str) -> io::Result<()> {
-        self.with_file(key, |path| unless_missing(fs::remove_file(path)))
+        self.with_file(key, |path| {
+            clear_way(&self.0, path).and_then(|()| unless_missing(fs::remove_file(path)))
+        })
     }
 
     fn is_simulated(&self) -> bool {
@@ -172,6 +178,7 @@ fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
 
 fn place(root: &Path, path: &Path, bytes: &[u8], if_present: IfPresent) -> io::Result<bool> {
     let folder = path.parent().unwrap_or(root);
+    clear_way(root, path)?;
     make_below(root, folder)?;
     let (mut file, draft) = create_draft(root)?;
     let placed = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(|()| match if_present {
@@ -182,6 +189,26 @@ fn place(root: &Path, path: &Path, bytes: &[u8], if_present: IfPresent) -> io::R
     match placed {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
         other => other.and_then(|()| sync(folder)).map(|()| true),
+    }
+}
+
+/// Sets aside a folder that has an object's name, or a file that has the name of a folder above it. In a bucket neither
+/// would be in the way. Nothing that a rival has put in their place meanwhile is moved.
+fn clear_way(root: &Path, path: &Path) -> io::Result<()> {
+    let aside = || {
+        let folder = root.join(SET_ASIDE_FOLDER).join("in-the-way");
+        make_below(root, &folder).map(|()| folder.join(RandomState::new().hash_one(()).to_string()))
+    };
+    let is_file = |above: &&Path| above.symlink_metadata().is_ok_and(|found| found.is_file());
+    if path.is_dir() && path.is_symlink() {
+        fs::rename(path, aside()?)
+    } else if path.is_dir() {
+        // With a slash at its end, the name can only be a folder's.
+        unless_missing(fs::rename(path.join(""), aside()?))
+    } else if let Some(file) = path.ancestors().skip(1).take_while(|&above| above != root).find(is_file) {
+        fs::hard_link(file, aside()?).and_then(|()| fs::remove_file(file))
+    } else {
+        Ok(())
     }
 }
 

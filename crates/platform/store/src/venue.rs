@@ -23,7 +23,7 @@ use crate::{
 
 pub(crate) const OWNER_FOLDER: &str = "owner";
 const LEFT: &str = "left";
-const SET_ASIDE_FOLDER: &str = "set-aside";
+pub(crate) const SET_ASIDE_FOLDER: &str = "set-aside";
 /// A generation is marked this many times, so that the loss of one object does not disown the store.
 const MARK_COPIES: u32 = 2;
 

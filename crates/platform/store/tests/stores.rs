@@ -73,7 +73,7 @@ fn objects_that_are_written_together_are_all_stored_unless_the_store_is_anothers
     let objects = |folder| (0..4).map(|it| (format!("{folder}/{it}/{it}"), Bytes::new())).collect();
     store.put_all(objects("a")).unwrap();
     assert_eq!(store.list("a").unwrap().len(), 4);
-    assert!(store.put_all(vec![("a/0/0/below".to_owned(), Bytes::new())]).is_err());
+    assert!(store.put_all(vec![("a/../outside".to_owned(), Bytes::new())]).is_err());
 
     let successor = store.of_generation(1);
     successor.take_over().unwrap();
@@ -180,6 +180,21 @@ fn a_file_that_cannot_be_read_is_damage_unless_the_whole_store_fails() {
     store.put("a/0", "intact".into()).unwrap();
     keys(&memory, "").iter().for_each(|key| memory.make_unreadable(key));
     assert!(!is_damage(&store.get("a/0").unwrap_err()));
+}
+
+#[test]
+fn a_folder_in_an_objects_place_or_a_file_in_a_folders_is_set_aside() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = marked_folder(folder.path());
+    ["a/0/stray", "a/1/stray", "a/2/stray", "b"]
+        .iter()
+        .for_each(|key| store.put(key, "stray".into()).unwrap());
+    assert_eq!(store.size("a/0").unwrap_err().kind(), ErrorKind::NotFound);
+    assert!(store.create("a/0", "object".into()).unwrap() && store.create("b/c/0", "object".into()).unwrap());
+    store.put("a/1", "object".into()).unwrap();
+    store.delete("a/2").unwrap();
+    assert_eq!([keys(&*store, "a"), keys(&*store, "b")].concat(), ["a/0", "a/1", "b/c/0"]);
+    assert_eq!(keys(&*store, "set-aside").len(), 4);
 }
 
 #[test]
