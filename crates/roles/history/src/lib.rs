@@ -53,6 +53,8 @@ use crate::{
 
 /// How soon an answer is noticed. A broker is waiting for it.
 const READER_POLL_PERIOD: Duration = Duration::from_millis(1);
+const STUCK: &str =
+    "nothing can be stored until a lost file of the tables is put back, or the venue is recovered";
 
 /// Stores history, and answers questions about it.
 pub struct Historian {
@@ -99,11 +101,12 @@ impl Historian {
         last.filter(|&(seq, _)| last != self.confirmed && seq >= self.held.start)
     }
 
-    /// The key of the file that storing must go on from, if the store lacks it and the archive has pruned its rows.
+    /// The key of the file that storing must go on from, if it is lost and the archive has pruned its rows.
     fn missing_file(&self) -> Option<String> {
         let next = Seq(self.writer.catalog()?.stored().0 + 1);
-        (next < self.held.start && !self.writer.has_unfinished_range())
-            .then(|| tables::transactions::key(next))
+        let key = (next < self.held.start).then(|| tables::transactions::key(next))?;
+        let is_damaged = self.writer.is_failing() && self.checker.lost.contains(&key);
+        (is_damaged || !self.writer.has_unfinished_range()).then_some(key)
     }
 
     fn has_room(&self) -> bool {
@@ -189,12 +192,13 @@ impl Historian {
             self.writer.refresh_soon();
         }
         self.writer.poll(&mut self.tail, now);
-        if let Some(key) = self.missing_file() {
-            log_limited!(
-                error,
-                key,
-                "nothing can be stored until this file is put back, or the venue is recovered"
-            );
+        match self.missing_file() {
+            Some(key) if self.writer.lost_run().is_some() => {
+                self.checker.lost.insert(key);
+                self.writer.pass_lost_run(now);
+            }
+            Some(key) => log_limited!(error, key, "{STUCK}"),
+            None => {}
         }
         let is_confirmed = self.unconfirmed().is_none();
         let ranges = std::iter::successors(Some(self.writer.stored()), |end| range_end(Seq(end.0 + 1)));
@@ -222,10 +226,11 @@ impl Historian {
         assert!(self.writer.catalog().is_some() || self.tail.size_bytes() == 0, "the tail follows the store");
     }
 
-    /// Adds its metrics to a node's. A store that fails does not make the node unready, as all else goes on.
+    /// Adds its metrics to a node's. A store that fails does not make the node unready, as that will pass.
     pub fn report(&self, report: Report) -> Report {
         let runs = self.writer.catalog().map_or(0, |catalog| catalog.runs.len());
         report
+            .not_ready_if(self.missing_file().is_some() && self.writer.lost_run().is_none(), STUCK)
             .gauge("history_stored_seq", "The last transaction that is in the object store.", self.stored().0)
             .gauge(
                 "history_store_failing",

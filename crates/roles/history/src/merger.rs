@@ -8,7 +8,7 @@ use keelhaul_store::Store;
 
 use crate::{
     index::{
-        Span,
+        Manifest, Span,
         catalog::Catalog,
         merge::{merge, span_of},
     },
@@ -85,6 +85,7 @@ impl Merger {
         for runs in catalog
             .runs
             .chunk_by(|a, b| a.level == b.level)
+            .filter(|it| it[0].level != Manifest::LOST)
             .filter_map(|it| it.get(..Sizes::of(&self.files.store).fanout))
         {
             let task = || Task::new("history-merger", self.files.store.is_simulated());

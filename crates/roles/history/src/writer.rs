@@ -7,13 +7,19 @@ use std::{io, time::Duration};
 
 use keelhaul_clearing::Seq;
 use keelhaul_disk::Task;
-use keelhaul_protocol::{Time, timing::Backoff};
+use keelhaul_protocol::{
+    Time,
+    timing::{Backoff, log_limited},
+};
 use keelhaul_store::Store;
 use tracing::{info, warn};
 
 use crate::{
     append::{Ends, append, finish, is_begun},
-    index::catalog::Catalog,
+    index::{
+        Manifest,
+        catalog::{Catalog, commit},
+    },
     parquet_file::ParquetFiles,
     settings::Sizes,
     tail::Tail,
@@ -43,6 +49,8 @@ pub(crate) struct StoreWriter {
     task: Task<io::Result<Visit>>,
     /// Absent until the store has been reached.
     catalog: Option<Catalog>,
+    /// The one that reached furthest, while the store has less than that.
+    furthest: Option<Catalog>,
     pub is_active: bool,
     rival_seen_at: Time,
     refresh_due: Time,
@@ -65,6 +73,7 @@ impl StoreWriter {
             slot,
             standby_delay: slot / 2 * (u32::from(rank) % RANKS + 1),
             catalog: None,
+            furthest: None,
             is_active: rank == 0,
             rival_seen_at: Time::ZERO,
             refresh_due: Time::ZERO,
@@ -91,6 +100,26 @@ impl StoreWriter {
 
     pub fn is_failing(&self) -> bool {
         self.retry_at.is_some()
+    }
+
+    /// The run that held the next transaction before the store lost it.
+    pub fn lost_run(&self) -> Option<&Manifest> {
+        self.furthest.as_ref()?.runs.iter().map(|run| &**run).find(|run| run.span.last > self.stored())
+    }
+
+    /// Gets past a run that cannot be made again, by storing its manifest alone. That has all that later ranges need.
+    /// What would be read from its parts gets no answer, and the checker has it made again once that is possible.
+    pub fn pass_lost_run(&mut self, now: Time) {
+        let is_idle = !self.task.is_busy() && self.retry_at.is_none_or(|at| now >= at);
+        let Some(run) = self.lost_run().filter(|_| is_idle) else { return };
+        let (store, run) = (self.files.store.clone(), Manifest { level: Manifest::LOST, ..run.clone() });
+        let known = self.catalog.clone().unwrap_or_default();
+        log_limited!(warn, span = %run.span, "a run of the index cannot be made again, so storing goes on without it");
+        self.task.start(async move {
+            commit(&store, &[run])?;
+            let catalog = known.refreshed(&store)?;
+            Ok(Visit { is_begun: is_begun(&store, &catalog)?, catalog, has_rival: false, appended_count: 0 })
+        });
     }
 
     /// Has the catalog read again at once, as it has changed or seems to have.
@@ -163,7 +192,9 @@ impl StoreWriter {
         if stored < before {
             warn!(%before, %stored, "the store has lost history; storing it again");
             self.files.forget();
+            self.furthest = self.furthest.take().or(self.catalog.clone());
         }
+        self.furthest.take_if(|furthest| furthest.stored() <= stored);
         // A write that failed may have taken effect, and this node is no rival of its own.
         let has_rival = visit.has_rival && !self.is_failing();
         if has_rival {

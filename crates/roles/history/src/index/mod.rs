@@ -74,6 +74,9 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
+    /// The level of a run that has lost its parts and cannot be made again. It takes part in no merge.
+    pub const LOST: u8 = u8::MAX;
+
     /// The keys of all the run's objects.
     pub fn keys(&self) -> impl Iterator<Item = String> {
         let of_table =

@@ -151,6 +151,56 @@ fn a_file_of_transactions_that_the_archive_has_pruned_is_reported_lost_until_it_
     assert_eq!(rig.metric(0, "history_lost_files"), 0);
 }
 
+/// A venue that has pruned what it stored, and has then lost its second file of transactions and its index.
+fn with_an_old_hole_and_no_index(is_deleted: bool) -> (Rig, String, Bytes) {
+    let mut rig = Rig::new(book(1, 6_000, &mut ChaCha8Rng::seed_from_u64(1)), 2);
+    rig.execute(1_900);
+    rig.run_for(10 * SLOT);
+    rig.pruned = rig.executed;
+    let (key, intact) = objects(&rig, "transactions").into_iter().nth(1).unwrap();
+    if is_deleted { rig.store.delete(&key) } else { rig.store.put(&key, "rubbish".into()) }.unwrap();
+    objects(&rig, "index").keys().for_each(|key| rig.store.delete(key).unwrap());
+    (rig, key, intact)
+}
+
+#[test]
+fn storing_goes_on_past_an_old_hole_though_the_index_is_lost_and_all_is_mended_when_the_file_is_back() {
+    let mut unharmed = Rig::new(book(1, 6_000, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    unharmed.execute(u32::MAX.into());
+    unharmed.run_for(A_WHILE);
+    let end = unharmed.book.end();
+    let expected = statement(&mut unharmed, 0, whole(AccountId(1), end)).unwrap();
+    for is_deleted in [false, true] {
+        let (mut rig, key, intact) = with_an_old_hole_and_no_index(is_deleted);
+        rig.execute(u32::MAX.into());
+        rig.run_for(A_WHILE);
+        rig.historians = vec![rig.start(0), rig.start(1)];
+        rig.run_for(2 * A_WHILE);
+        assert_eq!(["history_stored_seq", "history_lost_files"].map(|name| rig.metric(0, name)), [end.0, 1]);
+        assert!(rig.metric(0, "history_index_runs") < 8, "the later runs are merged");
+        assert!(ask_around(&mut rig, &expected) > 0);
+
+        rig.store.put(&key, intact).unwrap();
+        rig.run_for(4 * A_WHILE);
+        assert_eq!(ask_around(&mut rig, &expected), 0);
+        assert_eq!(rig.seqs_in("legs"), unharmed.seqs_in("legs"));
+    }
+}
+
+#[test]
+fn a_historian_that_starts_before_an_old_hole_and_has_no_index_is_not_ready_until_the_file_is_back() {
+    let is_ready = |rig: &Rig| rig.historians[0].report(keelhaul_protocol::Report::healthy()).is_ready();
+    for is_deleted in [false, true] {
+        let (mut rig, key, intact) = with_an_old_hole_and_no_index(is_deleted);
+        rig.historians = vec![rig.start(0)];
+        rig.run_for(A_WHILE);
+        assert!(!is_ready(&rig));
+        rig.store.put(&key, intact).unwrap();
+        rig.run_for(A_WHILE);
+        assert!(is_ready(&rig) && rig.metric(0, "history_stored_seq") == rig.executed.0);
+    }
+}
+
 #[test]
 fn a_store_of_another_history_stops_the_historian_before_it_answers_or_writes() {
     let (mut rig, other) = (stored_venue(1), stored_venue(3));
