@@ -19,25 +19,31 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 
 ## The store and recovery
 
+- [A year's keys held up the copy of a revocation, and `recover`](store-copies-of-a-years-keys.md)
 - [A true repeat got `id_conflict` after a recovery](store-false-id-conflict.md)
+- [A folder with the name of the next table file ended storing](store-folder-at-an-objects-name.md)
 - [An empty S3 object named `owner/` aborted every sequencer and archive](store-folder-marker-kills-venue.md)
 - [A recovery kept the first part of a request](store-half-a-request-kept.md)
 - [After a gap, ids that could not be in it were in doubt for ever](store-id-in-doubt-for-ever.md)
 - [After a recovery every archive took the venue's own index for another history](store-index-ends-in-a-gap.md)
 - [A recovery that was interrupted took sources away from the next run](store-interrupted-recovery-forgets.md)
 - [After a gap, `recover` ignored the checkpoint that would have let it go on](store-later-checkpoint-ignored.md)
+- [A running venue stopped storing at an old hole, and called itself healthy](store-live-hole-stops-storing.md)
 - [Lookups denied what a recovery had taken from the base ledger](store-lookups-in-a-gap.md)
 - [Files of a history that a recovery gave up passed for the new one's](store-lost-history-replayed.md)
+- [`recover` called the tables whole though an old file was lost, and did not bring it back](store-old-file-stays-lost.md)
 - [One archive with an old file kept the new store from getting any backup](store-old-file-stops-the-backup.md)
 - [One old lost file and a lost index ended storing for ever](store-old-hole-stops-storing.md)
 - [`recover` went ahead beside a venue that had lost only its store](store-old-venue-trades-on.md)
 - [`recover --confirm` never finished with a folder on another file system](store-recover-across-file-systems.md)
 - [`recover` dropped transactions that its sources showed, and deleted the evidence](store-recover-drops-what-is-shown.md)
 - [An emptied archive never refilled from a slow store](store-refill-never-catches-up.md)
+- [A revoked key worked again if only the base ledger was left from after its revocation](store-revocation-without-a-trace.md)
 - [A revoked key paid again after a recovery](store-revoked-key-returns.md)
 - [A file that was made again after a recovery repeated the rows of later ones](store-rows-repeated-after-recovery.md)
 - [An empty file with a huge number in its name aborted `recover`](store-stray-name-aborts.md)
 - [After a gap a stream said too low a number, and used its numbers again](store-stream-behind-after-a-gap.md)
+- [A stream that was opened and last used in a gap was taken for a new one](store-stream-within-a-gap.md)
 - [An object that gave an I/O error was never mended, and hid the damage behind it](store-unreadable-object.md)
 
 ## Operating a venue

@@ -8,4 +8,4 @@
 
 **Test.** `an_old_file_that_is_lost_with_the_index_is_reported_and_a_recovery_brings_it_back` in [the simulation's remains](../../crates/testing/sim-cluster/src/run/remains.rs).
 
-**Cost.** Such a recovery executes the whole history again. Nothing is stored until it is made, or the file is put back. `/health` stays 200 meanwhile, since the archives still do all their other work.
+**Cost.** Such a recovery executes the whole history again. What the archives do until then has [a page of its own](store-live-hole-stops-storing.md).

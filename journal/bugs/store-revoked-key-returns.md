@@ -8,8 +8,8 @@
 
 Two more roads were found afterwards. A last copy that was damaged or unreadable was passed over, so `recover` now refuses if such an object is named as the revocation of a key that would work. And a new backup holds no entry that revoked a key, so the lineage has the count too.
 
-The base ledger cannot say it. If nothing else survives from after a revocation, its loss still does not show.
+If nothing but the base ledger survives from after a revocation, [a memo there](store-revocation-without-a-trace.md) shows it.
 
-**Test.** `the_copy_of_a_revocation_is_mended_and_no_recovery_passes_over_one_that_is_lost` in [the tests of a recovered venue's answers](../../crates/cli/tests/operations/recovery/answers.rs). `a_revocation_whose_only_copy_is_unreadable_or_damaged_is_not_passed_over` and `a_second_recovery_without_a_snapshot_knows_how_many_keys_were_revoked` are in [the tests of repeated recoveries](../../crates/testing/sim-cluster/src/run/gaps/again.rs), where `known_issue_a_lost_revocation_does_not_show_if_only_the_base_ledger_is_left_from_after_it` shows what is left, and is expected to fail.
+**Test.** `the_copy_of_a_revocation_is_mended_and_no_recovery_passes_over_one_that_is_lost` in [the tests of a recovered venue's answers](../../crates/cli/tests/operations/recovery/answers.rs). `a_revocation_whose_only_copy_is_unreadable_or_damaged_is_not_passed_over` and `a_second_recovery_without_a_snapshot_knows_how_many_keys_were_revoked` are in [the tests of repeated recoveries](../../crates/testing/sim-cluster/src/run/gaps/again.rs).
 
 **Cost.** A byte in each record. The formats of records, bundles, footers, the copies and the registry have changed.

@@ -4,10 +4,8 @@
 
 **Cause.** The base ledger has no streams. The registry refused the gap's own transactions, and otherwise went on as if it knew where each stream stood.
 
-**Fix.** The ledger does say whose each transaction was. A stream of such a broker, or of the venue, is in doubt until a later entry shows where it stands. One in doubt that was open before, or that the store's index shows to have been opened in the gap, takes no new number, and answers `unavailable`. The lineage keeps what the index showed, since the index is made again without it.
+**Fix.** The ledger does say whose each transaction was. A stream of such a broker, or of the venue, is in doubt until a later entry shows where it stands. One in doubt that was open before, or that [a memo](store-stream-within-a-gap.md) shows to have been opened in the gap, takes no new number, and answers `unavailable`.
 
-One case has no fix. If the index is lost too, a stream that was opened and last used in the gap leaves the same sources as a name that was never used, so to refuse the one is to refuse the broker every new stream and file for ever. It can be opened at 1, with other transactions than the gap's.
-
-**Test.** `a_stream_that_a_gap_may_have_used_says_so_and_all_others_go_on` in [the tests of a recovered venue's answers](../../crates/cli/tests/operations/recovery/answers.rs), and `a_second_recovery_without_a_snapshot_knows_the_streams_that_the_first_found` in [the tests of repeated recoveries](../../crates/testing/sim-cluster/src/run/gaps/again.rs). `stream_within_a_gap_that_has_no_index` in [the operator's scenarios](../../tests/careless-operator/gap_scenarios.py) shows what is left, and is expected to fail.
+**Test.** `a_stream_that_a_gap_may_have_used_says_so_and_all_others_go_on` in [the tests of a recovered venue's answers](../../crates/cli/tests/operations/recovery/answers.rs), and `a_second_recovery_without_a_snapshot_knows_the_streams_that_the_first_found` in [the tests of repeated recoveries](../../crates/testing/sim-cluster/src/run/gaps/again.rs).
 
 **Cost.** A stream that was merely idle, from before the gap until the disaster, is closed too if its broker traded in the gap. The registry's pages and the resolver's answer about a stream have changed.

@@ -9,7 +9,6 @@ from operator_steps import (
     ask_about_everything,
     begin,
     flip_a_bit,
-    known_bug,
     make_unreadable,
     recover,
     wait_for_a_whole_backup,
@@ -170,13 +169,11 @@ def stream_within_a_gap(venue, brokers, chance):
     streams_after_a_gap(venue, brokers, ["in"])
 
 
-@known_bug("the stream in is at 4, not {'next': 1}")
 def stream_within_a_gap_that_has_no_index(venue, brokers, chance):
-    """No source has the stream's name, so it cannot be told from a new one."""
+    """Only a memo on the base ledger tells the stream from a new one."""
     streams_after_a_gap(venue, brokers, ["in"], ["index"])
 
 
-@known_bug("a revoked key works again")
 def revocation_without_a_trace(venue, brokers, chance):
     """The disks and the store are put back to before a revocation, and the base ledger has what followed."""
     begin(venue, brokers)

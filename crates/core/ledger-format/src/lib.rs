@@ -11,11 +11,13 @@ mod body_encoder;
 mod compose;
 mod frame;
 mod frame_checker;
+mod memo;
 mod notice;
 mod payload;
 
 pub use body_encoder::{BodyEncoder, BodyMismatch};
 pub use compose::compose;
 pub use frame::Frame;
+pub use memo::Memo;
 pub use notice::{Notice, Verdict};
 pub use payload::{BatchEnd, CodecSegment, Cursor, DecodeError, Payload, Watermarks};

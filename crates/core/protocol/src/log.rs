@@ -113,6 +113,13 @@ pub struct StreamId<Name = String> {
     pub name: Name,
 }
 
+impl StreamId<&str> {
+    /// Stands for all of a broker's streams, as no stream's name is empty.
+    pub fn any_of(broker: BrokerId) -> Self {
+        Self { broker, name: "" }
+    }
+}
+
 impl<Name: AsRef<str>> StreamId<Name> {
     /// What the store's index knows it by. The hash is cryptographic, so that no name can hide another broker's stream.
     pub fn short_hash(&self) -> i64 {

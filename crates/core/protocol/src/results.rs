@@ -263,6 +263,8 @@ pub struct Progress {
     pub time: Timestamp,
     /// Grows with every change to the keys.
     pub keys_version: u64,
+    /// How many keys were ever revoked.
+    pub revocation_count: u64,
     /// Changes whenever the answer to [`Read::Rules`] does. It is 0 while no asset has a rule.
     pub rules_digest: u64,
     /// The batch whose challenge was upheld.

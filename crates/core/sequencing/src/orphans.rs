@@ -1,9 +1,9 @@
 //! The *orphans*: transactions that a recovery took from the base ledger, which does not say what streams they were on.
 //!
 //! A stream that was last used among them expects too low a number. So each stream of a broker that has orphans is *in
-//! doubt*, unless a later entry shows where it stands. One that is known to be open takes nothing more. One that seems new
-//! may have been opened among them, but to refuse all of those would leave the broker no stream at all. A resend begins
-//! with an orphan, so a request is refused if it does, until its stream has passed every number that the gap can have used.
+//! doubt*, unless a later entry shows where it stands. One that was open before them, or that the ledger's memos show to
+//! have been opened among them, takes nothing more. Any other is new, but its sender may be trying their payments again. So
+//! a request that begins with an orphan is refused, until its stream has passed every number that the gap can have used.
 //!
 //! The orphans are kept in a Bloom filter, of which only the words that are not zero take room. However many there are,
 //! it stays under 80 MB and misses none. It only takes more and more other transactions for orphans.
@@ -78,7 +78,9 @@ impl Orphans {
     pub fn has_opened(&self, stream: &StreamId) -> bool {
         !self.counts.is_empty()
             && self.is_in_doubt(StreamKey::of(stream))
-            && self.opened.get(stream.short_hash().cast_unsigned()).is_some()
+            && [stream.short_hash(), StreamId::any_of(stream.broker).short_hash()]
+                .iter()
+                .any(|hash| self.opened.get(hash.cast_unsigned()).is_some())
     }
 
     /// Whether a request may have been applied, though its number is not below the one that its stream expects.

@@ -91,20 +91,30 @@ pub trait LedgerSource {
 
     /// The referee's last verdict on a batch, if there is one.
     fn verdict(&mut self, batch: BatchNumber) -> Result<Option<Verdict>, Error> {
-        let (mut from, mut last) = (1, None);
-        while let Reply::Notes(notes) = self.ask(Request::Notes { from, limit: PAGE_NOTES_MAX })?.reply
-            && !notes.is_empty()
-        {
-            for notice in notes.iter().filter_map(Notice::read) {
-                if let Notice::Verdict(verdict) = notice
-                    && verdict.batch == batch
-                {
-                    last = Some(verdict);
-                }
+        let mut last = None;
+        self.read_notes(&mut |note| {
+            if let Some(Notice::Verdict(verdict)) = Notice::read(note)
+                && verdict.batch == batch
+            {
+                last = Some(verdict);
             }
+        })?;
+        Ok(last)
+    }
+
+    /// Goes through the whole notice board, in order.
+    fn read_notes(&mut self, read: &mut dyn FnMut(&ledger::Note)) -> Result<(), Error> {
+        let mut from = 1;
+        loop {
+            let Reply::Notes(notes) = self.ask(Request::Notes { from, limit: PAGE_NOTES_MAX })?.reply else {
+                return Err(unchecked("the ledger did not answer with notes"));
+            };
+            if notes.is_empty() {
+                return Ok(());
+            }
+            notes.iter().for_each(&mut *read);
             from += notes.len() as u64;
         }
-        Ok(last)
     }
 }
 

@@ -7,10 +7,14 @@ use keelhaul_protocol::history::ExecutedBundle;
 use keelhaul_store::{Object, Store, VenueStore, if_intact, in_parallel, is_unreadable};
 
 use crate::{
-    index::{FOLDER, MANIFESTS, Span, catalog, references},
+    index::{FOLDER, MANIFESTS, Span, catalog},
     parquet_file::{FileReader, ParquetFiles},
+    settings::Sizes,
     tables::{first_of, legs, transactions},
 };
+
+/// So many full files have some 50 million transactions, which one core executes in about 20 minutes.
+const SHORT_FILES_MAX: u64 = 192;
 
 /// The files of `transactions/`, as they were when they were listed.
 pub struct Tables {
@@ -93,17 +97,37 @@ impl Tables {
         Ok(&self.holes)
     }
 
-    /// The transaction up to which the index will reach after a [trim](Self::trim). The archives make the rest again
-    /// from the files, and cannot get past a hole.
-    pub fn indexed(&self) -> io::Result<Seq> {
-        let mut indexed = Seq(0);
-        for span in catalog::list_runs(&self.files.store)? {
+    /// Whether a recovery can afford to read all the files, and to execute all their transactions.
+    pub fn are_short(&self) -> bool {
+        self.last.0 <= SHORT_FILES_MAX * Sizes::of(&self.files.store).file_transactions
+    }
+
+    /// The transaction up to which the index will be whole after a [trim](Self::trim). The archives make the rest again
+    /// from the files, and cannot get past a hole. With it comes the first transaction of each file that the index knows
+    /// of so far, and that is missing.
+    pub fn indexed(&self) -> io::Result<(Seq, Vec<Seq>)> {
+        let (store, mut indexed, mut missing) = (&self.files.store, Seq(0), Vec::new());
+        let objects: BTreeSet<_> = store.list(FOLDER)?.into_iter().map(|object| object.key).collect();
+        for span in catalog::list_runs(store)? {
             let is_next = span.first.0 == indexed.0 + 1 && span.last <= self.last_intact;
-            if is_next && if_intact(catalog::read(&self.files.store, span))?.is_some() {
+            if is_next
+                && let Some(run) = if_intact(catalog::read(store, span))?
+                && run.keys().all(|key| objects.contains(&key))
+            {
                 indexed = span.last;
+                missing.extend(run.files.iter().filter(|first| self.firsts.binary_search(first).is_err()));
             }
         }
-        Ok(indexed)
+        Ok((indexed, missing))
+    }
+
+    /// Sets aside the manifest of each run in which a hole begins, after one transaction and up to another.
+    pub fn unindex_holes(&self, after: Seq, last: Seq, store: &VenueStore) -> io::Result<()> {
+        let has_hole = |run: &Span| {
+            self.holes.iter().any(|&hole| after < hole && (run.first..=run.last.min(last)).contains(&hole))
+        };
+        let runs = catalog::list_runs(store)?;
+        runs.into_iter().filter(has_hole).try_for_each(|run| store.set_aside(&run.manifest_key()))
     }
 
     /// The transaction up to which no hole was found after `after`.
@@ -137,12 +161,6 @@ impl Tables {
         let open = |&first| if_intact(transactions::open(&self.files, first).map(|file| (first, file)));
         let firsts = &self.firsts[..self.firsts.partition_point(|&first| first <= seq)];
         firsts.iter().rev().find_map(|first| open(first).transpose()).transpose()
-    }
-
-    /// The [hashes](keelhaul_protocol::log::StreamId::short_hash) of the streams that were opened from `first` to `last`,
-    /// as far as the index has outlived their rows.
-    pub fn streams_opened(&self, first: Seq, last: Seq) -> io::Result<Vec<i64>> {
-        references::streams_opened(&self.files, Span { first, last })
     }
 
     /// Where the files of either table end. One that is made again must not run over those that follow it.

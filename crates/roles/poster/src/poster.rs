@@ -9,7 +9,8 @@ use std::time::Duration;
 use keelhaul_ledger_format::{BodyEncoder, CodecSegment, compose};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
-    archive::ArchiveMessage,
+    archive::{ArchiveMessage, LookupResult},
+    keys::MemoKey,
     ledger::{Append, ENTRY_BYTES_MAX, LedgerMessage, Reply, Request},
     log::LogMessage,
     results::ResultMessage,
@@ -21,6 +22,7 @@ use crate::{
     feeds::{BodyFeed, HeaderFeed},
     fork_check::ForkChecker,
     ledger_watcher::{LedgerView, LedgerWatcher},
+    memos::MemoQueue,
     schedule::{Action, SlotState, next_action},
 };
 
@@ -42,6 +44,7 @@ pub struct Poster {
     fork_checker: ForkChecker,
     headers: HeaderFeed,
     bodies: BodyFeed,
+    memos: MemoQueue,
     progress: Option<SettlementProgress>,
     #[default(Periodic::new(ANNOUNCE_PERIOD))]
     announce_timer: Periodic,
@@ -57,13 +60,14 @@ pub struct Poster {
 
 impl Poster {
     /// A poster that knows nothing yet.
-    pub fn new(id: NodeId, topology: &Topology) -> Self {
+    pub fn new(id: NodeId, topology: &Topology, memo_key: MemoKey) -> Self {
         Self {
             topology: topology.clone(),
             ledger: ReplicaClient::new(id, Role::Ledger, topology),
             fork_checker: ForkChecker::new(id, topology),
             headers: HeaderFeed::new(id, topology),
             bodies: BodyFeed::new(id, topology),
+            memos: MemoQueue::new(id, topology, memo_key),
             ..Self::default()
         }
     }
@@ -184,6 +188,7 @@ impl Node for Poster {
     fn receive(&mut self, _from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Ledger(LedgerMessage::Response { id, response }) => {
+                self.memos.receive(id, &response.reply);
                 self.appends += u64::from(matches!(response.reply, Reply::Accepted(_)));
                 self.appends_rejected += u64::from(matches!(response.reply, Reply::Rejected(_)));
                 let has_more_to_read = self.watcher.receive(response, io.now());
@@ -204,10 +209,15 @@ impl Node for Poster {
                 self.archive_contact.hear((), io.now());
                 self.headers.receive(id, &result);
                 self.bodies.receive(id, &result);
+                if let LookupResult::Entries(bundles) = &result {
+                    let published = self.watcher.view.as_ref().map(|view| view.tip.published.seq);
+                    self.memos.note_fetched(bundles, published.unwrap_or_default());
+                }
             }
             Message::Results(ResultMessage::Progress(progress)) => {
                 progress.feature_level.ensure_supported()?;
                 self.is_halt_in_log |= progress.halted.is_some();
+                self.memos.note_revoked(progress.revocation_count);
             }
             _ => {}
         }
@@ -215,10 +225,11 @@ impl Node for Poster {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        let mut wake = Time::MAX;
+        let mut wake = self.memos.advance(io);
         if let Some(LedgerView { finalized, tip, .. }) = self.watcher.view.as_ref() {
-            wake = self.fork_checker.advance(tip, io).min(self.headers.advance(tip, io));
-            if self.fork_checker.has_matched() {
+            wake = wake.min(self.fork_checker.advance(tip, io)).min(self.headers.advance(tip, io));
+            // No transaction enters the stream before its memos are on the ledger.
+            if self.fork_checker.has_matched() && self.memos.is_posted() {
                 wake = wake.min(self.bodies.advance(finalized, tip, io));
             }
         }

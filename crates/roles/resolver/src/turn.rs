@@ -228,17 +228,18 @@ impl Resolver {
             index: self.pipeline.finished(),
             time: self.pipeline.registry.time(),
             keys_version: self.pipeline.registry.keys_version(),
+            revocation_count: self.pipeline.registry.revocation_count(),
             rules_digest: self.pipeline.state.catalog().rules_digest(),
             halted: self.pipeline.registry.halted(),
             feature_level: self.pipeline.state.feature_level(),
             hottest: self.validator.hottest.accounts.clone(),
         };
-        let halted = progress.halted.is_some();
+        let concerns_ledger = progress.halted.is_some() || progress.revocation_count > 0;
         let is_raised = progress.feature_level > FeatureLevel::FIRST;
         let progress = ResultMessage::Progress(progress);
         io.send_each(self.topology.of(Role::Gateway), progress.clone());
-        // The others need to hear of it only if they may have to stop.
-        if halted || is_raised {
+        // The others need to hear of it only if they may have to stop, or to post a memo.
+        if concerns_ledger || is_raised {
             io.send_each(self.topology.of(Role::Poster), progress.clone());
         }
         if is_raised {

@@ -12,7 +12,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_clearing::{BrokerId, PARTITIONS};
 use keelhaul_protocol::{
     Hash, NodeId, Role, Site, Topology,
-    keys::{HaltKey, KeyGrant, Keyring},
+    keys::{HaltKey, KeyGrant, Keyring, MemoKey},
 };
 use keelhaul_runtime::{ClusterView, Faults, Identity, Listing, NodeKey, Tls};
 use keelhaul_store::{Location, Owner, SharedStore, VenueStore};
@@ -52,6 +52,8 @@ pub struct Config {
     pub store: String,
     /// For an archive or a sequencer: the secret by which the store's objects prove that they are this venue's.
     pub store_key: Option<String>,
+    /// For a poster: the secret that seals its memos on the base ledger.
+    pub memo_key: Option<String>,
     /// The settings of the node's role.
     #[serde(default)]
     pub settings: toml::Table,
@@ -289,6 +291,10 @@ impl Config {
     /// Where its HTTP port is reached from another machine.
     pub(crate) fn http_address(&self) -> (&str, u16) {
         (split(&self.nodes[&self.name]).expect("addresses were checked").0, self.http_port)
+    }
+
+    pub(crate) fn memo_key(&self) -> anyhow::Result<MemoKey> {
+        from_hex(self.memo_key.as_deref().unwrap_or_default()).map(MemoKey).context("memo_key")
     }
 
     /// The halt key, and the other one that is accepted.

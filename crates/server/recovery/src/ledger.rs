@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     sync::mpsc,
     time::Duration,
 };
@@ -11,9 +12,10 @@ use keelhaul_audit::{Error, LedgerSource, Published};
 use keelhaul_base_ledger::Ledger;
 use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_disk::{Disk, OverlayDisk};
-use keelhaul_ledger_format::Payload;
+use keelhaul_ledger_format::{Memo, Payload};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Time, Topology,
+    keys::MemoKey,
     ledger::{Author, Height, Reply, Request, Response},
     settlement::{BatchNumber, Header},
 };
@@ -79,6 +81,34 @@ fn newest_headers(
         }
     }
     Ok(headers)
+}
+
+/// What the posters' memos say.
+#[derive(Default)]
+pub(crate) struct Memos {
+    pub revocation_count: u64,
+    /// Stretches of transactions, each with the short hash of a stream that one of them opened.
+    opened: Vec<(RangeInclusive<u64>, i64)>,
+}
+
+impl Memos {
+    pub fn read(ledger: &mut dyn LedgerSource, key: &MemoKey) -> Result<Self, Error> {
+        let mut memos = Self::default();
+        ledger.read_notes(&mut |note| match Memo::unseal(&note.body, key) {
+            Some(Memo::Revoked(count)) => memos.revocation_count = memos.revocation_count.max(count),
+            Some(Memo::Opened { first, last, streams }) => {
+                memos.opened.extend(streams.into_iter().map(|it| (first.0..=last.0, i64::from_le_bytes(it))))
+            }
+            None => {}
+        })?;
+        Ok(memos)
+    }
+
+    /// The short hashes of the streams that were opened from one transaction to another, and of some near those.
+    pub fn streams_opened(&self, (first, last): (u64, u64)) -> Vec<i64> {
+        let near = self.opened.iter().filter(|(seqs, _)| *seqs.start() <= last && first <= *seqs.end());
+        near.map(|&(_, stream)| stream).collect()
+    }
 }
 
 /// The transactions that the ledger has published, read forwards.

@@ -26,9 +26,14 @@ mod survey;
 use std::io;
 
 use anyhow::Context;
+use keelhaul_archive::StoredKeys;
 use keelhaul_audit::LedgerSource;
 use keelhaul_disk::Disk;
-use keelhaul_protocol::{NodeId, Timestamp, archive::Position, keys::Keyring};
+use keelhaul_protocol::{
+    NodeId, Timestamp,
+    archive::Position,
+    keys::{Keyring, MemoKey},
+};
 use keelhaul_store::VenueStore;
 
 pub use crate::{
@@ -64,6 +69,8 @@ pub struct Sources<'a> {
     pub sequencer_count: usize,
     /// The API keys that it began with.
     pub initial_keys: Keyring,
+    /// What its posters seal their memos with.
+    pub memo_key: MemoKey,
     /// Whether to go on even if some key that was revoked may work again.
     pub accepts_lost_revocations: bool,
 }
@@ -85,17 +92,19 @@ pub struct Recovered {
 pub struct Rehearsal {
     /// What the operator is told.
     pub report: Report,
-    /// The generation that it read, and what it made of that.
-    rebuilt: Option<(u32, Rebuilt)>,
+    /// The generation that it read, what it made of that, and the copies of keys.
+    rebuilt: Option<(u32, Rebuilt, StoredKeys)>,
 }
 
 /// Rebuilds the venue in memory and checks it. It changes nothing, and may run beside a live venue.
 pub fn rehearse(sources: &mut Sources) -> Rehearsal {
     let mut report = Report::default();
-    let rebuild = |mut survey: Survey| Ok((survey.lineage.generation, replay::run(&mut survey, None, None)?));
-    let rebuilt = Survey::take(sources, &mut report).and_then(rebuild);
+    let rebuild = |mut survey: Survey| {
+        Ok((survey.lineage.generation, replay::run(&mut survey, None, None)?, survey.keys))
+    };
+    let rebuilt = Survey::take(sources, StoredKeys::default(), &mut report).and_then(rebuild);
     match &rebuilt {
-        Ok((_, rebuilt)) => report.kept = Some(rebuilt.kept.clone()),
+        Ok((_, rebuilt, _)) => report.kept = Some(rebuilt.kept.clone()),
         Err(error) => report.refusal = Some(format!("{error:#}")),
     }
     Rehearsal { report, rebuilt: rebuilt.ok() }
@@ -106,19 +115,20 @@ pub fn rehearse(sources: &mut Sources) -> Rehearsal {
 /// It does nothing unless the rehearsal succeeded. If it fails later or is interrupted, the generation that it began
 /// must not be started, and it can be called again.
 pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(Recovered, Report)> {
-    let (rehearsed, earlier) = rehearsal.rebuilt.context(rehearsal.report.refusal.unwrap_or_default())?;
+    let (rehearsed, earlier, keys) =
+        rehearsal.rebuilt.context(rehearsal.report.refusal.unwrap_or_default())?;
     let generation = lineage::unused_generation(sources)?;
     let store = sources.store.of_generation(generation);
     store.take_over().context("cannot take the store over")?;
 
     let mut report = Report::default();
-    let mut survey = Survey::take(sources, &mut report)?;
+    let mut survey = Survey::take(sources, keys, &mut report)?;
     let earlier = (survey.lineage.generation == rehearsed).then_some(earlier);
     let rebuilt = replay::run(&mut survey, Some(&store), earlier)?;
     survey.lineage.succeed(rebuilt.cut, survey.tables.last_intact(), &rebuilt.kept, &store)?;
     // Until the new generation counts, another run would need these as sources.
     remove_lost_snapshots(&store, &rebuilt.headers).context("cannot write to the store")?;
-    survey.tables.trim(&store).context("cannot write to the store")?;
+    survey.trim_tables(&store).context("cannot write to the store")?;
     Ok((
         Recovered {
             generation,

@@ -3,10 +3,7 @@
 //! A recovery takes the store for a new generation first, and stores that generation's lineage once its backup is whole. So one
 //! that was interrupted before leaves a generation without a lineage, which never ran and is passed over.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-};
+use std::{collections::BTreeMap, io};
 
 use anyhow::{Context, bail};
 use keelhaul_clearing::Seq;
@@ -29,8 +26,6 @@ pub(crate) struct Lineage {
     /// The first and last transaction of each stretch that came from the base ledger, without its ids and streams.
     /// Nothing in the backup or the tables tells those from transactions that never had any.
     pub lost: Vec<(u64, u64)>,
-    /// The short hashes of the streams that the index showed to have been opened there, before it was made again.
-    pub opened: BTreeSet<i64>,
     /// How many keys had been revoked. The new backup has none of the entries that did so.
     pub revocation_count: u64,
     /// For each earlier generation, the last transaction of its tables that counts. The plan has this too.

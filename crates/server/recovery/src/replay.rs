@@ -391,11 +391,9 @@ impl<'a, 'b> Replay<'a, 'b> {
         );
         if let Some((from, until)) = self.without_ids {
             registry.lose_ids(from, until);
-            for (first, last) in survey.lineage.lost.iter().copied().chain(self.kept.lost()) {
-                let opened = survey.tables.streams_opened(Seq(first), Seq(last));
-                survey.lineage.opened.extend(opened.context("cannot read the store")?);
+            for lost in survey.lineage.lost.iter().copied().chain(self.kept.lost()) {
+                registry.lose_openings(survey.memos.streams_opened(lost));
             }
-            registry.lose_openings(survey.lineage.opened.iter().copied().collect());
         }
         let time = registry.time();
         let start = match self.output {

@@ -125,7 +125,7 @@ impl fmt::Display for Kept {
         if !self.is_end_known {
             writeln!(
                 formatter,
-                "Without most sequencers' logs, nothing shows where it ended. Later transactions may have been acknowledged."
+                "Without most sequencers' logs, nothing shows where it ended. Later transactions may have been acknowledged. So may a revocation in the last moments, so look through the keys."
             )?;
         }
         if certain_through < kept_through {

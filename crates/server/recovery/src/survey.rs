@@ -1,6 +1,6 @@
 //! What each source holds, and what is wrong with it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_archive::{Batch, HistoryRecord, Remains, StoredKeys};
@@ -20,7 +20,7 @@ use keelhaul_store::VenueStore;
 
 use crate::{
     Condition, Folder, Report, Sources,
-    ledger::Anchors,
+    ledger::{Anchors, Memos},
     lineage::{self, Lineage},
     logs::{Log, Logs},
 };
@@ -33,6 +33,7 @@ pub(crate) struct Survey<'a> {
     pub store: VenueStore,
     pub ledger: &'a mut dyn LedgerSource,
     pub anchors: Anchors,
+    pub memos: Memos,
     pub tables: Tables,
     /// The backup, and then each archive's folder, with their names.
     pub archives: Vec<(String, Remains)>,
@@ -40,12 +41,13 @@ pub(crate) struct Survey<'a> {
     /// Every header that any of them has. All are of one chain, which may have gaps beyond the ledger's end.
     pub batches: BTreeMap<BatchNumber, Batch>,
     batch_ends: Vec<Seq>,
-    /// The transaction up to which the index is whole.
-    indexed: Seq,
+    /// The transaction after which the tables must have no hole, whatever the archives hold.
+    mended_after: Seq,
     /// For each later generation that does not count, how far its backup reaches.
     later_backups: Vec<(u32, Seq)>,
     pub authorizer: Authorizer,
     initial_keys: Keyring,
+    pub keys: StoredKeys,
     accepts_lost_revocations: bool,
 }
 
@@ -53,7 +55,8 @@ impl<'a> Survey<'a> {
     /// Lists every source in the report, even if one of them makes it fail.
     ///
     /// The backup is read after all that is made from it, so that beside a live venue it is ahead of those too.
-    pub fn take(sources: &'a mut Sources, report: &mut Report) -> anyhow::Result<Self> {
+    /// Of the `keys`, only those are read that an earlier survey has not found.
+    pub fn take(sources: &'a mut Sources, mut keys: StoredKeys, report: &mut Report) -> anyhow::Result<Self> {
         let anchors = Anchors::read(sources.ledger);
         match &anchors {
             Ok(anchors) => report.note(
@@ -63,6 +66,7 @@ impl<'a> Survey<'a> {
             ),
             Err(error) => report.note("ledger", Condition::Missing, error),
         }
+        let memos = anchors.is_ok().then(|| Memos::read(sources.ledger, &sources.memo_key)).transpose();
         let marked = lineage::marked_generation(&sources.store)
             .inspect_err(|error| report.note("store", Condition::Missing, format!("{error:#}")))?;
         if marked.is_none() {
@@ -71,8 +75,8 @@ impl<'a> Survey<'a> {
         let lineage = Lineage::read(sources).context("cannot read the store")?;
         let store = sources.store.for_reading(lineage.generation).keeping(&lineage.tables_kept);
         let shown = anchors.as_ref().map_or(Seq(0), Anchors::last);
-        let (tables, indexed, backup) =
-            survey_store(&store, shown, report).context("cannot read the store")?;
+        let (tables, mended_after, backup) =
+            survey_store(&store, shown, &mut keys, report).context("cannot read the store")?;
         let later_backups = survey_later_backups(&store, marked).context("cannot read the store")?;
 
         let (mut archives, mut logs, mut objection) =
@@ -107,18 +111,21 @@ impl<'a> Survey<'a> {
         }
         objection?;
         let anchors = anchors.context("cannot read the base ledger")?;
+        let memos = memos.context("cannot read the base ledger")?.unwrap_or_default();
         let batches = join_headers(&archives, &anchors, sources.ledger)?;
         Ok(Self {
             lineage,
             store,
             ledger: &mut *sources.ledger,
             anchors,
+            memos,
             tables,
             archives,
             logs: Logs::new(logs, sources.sequencer_count),
             batch_ends: batches.values().map(|batch| batch.header.last).collect(),
             batches,
-            indexed,
+            mended_after,
+            keys,
             later_backups,
             authorizer: Authorizer::new(sources.initial_keys.clone()),
             initial_keys: sources.initial_keys.clone(),
@@ -167,7 +174,16 @@ impl<'a> Survey<'a> {
     pub fn needed_after(&self) -> Seq {
         let held_after =
             self.archives.iter().filter_map(|(_, remains)| remains.start).min().unwrap_or(Seq(u64::MAX));
-        self.anchors.needed_after.min(self.tables.whole_through(held_after.min(self.indexed)))
+        self.anchors.needed_after.min(self.tables.whole_through(held_after.min(self.mended_after)))
+    }
+
+    /// Sets aside what the new archives must store again. The index goes back to a hole, or they might prune the history
+    /// that fills it before their checks came round. In long tables a run can take hours, so recent holes are left to those.
+    pub fn trim_tables(&self, store: &VenueStore) -> io::Result<()> {
+        let backup_start = self.archives[0].1.start.unwrap_or_default();
+        let last = if self.tables.are_short() { self.tables.last() } else { backup_start };
+        self.tables.unindex_holes(self.needed_after(), last, store)?;
+        self.tables.trim(store)
     }
 
     /// The earliest record in any archive whose end `is_wanted`. Each archive forgets those before.
@@ -199,17 +215,9 @@ impl<'a> Survey<'a> {
 
     /// Gives a registry the changes to keys that gaps have kept from it, and fails if a revocation is in no source.
     pub fn complete_keys(&mut self, registry: &mut Registry) -> anyhow::Result<()> {
-        let keys = StoredKeys::read(&self.store).context("cannot read the store")?;
-        registry.merge_keys(keys.changes);
-        let counts = self.archives.iter().map(|(_, remains)| remains.revocation_count);
-        let others = [keys.revocation_count, self.tables.revocation_count, self.lineage.revocation_count];
-        let shown = counts.chain(others).fold(0, u64::max);
-        let known = registry.revocation_count();
-        ensure!(
-            known >= shown || self.accepts_lost_revocations,
-            "only {known} of the {shown} keys that were revoked are known, so another would work again; bring an older copy \
-             of keys/ or of the backup, or give --accept-lost-revocations and revoke it again before brokers can connect"
-        );
+        let keys = &mut self.keys;
+        keys.refresh(&self.store).context("cannot read the store")?;
+        registry.merge_keys(keys.changes().collect());
         // No count need be left from after the last revocation.
         let grants = self.initial_keys.iter().map(|(&id, &grant)| (id, Some(grant))).chain(registry.keys());
         for (id, grant) in BTreeMap::from_iter(grants) {
@@ -220,6 +228,20 @@ impl<'a> Survey<'a> {
                  --accept-lost-revocations and revoke it again before brokers can connect"
             );
         }
+        let counts = self.archives.iter().map(|(_, remains)| remains.revocation_count);
+        let others = [
+            keys.revocation_count,
+            self.tables.revocation_count,
+            self.lineage.revocation_count,
+            self.memos.revocation_count,
+        ];
+        let shown = counts.chain(others).fold(0, u64::max);
+        let known = registry.revocation_count();
+        ensure!(
+            known >= shown || self.accepts_lost_revocations,
+            "only {known} of the {shown} keys that were revoked are known, so another would work again; bring an older copy \
+             of keys/ or of the backup, or give --accept-lost-revocations and revoke it again before brokers can connect"
+        );
         registry.make_up_revocations(shown);
         self.lineage.revocation_count = registry.revocation_count();
         Ok(())
@@ -298,10 +320,11 @@ impl<'a> Survey<'a> {
 fn survey_store(
     store: &VenueStore,
     anchored: Seq,
+    keys: &mut StoredKeys,
     report: &mut Report,
 ) -> anyhow::Result<(Tables, Seq, Remains)> {
     let mut tables = Tables::open(store)?;
-    let (indexed, derived) = (tables.indexed()?, tables.last_sign.0);
+    let ((indexed, missing), derived) = (tables.indexed()?, tables.last_sign.0);
     let mut backup = Remains::of_backup(store)?;
     let shown = anchored.max(tables.last()).max(derived).max(backup.last_shown());
     if backup.end.seq < shown {
@@ -322,11 +345,17 @@ fn survey_store(
         &flaws,
     );
 
-    // To read every file would take as long as the venue is old, and storing needs none that is in the index.
-    let checked_after = backup_start.min(indexed);
+    // To read every file, or to make an old one again, takes as long as the venue is old. Storing needs none that is in
+    // the index.
+    let mended_after = if tables.are_short() { Seq(0) } else { indexed };
+    let checked_after = backup_start.min(mended_after);
     let holes = tables.check(checked_after)?.iter();
     let mut flaws: Vec<_> =
         holes.map(|first| format!("the file from transaction {first} on is missing or damaged")).collect();
+    let too_old = missing.iter().filter(|&&first| first <= checked_after);
+    flaws.extend(
+        too_old.map(|first| format!("the file from transaction {first} on is missing, and stays so")),
+    );
     let last = tables.last();
     flaws.extend(
         (last < derived).then(|| format!("they end at transaction {last}, but once reached {derived}")),
@@ -336,13 +365,13 @@ fn survey_store(
     let holds = (last > Seq(0) || !flaws.is_empty()).then(|| format!("transactions 1 to {last}{unread}"));
     report.note_flaws("tables", holds.or(if_young(anchored == Seq(0))), &flaws);
 
-    let keys = StoredKeys::read(store)?;
+    keys.refresh(store)?;
     let mut flaws: Vec<_> = keys.damaged.iter().map(|key| format!("{key} is damaged")).collect();
-    let held = keys.changes.iter().filter(|(_, grant)| grant.is_none()).count() as u64;
+    let held = keys.changes().filter(|(_, grant)| grant.is_none()).count() as u64;
     let shown = keys.revocation_count.max(backup.revocation_count).max(tables.revocation_count);
     flaws.extend((held < shown).then(|| format!("it has {held} of {shown} revocations")));
-    report.note_flaws("keys", Some(format!("{} changes", keys.changes.len() + keys.damaged.len())), &flaws);
-    Ok((tables, indexed, backup))
+    report.note_flaws("keys", Some(format!("{} changes", keys.changes().len() + keys.damaged.len())), &flaws);
+    Ok((tables, mended_after, backup))
 }
 
 /// A later generation is that of a recovery that was interrupted, or else one that has lost its lineage and its leases.

@@ -19,7 +19,7 @@ use keelhaul_poster::Poster;
 use keelhaul_protocol::{
     Fatal, NodeId, Report, Role,
     api::Failure,
-    keys::{HaltKey, KeyGrant, KeyProof, Keyring},
+    keys::{HaltKey, KeyGrant, KeyProof, Keyring, MemoKey},
     ledger::{Author, Request, Response},
 };
 use keelhaul_replicated_log::StoppedLog;
@@ -188,7 +188,8 @@ impl Cluster {
                 world.start(id, Archive::new(id, topology, scenario.archive, disk, destination)?);
             }
             Role::Poster => {
-                world.start(id, Poster::new(id, topology).with_segment_bytes(scenario.poster_segment_bytes));
+                let poster = Poster::new(id, topology, MEMO_KEY);
+                world.start(id, poster.with_segment_bytes(scenario.poster_segment_bytes));
             }
             Role::Ledger => world.start(process, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
             Role::Referee => world.start(id, Referee::new(id, topology, HALT_KEY, disk)),
@@ -257,6 +258,7 @@ impl Cluster {
     }
 }
 
+pub const MEMO_KEY: MemoKey = MemoKey([9; 32]);
 const HALT_KEY: HaltKey = HaltKey([9; 32]);
 
 /// Every simulated client uses the venue's key, which may act for any broker.

@@ -178,6 +178,7 @@ impl Model {
             index: self.queue.front().map_or(position.index, |(_, answer)| LogIndex(answer.index.0 - 1)),
             time: self.registry.time(),
             keys_version: self.registry.keys_version(),
+            revocation_count: self.registry.revocation_count(),
             rules_digest: 1,
             halted: self.registry.halted(),
             feature_level: Default::default(),

@@ -4,22 +4,19 @@
 //! rise with the sequence, so the last such row at or below a number names the one row group that can hold it. An id
 //! has a row of its own, whose key begins with the id's time, so that these rows are nearly in order already.
 
-use std::{io, ops::Range};
+use std::io;
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::log::Reference;
-use keelhaul_store::{Object, Store, if_intact};
 
 use super::{
-    FOLDER, Manifest, Span, TABLES,
+    Manifest,
     sorted::{Cursor, Table, key_of},
 };
 use crate::parquet_file::{Column, Key, Kind, ParquetFiles};
 
 pub(crate) const WIDTH: usize = 3;
 pub(crate) type Row = [i64; WIDTH];
-/// From 2004 to 2109. Nearly all rows are of ids and lie here, and only one stream's hash in five million.
-const ID_TIMES: Range<i64> = 1 << 40..1 << 42;
 
 #[derive(Default)]
 pub(crate) struct References;
@@ -68,25 +65,4 @@ pub(crate) fn find_ids(files: &ParquetFiles, run: &Manifest, mut keys: &[Key]) -
         found.extend(rows.filter(|row| served.binary_search(&key_of(row)).is_ok()));
     }
     Ok(found)
-}
-
-/// The hashes of the streams whose first number is in a span, as far as any part of the table that is left shows them.
-pub(crate) fn streams_opened(files: &ParquetFiles, span: Span) -> io::Result<Vec<i64>> {
-    let mut opened = Vec::new();
-    for Object { key, .. } in files.store.list(&format!("{FOLDER}/{}", TABLES[References::NUMBER]))? {
-        if Span::of_key(&key).is_none_or(|run| run.last < span.first || span.last < run.first) {
-            continue;
-        }
-        let Some(file) = if_intact(files.open(key, References::COLUMNS))? else { continue };
-        let is_among_ids = |group| group < file.group_count() && ID_TIMES.contains(&file.first_key(group).0);
-        for group in (0..file.group_count()).filter(|&group| !is_among_ids(group) || !is_among_ids(group + 1))
-        {
-            let rows = if_intact(file.read_group::<WIDTH, 0>(group))?.unwrap_or_default();
-            for [stream, number, seq] in (0..rows.len()).map(|row| rows.numbers_at(row)) {
-                let is_within = (span.first..=span.last).contains(&Seq(seq.cast_unsigned()));
-                opened.extend((number == 1 && is_within).then_some(stream));
-            }
-        }
-    }
-    Ok(opened)
 }

@@ -71,7 +71,10 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             };
             process.host(move || Ledger::new(id, &topology, settings, disk), api)
         }
-        Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),
+        Role::Poster => {
+            let memo_key = config.memo_key()?;
+            process.host(move || Ok(Poster::new(id, &topology, memo_key)), no_api)
+        }
         Role::Referee => {
             let (halt_keys, disk) = (process.watcher.halt_keys.clone(), data.disk()?);
             process.host(move || Ok(Referee::new(id, &topology, halt_keys, disk)), no_api)

@@ -122,12 +122,14 @@ fn gather<'a>(
     accepts_lost_revocations: bool,
 ) -> anyhow::Result<Sources<'a>> {
     let resolver = plan.nodes(Role::Resolver).next().context("a cluster needs at least one resolver")?;
+    let poster = plan.nodes(Role::Poster).next().context("a cluster needs at least one poster")?;
     Ok(Sources {
         store: open_store(plan)?,
         ledger,
         folders,
         sequencer_count: plan.nodes(Role::Sequencer).count(),
         initial_keys: plan.config(resolver).keys()?,
+        memo_key: plan.config(poster).memo_key()?,
         accepts_lost_revocations,
     })
 }

@@ -142,6 +142,7 @@ impl Run {
             store: cluster.venue_store(),
             sequencer_count: cluster.of(Role::Sequencer).len(),
             initial_keys: cluster::initial_keys(),
+            memo_key: cluster::MEMO_KEY,
             accepts_lost_revocations: false,
             ledger: cluster,
         })

@@ -392,3 +392,29 @@ fn an_old_file_that_is_lost_with_the_index_is_reported_and_a_recovery_brings_it_
     }
     Ok(())
 }
+
+#[test]
+fn an_old_file_that_is_lost_under_a_whole_index_is_reported_and_a_recovery_brings_it_back()
+-> Result<(), Violation> {
+    for is_deleted in [false, true] {
+        let mut run = Run::forgetful()?;
+        let stored = run.trade_until("history_files_total", 4)?;
+        run.trade_until("pruned_seq", stored)?;
+        run.pass(Duration::from_secs(8))?;
+        run.stop_roles(|role| role != Role::Ledger)?;
+        let store = run.cluster.store.clone();
+        let old = store.list("transactions").unwrap().remove(1).key;
+        if is_deleted { store.delete(&old) } else { store.put(&old, "rubbish".into()) }.unwrap();
+
+        assert_eq!(condition(&run.rehearse(&[]), "tables"), Condition::Damaged);
+        run.recover_from(&[])?;
+        run.heal()?;
+        let end = run.await_finality()?;
+        run.wait(|run| (run.highest("history_stored_seq") < end.0).then(|| "storing stalls".into()))?;
+        assert!(store.get(&old).is_ok_and(|file| file != "rubbish"));
+        assert_eq!(condition(&run.rehearse(&[]), "tables"), Condition::Whole);
+        let log = run.cluster.export(end)?;
+        history::check(&mut run.cluster, &log, &mut run.rng)?;
+    }
+    Ok(())
+}

@@ -53,7 +53,7 @@ impl Stage {
     /// Starts a poster that remembers nothing, in place of any that had its number.
     pub fn start_poster(&mut self, index: u16) {
         let id = node(Role::Poster, index);
-        let poster = Poster::new(id, &self.topology);
+        let poster = Poster::new(id, &self.topology, Default::default());
         self.world.start(id, self.segment_bytes.into_iter().fold(poster, Poster::with_segment_bytes));
     }
 

@@ -3,12 +3,12 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use keelhaul_base_ledger::Chain;
-use keelhaul_clearing::{Packer, Seq};
+use keelhaul_clearing::{Outcome, Packer, Seq, Status};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time,
     archive::{ArchiveMessage, Lookup, LookupResult},
     history::ExecutedBundle,
-    ledger::{Author, LedgerMessage},
+    ledger::{Author, LedgerMessage, Request},
     settlement::SettlementProgress,
 };
 
@@ -26,6 +26,10 @@ pub struct Shared {
     pub sealed: usize,
     /// The newest word from the posters. History is pruned as soon as they release it.
     pub settled: SettlementProgress,
+    /// Changes what the archives say of the transactions.
+    pub amend: Option<fn(&mut ExecutedBundle)>,
+    /// Whether every note is lost on its way.
+    pub is_board_away: bool,
 }
 
 /// An archive or a replica of the ledger.
@@ -36,7 +40,7 @@ pub struct StandIn {
 
 impl StandIn {
     fn look_up(&self, lookup: &Lookup) -> LookupResult {
-        let Shared { sealed, ref settled, .. } = *self.shared.borrow();
+        let Shared { sealed, ref settled, amend, .. } = *self.shared.borrow();
         match *lookup {
             Lookup::Headers { from, limit } => {
                 let headers = self.history.headers[..sealed].iter().skip(from.0 as usize - 1);
@@ -57,15 +61,19 @@ impl StandIn {
                     }
                     page.push(transaction);
                 }
-                LookupResult::Entries(vec![ExecutedBundle {
+                let (transactions, outcome) =
+                    (page.take(), Outcome { status: Status::Ok, amount: Default::default() });
+                let mut bundle = ExecutedBundle {
                     first: from,
-                    transactions: page.take(),
+                    outcomes: std::iter::repeat_n(outcome, transactions.len()).collect(),
+                    transactions,
                     time: Default::default(),
                     requests: Default::default(),
-                    outcomes: Default::default(),
                     particulars: Default::default(),
                     revocation_count: 0,
-                }])
+                };
+                amend.into_iter().for_each(|amend| amend(&mut bundle));
+                LookupResult::Entries(vec![bundle])
             }
             _ => panic!("a poster has no use for {lookup:?}"),
         }
@@ -81,6 +89,8 @@ impl Node for StandIn {
                     Message::Archive(ArchiveMessage::LookupResult { id, result: self.look_up(&lookup) }),
                 );
             }
+            Message::Ledger(LedgerMessage::Request { request: Request::Post { .. }, .. })
+                if self.shared.borrow().is_board_away => {}
             Message::Ledger(LedgerMessage::Request { id, request }) => {
                 let author = if from.role == Role::Poster { Author::Venue } else { Author::Referee };
                 let mut shared = self.shared.borrow_mut();

@@ -69,19 +69,18 @@ impl Run {
     /// Adds a key and revokes it, opens a stream, and loses every disk once that is final.
     fn stricken() -> Result<Self, Violation> {
         let mut run = quiet_venue()?;
-        for grant in [Some(KeyGrant::full(BrokerId(1))), None] {
-            run.cluster.call_and_wait(Call::SetKey {
-                key: KEY,
-                grant,
-                author: crate::cluster::venue_key(),
-            })?;
-            run.pass(Duration::from_secs(1))?;
-        }
+        run.set_key(Some(KeyGrant::full(BrokerId(1))))?;
+        run.set_key(None)?;
         let reference = Some(Reference::Stream(stream(), 1));
         assert!(run.send(&[Submission { reference, ..run.requests(0..1).remove(0) }])[0].is_ok());
         run.await_finality()?;
         run.strike(Loss::Everything)?;
         Ok(run)
+    }
+
+    fn set_key(&mut self, grant: Option<KeyGrant>) -> Result<(), Violation> {
+        self.cluster.call_and_wait(Call::SetKey { key: KEY, grant, author: crate::cluster::venue_key() })?;
+        self.pass(Duration::from_secs(1))
     }
 
     fn lose(&self, folders: &[&str]) {
@@ -163,19 +162,52 @@ fn a_revocation_whose_only_copy_is_unreadable_or_damaged_is_not_passed_over() ->
 }
 
 #[test]
-#[should_panic(expected = "the revoked key works again")]
-fn known_issue_a_lost_revocation_does_not_show_if_only_the_base_ledger_is_left_from_after_it() {
-    let mut run = Run::stricken().unwrap();
-    run.cluster.store.delete(&run.copy_of_revocation()).unwrap();
+fn a_lost_revocation_shows_if_only_the_base_ledger_is_left_from_after_it() -> Result<(), Violation> {
+    let mut run = Run::stricken()?;
     run.lose(&["backup", "transactions", "legs", "index"]);
-    if run.refusal().is_empty() {
-        run.recover().unwrap();
-        let read = Call::Read { reader: BrokerId::VENUE, read: Read::Keys, min_seq: None };
-        let Reply::Found(_, ReadResult::Keys(_, keys)) = run.cluster.call_and_wait(read).unwrap() else {
-            panic!("the keys are not given")
-        };
-        assert!(!keys.iter().any(|&(id, grant)| id == KEY && grant.is_some()), "the revoked key works again");
+    assert_eq!(run.refusal(), "", "no revocation is lost");
+    run.cluster.store.delete(&run.copy_of_revocation()).unwrap();
+    assert!(run.refusal().contains("only 0 of the 1 keys"));
+    Ok(())
+}
+
+#[test]
+fn a_lost_revocation_shows_though_no_transaction_followed_it() -> Result<(), Violation> {
+    let mut run = quiet_venue()?;
+    run.set_key(Some(KeyGrant::full(BrokerId(1))))?;
+    assert!(run.send(&run.requests(0..1))[0].is_ok());
+    run.await_finality()?;
+    run.pass(Duration::from_secs(2))?;
+    let before = run.objects("backup");
+    run.set_key(None)?;
+    run.strike(Loss::Everything)?;
+    run.cluster.store.delete(&run.copy_of_revocation()).unwrap();
+    run.delete(&Vec::from_iter(run.objects("backup").into_iter().filter(|it| !before.contains(it))));
+    assert!(run.refusal().contains("only 0 of the 1 keys"));
+    Ok(())
+}
+
+#[test]
+fn a_stream_that_only_the_base_ledger_has_is_told_from_a_new_one_after_any_recovery() -> Result<(), Violation>
+{
+    let mut run = Run::stricken()?;
+    for round in 1..=2 {
+        run.lose(&["backup", "snapshots", "transactions", "legs", "index", "generations"]);
+        run.recover()?;
+        let read = Call::Read { reader: BrokerId::VENUE, read: Read::Stream(stream()), min_seq: None };
+        let found = run.cluster.call_and_wait(read)?;
+        assert!(matches!(found, Reply::Found(_, ReadResult::Stream(2, true))), "{found:?}");
+        let answers = [stream(), StreamId { name: format!("new-{round}"), ..stream() }].map(|stream| {
+            let other = run.requests(round..round + 1).remove(0);
+            run.send(&[Submission { reference: Some(Reference::Stream(stream, 1)), ..other }])
+                .remove(0)
+                .map(drop)
+        });
+        assert_eq!(answers, [Err(Code::Unavailable), Ok(())]);
+        run.await_finality()?;
+        run.strike(Loss::Everything)?;
     }
+    Ok(())
 }
 
 /// A venue that has lost every disk, and has a file in each table for each of its requests.

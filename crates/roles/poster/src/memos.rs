@@ -1,0 +1,128 @@
+//! Posting the [memos](Memo) that must be on the base ledger before the transactions that were fetched are.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_ledger_format::Memo;
+use keelhaul_protocol::{
+    Io, NodeId, ReplicaClient, Role, Time, Topology,
+    history::ExecutedBundle,
+    keys::MemoKey,
+    ledger::{LedgerMessage, Reply, Request},
+    log::{Reference, StreamId},
+};
+
+/// The ledger keeps every note in memory. So of a broker's streams only so many are named in each period of the log's
+/// time, and of any more it is told only that there were some.
+const NAMED_MAX: u32 = 65_536;
+const PERIOD_MS: u64 = 2 * 3_600_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct MemoQueue {
+    key: MemoKey,
+    ledger: ReplicaClient,
+    /// The ids of the requests that have offered the memo in hand. A late answer to any of them counts.
+    offers: Option<(Memo, BTreeSet<u64>)>,
+    openings: VecDeque<Memo>,
+    /// The period, and how many streams each broker has opened in it.
+    opened: (u64, BTreeMap<BrokerId, u32>),
+    /// How many keys are known to be revoked, how many were by the last transaction fetched, and how many the ledger
+    /// has been told of.
+    revoked: u64,
+    revoked_by_fetched: u64,
+    revoked_in_memo: u64,
+}
+
+impl MemoQueue {
+    pub fn new(id: NodeId, topology: &Topology, key: MemoKey) -> Self {
+        Self { key, ledger: ReplicaClient::new(id, Role::Ledger, topology), ..Self::default() }
+    }
+
+    /// Whether the ledger has the memos of all that was fetched.
+    pub fn is_posted(&self) -> bool {
+        self.openings.is_empty() && self.revoked_in_memo >= self.revoked_by_fetched
+    }
+
+    /// Learns how many keys have been revoked. No transaction need follow the last.
+    pub fn note_revoked(&mut self, count: u64) {
+        self.revoked = self.revoked.max(count);
+    }
+
+    /// Takes in what was fetched. The memos of all that is `published` are on the ledger already.
+    pub fn note_fetched(&mut self, bundles: &[ExecutedBundle], published: Seq) {
+        let fresh = &bundles[bundles.partition_point(|bundle| bundle.last() <= published)..];
+        let (Some(first), Some(last)) = (fresh.first(), fresh.last()) else { return };
+        self.revoked_by_fetched = self.revoked_by_fetched.max(last.revocation_count);
+        self.note_revoked(last.revocation_count);
+
+        let mut streams = BTreeSet::new();
+        for bundle in fresh {
+            if self.opened.0 != bundle.time.0 / PERIOD_MS {
+                self.opened = (bundle.time.0 / PERIOD_MS, BTreeMap::new());
+            }
+            for (.., reference) in bundle.requests() {
+                let Some(Reference::Stream(stream, 1)) = reference else { continue };
+                let count = self.opened.1.entry(stream.broker).or_default();
+                *count += 1;
+                let named = if *count <= NAMED_MAX { stream } else { StreamId::any_of(stream.broker) };
+                streams.insert(named.short_hash().to_le_bytes());
+            }
+        }
+        let memo =
+            |some: &[_]| Memo::Opened { first: first.first, last: last.last(), streams: some.to_vec() };
+        self.openings.extend(Vec::from_iter(streams).chunks(Memo::STREAMS_MAX).map(memo));
+    }
+
+    /// Looks at an answer of the ledger, which may be to one of its own requests.
+    pub fn receive(&mut self, id: u64, reply: &Reply) {
+        let is_posted = matches!(reply, Reply::Posted(_));
+        let Some((memo, _)) = self.offers.take_if(|(_, ids)| is_posted && ids.contains(&id)) else { return };
+        match memo {
+            Memo::Revoked(count) => self.revoked_in_memo = count,
+            Memo::Opened { .. } => drop(self.openings.pop_front()),
+        }
+        self.ledger.ask_again_at(Time::ZERO);
+    }
+
+    /// Offers the next memo, and says when to be called again.
+    pub fn advance(&mut self, io: &mut dyn Io) -> Time {
+        if self.offers.is_none() {
+            let revoked = (self.revoked > self.revoked_in_memo).then_some(Memo::Revoked(self.revoked));
+            self.offers = self.openings.front().cloned().or(revoked).map(|memo| (memo, BTreeSet::new()));
+        }
+        let Some((memo, ids)) = &mut self.offers else { return Time::MAX };
+        self.ledger.poll(io, |id| {
+            ids.insert(id);
+            LedgerMessage::Request { id, request: Request::Post { body: memo.seal(&self.key), stamp: 0 } }
+        })
+    }
+}
+
+#[test]
+fn beyond_its_allowance_a_brokers_streams_are_not_named_one_by_one() {
+    use keelhaul_clearing::{Outcome, Packed};
+    let stream = |broker, number: u32| StreamId { broker: BrokerId(broker), name: number.to_string() };
+    let opening = |streams: Vec<StreamId>, time| ExecutedBundle {
+        first: Seq(1),
+        time: keelhaul_protocol::Timestamp(time),
+        outcomes: streams
+            .iter()
+            .map(|_| Outcome { status: keelhaul_clearing::Status::Ok, amount: Default::default() })
+            .collect(),
+        requests: streams.into_iter().map(|it| (1, Some(Reference::Stream(it, 1)))).collect(),
+        transactions: Packed::default(),
+        particulars: Default::default(),
+        revocation_count: 0,
+    };
+    let mut queue = MemoQueue::default();
+    let mut named = |bundle| {
+        queue.note_fetched(&[bundle], Seq(0));
+        let streams = |memo| if let Memo::Opened { streams, .. } = memo { streams } else { Vec::new() };
+        BTreeSet::from_iter(queue.openings.drain(..).flat_map(streams).map(i64::from_le_bytes))
+    };
+    assert_eq!(named(opening((0..NAMED_MAX).map(|it| stream(1, it)).collect(), 0)).len(), NAMED_MAX as usize);
+    let more = vec![stream(1, NAMED_MAX), stream(1, NAMED_MAX + 1), stream(2, 0)];
+    let expected = [StreamId::any_of(BrokerId(1)).short_hash(), stream(2, 0).short_hash()];
+    assert_eq!(named(opening(more.clone(), 0)), expected.into());
+    assert_eq!(named(opening(more, PERIOD_MS)).len(), 3);
+}
