@@ -29,7 +29,7 @@ It was built so from the start. We did not try having the leader number transact
 ## What it costs
 
 - Repeats take room in the log, and every resolver and archive does the fold again.
-- It cannot ask a clock what to forget. A stream is remembered for ever, so a broker may have only 65,536 ([ids](five-million-ids.md) are forgotten by the log's own time). Channels come and go with
+- It cannot ask a clock what to forget. It keeps 65,536 streams for each broker, and [leaves the others to the history](bugs/ops-streams-run-out.md) ([ids](five-million-ids.md) are forgotten by the log's own time). Channels come and go with
   gateways, so only the 1,024 most lately used are kept. A forgotten one must not pass for new, or its first bundle would count twice.
   So a channel bears the place in the log at which it was opened, and [one that is too old is refused](../crates/core/sequencing/src/channels.rs).
 - It knows that a request is a repeat, but not what its results were. A resolver remembers the latest, and an archive has the rest.

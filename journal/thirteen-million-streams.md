@@ -1,6 +1,6 @@
 # Thirteen million streams
 
-*The temporary streams of this entry are gone: [ids](five-million-ids.md) forget in the same way, and need no stream.*
+*The temporary streams of this entry are gone: [ids](five-million-ids.md) forget in the same way, and need no stream. So is the limit: [idle streams are now left to the history](bugs/ops-streams-run-out.md).*
 
 **The problem.** Each of 200 brokers may open 65,536 streams with names of 128 bytes. The registry held every name, and travelled in one
 message with the last page of a checkpoint. Eight brokers were enough to take it past the 64 MiB of a message. The runtime dropped that message

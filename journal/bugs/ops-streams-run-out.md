@@ -2,10 +2,21 @@
 
 **How it showed.** `submit` opens a stream for each file. After 65,536 files every new one was `forbidden`, as was any other new stream of that broker, for good.
 
-**Cause.** A stream that was forgotten would be taken for a new one, and its file applied again. So the registry forgets none, and [limits their number](../thirteen-million-streams.md) for each broker's whole life.
+**Cause.** A stream that was forgotten would be taken for a new one, and its file applied again. So the registry forgot none, and [limited their number](../thirteen-million-streams.md) for each broker's whole life.
 
-**Fix.** None yet: this is open. Nothing is lost or applied twice. Open streams go on, and so do requests with ids.
+**Fix.** The store's index already knew every stream. So the registry now [keeps 65,536 for each broker](../../crates/core/sequencing/src/streams.rs), and with one more forgets the half that has been idle longest.
+It notes the last transaction that any of those had. From then on it takes an unknown name only with a `Recall`: what the history says of that stream, and how far it was read.
+If that is short of the noted transaction, the request is sent back. So a late copy cannot open a stream that was opened, used and forgotten since it left.
+The gateway [holds a stream's requests in order](../../crates/roles/gateway/src/gateway/recalls.rs) while it asks. It is believed, as a gateway that has a broker's key could leave out the stream anyway.
+Brokers take turns at the historian, so that one's questions cannot keep another from opening a stream.
 
-**Test.** `known_issue_a_broker_submits_a_file_each_minute_for_two_months` in [the tests of a long life](../../crates/core/sequencing/tests/years.rs) shows it, and is expected to fail.
+A recovery may leave [holes](../../crates/core/sequencing/src/holes.rs) in the history. A stream that may have ended in one is then never forgotten. If some are forgotten already, the broker's unknown names are in doubt, as after any gap.
 
-**Cost.** None.
+An allowance that grows with time would have been far simpler. But 200 brokers with a file a minute would add 2.5 GB a year to every resolver and every checkpoint, and hostile ones more.
+
+**Test.** `a_broker_submits_a_file_each_minute_for_half_a_year_in_the_same_room` in [the tests of a long life](../../crates/core/sequencing/tests/years.rs), and the tests of
+[a late copy](../../crates/core/sequencing/tests/streams.rs), [the gateway](../../crates/roles/gateway/tests/gateway/forgotten.rs), [recoveries](../../crates/testing/sim-cluster/src/run/gaps/forgotten.rs)
+and [real processes](../../crates/cli/tests/operations/maxima.rs). One seed in seven of the simulation keeps only four streams.
+
+**Cost.** Nothing changes for a broker until its 65,537th stream. After that, the first request on a new or idle stream goes through the log twice and waits for the store, and is `unavailable` while that cannot be read or a run of its index is being made again.
+A stream takes 32 bytes of memory and not 24. Each recovery with a hole can keep up to 65,536 more of a broker's for good. The log, the registry's pages and the messages have new formats.

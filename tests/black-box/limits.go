@@ -188,21 +188,31 @@ func (r *run) pipeline(broker uint32, requests [][]byte) (codes map[string]int, 
 }
 
 func (r *run) streamCount() {
-	const claim, broker, streamsMax, step = "a broker has 65,536 streams, and no more", 50, 65536, 2048
+	const claim, broker, streamsKept, step = "a broker has any number of streams, and none is applied twice", 50, 65536, 2048
 	var requests [][]byte
 	for i := range uint64(step) {
 		requests = append(requests, packedRequest("0", 1+i, marker(0, broker)))
 	}
 	codes, seqs := r.pipeline(broker, requests)
 	r.observe("a session admits a stream's pipelined requests in order", codes["ok"] == step && slices.IsSorted(seqs), "%v", codes)
-	for first := 0; first < streamsMax; first += step {
+	oldest := seqs[0]
+	for first := 0; first < streamsKept; first += step {
 		for i := range requests {
 			requests[i] = packedRequest(fmt.Sprint(first+i), 1, marker(0, broker))
 		}
 		codes, _ = r.pipeline(broker, requests)
 		r.observe(claim, codes["ok"] == step, "from %d: %v", first, codes)
 	}
-	r.expectCall(claim, "forbidden", broker, "Submit", packedRequest("one more", 1, marker(0, broker)))
+	// Now the venue keeps only the newer half in memory.
+	r.expectCall(claim, "ok", broker, "Submit", packedRequest("one more", 1, marker(0, broker)))
+	for i := range requests {
+		requests[i] = packedRequest("another", 1+uint64(i), marker(0, broker))
+	}
+	codes, seqs = r.pipeline(broker, requests[:256])
+	r.observe("a session admits a stream's pipelined requests in order", codes["ok"] == 256 && slices.IsSorted(seqs), "%v", codes)
+	codes, again := r.pipeline(broker, [][]byte{packedRequest("0", 1, marker(0, broker))})
+	r.observe(claim, codes["ok"] == 1 && again[0] == oldest, "%v: %d, and at first %d", codes, again[0], oldest)
+	r.expectCall(claim, "out_of_order", broker, "Submit", packedRequest("2", 3, marker(0, broker)))
 	r.expectCall(claim, "ok", broker, "Submit", packedRequest("1", 2, marker(0, broker)))
 	r.expectCall(claim, "ok", broker+1, "Submit", packedRequest("one more", 1, marker(0, broker+1)))
 }

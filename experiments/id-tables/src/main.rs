@@ -102,7 +102,7 @@ fn measure<T: Table>(is_scattered: bool) {
                 false => (rng.random_range(1..=200), rng.random_range(0..10)),
             };
             let reference = Some(Reference::Id(BrokerId(broker), RequestId::new(now - age, rng.random())));
-            Request::Submit { reference, transactions: Packed::from_parts(1, Default::default()) }
+            Request::Submit { reference, transactions: Packed::from_parts(1, Default::default()), recall: None }
         };
         let requests = (0..IDS_PER_MS).map(request).collect();
         let bundle = Bundle { requests, time: Timestamp(now), ..Bundle::new(channel, number, []) };

@@ -13,7 +13,7 @@ use keelhaul_client::{Client, Code};
 use keelhaul_manifest::Manifest;
 use keelhaul_node::Options;
 use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
-use keelhaul_sequencing::STREAMS_PER_BROKER_MAX;
+use keelhaul_sequencing::STREAMS_KEPT;
 use tempfile::TempDir;
 
 use crate::{broker::Connection, gateways::each_gateway_alone, start, until};
@@ -85,9 +85,9 @@ async fn open_venue(venue: &Client, scale: &Scale) {
     stream::iter(brokers).for_each_concurrent(WINDOW, add_key).await;
 }
 
-/// How many streams a broker opens, besides the one for its groups.
+/// How many streams a broker opens, besides the one for its groups. A greedy one's first are forgotten.
 fn stream_count(is_greedy: bool) -> u32 {
-    if is_greedy { STREAMS_PER_BROKER_MAX - 1 } else { 20 }
+    if is_greedy { STREAMS_KEPT + 100 } else { 20 }
 }
 
 async fn reach_limits(client: Client, broker: u16, is_greedy: bool) {
@@ -107,11 +107,11 @@ async fn check_limits(client: Client, broker: u16, is_greedy: bool) {
     for name in [stream_name(0), stream_name(streams - 1)] {
         assert_eq!(client.stream_next(&name).await.unwrap(), 2);
     }
-    if is_greedy {
-        let refusal = async |name: String| {
-            client.fresh_stream(&name, 1).submit(one_payment(broker)).await.unwrap_err().code
-        };
-        assert_eq!(refusal(stream_name(streams)).await, Code::Forbidden);
+    assert_eq!(client.stream_next(&stream_name(streams)).await.unwrap(), 1);
+    client.fresh_stream(&stream_name(0), 1).submit(one_payment(broker)).await.unwrap();
+    assert_eq!(client.stream_entry(&stream_name(0), 1).await.unwrap().number, Some(1));
+    for (name, number) in [(stream_name(0), 2), (stream_name(streams), 1)] {
+        assert_eq!(client.stream_entry(&name, number).await.unwrap_err().code, Code::NotFound);
     }
     let (accounts, groups) = if is_greedy { (ACCOUNTS_PER_BROKER, REQUEST_TRANSACTIONS_MAX) } else { (2, 1) };
     let reply = client.query(&Vec::from_iter(first_account(broker).range(accounts))).await.unwrap();

@@ -13,7 +13,7 @@ use crate::{
     Hash, Shard,
     chain::{ChainHash, Link},
     history::{ExecutedBundle, Particulars, Statement, StatementQuery},
-    log::{Command, LogIndex, Reference, Request},
+    log::{Command, LogIndex, Recall, Reference, Request, StreamId},
     settlement::{BatchNumber, Header},
 };
 
@@ -129,6 +129,9 @@ pub enum Lookup {
     Reference { reference: Reference, min_seq: Seq },
     /// How far a broker other than the venue may move on from `from` without passing an entry that it would see.
     Skip { broker: BrokerId, from: Seq },
+    /// What the history `through` this transaction says of a stream. It needs the store. There is none if the index
+    /// shows a use of the stream that the tables have lost.
+    Recall { stream: StreamId, through: Seq },
 }
 
 /// The answer to the [`Lookup`] of the same name.
@@ -144,6 +147,7 @@ pub enum LookupResult {
     /// It was pruned. History is kept from this sequence number on.
     Pruned(Seq),
     Skip(Seq),
+    Recall(Option<Recall>),
 }
 
 /// How far an archive has come.

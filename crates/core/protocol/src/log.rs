@@ -3,7 +3,7 @@
 use std::fmt;
 
 use derive_more::Display;
-use keelhaul_clearing::{BrokerId, Packed, Transaction};
+use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -129,6 +129,25 @@ impl<Name: AsRef<str>> StreamId<Name> {
     }
 }
 
+/// What the history says of a stream that the registry may have forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recall {
+    /// The history was read at least up to this transaction.
+    pub through: Seq,
+    /// The number after the last that it shows, or 1.
+    pub next: u64,
+    /// The transaction that has that last number, or 0.
+    pub last_used: Seq,
+}
+
+impl Recall {
+    /// Whether it can be the whole truth about a stream that was not used after this transaction.
+    pub fn holds_for(self, idle_after: Seq) -> bool {
+        let is_possible = self.next.checked_sub(1).is_some_and(|used| used <= self.last_used.0);
+        is_possible && self.last_used <= idle_after && idle_after <= self.through
+    }
+}
+
 /// A broker's own name for a request, by which it is applied only once. Each of its transactions has one too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Reference<Name = String> {
@@ -219,6 +238,8 @@ pub enum Request {
         reference: Option<Reference>,
         /// The transactions.
         transactions: Packed<Transaction>,
+        /// What the gateway has found out about its stream, if the registry did not know that.
+        recall: Option<Recall>,
     },
     /// Adds or revokes an API key.
     SetKey(KeyChange),
@@ -231,7 +252,7 @@ pub enum Request {
 impl Request {
     /// Its reference and its transactions, if it submits any.
     pub fn submission(&self) -> Option<(Option<&Reference>, &Packed<Transaction>)> {
-        let Self::Submit { reference, transactions } = self else { return None };
+        let Self::Submit { reference, transactions, .. } = self else { return None };
         Some((reference.as_ref(), transactions))
     }
 

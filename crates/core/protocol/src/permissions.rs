@@ -167,9 +167,8 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::Lookup { lookup, .. } => {
             // An archive cuts its answers short by itself, whatever limit is asked for.
             let is_modest = match lookup {
-                Lookup::Reference { reference: Reference::Stream(stream, _), .. } => {
-                    stream.name.len() <= STREAM_NAME_BYTES_MAX
-                }
+                Lookup::Reference { reference: Reference::Stream(stream, _), .. }
+                | Lookup::Recall { stream, .. } => stream.name.len() <= STREAM_NAME_BYTES_MAX,
                 _ => true,
             };
             link.is(&[Gateway, Archive, Poster], &[Archive]) && is_modest

@@ -13,7 +13,7 @@ use crate::{
     api::REQUEST_BYTES_MAX,
     file_runs::{EarlierRun, FileRun},
     keys::KeyGrant,
-    log::{Channel, LogIndex, Reference, STREAM_NAME_BYTES_MAX, StreamId},
+    log::{Channel, LogIndex, Recall, Reference, STREAM_NAME_BYTES_MAX, StreamId},
     settlement::BatchNumber,
 };
 
@@ -27,8 +27,6 @@ pub enum Disposition {
     Repeat(Precedent),
     /// Nothing was added, as it would leave a gap in its stream.
     OutOfOrder { next: u64 },
-    /// Nothing was added, as it would open one stream more than a broker may have.
-    TooManyStreams,
     /// Nothing was added, as its id's time is too far ahead of the log's.
     IdAhead,
     /// Nothing was added, as its id is fresh only by clocks that are implausibly far from the log's time.
@@ -64,6 +62,18 @@ pub enum Precedent {
     /// Its id will never be applied from here on, and only the history says whether it was. If that does not hold it,
     /// it `may_be_lost` all the same, in a stretch that was recovered without its ids.
     OldId { may_be_lost: bool },
+    /// Its stream is new or forgotten, and only the history `through` this transaction says which.
+    Forgotten { through: Seq },
+}
+
+/// Where a stream stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum Standing {
+    /// It expects `next`, or perhaps more if it `is_in_doubt` after a stretch that was recovered without its streams.
+    Known { next: u64, is_in_doubt: bool },
+    /// It is new or forgotten, and only the history `through` this transaction says which.
+    Forgotten { through: Seq },
 }
 
 /// What a resolver remembers of the request that a repeat repeats.
@@ -142,8 +152,8 @@ pub const READ_RECORDS_MAX: usize = 8_192;
 pub enum Read {
     /// These accounts.
     Accounts(Vec<AccountId>),
-    /// The next number of a stream.
-    Stream(StreamId),
+    /// Where a stream stands, given what the history has said of it.
+    Stream(StreamId, Option<Recall>),
     /// Whether a request with this reference would be a repeat.
     Precedent(Reference),
     /// How the keys in force differ from those that the cluster started with.
@@ -181,7 +191,7 @@ impl Read {
             Self::Assets(assets) => (assets.len(), READ_RECORDS_MAX),
             Self::AssetsFrom { limit, .. } => (*limit as usize, READ_RECORDS_MAX + 1),
             Self::Precedent(Reference::Id(..) | Reference::Piece(..)) => (1, 1),
-            Self::Stream(stream)
+            Self::Stream(stream, _)
             | Self::FileRuns(FileRun { stream, .. })
             | Self::Precedent(Reference::Stream(stream, _)) => (stream.name.len(), STREAM_NAME_BYTES_MAX),
             Self::Keys | Self::Rules | Self::Account(_) => (1, 1),
@@ -226,8 +236,8 @@ pub struct Rehearsed {
 pub enum ReadResult {
     /// In the order asked; `None` where there is no such account.
     Accounts(Vec<Option<Holdings>>),
-    /// The stream's next number, and whether it may have used more, in a stretch that was recovered without its streams.
-    Stream(u64, bool),
+    /// Where it stands.
+    Stream(Standing),
     /// The precedent, and the last transaction that was sequenced when that was found.
     Precedent(Option<Precedent>, Seq),
     /// The version, and each changed key's id and grant; `None` if it is revoked.

@@ -28,7 +28,7 @@ impl Submitter {
     /// Each transaction that it decodes is given to `keep`.
     pub fn of(request: &Request, keep: impl FnMut(Transaction)) -> Self {
         match request {
-            Request::Submit { reference, transactions } => {
+            Request::Submit { reference, transactions, .. } => {
                 Self::of_transactions(reference.as_ref().map(Reference::broker), transactions, keep)
             }
             Request::SetKey(_) => Self::Broker(BrokerId::VENUE),

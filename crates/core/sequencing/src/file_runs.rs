@@ -147,7 +147,10 @@ mod tests {
         let alike = |contents| file(ONE, u128::from_be_bytes(digest_of_first(Some(&line))), contents);
         let requests = [1, 2].map(|contents| {
             let reference = Some(Reference::Stream(alike(contents).stream, 1));
-            (Request::Submit { reference, transactions: [&line].into_iter().collect() }, KeyProof::of("key"))
+            (
+                Request::Submit { reference, transactions: [&line].into_iter().collect(), recall: None },
+                KeyProof::of("key"),
+            )
         });
         let gateway = NodeId { role: Role::Gateway, index: 0 };
         let bundle = Bundle::new(Channel { gateway, nonce: 0, opened: Default::default() }, 0, requests);

@@ -9,6 +9,7 @@ mod channels;
 mod closed;
 mod file_runs;
 mod gaps;
+mod holes;
 mod ids;
 mod keys;
 mod orphans;
@@ -27,17 +28,18 @@ use keelhaul_protocol::{
     clocks::Skew,
     file_runs::{EarlierRun, FileRun},
     keys::KeyGrant,
-    log::{Bundle, Command, LogIndex, Reference, Request, StreamId},
-    results::{Disposition, Precedent},
+    log::{Bundle, Command, LogIndex, Recall, Reference, Request, StreamId},
+    results::{Disposition, Precedent, Standing},
     settlement::BatchNumber,
 };
 use serde::{Deserialize, Serialize};
 
 pub use crate::authorization::{Authorizer, Submitter};
 pub use crate::file_runs::FILE_RUNS_MAX;
+pub use crate::holes::Holes;
 pub use crate::ids::IDS_MAX;
 pub use crate::keys::{EXPIRED_KEYS_SHOWN, KEYS_MAX};
-pub use crate::streams::{STREAMS_PER_BROKER_MAX, StreamKey};
+pub use crate::streams::{STREAMS_KEPT, StreamKey, simulate_streams_kept};
 use crate::{
     channels::Channels,
     file_runs::FileRuns,
@@ -149,9 +151,11 @@ impl Registry {
 
     fn admit_request(&mut self, request: &Request, now: Now) -> Disposition {
         match request {
-            Request::Submit { reference, transactions } => {
+            Request::Submit { reference, transactions, recall } => {
                 let (first, count) = (Seq(self.position.seq.0 + 1), transactions.len() as u32);
-                if let Err(refusal) = self.take_reference(reference.as_ref(), first, transactions, now) {
+                if let Err(refusal) =
+                    self.take_reference(reference.as_ref(), *recall, first, transactions, now)
+                {
                     return refusal;
                 }
                 self.position.seq.0 += u64::from(count);
@@ -170,6 +174,7 @@ impl Registry {
     fn take_reference(
         &mut self,
         reference: Option<&Reference>,
+        recall: Option<Recall>,
         first: Seq,
         transactions: &Packed<Transaction>,
         now: Now,
@@ -187,7 +192,8 @@ impl Registry {
             }
             Some(&Reference::Stream(ref stream, number)) => {
                 let key = StreamKey::of(stream);
-                let next = self.streams.next(key);
+                let next = self.streams.recall(key, recall);
+                let next = next.map_err(|through| Disposition::Repeat(Precedent::Forgotten { through }))?;
                 if number < next {
                     return Err(Disposition::Repeat(Precedent::Stream { next }));
                 }
@@ -200,7 +206,8 @@ impl Registry {
                 if number > next {
                     return Err(Disposition::OutOfOrder { next });
                 }
-                self.streams.advance(key, number, transactions.len() as u64)
+                self.streams.advance(key, number, transactions.len() as u64, first);
+                Ok(())
             }
         }
     }
@@ -211,9 +218,10 @@ impl Registry {
             Reference::Id(broker, id) | Reference::Piece(broker, id, _) => {
                 self.ids.precedent(broker, id, Likeness::Unknown)
             }
-            Reference::Stream(ref stream, number) => Some(self.stream_next(stream))
-                .filter(|&next| number < next)
-                .map(|next| Precedent::Stream { next }),
+            Reference::Stream(ref stream, number) => match self.stream(stream, None) {
+                Standing::Known { next, .. } => (number < next).then_some(Precedent::Stream { next }),
+                Standing::Forgotten { through } => Some(Precedent::Forgotten { through }),
+            },
         }
     }
 
@@ -232,9 +240,25 @@ impl Registry {
         self.time
     }
 
-    /// The number that a stream expects next, or the least that it may expect if it is [in doubt](Self::is_stream_in_doubt).
+    /// Where a stream stands. If that is not known, ask again with what the history says of it.
+    pub fn stream(&self, stream: &StreamId, recall: Option<Recall>) -> Standing {
+        let (least, is_in_doubt) = (self.stream_next(stream), self.is_stream_in_doubt(stream));
+        let Err(through) = self.streams.next(StreamKey::of(stream)) else {
+            return Standing::Known { next: least, is_in_doubt };
+        };
+        match recall.filter(|recall| recall.holds_for(through)) {
+            Some(Recall { next, last_used, .. }) => Standing::Known {
+                next: next.max(least),
+                is_in_doubt: !self.streams.orphans.are_before(stream.broker, last_used),
+            },
+            None => Standing::Forgotten { through },
+        }
+    }
+
+    /// The least that a stream may expect next. It is exact unless the stream is in doubt or [forgotten](Self::stream).
     pub fn stream_next(&self, stream: &StreamId) -> u64 {
-        self.streams.next(StreamKey::of(stream)).max(1 + u64::from(self.streams.orphans.has_opened(stream)))
+        let next = self.streams.next(StreamKey::of(stream)).unwrap_or(1);
+        next.max(1 + u64::from(self.streams.orphans.has_opened(stream)))
     }
 
     /// Whether a stream may be further than that, as it may have been used in a stretch that lost its streams.

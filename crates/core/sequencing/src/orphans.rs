@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{BrokerId, Packed, Transaction};
+use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::log::StreamId;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,8 @@ pub(crate) struct Orphans {
     pub opened: PagedMap<u64, ()>,
     /// How many may have been on each broker's streams. The venue may submit for anyone.
     counts: BTreeMap<BrokerId, u64>,
+    /// A transaction that none of those comes after.
+    ends: BTreeMap<BrokerId, Seq>,
 }
 
 /// A stream's first use after some orphans.
@@ -57,6 +59,13 @@ impl Orphans {
         *self.counts.entry(transaction.by).or_default() += u64::from(transaction.by != BrokerId::VENUE);
     }
 
+    /// Takes the others into the filter, but casts no doubt on any stream.
+    pub fn recognize(&mut self, others: Self) {
+        for (place, bits) in others.words.into_entries() {
+            self.words.insert(place, self.words.get(place).unwrap_or(0) | bits);
+        }
+    }
+
     /// Notes a use of a stream from `number` on, when it expected `next`.
     pub fn note_used(&mut self, stream: StreamKey, next: u64, number: u64) {
         let Some(&orphan_count) = self.counts.get(&stream.broker()) else { return };
@@ -65,6 +74,35 @@ impl Orphans {
             self.uses.insert(stream, Use { orphan_count, beyond: number });
         } else if self.is_in_doubt(stream) {
             self.uses.insert(stream, Use { orphan_count, beyond: next + orphan_count });
+        }
+    }
+
+    /// Notes what the history says of a stream that was forgotten.
+    pub fn note_recalled(&mut self, stream: StreamKey, next: u64, last_used: Seq) {
+        if self.are_before(stream.broker(), last_used) {
+            self.note_used(stream, next, next);
+        }
+    }
+
+    /// Whether all of a broker's orphans came before a transaction.
+    pub fn are_before(&self, broker: BrokerId, seq: Seq) -> bool {
+        !self.counts.contains_key(&broker) || self.ends.get(&broker).is_some_and(|&end| end < seq)
+    }
+
+    /// Notes that a broker's latest orphans end by a transaction.
+    pub fn end_by(&mut self, broker: BrokerId, last: Seq) {
+        let end = self.ends.entry(broker).or_default();
+        *end = last.max(*end);
+    }
+
+    /// Counts more orphans for a broker, which add nothing to the doubt about these streams.
+    pub fn doubt_all_but(&mut self, broker: BrokerId, count: u64, streams: impl Iterator<Item = StreamKey>) {
+        let sure = Vec::from_iter(streams.filter(|&stream| !self.is_in_doubt(stream)));
+        let orphan_count = self.counts.get(&broker).unwrap_or(&0) + count;
+        self.counts.insert(broker, orphan_count);
+        for stream in sure {
+            let beyond = self.uses.get(stream).map_or(0, |it| it.beyond);
+            self.uses.insert(stream, Use { orphan_count, beyond });
         }
     }
 
@@ -99,7 +137,7 @@ impl Orphans {
             let (place, bits) = locate(&transaction);
             self.words.get(place).is_some_and(|word| word & bits == bits)
         };
-        !self.counts.is_empty() && transactions.iter().next().is_some_and(is_orphan)
+        !self.words.is_empty() && transactions.iter().next().is_some_and(is_orphan)
     }
 }
 

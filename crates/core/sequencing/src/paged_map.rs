@@ -4,7 +4,7 @@
 //! may hold millions of streams and ids. So the entries lie in shared pages, and a page is copied only when one of its
 //! holders changes it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 /// A page that grows beyond this is split in two. Copying one, or inserting into it, takes under a microsecond.
 const PAGE_ENTRIES_MAX: usize = 512;
@@ -52,8 +52,30 @@ impl<K: Copy + Ord + Default, V: Copy> PagedMap<K, V> {
         }
     }
 
+    pub fn remove(&mut self, key: K) {
+        let Some((&start, page)) = self.pages.range_mut(..=key).next_back() else { return };
+        let Ok(place) = search(page, key) else { return };
+        let page = Arc::make_mut(page);
+        page.remove(place);
+        if page.is_empty() && start != K::default() {
+            self.pages.remove(&start);
+        } else if 2 * page.len() < page.capacity() {
+            page.shrink_to_fit();
+        }
+    }
+
+    pub fn range(&self, keys: RangeInclusive<K>) -> impl Iterator<Item = (K, V)> {
+        let start = self.pages.range(..=keys.start()).next_back().map_or(K::default(), |(&start, _)| start);
+        let entries = self.pages.range(start..=*keys.end()).flat_map(|(_, page)| page.iter().copied());
+        entries.filter(move |(key, _)| keys.contains(key))
+    }
+
     pub fn len(&self) -> usize {
         self.pages.values().map(|page| page.len()).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
     }
 
     pub fn into_entries(self) -> impl Iterator<Item = (K, V)> {
@@ -87,6 +109,10 @@ fn it_behaves_as_a_plain_map_and_leaves_its_copies_alone() {
         plain.insert(key, step);
         assert_eq!(paged.get(key / 2), plain.get(&(key / 2)).copied());
         if step % 1_000 == 0 {
+            let keys = key..=key + step / 10;
+            let within = Vec::from_iter(plain.extract_if(keys.clone(), |_, _| true));
+            assert_eq!(Vec::from_iter(paged.range(keys.clone())), within);
+            keys.for_each(|key| paged.remove(key));
             copies.push((paged.clone(), plain.clone()));
         }
     }

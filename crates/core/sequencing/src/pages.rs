@@ -14,6 +14,7 @@ use crate::{
     file_runs::Remembered,
     ids::{Bucket, BucketKey, Suffix},
     orphans::Use,
+    streams::Kept,
 };
 
 /// At under 50 bytes an entry, a page has at most 200 KB.
@@ -25,7 +26,7 @@ enum Page {
     Head(Box<Registry>),
     Keys(Vec<(Hash, Option<KeyGrant>)>),
     FileRuns(BrokerId, Vec<Remembered>),
-    Streams(Vec<(StreamKey, u64)>),
+    Streams(Vec<(StreamKey, Kept)>),
     /// Some of one bucket, with its base.
     Ids(BucketKey, Seq, Vec<(Suffix, u32)>),
     /// Some words of the filter.
@@ -39,7 +40,7 @@ impl Registry {
     pub fn into_pages(mut self) -> impl Iterator<Item = Bytes> + Send {
         let keys = in_pages(std::mem::take(&mut self.keys).into_iter());
         let runs = std::mem::take(&mut self.file_runs.0).into_iter();
-        let streams = in_pages(std::mem::take(&mut self.streams.next).into_entries());
+        let streams = in_pages(std::mem::take(&mut self.streams.kept).into_entries());
         let ids =
             std::mem::take(&mut self.ids.buckets).into_iter().flat_map(|(key, Bucket { base, offsets })| {
                 in_pages(offsets.into_entries()).map(move |offsets| Page::Ids(key, base, offsets))
@@ -65,7 +66,7 @@ impl Registry {
             Page::Keys(keys) => self.keys.extend(keys),
             Page::FileRuns(broker, runs) => _ = self.file_runs.0.insert(broker, runs.into()),
             Page::Streams(streams) => {
-                streams.into_iter().for_each(|(key, next)| self.streams.next.insert(key, next))
+                streams.into_iter().for_each(|(key, kept)| self.streams.kept.insert(key, kept))
             }
             Page::Ids(key, base, offsets) => {
                 let bucket =

@@ -24,7 +24,7 @@ impl Registry {
             match pair {
                 (Request::SetKey(change), _) => _ = self.set_key(change),
                 (Request::FileRun(change), _) => self.file_runs.change(change),
-                (Request::Submit { reference, transactions }, true) => {
+                (Request::Submit { reference, transactions, .. }, true) => {
                     let count = transactions.len() as u32;
                     reference.iter().for_each(|reference| self.assume_used(reference, first, count));
                     if let Some(Reference::Stream(stream, 1)) = reference
@@ -53,7 +53,7 @@ impl Registry {
     fn assume_used(&mut self, reference: &Reference, first: Seq, count: u32) {
         match *reference {
             Reference::Stream(ref stream, number) => {
-                _ = self.streams.advance(StreamKey::of(stream), number, count.into());
+                self.streams.advance(StreamKey::of(stream), number, count.into(), first);
             }
             Reference::Id(broker, id) | Reference::Piece(broker, id, _) => self.ids.assume(broker, id, first),
         }
@@ -81,6 +81,13 @@ impl Registry {
     /// the next bundle does, whose time a majority of the sequencers has agreed on.
     pub fn lose_ids(&mut self, from: Timestamp, until: Option<Timestamp>) {
         self.ids.gaps.add(from, until);
+    }
+
+    /// Becomes a registry from after a gap. That one knows the streams, but has forgotten old ids, and the store lacks the
+    /// gap's. So it must still be able to tell a resend by its transactions.
+    pub fn adopt(&mut self, later: Self) {
+        let earlier = std::mem::replace(self, later);
+        self.streams.orphans.recognize(earlier.streams.orphans);
     }
 
     /// Notes that the latest transactions were recovered without their streams. No stream that may have had them takes

@@ -56,7 +56,11 @@ fn transfer(by: u16, amount: u64) -> Transaction {
 }
 
 fn transfers_by(brokers: &[u16]) -> Request {
-    Request::Submit { reference: None, transactions: brokers.iter().map(|&by| transfer(by, 1)).collect() }
+    Request::Submit {
+        reference: None,
+        transactions: brokers.iter().map(|&by| transfer(by, 1)).collect(),
+        recall: None,
+    }
 }
 
 fn set_key(author: &str, key: &str, grant: Option<KeyGrant>) -> Request {
@@ -89,9 +93,10 @@ fn a_brokers_key_acts_for_that_broker_alone() {
         assert!(!venue.takes(transfers_by(forged), "seven"), "{forged:?}");
     }
     let reference = Some(Reference::Stream(StreamId { broker: BrokerId(8), name: "theirs".into() }, 1));
-    assert!(
-        !venue.takes(Request::Submit { reference, transactions: [transfer(7, 1)].iter().collect() }, "seven")
-    );
+    assert!(!venue.takes(
+        Request::Submit { reference, transactions: [transfer(7, 1)].iter().collect(), recall: None },
+        "seven"
+    ));
     assert!(!venue.takes(set_key("seven", "mine", Some(KeyGrant::full(BrokerId::VENUE))), "seven"));
 }
 
@@ -101,7 +106,9 @@ fn what_is_malformed_is_never_sequenced_even_with_the_venues_key() {
     let miscounted = [0, 1, 3, u32::MAX].map(|count| Packed::from_parts(count, whole.bytes().clone()));
     let others = [Packed::from_parts(1, vec![0xff; 40].into()), [transfer(0, u64::MAX)].iter().collect()];
     for transactions in miscounted.into_iter().chain(others) {
-        assert!(!Venue::default().takes(Request::Submit { reference: None, transactions }, "venue"));
+        assert!(
+            !Venue::default().takes(Request::Submit { reference: None, transactions, recall: None }, "venue")
+        );
     }
 }
 

@@ -36,8 +36,11 @@ fn submit_skewed(registry: &mut Registry, time: u64, shown: u64, broker: u16, id
     let gateway = NodeId { role: Role::Gateway, index: 0 };
     let channel = Channel { gateway, nonce: registry.position().index.0, opened: LogIndex(0) };
     let reference = Some(Reference::Id(BrokerId(broker), id));
-    let requests =
-        vec![Request::Submit { reference, transactions: vec![transaction(broker); 2].iter().collect() }];
+    let requests = vec![Request::Submit {
+        reference,
+        transactions: vec![transaction(broker); 2].iter().collect(),
+        recall: None,
+    }];
     let (time, skew) = (Timestamp(time), Skew::between(Timestamp(time), Timestamp(shown)));
     let bundle = Bundle { requests, time, skew, ..Bundle::new(channel, 0, []) };
     let Admitted::Bundle(dispositions) = admit(registry, &Command::Bundle(bundle)) else {
@@ -303,7 +306,8 @@ fn a_recovery_remembers_an_id_that_was_taken_ahead_of_the_logs_time() {
     let channel =
         Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
     let reference = Some(Reference::Id(BrokerId(1), id));
-    let requests = vec![Request::Submit { reference, transactions: [transaction(1)].iter().collect() }];
+    let requests =
+        vec![Request::Submit { reference, transactions: [transaction(1)].iter().collect(), recall: None }];
     let row = Bundle { requests, time: Timestamp(NOW), ..Bundle::new(channel, 0, []) };
     registry.assume(row.time, &Command::Bundle(row), &[true], Seq(1));
     assert_eq!(submit(registry, NOW + 5 * MINUTE, 1, id), repeat(1));

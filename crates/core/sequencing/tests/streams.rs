@@ -3,14 +3,14 @@
 use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction};
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
-    log::{Bundle, Channel, Command, Reference, Request, StreamId},
+    log::{Bundle, Channel, Command, Recall, Reference, Request, StreamId},
     results::{
         Disposition::{self, Halted, OutOfOrder, Repeat, Sequenced},
-        Precedent,
+        Precedent, Standing,
     },
     settlement::BatchNumber,
 };
-use keelhaul_sequencing::{Admitted, Registry, STREAMS_PER_BROKER_MAX};
+use keelhaul_sequencing::{Admitted, Registry, STREAMS_KEPT, simulate_streams_kept};
 
 fn admit(registry: &mut Registry, command: &Command) -> Admitted {
     registry.admit(registry.position().index.next(), Default::default(), command).unwrap()
@@ -35,7 +35,6 @@ fn submit_on(registry: &mut Registry, broker: u16, name: &str, first: u64, count
     send_on(registry, broker, name, first, vec![transaction; count])
 }
 
-/// Submits through a gateway that was never heard of before.
 fn send_on(
     registry: &mut Registry,
     broker: u16,
@@ -43,10 +42,22 @@ fn send_on(
     first: u64,
     list: Vec<Transaction>,
 ) -> Disposition {
+    send_with(registry, broker, name, first, list, None)
+}
+
+/// Submits through a gateway that was never heard of before.
+fn send_with(
+    registry: &mut Registry,
+    broker: u16,
+    name: &str,
+    first: u64,
+    list: Vec<Transaction>,
+    recall: Option<Recall>,
+) -> Disposition {
     let (gateway, opened) = (NodeId { role: Role::Gateway, index: 0 }, registry.position().index);
     let channel = Channel { gateway, nonce: 0, opened };
     let reference = Some(Reference::Stream(StreamId { broker: BrokerId(broker), name: name.into() }, first));
-    let requests = vec![Request::Submit { reference, transactions: list.iter().collect() }];
+    let requests = vec![Request::Submit { reference, transactions: list.iter().collect(), recall }];
     match admit(
         registry,
         &Command::Bundle(Bundle {
@@ -92,19 +103,60 @@ fn no_batch_is_empty() {
     assert_eq!(admit(&mut registry, &Command::Seal), Admitted::Nothing);
 }
 
+/// Opens a stream with what the history says of a new name.
+fn open(registry: &mut Registry, name: &str) {
+    let recall = Recall { through: registry.position().seq, next: 1, last_used: Seq(0) };
+    assert!(matches!(recall_on(registry, name, 1, recall), Sequenced { .. }));
+}
+
+fn recall_on(registry: &mut Registry, name: &str, first: u64, recall: Recall) -> Disposition {
+    let transaction = Transaction { by: BrokerId(1), operation: Operation::SetDate { date: Date(1) } };
+    send_with(registry, 1, name, first, vec![transaction], Some(recall))
+}
+
 #[test]
-fn a_broker_opens_only_so_many_streams_even_after_a_checkpoint() {
+fn only_so_many_of_a_brokers_streams_are_kept_even_after_a_checkpoint() {
     let mut registry = Registry::default();
-    for name in 0..STREAMS_PER_BROKER_MAX {
+    for name in 0..STREAMS_KEPT {
         assert!(matches!(submit_on(&mut registry, 1, &name.to_string(), 1, 1), Sequenced { .. }));
     }
+    assert!(matches!(submit_on(&mut registry, 1, "0", 2, 1), Sequenced { .. }));
+    submit_on(&mut registry, 2, "idle", 1, 1);
     let mut registry = through_a_checkpoint(&registry);
-    assert_eq!(submit_on(&mut registry, 1, "one more", 1, 1), Disposition::TooManyStreams);
-    assert!(matches!(submit_on(&mut registry, 1, "0", 2, 1), Sequenced { .. }), "its open streams go on");
-    assert!(
-        matches!(submit_on(&mut registry, 2, "one more", 1, 1), Sequenced { .. }),
-        "others are not affected"
-    );
+    assert!(matches!(submit_on(&mut registry, 1, "one more", 1, 1), Sequenced { .. }));
+
+    let mut registry = through_a_checkpoint(&registry);
+    let forgotten = Repeat(Precedent::Forgotten { through: Seq(u64::from(STREAMS_KEPT) / 2 + 1) });
+    let answers = ["0", "1", "32768", "32769", "new"].map(|name| submit_on(&mut registry, 1, name, 1, 1));
+    let [twice, once] = [3, 2].map(|next| Repeat(Precedent::Stream { next }));
+    assert_eq!(answers, [twice, forgotten, forgotten, once, forgotten]);
+    assert_eq!(submit_on(&mut registry, 2, "idle", 1, 1), once, "others are not affected");
+    assert!(matches!(submit_on(&mut registry, 2, "new", 1, 1), Sequenced { .. }));
+}
+
+#[test]
+fn a_forgotten_stream_goes_on_where_the_history_says_and_no_late_copy_opens_it_again() {
+    simulate_streams_kept(2);
+    let mut registry = Registry::default();
+    ["a", "b", "c"].into_iter().for_each(|name| open(&mut registry, name));
+    let of_a = Recall { through: Seq(3), next: 2, last_used: Seq(1) };
+    let id = StreamId { broker: BrokerId(1), name: "a".into() };
+    let standings = [None, Some(of_a)].map(|recall| registry.stream(&id, recall));
+    let known = Standing::Known { next: 2, is_in_doubt: false };
+    assert_eq!(standings, [Standing::Forgotten { through: Seq(1) }, known]);
+    for false_word in [Recall { next: 0, ..of_a }, Recall { next: u64::MAX, ..of_a }] {
+        let answer = recall_on(&mut registry, "a", false_word.next, false_word);
+        assert!(matches!(answer, Repeat(Precedent::Forgotten { .. })));
+    }
+    assert_eq!(recall_on(&mut registry, "a", 1, of_a), Repeat(Precedent::Stream { next: 2 }));
+    assert_eq!(recall_on(&mut registry, "a", 2, of_a), Sequenced { first: Seq(4), count: 1 });
+
+    let of_d = Recall { through: Seq(4), next: 1, last_used: Seq(0) };
+    for name in ["d", "e", "f", "g"] {
+        open(&mut registry, name);
+        assert!(matches!(recall_on(&mut registry, "a", 2, of_a), Repeat(_)));
+        assert!(matches!(recall_on(&mut registry, "d", 1, of_d), Repeat(_)));
+    }
 }
 
 #[test]
@@ -152,7 +204,11 @@ fn a_transaction_that_lost_its_stream_is_refused_on_any_that_was_not_used_since(
     let bundle = Bundle {
         channel: Channel { gateway, nonce: 0, opened: Default::default() },
         number: 0,
-        requests: vec![Request::Submit { reference, transactions: [transaction].iter().collect() }],
+        requests: vec![Request::Submit {
+            reference,
+            transactions: [transaction].iter().collect(),
+            recall: None,
+        }],
         time: Default::default(),
         skew: Default::default(),
         key_proofs: Vec::new(),

@@ -1,13 +1,16 @@
 //! A venue that is used in the ordinary way for a long time runs out of nothing.
 
-use keelhaul_clearing::{BrokerId, Date, Operation, Transaction};
+use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction};
 use keelhaul_protocol::{
     Hash, NodeId, Role, Timestamp,
     keys::KeyGrant,
-    log::{Bundle, Channel, Command, KeyChange, LogIndex, Reference, Request, StreamId},
-    results::Disposition::{self, KeySet, Sequenced, TooManyKeys},
+    log::{Bundle, Channel, Command, KeyChange, LogIndex, Recall, Reference, Request, StreamId},
+    results::{
+        Disposition::{self, KeySet, Repeat, Sequenced, TooManyKeys},
+        Precedent,
+    },
 };
-use keelhaul_sequencing::{Admitted, EXPIRED_KEYS_SHOWN, KEYS_MAX, Registry};
+use keelhaul_sequencing::{Admitted, EXPIRED_KEYS_SHOWN, KEYS_MAX, Registry, STREAMS_KEPT};
 
 const MINUTE: u64 = 60_000;
 const DAY: u64 = 24 * 60 * MINUTE;
@@ -114,16 +117,39 @@ fn no_late_copy_of_its_request_lengthens_a_keys_life_even_through_a_recovery() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a file is refused on day 46")]
-fn known_issue_a_broker_submits_a_file_each_minute_for_two_months() {
-    let mut registry = Registry::default();
+/// Does as a gateway does, with a history that has the transaction of each file that was applied.
+fn submit_file(registry: &mut Registry, history: &[Seq], number: usize) -> Disposition {
     let line = Transaction { by: BrokerId(1), operation: Operation::SetDate { date: Date(1) } };
-    for minute in 0..61 * DAY / MINUTE {
-        let stream = StreamId { broker: line.by, name: format!("file-{minute:032x}").as_str().into() };
-        let reference = Some(Reference::Stream(stream, 1));
-        let file = Request::Submit { reference, transactions: [&line].into_iter().collect() };
-        let (answer, day) = (send(&mut registry, minute * MINUTE, file), 1 + minute * MINUTE / DAY);
-        assert!(matches!(answer, Sequenced { .. }), "a file is refused on day {day}: {answer:?}");
+    let stream = StreamId { broker: line.by, name: format!("file-{number:032x}") };
+    let mut submit = |recall| {
+        let (reference, transactions) =
+            (Some(Reference::Stream(stream.clone(), 1)), [&line].into_iter().collect());
+        send(registry, history.len() as u64 * MINUTE, Request::Submit { reference, transactions, recall })
+    };
+    match submit(None) {
+        Repeat(Precedent::Forgotten { through }) => {
+            let (next, last_used) = history.get(number).map_or((1, Seq(0)), |&seq| (2, seq));
+            submit(Some(Recall { through, next, last_used }))
+        }
+        answer => answer,
     }
+}
+
+#[test]
+fn a_broker_submits_a_file_each_minute_for_half_a_year_in_the_same_room() {
+    let (mut registry, mut history) = (Registry::default(), Vec::new());
+    for minute in 0..(183 * DAY / MINUTE) as usize {
+        match submit_file(&mut registry, &history, minute) {
+            Sequenced { first, .. } => history.push(first),
+            answer => panic!("a file is refused on day {}: {answer:?}", 1 + minute as u64 * MINUTE / DAY),
+        }
+        if minute % 100 == 0 {
+            assert_eq!(
+                submit_file(&mut registry, &history, minute / 3),
+                Repeat(Precedent::Stream { next: 2 })
+            );
+        }
+    }
+    let size_bytes: usize = registry.into_pages().map(|page| page.len()).sum();
+    assert!(size_bytes < 21 * STREAMS_KEPT as usize, "a checkpoint has {size_bytes} bytes");
 }

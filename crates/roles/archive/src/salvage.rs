@@ -334,7 +334,7 @@ impl HistoryRecord {
     /// The record of transactions that follow `after`, and that have yet to be executed.
     pub fn of_transactions(after: Seq, time: Timestamp, transactions: Packed<Transaction>) -> Self {
         let last = Seq(after.0 + transactions.len() as u64);
-        Self::of_requests(last, time, vec![Request::Submit { reference: None, transactions }])
+        Self::of_requests(last, time, vec![Request::Submit { reference: None, transactions, recall: None }])
     }
 
     /// The record of rows from the tables.
@@ -343,6 +343,7 @@ impl HistoryRecord {
         let requests = bundle.requests.iter().map(|(count, reference)| Request::Submit {
             reference,
             transactions: transactions.by_ref().take(count as usize).collect(),
+            recall: None,
         });
         let record = Self::of_requests(bundle.last(), bundle.time, requests.collect());
         Self { outcomes: bundle.outcomes.clone(), particulars: bundle.particulars.clone(), ..record }

@@ -62,7 +62,8 @@ impl Query {
                 Lookup::Entries { .. }
                 | Lookup::Statement(_)
                 | Lookup::Skip { .. }
-                | Lookup::Reference { .. },
+                | Lookup::Reference { .. }
+                | Lookup::Recall { .. },
             )
             | Self::Proof(..) => HEDGE_PAGE,
             // Another archive may have another checkpoint, and then the reading starts over.

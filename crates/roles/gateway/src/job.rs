@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     file_runs::RunChange,
     keys::KeyProof,
-    log::{KeyChange, Request},
+    log::{KeyChange, Recall, Request, StreamId},
     results::Read,
 };
 
@@ -55,8 +55,13 @@ impl<Ticket> Job<Ticket> {
         }
     }
 
+    /// Its stream and its first number, if it has those.
+    pub fn stream(&self) -> Option<(&StreamId, u64)> {
+        self.submission()?.stream()
+    }
+
     pub fn shares_stream_with(&self, other: &Self) -> bool {
-        let [one, other] = [self, other].map(|job| job.submission()?.stream().map(|(stream, _)| stream));
+        let [one, other] = [self, other].map(|job| job.stream().map(|(stream, _)| stream));
         one.is_some() && one == other
     }
 
@@ -75,6 +80,7 @@ pub(crate) enum Task {
     Submit {
         submission: Submission,
         original_results: Found,
+        recall: Option<Recall>,
     },
     SetKey(KeyChange, KeyProof),
     FileRun(RunChange, KeyProof),
@@ -95,10 +101,16 @@ impl Task {
     /// What it adds to a bundle.
     pub fn request(&self) -> Option<(Request, KeyProof)> {
         match self {
-            Self::Submit { submission: Submission { reference, transactions, key, .. }, .. } => Some((
-                Request::Submit { reference: reference.clone(), transactions: transactions.clone() },
-                *key,
-            )),
+            Self::Submit { submission: Submission { reference, transactions, key, .. }, recall, .. } => {
+                Some((
+                    Request::Submit {
+                        reference: reference.clone(),
+                        transactions: transactions.clone(),
+                        recall: *recall,
+                    },
+                    *key,
+                ))
+            }
             Self::SetKey(change, author) => Some((Request::SetKey(change.clone()), *author)),
             Self::FileRun(change, key) => Some((Request::FileRun(change.clone()), *key)),
             Self::Barrier(_) => None,

@@ -162,7 +162,7 @@ impl Historian {
         self.writer.catalog().is_some() && self.tail.end() < seq && !self.writer.has_unfinished_range()
     }
 
-    /// Takes in a question for entries, a statement or a reference. It may never be answered.
+    /// Takes in a question for entries, a statement, a reference or a stream. It may never be answered.
     pub fn ask(&mut self, asker: Asker, mut lookup: Lookup, now: Time) {
         // While storing lags by more than the tail holds, a statement stops where the tail does.
         if let Lookup::Statement(query @ StatementQuery { date: None, .. }) = &mut lookup

@@ -1,11 +1,15 @@
 //! Answering gateways' questions, each on one of a few workers.
 //!
 //! After an outage brokers ask about thousands of ids of about the same time. Those lie together in the index, so one
-//! worker answers all of them at once.
+//! worker answers all of them at once. Brokers take turns, since some cannot open a stream without an answer.
 
-use std::{collections::VecDeque, io, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    time::Duration,
+};
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     NodeId, Time,
@@ -34,6 +38,9 @@ pub(crate) struct Readers {
     /// Each with those whose questions it is working on.
     workers: [(Reader, Vec<Asker>); WORKERS],
     waiting: VecDeque<(Asker, Lookup, Time)>,
+    /// When a worker last began on each broker's question, and on one that names no broker.
+    turns: BTreeMap<Option<BrokerId>, u64>,
+    turn_count: u64,
     pub answers: Vec<(Asker, LookupResult)>,
     pub answer_count: u64,
 }
@@ -44,7 +51,16 @@ pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
         Lookup::Entries { from, .. } => Some(from),
         Lookup::Statement(query) => Some(query.to),
         Lookup::Reference { min_seq, .. } => Some(min_seq),
+        Lookup::Recall { through, .. } => Some(through),
         Lookup::Skip { .. } => Some(Seq(0)),
+        _ => None,
+    }
+}
+
+fn broker_of(lookup: &Lookup) -> Option<BrokerId> {
+    match lookup {
+        Lookup::Reference { reference, .. } => Some(reference.broker()),
+        Lookup::Recall { stream, .. } => Some(stream.broker),
         _ => None,
     }
 }
@@ -72,6 +88,7 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
         Lookup::Reference { ref reference, .. } => {
             LookupResult::Reference(view.find_number(reference.borrowed())?)
         }
+        Lookup::Recall { ref stream, through } => LookupResult::Recall(view.recall(stream, through)?),
         Lookup::Skip { broker, from } => LookupResult::Skip(view.skip(broker, from)?),
         _ => unreachable!("only a question with a reach is taken in"),
     }])
@@ -80,7 +97,8 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
 impl Readers {
     pub fn new(is_simulated: bool) -> Self {
         let workers = std::array::from_fn(|_| (Worker::new("history-reader", is_simulated), Vec::new()));
-        Self { workers, waiting: VecDeque::new(), answers: Vec::new(), answer_count: 0 }
+        let (waiting, turns, answers) = Default::default();
+        Self { workers, waiting, turns, turn_count: 0, answers, answer_count: 0 }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -91,7 +109,8 @@ impl Readers {
     pub fn ask(&mut self, asker: Asker, lookup: Lookup, now: Time) {
         let is_repeat = self.workers.iter().any(|(_, current)| current.contains(&asker))
             || self.waiting.iter().any(|&(waiting, ..)| waiting == asker);
-        if !is_repeat && self.waiting.len() < WAITING_MAX {
+        let is_first = || self.waiting.iter().all(|(_, other, _)| broker_of(other) != broker_of(&lookup));
+        if !is_repeat && (self.waiting.len() < WAITING_MAX || is_first()) {
             self.waiting.push_back((asker, lookup, now + WAIT_MAX));
         }
     }
@@ -116,12 +135,18 @@ impl Readers {
         has_failed
     }
 
-    /// Gives each idle worker the oldest question that history up to `end` can answer.
+    /// Gives each idle worker a question that history up to `end` can answer: the oldest of whoever had a turn longest ago.
     pub fn advance(&mut self, end: Seq, view: impl Fn(Seq) -> HistoryView, now: Time) {
         while self.waiting.pop_front_if(|&mut (.., until)| now >= until).is_some() {}
         for (worker, current) in self.workers.iter_mut().filter(|(worker, _)| !worker.is_busy()) {
-            let ready = self.waiting.iter().position(|(_, lookup, _)| reach(lookup) <= Some(end));
-            let Some((asker, lookup, _)) = ready.and_then(|place| self.waiting.remove(place)) else { break };
+            let ready =
+                self.waiting.iter().enumerate().filter(|(_, (_, lookup, _))| reach(lookup) <= Some(end));
+            let next = ready
+                .min_by_key(|(_, (_, lookup, _))| self.turns.get(&broker_of(lookup)))
+                .map(|(place, _)| place);
+            let Some((asker, lookup, _)) = next.and_then(|place| self.waiting.remove(place)) else { break };
+            self.turn_count += 1;
+            self.turns.insert(broker_of(&lookup), self.turn_count);
             let made_at = id_of(&lookup).map(|(_, time)| time);
             let mut lookups = vec![lookup];
             current.push(asker);

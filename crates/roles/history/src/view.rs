@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     RequestId,
     api::REQUEST_TRANSACTIONS_MAX,
     history::{Entry, ExecutedBundle},
-    log::Reference,
+    log::{Recall, Reference, StreamId},
 };
 use keelhaul_store::in_parallel;
 use rustc_hash::FxHashMap;
@@ -60,21 +60,59 @@ impl HistoryView {
         if let Some(found) = self.tail.iter().find_map(|unstored| unstored.bundle.find(reference)) {
             return Ok(Some(found));
         }
+        let Some(near) = self.indexed_before(reference)? else { return Ok(None) };
+        self.read_group_from(near, |bundle| bundle.find(reference))
+    }
+
+    /// Where a stream ends. There is no answer if the tables have lost what the index says of it.
+    pub fn recall(&self, stream: &StreamId, through: Seq) -> io::Result<Option<Recall>> {
+        let stream = StreamId { broker: stream.broker, name: stream.name.as_str() };
+        let end_in = |bundle: &ExecutedBundle| {
+            let ends = bundle.requests().filter_map(|(first, count, reference)| {
+                let (_, number) = reference.as_ref()?.stream().filter(|&(its, _)| *its == stream)?;
+                let count = u64::from(count);
+                Some(Recall { through, next: number + count, last_used: Seq(first.0 + count - 1) })
+            });
+            ends.last()
+        };
+        if let Some(end) = self.tail.iter().rev().find_map(|unstored| end_in(&unstored.bundle)) {
+            return Ok(Some(end));
+        }
+        // No stream has more numbers than there are transactions, and a higher key could be an id's.
+        let Some(near) = self.indexed_before(Reference::Stream(stream, self.catalog.stored().0))? else {
+            return Ok(Some(Recall { through, next: 1, last_used: Seq(0) }));
+        };
+        let mut end = None;
+        let is_lost = self.read_group_from(near, |bundle| {
+            let first_stream = || bundle.requests().next()?.2?.stream().map(|(&its, _)| its);
+            end = end_in(bundle).or(end);
+            (bundle.first == near && first_stream() != Some(stream)).then_some(())
+        })?;
+        Ok(end.filter(|_| is_lost.is_none()))
+    }
+
+    /// The transaction with the last indexed number of a stream up to this one. No other can share its row group.
+    fn indexed_before(&self, reference: Reference<&str>) -> io::Result<Option<Seq>> {
         let key = references::key_for(reference);
         let in_runs = in_parallel(&self.files.store, &self.catalog.runs, |run| {
             references::find_number(&self.files, run, key)
         });
-        // Only the last indexed number before the one that is wanted can share its row group.
-        let Some(near) = in_runs.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().max() else {
-            return Ok(None);
-        };
+        Ok(in_runs.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().max())
+    }
+
+    /// Looks through the rest of a stored transaction's row group, until something is found.
+    fn read_group_from<T>(
+        &self,
+        first: Seq,
+        mut find: impl FnMut(&ExecutedBundle) -> Option<T>,
+    ) -> io::Result<Option<T>> {
         // A file that was made again without some of its ids has other row groups than the index knows of.
-        let (file, span) = self.file_of(near)?;
+        let (file, span) = self.file_of(first)?;
         let group_rows_max = Sizes::of(&self.files.store).group_transactions + REQUEST_TRANSACTIONS_MAX;
-        let mut next = near;
-        while next <= span.last.min(Seq(near.0 + group_rows_max as u64)) {
+        let mut next = first;
+        while next <= span.last.min(Seq(first.0 + group_rows_max as u64)) {
             for bundle in transactions::read(&file, next, usize::MAX)? {
-                if let Some(found) = bundle.find(reference) {
+                if let Some(found) = find(&bundle) {
                     return Ok(Some(found));
                 }
                 next = Seq(bundle.last().0 + 1);

@@ -232,10 +232,7 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, means: &mut Means, i
             ReadResult::DryRun(rehearse(reader, transactions, *wants_legs, &pipeline.state, runner, io))
         }
         Read::Accounts(accounts) => find_accounts(reader, accounts, pipeline),
-        Read::Stream(stream) => ReadResult::Stream(
-            pipeline.registry.stream_next(stream),
-            pipeline.registry.is_stream_in_doubt(stream),
-        ),
+        Read::Stream(stream, recall) => ReadResult::Stream(pipeline.registry.stream(stream, *recall)),
         Read::FileRuns(file) => ReadResult::FileRuns(pipeline.registry.earlier_runs(reader, file)),
         Read::Rules => {
             let catalog = pipeline.state.catalog();

@@ -62,7 +62,7 @@ impl RecentRequests {
         submissions
             .filter_map(|submission| match submission {
                 (
-                    Request::Submit { reference: Some(reference), transactions },
+                    Request::Submit { reference: Some(reference), transactions, .. },
                     &Disposition::Repeat(precedent),
                 ) => Some(self.compare(reference, precedent, transactions).unwrap_or(Original::NotKept)),
                 _ => None,
@@ -137,7 +137,11 @@ mod tests {
         let operation = |&mark| Operation::SetPrice { asset: AssetId(1), price: Price(mark) };
         let transactions =
             marks.iter().map(|mark| Transaction { by: BrokerId(1), operation: operation(mark) });
-        Request::Submit { reference: Some(reference.clone()), transactions: transactions.collect() }
+        Request::Submit {
+            reference: Some(reference.clone()),
+            transactions: transactions.collect(),
+            recall: None,
+        }
     }
 
     fn outcomes(marks: &[u64]) -> Packed<Outcome> {

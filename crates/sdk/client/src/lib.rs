@@ -177,8 +177,7 @@ impl Client {
         Stream(self.requests.sibling(self.key.clone(), Some(start)))
     }
 
-    /// Opens a stream with a new, random name. A broker may open only 65,536 streams, ever, so this is for a sender
-    /// that lasts and needs its requests in order.
+    /// Opens a stream with a new, random name. It is for a sender that needs its requests in order.
     pub fn new_stream(&self) -> Stream {
         self.fresh_stream(&format!("{:032x}", rand::random::<u128>()), 1)
     }

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber};
-use keelhaul_sequencing::{Registry, Submitter};
+use keelhaul_sequencing::{Holes, Registry, Submitter};
 use keelhaul_state::{Serial, State};
 use keelhaul_store::VenueStore;
 
@@ -80,6 +80,7 @@ struct Replay<'a, 'b> {
     bodies: Bodies,
     /// The time before the first transaction that came without its id, and that of the first with one after the last such.
     without_ids: Option<(Timestamp, Option<Timestamp>)>,
+    holes: Holes,
     checkpoint: Option<(State, Registry)>,
     kept: Kept,
 }
@@ -100,7 +101,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let begin = |store| NewBackup::begin(store, &sealed, survey.tables.file_ends()?);
         let output = store.map(begin).transpose()?;
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
-        let (bodies, without_ids) = Default::default();
+        let (bodies, without_ids, holes) = Default::default();
         Ok(Self {
             survey,
             output,
@@ -113,6 +114,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             reached,
             bodies,
             without_ids,
+            holes,
             checkpoint: None,
             kept,
         })
@@ -316,7 +318,8 @@ impl<'a, 'b> Replay<'a, 'b> {
                 && let Some((mut state, registry)) = self.survey.load(position, source)?
                 && state.root() == sealed.header.root
             {
-                (self.registry, self.reached, self.is_exact) = (registry, position, true);
+                self.registry.adopt(registry);
+                (self.reached, self.is_exact) = (position, true);
                 return Ok(true);
             }
         }
@@ -329,6 +332,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         }
         if self.is_lost(&record) {
             self.registry.lose_streams(record.transactions_without_reference());
+            self.holes.add(record.first()..=record.end.seq, record.transactions_without_reference());
             self.without_ids = Some((self.without_ids.map_or(record.time, |(from, _)| from), None));
         } else if let Some((_, until)) = &mut self.without_ids {
             until.get_or_insert(record.time);
@@ -395,6 +399,7 @@ impl<'a, 'b> Replay<'a, 'b> {
                 registry.lose_openings(survey.memos.streams_opened(lost));
             }
         }
+        registry.lose_history(self.holes);
         let time = registry.time();
         let start = match self.output {
             Some(output) => output.finish(serial.state(), registry).context("cannot write to the store")?,

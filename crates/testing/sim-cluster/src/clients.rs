@@ -23,6 +23,8 @@ use crate::{
 };
 
 const STREAMS: u16 = 5;
+/// If a registry keeps only this many of a broker's streams, one broker has twice as many more.
+pub(crate) const STREAMS_KEPT_FEW: u32 = 4;
 const STREAM_IN_FLIGHT_MAX: usize = 3;
 /// A little longer than a gateway may take.
 const TIMEOUT: Duration = Duration::from_millis(5_100);
@@ -73,9 +75,11 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    pub fn new(rng: SeededRng, mut traffic: Traffic) -> Self {
-        let stream = |broker| Stream::new(BrokerId(broker), std::mem::take(&mut traffic.setup));
-        let streams = (0..STREAMS).map(stream).collect();
+    pub fn new(rng: SeededRng, mut traffic: Traffic, streams_kept: u32) -> Self {
+        let stream = |broker| Stream::new(BrokerId(broker), "desk", std::mem::take(&mut traffic.setup));
+        let files = 0..if streams_kept == STREAMS_KEPT_FEW { 2 * streams_kept } else { 0 };
+        let files = files.map(|number| Stream::new(BrokerId(1), &format!("file-{number}"), Vec::new()));
+        let streams = (0..STREAMS).map(stream).chain(files).collect();
         Self {
             rng,
             traffic,
@@ -252,6 +256,9 @@ impl Clients {
                         self.record.reads.push(Exchange { request, sent, returned, due, answer: Ok(seen) });
                     }
                     Next::Ask(call) => {
+                        // Only the store knows of a stream that was forgotten.
+                        let needs_store = matches!(request, Question::Stream(_));
+                        let due = if needs_store && due == Due::Success { Due::Answer } else { due };
                         let request = Request::Read(request, replies);
                         self.call(call, Pending { request, gateway, sent: returned, due }, cluster);
                     }

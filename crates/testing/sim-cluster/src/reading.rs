@@ -6,7 +6,7 @@ use keelhaul_history_checker::{Observation, Question, Stages};
 use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     history::ExecutedBundle,
-    results::{Read, ReadResult},
+    results::{Read, ReadResult, Standing},
 };
 use keelhaul_state::{BalanceProof, State};
 
@@ -34,7 +34,7 @@ pub(crate) fn first_call(question: &Question) -> Call {
         },
         Question::Stream(ref stream) => Call::Read {
             reader: keelhaul_clearing::BrokerId::VENUE,
-            read: Read::Stream(stream.clone()),
+            read: Read::Stream(stream.clone(), None),
             min_seq: None,
         },
         Question::Log(from) => {
@@ -56,7 +56,20 @@ pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
             let balances = found.iter().cloned().map(|held| held.map(|it| it.balances).unwrap_or_default());
             Observation::Accounts(*seq, balances.collect())
         }
-        [Reply::Found(_, ReadResult::Stream(next, _))] => Observation::Stream(*next),
+        [.., Reply::Found(_, ReadResult::Stream(Standing::Known { next, .. }))] => Observation::Stream(*next),
+        [.., Reply::Found(_, ReadResult::Stream(Standing::Forgotten { through }))] => {
+            let Question::Stream(stream) = question.clone() else { panic!("it was asked about a stream") };
+            return Next::Ask(Call::Lookup(Lookup::Recall { stream, through: *through }));
+        }
+        [.., Reply::Found(seq, _), Reply::Lookup(LookupResult::Recall(recall @ Some(_)))] => {
+            let Question::Stream(stream) = question.clone() else { panic!("it was asked about a stream") };
+            let read = Read::Stream(stream, *recall);
+            return Next::Ask(Call::Read {
+                reader: keelhaul_clearing::BrokerId::VENUE,
+                read,
+                min_seq: Some(*seq),
+            });
+        }
         [Reply::Lookup(LookupResult::Entries(bundles))] => {
             let &Question::Log(from) = question else { panic!("entries answer a question about the log") };
             Observation::Log(log_from(from, bundles).collect())

@@ -27,8 +27,8 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    pub fn new(broker: BrokerId, numbered: Vec<Transaction>) -> Self {
-        Self { id: StreamId { broker, name: "desk".into() }, numbered, applied: 0, in_flight: 0, fits: None }
+    pub fn new(broker: BrokerId, name: &str, numbered: Vec<Transaction>) -> Self {
+        Self { id: StreamId { broker, name: name.into() }, numbered, applied: 0, in_flight: 0, fits: None }
     }
 
     pub fn has_begun(&self) -> bool {

@@ -152,7 +152,7 @@ impl Responder<'_> {
             Lookup::Entries { from, limit, min_seq } => {
                 self.entries(from.max(Seq(1)), limit, min_seq, pending.is_half_over(io.now()))?
             }
-            Lookup::Statement(_) => None,
+            Lookup::Statement(_) | Lookup::Recall { .. } => None,
         })
     }
 

@@ -125,7 +125,7 @@ pub(crate) struct Mark {
 /// For some streams, some of their numbers, each with the offset of the entry in which a request began so.
 type Bucket = BTreeMap<StreamKey, Vec<(u64, u64)>>;
 
-/// The name has no say, so brokers cannot fill one bucket beyond their own limits, nor make it outgrow a message.
+/// The name has no say, so a broker can fill only its own bucket.
 fn bucket_of(stream: &StreamId) -> usize {
     usize::from(stream.broker.0) % BUCKETS
 }

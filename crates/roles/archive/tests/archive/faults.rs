@@ -301,7 +301,11 @@ fn an_archive_stores_no_block_from_a_level_that_it_does_not_know() {
     let place = script.blocks.iter().rposition(|block| !block.outcomes.is_empty()).unwrap();
     let block = &mut script.blocks[place];
     let Command::Bundle(bundle) = &mut block.command else { unreachable!() };
-    bundle.requests.push(Request::Submit { reference: None, transactions: [raise].iter().collect() });
+    bundle.requests.push(Request::Submit {
+        reference: None,
+        transactions: [raise].iter().collect(),
+        recall: None,
+    });
     block.writes = [Write::FeatureLevel(level)].iter().collect();
 
     let mut rig = Rig::playing(1, script, Settings::small());

@@ -113,7 +113,7 @@ impl Script {
                 by: BrokerId(rng.random()),
                 operation: Operation::SetDate { date: Date(rng.random::<u32>() % Date::MAX.0) },
             });
-            Request::Submit { reference, transactions: transactions.collect() }
+            Request::Submit { reference, transactions: transactions.collect(), recall: None }
         });
         let openings = (0..self.new_streams_per_bundle).map(|place| {
             let name = format!("{number:064}{place:064}");
@@ -121,7 +121,7 @@ impl Script {
                 Some(Reference::Stream(StreamId { broker: BrokerId(2 + (place % 200) as u16), name }, 1));
             let transaction =
                 Transaction { by: BrokerId(2), operation: Operation::SetDate { date: Date(0) } };
-            Request::Submit { reference, transactions: [transaction].iter().collect() }
+            Request::Submit { reference, transactions: [transaction].iter().collect(), recall: None }
         });
         let requests = requests.chain(openings);
         let channel = Channel { gateway: node(Role::Gateway, 0), nonce: 1, opened: LogIndex(0) };
@@ -140,7 +140,7 @@ impl Script {
         for (first, transactions) in admitted.sequenced(command) {
             let Command::Bundle(bundle) = command else { unreachable!() };
             let named = bundle.requests.iter().find_map(|request| match request {
-                Request::Submit { reference, transactions: own } if own == transactions => {
+                Request::Submit { reference, transactions: own, .. } if own == transactions => {
                     reference.as_ref()?.stream()
                 }
                 _ => None,

@@ -176,6 +176,11 @@ impl<Ticket> Admission<Ticket> {
         }
     }
 
+    /// What waits in a broker's queue.
+    pub fn queued(&self, broker: BrokerId) -> impl Iterator<Item = &Job<Ticket>> {
+        self.brokers.get(&broker).into_iter().flat_map(|broker| &broker.queue).map(|(job, _)| job)
+    }
+
     /// The size of a request that may join the queue.
     fn check(&mut self, submission: &Submission, now: Time) -> Result<Size, Failure> {
         let broker = self.brokers.get_mut(&submission.broker).expect("no broker is forgotten");

@@ -14,7 +14,7 @@ use keelhaul_protocol::{
 use super::{Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
     call::{Provenance, Reply, Submission, numbered},
-    duplicates::{self, Found, Search},
+    duplicates::{self, Found, Permit, Search},
     hedged_requests::Query,
     job::{Job, Task, outcome_unknown},
 };
@@ -44,6 +44,26 @@ impl<Ticket> Gateway<Ticket> {
         self.request(query, Continuation::Refusal(job, failure, permit), deadline, io);
     }
 
+    /// Goes on with such a refusal, once it is known what the log had `through` some transaction.
+    pub(super) fn refuse_unless(
+        &mut self,
+        precedent: Option<Precedent>,
+        through: Seq,
+        (job, failure, permit): (Job<Ticket>, Failure, Permit),
+        io: &mut dyn Io,
+    ) {
+        if let (Some(Precedent::Forgotten { through }), Some((stream, _))) = (precedent, job.stream()) {
+            let query = Query::Lookup(Lookup::Recall { stream: stream.clone(), through });
+            let deadline = job.arrived_at + GATEWAY_CALL_TIMEOUT;
+            return self.request(query, Continuation::Refusal(job, failure, permit), deadline, io);
+        }
+        self.duplicate_lookups.end(permit);
+        match precedent {
+            Some(precedent) => self.search_for_original(job, precedent, through, io),
+            None => self.fail(job.ticket, failure),
+        }
+    }
+
     /// Goes on with a job that the log found to be a repeat, when it had given out the numbers `through` this one.
     pub(super) fn on_repeat(
         &mut self,
@@ -53,6 +73,9 @@ impl<Ticket> Gateway<Ticket> {
         through: Seq,
         io: &mut dyn Io,
     ) {
+        if let Precedent::Forgotten { through } = precedent {
+            return self.hold(job, through, io);
+        }
         match (original, &mut job.task) {
             (Original::Same { first, outcomes, reasons }, Task::Submit { original_results, .. }) => {
                 original_results.results.extend(numbered(*first, outcomes.iter()));
@@ -95,7 +118,7 @@ impl<Ticket> Gateway<Ticket> {
         // If all that is pruned was there before this attempt, then this attempt did not use the numbers.
         job.is_in_doubt &= !(matches!(search.precedent, Precedent::Stream { .. })
             && matches!(found, LookupResult::Pruned(kept) if kept.0 <= job.arrived_after.0 + 1));
-        let Task::Submit { submission, original_results } = &mut job.task else {
+        let Task::Submit { submission, original_results, .. } = &mut job.task else {
             panic!("only a submission can be a duplicate")
         };
         match search.step(submission, original_results, found) {
@@ -145,6 +168,6 @@ pub(super) fn without_lookup(refusal: Failure) -> Failure {
     }
 }
 
-fn too_many_duplicates() -> Failure {
+pub(super) fn too_many_duplicates() -> Failure {
     Code::Overloaded.because("this broker has too many requests that may be duplicates under way")
 }

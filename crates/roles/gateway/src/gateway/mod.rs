@@ -5,10 +5,12 @@
 //!
 //! A read is a hedged request to a resolver or an archive,
 //! which follows an empty bundle through the log if it must cover everything acknowledged so far. Those three paths
-//! are in `submissions`, `deduplication` and `queries`.
+//! are in `submissions`, `deduplication` and `queries`. A job whose stream the registry may have forgotten makes a detour
+//! through `recalls`.
 
 mod deduplication;
 mod queries;
+mod recalls;
 mod submissions;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -18,7 +20,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::ArchiveMessage,
     keys::Keyring,
-    log::{KeyChange, LogMessage},
+    log::{KeyChange, LogMessage, StreamId},
     results::ResultMessage,
     timing::{FAILOVER_MAX, Periodic},
 };
@@ -52,6 +54,8 @@ enum Continuation<Ticket> {
     Duplicate(Job<Ticket>, Search),
     /// The job is refused with this failure, unless it turns out to be a duplicate.
     Refusal(Job<Ticket>, Failure, Permit),
+    /// Jobs are held until the history says where this stream stands.
+    Recall(StreamId),
     /// The keys have changed.
     Keys,
     /// It only checks that a resolver answers.
@@ -80,6 +84,7 @@ pub struct Gateway<Ticket = u64> {
     commits: Histogram,
     stages: StageTimer,
     duplicate_lookups: DuplicateLookups,
+    recalls: BTreeMap<StreamId, recalls::Held<Ticket>>,
     is_ready: bool,
     /// When a resolver last answered a read, and whether that was lately.
     read_answered_at: Time,
@@ -108,6 +113,7 @@ impl<Ticket> Gateway<Ticket> {
             commits: Histogram::default(),
             stages: StageTimer::new(Duration::from_millis(settings.slow_request_ms)),
             duplicate_lookups: DuplicateLookups::default(),
+            recalls: BTreeMap::new(),
             is_ready: false,
             read_answered_at: Time::ZERO,
             can_read: false,
@@ -127,7 +133,9 @@ impl<Ticket> Gateway<Ticket> {
             Call::Submit(submission) if submission.transactions.is_empty() => {
                 return self.reply(ticket, Reply::Results(Results::new(), Provenance::default()));
             }
-            Call::Submit(submission) => Task::Submit { submission, original_results: Default::default() },
+            Call::Submit(submission) => {
+                Task::Submit { submission, original_results: Default::default(), recall: None }
+            }
             Call::SetKey { key, grant, author } => {
                 let initial_venue_keys = self.keys.initial_venue_keys();
                 Task::SetKey(KeyChange { key, grant, author: author.key_id(), initial_venue_keys }, author)
@@ -284,6 +292,7 @@ impl<Ticket> Node for Gateway<Ticket> {
         if self.review_timer.due(io.now()) {
             self.review(io);
         }
+        self.advance_recalls(io);
         self.advance_admission(io);
         let cluster_due = self.cluster.sequencers.ping(io).min(observer_due);
         let proposer_due = self.advance_proposer(io);
@@ -293,12 +302,14 @@ impl<Ticket> Node for Gateway<Ticket> {
     fn check_invariants(&self) {
         self.admission.check_invariants(self.proposer.jobs().filter_map(|job| job.reservation.as_ref()));
         self.proposer.check_invariants();
-        self.duplicate_lookups.check_invariants(self.requests.continuations().filter_map(|it| match it {
+        let permits = self.requests.continuations().filter_map(|it| match it {
             Continuation::Duplicate(_, Search { permit, .. }) | Continuation::Refusal(.., permit) => {
                 Some(permit)
             }
             _ => None,
-        }));
+        });
+        self.duplicate_lookups
+            .check_invariants(permits.chain(self.recalls.values().flat_map(recalls::Held::permits)));
     }
 
     fn reconfigure(&mut self, topology: &Topology) {

@@ -8,11 +8,11 @@ use keelhaul_protocol::{
     api::Code,
     archive::{ArchiveMessage, LookupResult},
     log::{LogIndex, StreamId},
-    results::{Read, ReadResult},
+    results::{Precedent, Read, ReadResult},
     timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT},
 };
 
-use super::{Continuation, Gateway, PROBE_PERIOD, deduplication::without_lookup};
+use super::{Continuation, Gateway, PROBE_PERIOD, deduplication::without_lookup, recalls};
 use crate::{
     call::Reply,
     hedged_requests::Query,
@@ -104,7 +104,7 @@ impl<Ticket> Gateway<Ticket> {
         let silence = now.saturating_sub(self.read_answered_at);
         self.can_read = silence < FAILOVER_MAX;
         if silence >= PROBE_PERIOD && self.probe_timer.due(now) {
-            let read = Read::Stream(StreamId { broker: BrokerId::VENUE, name: String::new() });
+            let read = Read::Stream(StreamId { broker: BrokerId::VENUE, name: String::new() }, None);
             let query =
                 Query::Read { reader: BrokerId::VENUE, read, min_seq: Seq(0), min_index: LogIndex(0) };
             self.request(query, Continuation::Probe, now + PROBE_PERIOD, io);
@@ -131,6 +131,7 @@ impl<Ticket> Gateway<Ticket> {
                 self.duplicate_lookups.end(permit);
                 self.fail(job.ticket, without_lookup(failure));
             }
+            Continuation::Recall(stream) => self.end_recall(&stream, recalls::unanswered()),
             Continuation::Keys => self.keys.is_asking = false,
             Continuation::Probe => {}
             Continuation::Rules => self.admission.rules.is_asking = false,
@@ -157,11 +158,7 @@ impl<Ticket> Gateway<Ticket> {
         match (continuation, found) {
             (Continuation::Reply(ticket), found) => self.reply(ticket, Reply::Found(seq, found)),
             (Continuation::Refusal(job, failure, permit), ReadResult::Precedent(precedent, through)) => {
-                self.duplicate_lookups.end(permit);
-                match precedent {
-                    Some(precedent) => self.search_for_original(job, precedent, through, io),
-                    None => self.fail(job.ticket, failure),
-                }
+                self.refuse_unless(precedent, through, (job, failure, permit), io)
             }
             (continuation, _) => self.give_up(continuation),
         }
@@ -175,12 +172,21 @@ impl<Ticket> Gateway<Ticket> {
                 {
                     return;
                 }
-                match self.requests.close(id, from) {
-                    Some(Continuation::Duplicate(job, search)) => {
+                let Some(continuation) = self.requests.close(id, from) else { return };
+                match (continuation, result) {
+                    (Continuation::Duplicate(job, search), result) => {
                         self.continue_search(job, search, result, io)
                     }
-                    Some(Continuation::Reply(ticket)) => self.reply(ticket, Reply::Lookup(result)),
-                    other => other.into_iter().for_each(|continuation| self.give_up(continuation)),
+                    (Continuation::Reply(ticket), result) => self.reply(ticket, Reply::Lookup(result)),
+                    (Continuation::Recall(stream), LookupResult::Recall(recall)) => {
+                        self.on_recall(&stream, recall)
+                    }
+                    (Continuation::Refusal(job, failure, permit), LookupResult::Recall(Some(recall))) => {
+                        let is_used = job.stream().is_some_and(|(_, number)| number < recall.next);
+                        let precedent = is_used.then_some(Precedent::Stream { next: recall.next });
+                        self.refuse_unless(precedent, recall.last_used, (job, failure, permit), io)
+                    }
+                    (continuation, _) => self.give_up(continuation),
                 }
             }
             ArchiveMessage::Proof { id, batch, path } => self.pass_on(id, from, Reply::Path(batch, path)),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::Outcome;
+use keelhaul_clearing::{Outcome, Seq};
 use keelhaul_protocol::{
     Io, Time,
     api::{Code, Failure},
@@ -30,6 +30,9 @@ const UNSENT_JOBS_MAX: usize = 131_072;
 
 impl<Ticket> Gateway<Ticket> {
     pub(super) fn admit(&mut self, job: Job<Ticket>, io: &mut dyn Io) {
+        if job.stream().is_some_and(|(stream, _)| self.recalls.contains_key(stream)) {
+            return self.hold(job, Seq(0), io);
+        }
         let now = io.now();
         let is_submission = matches!(job.task, Task::Submit { .. });
         let outage = if job.is_urgent() { self.cluster.outage_of_log(now) } else { self.cluster.outage(now) };
@@ -206,7 +209,7 @@ impl<Ticket> Gateway<Ticket> {
                 outcome_unknown()
             }
             Disposition::Sequenced { first, count } => {
-                let Task::Submit { submission, original_results: Found { mut results, mut reasons } } = job.task else {
+                let Task::Submit { submission, original_results: Found { mut results, mut reasons }, .. } = job.task else {
                     panic!("only submissions are sequenced")
                 };
                 self.waits.observe(count.into(), io.now() - job.arrived_at);
@@ -229,11 +232,7 @@ impl<Ticket> Gateway<Ticket> {
             Disposition::OutOfOrder { next } => {
                 Code::OutOfOrder.because(format_args!("the stream expects number {next}")).with_next(next)
             }
-            Disposition::MayRepeat => Code::Unavailable.because(
-                "these numbers may have been applied, in a stretch that was recovered without its streams, and to wait will \
-                 not help: look for the transactions in /v1/log, and send only those that are not there, with an id or on a new stream",
-            ),
-            Disposition::TooManyStreams => Code::Forbidden.because("this broker may open no more streams"),
+            Disposition::MayRepeat => may_repeat(),
             Disposition::IdAhead => {
                 Code::Malformed.because("this `id` is more than 10 s ahead of the venue's clock: check your own")
             }
@@ -251,4 +250,11 @@ impl<Ticket> Gateway<Ticket> {
 
 fn halted() -> Failure {
     Code::Halted.because("a challenge was upheld, and the venue takes no more transactions")
+}
+
+pub(super) fn may_repeat() -> Failure {
+    Code::Unavailable.because(
+                "these numbers may have been applied, in a stretch that was recovered without its streams, and to wait will \
+                 not help: look for the transactions in /v1/log, and send only those that are not there, with an id or on a new stream",
+            )
 }

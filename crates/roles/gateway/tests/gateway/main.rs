@@ -2,6 +2,7 @@
 
 mod admission;
 mod faults;
+mod forgotten;
 mod ids;
 mod load;
 mod model;

@@ -9,7 +9,10 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     archive::{ArchiveMessage, ArchiveStatus, Lookup, LookupResult},
     history::ExecutedBundle,
-    log::{Bundle, Command, Committed, LogIndex, LogMessage, Proposal, Reference, Request, SequencerStatus},
+    log::{
+        Bundle, Command, Committed, LogIndex, LogMessage, Proposal, Recall, Reference, Request,
+        SequencerStatus,
+    },
     results::{
         BundleResult, Disposition, Holdup, Original, Progress, Read, ReadResult, RequestUsage, ResultMessage,
     },
@@ -107,7 +110,8 @@ impl Model {
         let before = self.marks.len();
         let mut usage = vec![RequestUsage::default(); dispositions.len()];
         for (pair, usage) in bundle.requests.iter().zip(&dispositions).zip(&mut usage) {
-            let (Request::Submit { reference, transactions }, Disposition::Sequenced { .. }) = pair else {
+            let (Request::Submit { reference, transactions, .. }, Disposition::Sequenced { .. }) = pair
+            else {
                 continue;
             };
             self.marks.extend(transactions.iter().map(|transaction| mark_of(&transaction)));
@@ -166,6 +170,13 @@ impl Model {
                     revocation_count: 0,
                 }])
             }
+            Lookup::Recall { ref stream, through } => {
+                let uses =
+                    (1..).zip(&self.references).filter_map(|(seq, it)| Some((seq, it.as_ref()?.stream()?)));
+                let last = uses.filter(|(_, (its, _))| *its == stream).last();
+                let (seq, number) = last.map_or((0, 0), |(seq, (_, number))| (seq, number));
+                LookupResult::Recall(Some(Recall { through, next: number + 1, last_used: Seq(seq) }))
+            }
             _ => panic!("the tests look up nothing else"),
         }
     }
@@ -189,7 +200,7 @@ impl Model {
 
     fn find(&self, read: &Read) -> ReadResult {
         match read {
-            Read::Stream(stream) => ReadResult::Stream(self.registry.stream_next(stream), false),
+            Read::Stream(stream, recall) => ReadResult::Stream(self.registry.stream(stream, *recall)),
             Read::Rules => ReadResult::Rules(1, RULES.to_vec()),
             Read::Precedent(reference) => {
                 ReadResult::Precedent(self.registry.precedent(reference), self.registry.position().seq)

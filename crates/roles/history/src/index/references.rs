@@ -50,7 +50,7 @@ pub(crate) fn row_of(reference: Reference<&str>, seq: Seq) -> Row {
 pub(crate) fn find_number(files: &ParquetFiles, run: &Manifest, key: Key) -> io::Result<Option<Seq>> {
     let group = Cursor::seek::<References>(files, run, key)?.next_group(key)?.unwrap_or_default();
     let rows = (0..group.len()).map(|row| group.numbers_at(row)).take_while(|row| key_of(row) <= key);
-    Ok(rows.last().filter(|row| row[0] == key.0).map(|[.., seq]| Seq(seq.cast_unsigned())))
+    Ok(rows.last().filter(|row| row[0] == key.0 && row[1] > 0).map(|[.., seq]| Seq(seq.cast_unsigned())))
 }
 
 /// This run's rows for some ids, whose keys are in order. Each row group is read once, however many it serves.

@@ -43,6 +43,8 @@ fn ask_around(rig: &mut Rig, expected: &Statement) -> usize {
     assert!(found.as_ref().is_none_or(|found| found == expected));
     let mut silences = usize::from(found.is_none());
     for (stream, seqs) in rig.book.streams.clone().into_iter().take(4) {
+        let end = (seqs.len() as u64 + 1, seqs[seqs.len() - 1]);
+        assert!(crate::recall(rig, 0, &stream).is_none_or(|found| found == end));
         let reference = Reference::Stream(stream, seqs.len() as u64);
         match rig.ask(0, &Lookup::Reference { reference, min_seq: rig.book.end() }) {
             Some(LookupResult::Reference(found)) => assert_eq!(found.as_ref(), seqs.last()),

@@ -54,6 +54,12 @@ fn assert_tables_are_whole(rig: &Rig) {
     assert!(legs.is_sorted() && legs.len() == rig.book.leg_count, "a leg is missing or repeated");
 }
 
+/// A stream's next number and its last transaction, if the historian answers.
+fn recall(rig: &mut Rig, rank: usize, stream: &StreamId) -> Option<(u64, Seq)> {
+    let found = rig.ask(rank, &Lookup::Recall { stream: stream.clone(), through: rig.executed })?;
+    found.unwrap_recall().map(|recall| (recall.next, recall.last_used))
+}
+
 #[test]
 fn every_answer_is_right_and_no_row_is_missing_or_repeated_whatever_fails() {
     let (mut contested, mut merges, mut pages) = (0, 0, 0);
@@ -124,6 +130,11 @@ fn every_answer_is_right_and_no_row_is_missing_or_repeated_whatever_fails() {
             assert!(
                 matches!(rig.ask(rank, &lookup), Some(LookupResult::Reference(found)) if found.as_ref() == expected)
             );
+            let used = &seqs[..seqs.partition_point(|&seq| seq <= to)];
+            let end = (used.len() as u64 + 1, used.last().copied().unwrap_or_default());
+            assert_eq!(recall(&mut rig, rank, stream), Some(end));
+            let unknown = StreamId { name: format!("{}x", stream.name), ..*stream };
+            assert_eq!(recall(&mut rig, rank, &unknown), Some((1, Seq(0))));
         }
         rig.run_for(10 * SLOT);
         assert_tables_are_whole(&rig);
@@ -422,4 +433,20 @@ fn the_ids_that_are_in_doubt_after_an_outage_are_looked_for_together() {
         assert_eq!(expected[number as usize].take(), Some(found));
     }
     assert_eq!(expected.iter().flatten().count(), 0);
+}
+
+#[test]
+fn a_flood_of_one_brokers_questions_does_not_keep_another_from_opening_a_stream() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let mut rig = Rig::new(book(1, 2_000, rng), 1);
+    rig.execute(u32::MAX.into());
+    rig.run_for(10 * SLOT);
+    let (through, now) = (rig.book.end(), rig.now);
+    let of = |broker| Lookup::Recall {
+        stream: StreamId { broker: BrokerId(broker), name: "new".into() },
+        through,
+    };
+    (1_000..10_000).for_each(|id| rig.historians[0].ask((GATEWAY, id), of(1), now));
+    assert!(rig.ask(0, &of(2)).is_some());
+    assert!(rig.metric(0, "history_answers_total") < 20);
 }

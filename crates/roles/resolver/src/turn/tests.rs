@@ -84,9 +84,10 @@ fn a_key_is_revoked_while_thousands_of_transactions_wait_for_the_archives() {
 
     let sweep = Movement::Sweep { from: AccountId(3), to: AccountId(4), asset: AssetId(1), keep: Amount(0) };
     let transactions = vec![Transaction { by: BrokerId::VENUE, operation: Operation::Move(sweep) }; 2000];
-    resolver
-        .intake
-        .push(entry(1, Request::Submit { reference: None, transactions: transactions.iter().collect() }));
+    resolver.intake.push(entry(
+        1,
+        Request::Submit { reference: None, transactions: transactions.iter().collect(), recall: None },
+    ));
     resolver.turn(&mut gateway).unwrap();
     assert_eq!(resolver.pipeline.sequenced(), Seq(2000));
 
@@ -139,7 +140,9 @@ impl SlowVenue {
         let transactions =
             lines.iter().map(|line| keelhaul_clearing::json::parse(line.as_bytes(), None).unwrap()).collect();
         let index = self.resolver.received().next();
-        self.resolver.intake.push(entry(index.0, Request::Submit { reference: None, transactions }));
+        self.resolver
+            .intake
+            .push(entry(index.0, Request::Submit { reference: None, transactions, recall: None }));
     }
 
     fn commit_calls(&mut self, count: usize) {

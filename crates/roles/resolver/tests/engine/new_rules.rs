@@ -116,7 +116,7 @@ fn a_chunk_that_was_cut_on_a_wrong_guess_never_installs_a_module() {
         // A broker leaves a gap in its stream, so its trade gets no number.
         let channel = Channel { gateway: node(Role::Gateway, 1), nonce: 2, opened: LogIndex(0) };
         let reference = Some(Reference::Stream(StreamId { broker: BrokerId(1), name: "gap".into() }, 7));
-        let request = Request::Submit { reference, transactions: trades[..1].iter().collect() };
+        let request = Request::Submit { reference, transactions: trades[..1].iter().collect(), recall: None };
         let bundles = vec![Bundle::new(channel, 0, [(request, venue_key())])];
         for sequencer in (0..3).map(|index| node(Role::Sequencer, index)) {
             let proposal = Proposal { first_uncommitted: 0, bundles: bundles.clone() };

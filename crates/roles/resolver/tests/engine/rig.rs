@@ -87,7 +87,7 @@ impl Node for Feeder {
         while self.sent < self.answered + self.in_flight_max
             && let Some(transactions) = self.bundles.get(self.sent as usize).cloned()
         {
-            let request = Request::Submit { reference: None, transactions };
+            let request = Request::Submit { reference: None, transactions, recall: None };
             let bundle = Bundle::new(CHANNEL, self.sent, [(request, venue_key())]);
             self.tell(
                 Role::Sequencer,

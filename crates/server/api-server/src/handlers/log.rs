@@ -12,7 +12,10 @@ use keelhaul_protocol::{
     results::{Precedent, Read},
 };
 
-use super::status::{executed, stage};
+use super::{
+    reads::standing,
+    status::{executed, stage},
+};
 use crate::{
     broker_quota::Work,
     caller::{Caller, Form},
@@ -125,7 +128,7 @@ pub async fn transaction(
 }
 
 /// What is said of a reference that was or may have been applied, and that no entry has.
-fn lost() -> Failure {
+pub(super) fn lost() -> Failure {
     Code::Unavailable
         .because("this may have been applied, in a stretch that was recovered without its ids and streams")
 }
@@ -135,7 +138,11 @@ async fn find(service: &Service, reference: &Reference, min_seq: Seq) -> Result<
     let unreadable = || Code::Unavailable.because("the history of that time cannot be read");
     let find = async |min_seq| {
         let read = Read::Precedent(reference.clone());
-        let (precedent, through) = service.read(read, Some(min_seq)).await?.1.unwrap_precedent();
+        let (mut precedent, through) = service.read(read, Some(min_seq)).await?.1.unwrap_precedent();
+        if let (Some(Precedent::Forgotten { .. }), Some((stream, number))) = (precedent, reference.stream()) {
+            let (next, _) = standing(service, stream, Some(min_seq)).await?;
+            precedent = precedent.filter(|_| number < next);
+        }
         let found = match precedent {
             None => None,
             Some(_) if matches!(reference.stream(), Some((_, 0))) => None,
@@ -164,7 +171,7 @@ pub async fn by_reference(caller: &Caller, request: rpc::ReferenceRequest) -> Re
     let min_seq = executed(&caller.service, Seq(0)).await?;
     let service = &caller.with_permit(Work::Lookup).await?;
     let Some((seq, _)) = find(service, &reference, min_seq).await? else {
-        let (_, is_in_doubt) = service.read(Read::Stream(stream), Some(min_seq)).await?.1.unwrap_stream();
+        let (_, is_in_doubt) = standing(service, &stream, Some(min_seq)).await?;
         let not_found = Code::NotFound.because(format_args!("this stream has no number {}", request.number));
         return Err(if is_in_doubt && request.number > 0 { lost() } else { not_found });
     };

@@ -6,16 +6,22 @@ use keelhaul_gateway::Call;
 use keelhaul_protocol::{
     api::{BROKER_QUERY_BALANCES_MAX, Code, Failure, QUERY_BALANCES_MAX},
     archive::Lookup,
-    results::{Read, ReadResult, VENUE_QUERY_ACCOUNTS_MAX},
+    log::StreamId,
+    results::{Read, ReadResult, Standing, VENUE_QUERY_ACCOUNTS_MAX},
 };
 use keelhaul_state::BalanceProof;
 use rustc_hash::FxHashMap;
 
 use super::status::header;
-use crate::{broker_quota::Work, caller::Caller, service::stream_id};
+use crate::{
+    broker_quota::Work,
+    caller::Caller,
+    service::{Service, stream_id},
+};
 
 /// A resolver reads between two transactions, so a query must not keep it long.
 const QUERY_ACCOUNTS_MAX: usize = 10_000;
+const STANDING_READS_MAX: usize = 4;
 
 /// The same words for another's account as for none, so that a broker cannot learn which exist.
 pub fn not_carried(account: u32) -> Failure {
@@ -64,11 +70,34 @@ pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::Q
     Ok(rpc::QueryReply { seq: seq.0, accounts })
 }
 
+/// A stream's next number, and whether it may have used more in a stretch that was recovered without its streams.
+pub(super) async fn standing(
+    service: &Service,
+    stream: &StreamId,
+    mut min_seq: Option<Seq>,
+) -> Result<(u64, bool), Failure> {
+    let mut recall = None;
+    // An answer from the history is out of date if more streams were forgotten meanwhile.
+    for _ in 0..STANDING_READS_MAX {
+        let (seq, found) = service.read(Read::Stream(stream.clone(), recall), min_seq).await?;
+        let through = match found.unwrap_stream() {
+            Standing::Known { next, is_in_doubt } => return Ok((next, is_in_doubt)),
+            Standing::Forgotten { through } => through,
+        };
+        recall = service.look_up(Lookup::Recall { stream: stream.clone(), through }).await?.unwrap_recall();
+        if recall.is_none() {
+            return Err(super::log::lost());
+        }
+        min_seq = Some(seq);
+    }
+    Err(Code::Unavailable.because("this broker opens streams too quickly for this one to be found"))
+}
+
 pub async fn stream(caller: &Caller, request: rpc::StreamRequest) -> Result<rpc::StreamReply, Failure> {
     let broker = caller.broker;
-    let read = Read::Stream(stream_id(broker, request.name)?);
+    let stream = stream_id(broker, request.name)?;
     let service = caller.with_permit(Work::ReadingLatest(1)).await?;
-    let (next, is_in_doubt) = service.read(read, None).await?.1.unwrap_stream();
+    let (next, is_in_doubt) = standing(&service, &stream, None).await?;
     // A name that the venue does not know can be opened, or the broker would have no stream left.
     if is_in_doubt && next > 1 {
         return Err(Code::Unavailable.because(format_args!(

@@ -1,6 +1,7 @@
 //! Recoveries from tables that are damaged or cut short, and what the venue stores and says afterwards.
 
 mod again;
+mod forgotten;
 
 use keelhaul_clearing::{BrokerId, json};
 use keelhaul_gateway::{Results, Submission};
@@ -15,10 +16,15 @@ const REQUEST_SIZE: u64 = 70;
 
 /// A venue to which nothing is sent but by the test, and whose archives prune nothing.
 fn quiet_venue() -> Result<Run, Violation> {
+    quiet_venue_with(Default::default())
+}
+
+fn quiet_venue_with(archive: keelhaul_archive::Settings) -> Result<Run, Violation> {
     let mut run = Run::new(0);
     let scenario = &mut run.cluster.scenario;
     scenario.topology.slot = Duration::from_millis(300);
-    (scenario.gateway, scenario.sequencer, scenario.archive) = Default::default();
+    (scenario.gateway, scenario.sequencer) = Default::default();
+    scenario.archive = archive;
     run.store_faults.end(&run.cluster.store);
     run.is_trading = false;
     run.await_health()?;

@@ -31,7 +31,7 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 pub use self::mistakes::Mistake;
 use crate::{
     Coverage, Failure, Outcome, SeededRng,
-    clients::{Clients, Expectation},
+    clients::{Clients, Expectation, STREAMS_KEPT_FEW},
     clock_faults::ClockFaults,
     cluster::Cluster,
     count,
@@ -96,8 +96,10 @@ impl Run {
         let mut world = World::new(rng.random())
             .checking_permissions()
             .with_time_per_byte(TIMES_PER_BYTE[seed as usize % TIMES_PER_BYTE.len()]);
+        let streams_kept = if seed % 7 == 5 { STREAMS_KEPT_FEW } else { keelhaul_sequencing::STREAMS_KEPT };
+        keelhaul_sequencing::simulate_streams_kept(streams_kept);
         Self {
-            clients: Clients::new(SeededRng::from_rng(&mut rng), scenario.traffic(seed)),
+            clients: Clients::new(SeededRng::from_rng(&mut rng), scenario.traffic(seed), streams_kept),
             nemesis: Nemesis::new(SeededRng::from_rng(&mut rng)),
             store_faults: StoreFaults::new(seed),
             store_mistakes: StoreMistakes::new(seed),

@@ -25,7 +25,8 @@ impl Run {
         (scenario.traffic, scenario.gateway.backlog_budget_bytes) = ("plain", 1 << 30);
         (scenario.archive.history_bytes, scenario.archive.history_ms, scenario.archive.history_batches) =
             (0, 0, 0);
-        run.clients = Clients::new(SeededRng::seed_from_u64(0), scenario.traffic(0));
+        run.clients =
+            Clients::new(SeededRng::seed_from_u64(0), scenario.traffic(0), keelhaul_sequencing::STREAMS_KEPT);
         run.store_faults.end(&run.cluster.store);
         run.await_health()?;
         Ok(run)

@@ -14,7 +14,7 @@ use keelhaul_protocol::{
     Hash,
     keys::KeyGrant,
     log::StreamId,
-    results::{Read, ReadResult},
+    results::{Read, ReadResult, Standing},
 };
 use keelhaul_store::{MemoryStore, Owner, VenueStore};
 
@@ -194,9 +194,15 @@ fn a_stream_that_only_the_base_ledger_has_is_told_from_a_new_one_after_any_recov
     for round in 1..=2 {
         run.lose(&["backup", "snapshots", "transactions", "legs", "index", "generations"]);
         run.recover()?;
-        let read = Call::Read { reader: BrokerId::VENUE, read: Read::Stream(stream()), min_seq: None };
+        let read = Call::Read { reader: BrokerId::VENUE, read: Read::Stream(stream(), None), min_seq: None };
         let found = run.cluster.call_and_wait(read)?;
-        assert!(matches!(found, Reply::Found(_, ReadResult::Stream(2, true))), "{found:?}");
+        assert!(
+            matches!(
+                found,
+                Reply::Found(_, ReadResult::Stream(Standing::Known { next: 2, is_in_doubt: true }))
+            ),
+            "{found:?}"
+        );
         let answers = [stream(), StreamId { name: format!("new-{round}"), ..stream() }].map(|stream| {
             let other = run.requests(round..round + 1).remove(0);
             run.send(&[Submission { reference: Some(Reference::Stream(stream, 1)), ..other }])
