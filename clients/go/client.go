@@ -47,7 +47,7 @@ func ReadClusterFile(path string, broker int) (Options, error) {
 		Gateways []string
 		Keys     map[int]string
 		CA       string
-		// It signs for no other node, while CA has every node's authority.
+		// It signs for no other node, while CA also vouches for those on loopback.
 		GatewayCA string `json:"gateway_ca"`
 	}
 	text, err := os.ReadFile(path)

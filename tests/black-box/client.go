@@ -102,7 +102,9 @@ func newRun(path string) (*run, error) {
 
 // trust takes the authorities of all nodes from a `cluster.json`, if it has any.
 func (r *run) trust(path string) {
-	var file struct{ CA string }
+	var file struct {
+		CA string `json:"monitoring_ca"`
+	}
 	must(json.Unmarshal([]byte(readFile(path)), &file))
 	if pool := x509.NewCertPool(); pool.AppendCertsFromPEM([]byte(file.CA)) && !pool.Equal(r.authorities.Load()) {
 		r.authorities.Store(pool)

@@ -31,6 +31,9 @@ pub struct Manifest {
     pub ledger_ca: Option<String>,
     /// The authorities of all nodes, for `/health` and `/metrics`. Show no key to a server that only these vouch for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub monitoring_ca: Option<String>,
+    /// The gateways' authority, and those of the nodes on loopback, whose certificates pass for nothing across a network.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<String>,
     /// Every node.
     #[serde(default)]

@@ -336,7 +336,11 @@ impl Plan {
             keys: self.keys.clone(),
             gateway_ca: self.authorities(|name| name.parse() == Ok(Role::Gateway)),
             ledger_ca: self.authorities(|name| name.parse() == Ok(Role::Ledger)),
-            ca: self.authorities(|_| true),
+            monitoring_ca: self.authorities(|_| true),
+            ca: self.authorities(|name| {
+                let mut signed = self.members.iter().filter(|&(&id, _)| authority_of(id) == name);
+                signed.all(|(id, member)| id.role == Role::Gateway || is_loopback(&member.place.host))
+            }),
             nodes,
         }
     }

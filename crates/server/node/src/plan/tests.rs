@@ -198,18 +198,34 @@ fn brokers_trust_only_gateways_and_auditors_only_ledgers_and_nobody_a_node_that_
     let manifest = plan.manifest();
     for (id, Member { credential, .. }) in &plan.members {
         let is_trusted_by = |authorities: &str| is_trusted(authorities, &credential.certificate, "a");
-        for authorities in [&file("ca.pem"), manifest.gateway_authority().unwrap()] {
+        for authorities in
+            [&file("ca.pem"), manifest.ca.as_ref().unwrap(), manifest.gateway_authority().unwrap()]
+        {
             assert_eq!(is_trusted_by(authorities), id.role == Role::Gateway, "{id}");
         }
         for authorities in [&file("ledger-ca.pem"), manifest.ledger_authority().unwrap()] {
             assert_eq!(is_trusted_by(authorities), id.role == Role::Ledger, "{id}");
         }
-        assert!(is_trusted_by(manifest.ca.as_ref().unwrap()), "{id}");
+        assert!(is_trusted_by(manifest.monitoring_ca.as_ref().unwrap()), "{id}");
     }
     let stolen = read(&plan, "referee-0").tls.unwrap().certificate;
     let later = try_init(&dir, &list.replace("referee", "\nb referee gateway"), &[]).unwrap().manifest();
-    assert!(!is_trusted(&later.ca.unwrap(), &stolen, "a"));
-    assert_eq!(later.gateway_ca, manifest.gateway_ca);
+    assert!(!is_trusted(&later.monitoring_ca.unwrap(), &stolen, "a"));
+    assert_eq!((later.gateway_ca, later.ca), (manifest.gateway_ca, manifest.ca));
+}
+
+/// Outside checks reach every node of a venue on loopback by `ca`, and TLS cannot tell one port from another.
+#[test]
+#[should_panic(expected = "it passes for the gateway")]
+fn known_issue_on_loopback_too_ca_vouches_for_no_executor() {
+    let dir = TempDir::new().unwrap();
+    let mut plan =
+        try_init(&dir, "127.0.0.1 gateway sequencer resolver executor archive poster ledger", &[]).unwrap();
+    plan.tls = true;
+    plan.provide_for_members(None).unwrap();
+    let (ca, stolen) =
+        (plan.manifest().ca.unwrap(), plan.config("executor-0".parse().unwrap()).tls.unwrap().certificate);
+    assert!(!is_trusted(&ca, &stolen, "127.0.0.1"), "it passes for the gateway");
 }
 
 /// Runs `rotate`, and gives the step that it announced.
