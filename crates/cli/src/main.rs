@@ -27,6 +27,7 @@ struct Program {
 
 fn main() -> ExitCode {
     keep_freed_memory();
+    keep_exit_statuses();
     _ = keelhaul_node::cryptography().install_default();
     keelhaul_rule_engine::compile_in_children("compile-rule");
     Program::parse().command.run()
@@ -40,6 +41,14 @@ fn keep_freed_memory() {
     const PURGE_DELAY_MS: libmimalloc_sys::mi_option_t = 15;
     // SAFETY: it only must not race with another thread, and there is none yet.
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY_MS, 30_000) };
+}
+
+/// A program inherits the signals that its parent ignores. If SIGCHLD is one, the kernel drops each child's exit status,
+/// and no compilation of a rule would be known to have worked.
+#[expect(unsafe_code, reason = "the standard library cannot say what a signal does")]
+fn keep_exit_statuses() {
+    // SAFETY: it installs no handler, and none has been installed yet.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
 }
 
 /// Turns a command's result into the program's exit code, and a failure into one line.

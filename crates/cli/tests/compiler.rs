@@ -27,7 +27,9 @@ fn hostile_rule() -> Vec<u8> {
 }
 
 fn start(arguments: &[&str], input: &[u8]) -> Child {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+    // Some supervisors leave this signal ignored, and the kernel then keeps no child's exit status.
+    let mut command = Command::new("env");
+    command.args(["--ignore-signal=CHLD", env!("CARGO_BIN_EXE_keelhaul")]);
     if arguments == ["compile-rule"] {
         command.envs(keelhaul_rule_engine::COMPILER_ENVIRONMENT);
     }
