@@ -3,7 +3,10 @@
 use std::fs;
 
 use keelhaul_clearing::{Seq, json::parse};
-use keelhaul_client::{Client, Code, OnRefusal, Options};
+use keelhaul_client::{
+    Client, Code, OnRefusal, Options,
+    rpc::{AddKeyRequest, keelhaul_client::KeelhaulClient},
+};
 use keelhaul_manifest::Manifest;
 use keelhaul_node::Config;
 use reqwest::Method;
@@ -19,6 +22,25 @@ async fn every_forbidden_access_is_refused() {
 #[tokio::test]
 async fn every_forbidden_access_is_refused_under_tls() {
     try_every_forbidden_access(Venue::start(true).fund().await).await;
+}
+
+#[tokio::test]
+async fn a_seed_gives_the_same_key_with_the_same_expiry_and_another_on_other_terms() {
+    let venue = Venue::empty();
+    let add = async |gateway, read_only, valid_for_seconds| {
+        let caller = venue.broker(0, gateway);
+        let mut client = KeelhaulClient::connect(caller.url.clone()).await.unwrap();
+        let seed = vec![7; 24].into();
+        let request = AddKeyRequest { broker: 1, read_only: Some(read_only), valid_for_seconds, seed };
+        until(async || client.add_key(caller.grpc(request.clone())).await.ok()).await.into_inner()
+    };
+    let first = add(0, false, Some(3_600)).await;
+    for (read_only, seconds) in [(true, Some(3_600)), (false, Some(7_200)), (false, None)] {
+        let other = add(0, read_only, seconds).await;
+        assert_ne!(other.key, first.key);
+        assert_eq!((other.read_only, other.expires.is_some()), (read_only, seconds.is_some()));
+    }
+    assert_eq!(add(1, false, Some(3_600)).await, first);
 }
 
 async fn try_every_forbidden_access(mut venue: Venue) {
