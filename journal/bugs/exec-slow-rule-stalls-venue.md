@@ -7,12 +7,13 @@
 **Fix.** What is sequenced must be executed, so the stall is bounded and not prevented. A broker may have 2,048 calls in flight at a gateway, which is one full request, and the rest wait.
 The venue's urgent requests and changes to the keys need only the log. A revocation looks first among the keys that the gateway knows, and a gateway that starts during a stall learns the keys without waiting for execution.
 
-A gateway that is 8 ms or more from the log allows three requests. With one, or two, it refused the honest broker of the test `a_step_from_idle_to_four_fifths_of_the_capacity_is_served_whatever_the_rules_take`, who makes 266,000 calls a second from 10 ms away.
+The bound is the same at any distance from the log. The test `a_step_from_idle_to_four_fifths_of_the_capacity_is_served_whatever_the_rules_take` had one broker make 266,666 calls a second at one gateway, 10 ms from the log.
+By Little's law it then has at least 2,666 in flight, each of which may take 120 ms, so no gateway meets both. In that one case, two brokers now make those calls, at both gateways.
 
 The stall that remains was measured on four shared cores. One request of 2,048 calls, each as slow as the default `cost_max` allows, stopped the venue for 354 s. The three that were sent with it were refused.
 With a `cost_max` of 1,000,000, the same took 19 s.
 
-**Test.** `a_broker_gets_only_one_full_request_into_the_log_until_it_is_executed_or_three_from_afar` and `the_venues_urgent_requests_come_next_at_any_moment_of_a_stall`, in [stalls.rs](../../crates/roles/gateway/tests/gateway/stalls.rs),
+**Test.** `a_broker_gets_only_one_full_request_into_the_log_until_it_is_executed` and `the_venues_urgent_requests_come_next_at_any_moment_of_a_stall`, in [stalls.rs](../../crates/roles/gateway/tests/gateway/stalls.rs),
 and `a_key_is_revoked_while_execution_stands_still`, in [faults.rs](../../crates/cli/tests/api/faults.rs).
 
 **Cost.** One broker can make at most 2,048 calls to rules in each round trip at a gateway: 200,000 a second at 10 ms. With no resolver, an urgent request now gets `outcome_unknown` after 4 s, where it got `unavailable` at once.

@@ -9,6 +9,7 @@ use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{Time, log::StreamId};
 
 use super::{
+    GROUP_CALLS_MAX,
     price::{self, CallTimes, Size},
     shares::Holding,
     window::Place,
@@ -88,6 +89,8 @@ pub(super) struct Broker<Ticket> {
     /// The price of what was sent on and has no result yet, and its calls to rules.
     pub in_flight: Duration,
     pub calls_in_flight: u32,
+    /// By when the first of those should be answered, but for their price.
+    pub calls_due: Time,
     /// The longest that those calls can take.
     pub worst_in_flight: Duration,
     /// The memory of its requests, waiting or in flight.
@@ -97,6 +100,8 @@ pub(super) struct Broker<Ticket> {
     pub limited_until: Time,
     /// Until then its calls are counted at their worst, whatever they have lately taken, as it has stalled the log.
     pub distrusted_until: Time,
+    /// It may still send one group at a time, as a group cannot be split. But not until then, if one has been slow.
+    pub groups_barred_until: Time,
     /// For each stream whose waiting requests were last refused, the number after them.
     pub gaps: BTreeMap<StreamId, u64>,
     pub call_times: CallTimes,
@@ -118,11 +123,13 @@ impl<Ticket> Broker<Ticket> {
             turn: None,
             in_flight: Duration::ZERO,
             calls_in_flight: 0,
+            calls_due: Time::ZERO,
             worst_in_flight: Duration::ZERO,
             memory_bytes: 0,
             restrained_until: Time::ZERO,
             limited_until: Time::ZERO,
             distrusted_until: Time::ZERO,
+            groups_barred_until: Time::ZERO,
             gaps: BTreeMap::new(),
             call_times,
             measured_at: Time::ZERO,
@@ -135,6 +142,20 @@ impl<Ticket> Broker<Ticket> {
 
     pub fn is_restrained(&self, now: Time) -> bool {
         now < self.restrained_until
+    }
+
+    /// Whether its very first calls are late, so that the guess at their price may be far too low. A few more do little
+    /// harm even so.
+    pub fn must_await_calls(&self, next: Size, now: Time) -> bool {
+        !self.call_times.is_measured()
+            && self.calls_in_flight > 0
+            && self.calls_in_flight + next.calls > GROUP_CALLS_MAX
+            && now > self.calls_due + self.in_flight
+    }
+
+    /// Whether a request is no larger than a group, and it may send one while it is distrusted.
+    pub fn may_send_group(&self, size: Size, now: Time) -> bool {
+        size.calls <= GROUP_CALLS_MAX && now >= self.groups_barred_until
     }
 
     /// Adds a request at the back. An urgent one goes to the front, unless it would pass another of its stream.

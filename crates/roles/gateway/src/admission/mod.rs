@@ -28,7 +28,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{BrokerId, Operation, Transaction};
+use keelhaul_clearing::{AssetId, BrokerId, Operation, RuleId, Transaction};
 use keelhaul_protocol::{
     Role, Time, Topology,
     api::{Code, Failure, Share},
@@ -61,14 +61,9 @@ const RESTRAINED_DEADLINE_DIVISOR: u32 = 4;
 const RESTRAINED_REQUEST_DIVISOR: u32 = 16;
 /// No restraint outlasts a day.
 const PENALTY_MAX: Duration = Duration::from_secs(24 * 3_600);
-/// A price is only an average, so this bounds how far one request can exceed its own.
+/// A price is only an average, so this bounds the calls of one request, and of all that a broker has in flight.
 const REQUEST_CALLS_MAX: u32 = 2_048;
 const GROUP_CALLS_MAX: u32 = 16;
-/// A gateway this far from the log lets a broker have several full requests in flight. With one, the round trip alone would
-/// hold the largest broker back.
-const FAR_LOG: Duration = Duration::from_millis(8);
-const FAR_REQUESTS: u32 = 3;
-const FAR_LOG_CONFIRMATION: Duration = Duration::from_secs(2);
 /// The longest that the calls to unvetted rules can take which one gateway has in flight. A broker that has stalled the
 /// log is held to this for all of its calls.
 const RISK_MAX: Duration = Duration::from_millis(250);
@@ -115,11 +110,12 @@ pub(crate) struct Admission<Ticket> {
     /// The fair queue: the brokers that have requests waiting.
     turns: BTreeSet<Turn>,
     refused: VecDeque<(Job<Ticket>, Failure)>,
-    /// When pings last failed to show that the log is far. Unlike results, they wait behind no broker's work.
-    log_near_at: Time,
     risk_in_flight: Duration,
     /// Until then no call to an unvetted rule is taken.
     suspended_until: Time,
+    /// A request that was priced by a guess has held up the log. No other such goes outside the window until then, so that
+    /// their stalls do not add up.
+    guesses_doubted_until: Time,
     memory_bytes: u64,
     deadline_timer: Periodic,
     /// Requests that came before this are overdue. None is while there are signs of overload.
@@ -144,9 +140,9 @@ impl<Ticket> Admission<Ticket> {
             brokers: BTreeMap::new(),
             turns: BTreeSet::new(),
             refused: VecDeque::new(),
-            log_near_at: Time::ZERO,
             risk_in_flight: Duration::ZERO,
             suspended_until: Time::ZERO,
+            guesses_doubted_until: Time::ZERO,
             memory_bytes: 0,
             deadline_timer: Periodic::new(DEADLINE_POLL),
             overdue_before: Some(Time::ZERO),
@@ -170,8 +166,6 @@ impl<Ticket> Admission<Ticket> {
                 self.broker(id).enqueue(job, reservation);
                 self.schedule(id, now);
             }
-            // It comes back in pieces, so it is not counted.
-            Err(failure) if failure.code == Code::TooLarge => self.refused.push_back((job, failure)),
             Err(failure) => self.refuse(job, failure),
         }
     }
@@ -193,20 +187,26 @@ impl<Ticket> Admission<Ticket> {
             return Err(Code::Overloaded.because("too much of this broker's is under way"));
         }
         self.brake.check(submission.broker)?;
-        let transactions = submission.transactions.iter();
-        if submission.broker == BrokerId::VENUE {
-            let size = transactions.fold(Size::EMPTY_REQUEST, |size, it| self.rules.add(size, &it));
-            return Ok(Size { risk: Duration::ZERO, ..size });
+        if submission.broker != BrokerId::VENUE {
+            self.shares.check(&broker.holding)?;
         }
-        self.shares.check(&broker.holding)?;
+        self.check_size(submission, now)
+    }
+
+    /// The size of a request, unless it could keep the others waiting too long.
+    fn check_size(&mut self, submission: &Submission, now: Time) -> Result<Size, Failure> {
+        if submission.broker == BrokerId::VENUE {
+            return Ok(Size { risk: Duration::ZERO, ..self.rules.size_of(&submission.transactions) });
+        }
+        let broker = self.brokers.get_mut(&submission.broker).expect("no broker is forgotten");
         let is_restrained = broker.is_restrained(now);
         let time_max = match () {
             _ if is_restrained => self.request_time_max / RESTRAINED_REQUEST_DIVISOR,
-            _ if now < broker.limited_until => self.request_time_max,
+            _ if now < broker.limited_until || broker.call_times.is_settled() => self.request_time_max,
             _ => Duration::MAX,
         };
         let mut size = Size::EMPTY_REQUEST;
-        for (fits, transaction) in (0..).zip(transactions) {
+        for (fits, transaction) in (0..).zip(submission.transactions.iter()) {
             size = self.rules.add(size, &transaction);
             let is_too_slow = broker.call_times.price(size) > time_max;
             // One transaction cannot be split, and a request may always make as many calls as one group can.
@@ -229,7 +229,8 @@ impl<Ticket> Admission<Ticket> {
                     broker.restrained_until - now,
                 ));
             }
-            if size.worst > RISK_MAX && now < broker.distrusted_until {
+            let is_lone_group = fits == 0 && broker.may_send_group(size, now);
+            if size.worst > RISK_MAX && now < broker.distrusted_until && !is_lone_group {
                 return Err(match fits {
                     0 => too_slow(
                         "this broker's calls to rules have held up the log",
@@ -240,6 +241,36 @@ impl<Ticket> Admission<Ticket> {
             }
         }
         Ok(size)
+    }
+
+    /// Takes in which assets have a rule. The requests that wait were sized without knowing that.
+    pub fn on_rules(&mut self, digest: u64, assets: &[(AssetId, RuleId, u32)], now: Time) {
+        if self.rules.is_known && self.rules.digest == digest {
+            return;
+        }
+        self.rules.learn(digest, assets);
+        for Turn { broker: id, .. } in Vec::from_iter(self.turns.iter().copied()) {
+            for (job, reservation) in std::mem::take(&mut self.broker(id).queue) {
+                let submission = job.submission().expect("only submissions need admission");
+                let is_unchanged =
+                    reservation.is_urgent || self.rules.size_of(&submission.transactions) == reservation.size;
+                let size = if is_unchanged { Ok(reservation.size) } else { self.check_size(submission, now) };
+                let broker = self.broker(id);
+                broker.held -= reservation.size;
+                match size {
+                    Ok(size) => {
+                        broker.held += size;
+                        broker.queue.push_back((job, Reservation { size, ..reservation }));
+                    }
+                    Err(failure) => {
+                        broker.memory_bytes -= reservation.memory_bytes();
+                        self.memory_bytes -= reservation.memory_bytes();
+                        self.refuse(job, failure);
+                    }
+                }
+            }
+            self.schedule(id, now);
+        }
     }
 
     fn broker(&mut self, id: BrokerId) -> &mut Broker<Ticket> {
@@ -282,16 +313,22 @@ impl<Ticket> Admission<Ticket> {
             if now < self.suspended_until { Duration::ZERO } else { RISK_MAX - self.risk_in_flight };
         let [_, half, outside] = self.window.in_flight;
         for turn in self.turns.iter().take(TURNS_TRIED_MAX) {
+            if !self.rules.is_known && turn.class != Class::Urgent {
+                break;
+            }
             let broker = &self.brokers[&turn.broker];
             let size = broker.queue[0].1.size;
             // Its calls in flight were priced before they turned slow, and it gets no more until it is known what they take.
-            let is_on_hold =
-                || broker.call_times.surprise() * broker.calls_in_flight > self.window.span() / 4;
+            let is_on_hold = || {
+                broker.call_times.surprise() * broker.calls_in_flight > self.window.span() / 4
+                    || broker.must_await_calls(size, now)
+            };
             let may_call = || {
-                let is_trusted =
-                    now >= broker.distrusted_until || broker.worst_in_flight + size.worst <= RISK_MAX;
+                let is_trusted = now >= broker.distrusted_until
+                    || broker.worst_in_flight + size.worst <= RISK_MAX
+                    || (broker.calls_in_flight == 0 && broker.may_send_group(size, now));
                 turn.broker == BrokerId::VENUE
-                    || (is_trusted && broker.calls_in_flight + size.calls <= self.calls_max())
+                    || (is_trusted && broker.calls_in_flight + size.calls <= REQUEST_CALLS_MAX)
             };
             if size.risk > risk_max || (size.calls > 0 && (is_on_hold() || !may_call())) {
                 continue;
@@ -315,6 +352,12 @@ impl<Ticket> Admission<Ticket> {
             let fits = price <= self.window.room(place)? + overdraft;
             let may_stand_outside = match turn.class {
                 Class::Restrained => half.is_zero(),
+                _ if now < self.guesses_doubted_until
+                    && size.calls > 0
+                    && !broker.call_times.is_measured() =>
+                {
+                    false
+                }
                 _ => self.overdue_before.is_some(),
             };
             if fits || (outside.is_zero() && may_stand_outside) {
@@ -324,17 +367,13 @@ impl<Ticket> Admission<Ticket> {
         None
     }
 
-    /// The most calls that a broker may have in flight, however little they are expected to take.
-    fn calls_max(&self) -> u32 {
-        let requests =
-            if self.reviewed_at > self.log_near_at + FAR_LOG_CONFIRMATION { FAR_REQUESTS } else { 1 };
-        REQUEST_CALLS_MAX * requests
-    }
-
     fn send(&mut self, id: BrokerId, place: Place, now: Time) -> Job<Ticket> {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
         let price = broker.next_price(&self.call_times);
         let (job, reservation) = broker.queue.pop_front().expect("only a broker that waits has a turn");
+        if broker.calls_in_flight == 0 {
+            broker.calls_due = self.window.result_due(now);
+        }
         broker.in_flight += price;
         broker.calls_in_flight += reservation.size.calls;
         broker.worst_in_flight += reservation.size.worst;
@@ -397,7 +436,10 @@ impl<Ticket> Admission<Ticket> {
     }
 
     fn refuse(&mut self, job: Job<Ticket>, failure: Failure) {
-        if let Some(Submission { broker, transactions, .. }) = job.submission() {
+        // One that is too large comes back in pieces, so it is not counted.
+        if let Some(Submission { broker, transactions, .. }) = job.submission()
+            && failure.code != Code::TooLarge
+        {
             self.broker(*broker).refusals += transactions.len() as f64;
             self.refusals.count(*broker, transactions.len() as u64, &failure);
         }
@@ -432,6 +474,9 @@ impl<Ticket> Admission<Ticket> {
         broker.memory_bytes -= reservation.memory_bytes();
         self.memory_bytes -= reservation.memory_bytes();
         if let Some(RequestUsage { rule_time, new_entries }) = usage {
+            if held_up > self.request_time_max && !broker.call_times.is_measured() {
+                self.guesses_doubted_until = now + QUEUE_TIMEOUT;
+            }
             broker.call_times.add(size.calls, rule_time, broker.held.calls);
             self.call_times.add(size.calls, rule_time, 0);
             if size.calls > 0 {
@@ -448,8 +493,13 @@ impl<Ticket> Admission<Ticket> {
                 warn!(broker = id.0, ?held_up, ?price, calls = size.calls, "a request held up the log");
                 broker.limited_until = broker.limited_until.max(now + held_up * PENALTY_FACTOR);
             }
+            let is_slow_group = held_up > RISK_MAX && size.calls <= GROUP_CALLS_MAX;
             if held_up > HOLDUP_MIN {
                 self.on_holdup(Holdup { broker: id, time: held_up, ago: Duration::ZERO }, now);
+            }
+            if is_slow_group {
+                let broker = self.broker(id);
+                broker.groups_barred_until = broker.distrusted_until;
             }
         } else {
             broker.holding.add_unsequenced(bytes);
@@ -484,10 +534,7 @@ impl<Ticket> Admission<Ticket> {
     }
 
     /// Lets what the brokers have used fade. It should be called several times a second.
-    pub fn review(&mut self, backlog: Backlog, log_round_trip: Option<Duration>, now: Time) {
-        if log_round_trip < Some(FAR_LOG) {
-            self.log_near_at = now;
-        }
+    pub fn review(&mut self, backlog: Backlog, now: Time) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.shares.review(self.brokers.values_mut().map(|broker| &mut broker.holding), elapsed, backlog);
         self.brake.review(backlog.limits, backlog.executed);

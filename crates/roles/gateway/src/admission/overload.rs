@@ -71,9 +71,19 @@ impl<Ticket> Admission<Ticket> {
         excesses.sort_unstable();
         let mut all_excess: Duration = excesses.iter().map(|&(excess, ..)| excess).sum();
         let (mut suspects, mut peers_from) = (Vec::new(), Duration::MAX);
+        let majority = excesses.len() / 2 + 1;
         for (excess, backlog, id) in excesses.into_iter().rev() {
+            // If most of the market is to blame, the rest have little waiting only because they were served first. Enough
+            // of them to fill the cluster would keep it a quarter of a second behind, and never be refused.
+            let bearable = |time: Duration| {
+                if suspects.len() < majority {
+                    self.window.capacity_in(time)
+                } else {
+                    self.window.done_in(time / 2)
+                }
+            };
             if excess < peers_from {
-                if all_excess <= spare || offered <= self.window.capacity_in(age / 3) {
+                if all_excess <= bearable(tolerance / 3) || offered <= bearable(age / 3) {
                     break;
                 }
                 peers_from = excess / 2;

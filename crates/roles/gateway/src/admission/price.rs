@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AssetId, RuleId, Transaction};
+use keelhaul_clearing::{AssetId, Packed, RuleId, Transaction};
 use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashMap;
 
@@ -23,6 +23,8 @@ const COSTLY_CALL_TIME: Duration = Duration::from_micros(640);
 const FIRST_CALL_TIME_MAX: Duration = Duration::from_micros(90);
 /// A broker's calls are priced at the mean of about so many of its latest, or of as many as it has under way.
 const CALLS_REMEMBERED: u32 = 256;
+/// That memory is this full after about 600 calls.
+const SETTLED_FRACTION: f64 = 0.9;
 /// Calls that take over so many times that mean are a *surprise*.
 const SURPRISE_FACTOR: f64 = 8.0;
 
@@ -74,6 +76,8 @@ pub(crate) struct AssetRules {
     pub digest: u64,
     /// Whether a query for them is under way.
     pub is_asking: bool,
+    /// Until it is, a gateway that has just started cannot count any request's calls.
+    pub is_known: bool,
     /// `None` if the venue vouches for every rule that it installs.
     vetted: Option<BTreeSet<u32>>,
     /// The size of one call. Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
@@ -82,18 +86,23 @@ pub(crate) struct AssetRules {
 
 impl AssetRules {
     pub(super) fn new(vetted: Option<BTreeSet<u32>>) -> Self {
-        Self { digest: 0, is_asking: false, vetted, assets: FxHashMap::default() }
+        Self { digest: 0, is_asking: false, is_known: false, vetted, assets: FxHashMap::default() }
     }
 
     /// Takes in each asset that has a rule, with that rule and the asset's `cost_max`.
-    pub fn learn(&mut self, digest: u64, assets: &[(AssetId, RuleId, u32)]) {
+    pub(super) fn learn(&mut self, digest: u64, assets: &[(AssetId, RuleId, u32)]) {
         let is_vetted = |rule: RuleId| self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
         let call = |rule, cost_max| {
             let worst = worst_case_time(cost_max);
             Size { movements: 0, calls: 1, risk: if is_vetted(rule) { Duration::ZERO } else { worst }, worst }
         };
         self.assets = assets.iter().map(|&(asset, rule, cost_max)| (asset, call(rule, cost_max))).collect();
-        self.digest = digest;
+        (self.digest, self.is_known) = (digest, true);
+    }
+
+    /// The size of a whole request.
+    pub(super) fn size_of(&self, transactions: &Packed<Transaction>) -> Size {
+        transactions.iter().fold(Size::EMPTY_REQUEST, |size, it| self.add(size, &it))
     }
 
     /// The size of some transactions with one more.
@@ -151,6 +160,11 @@ impl CallTimes {
 
     pub fn is_measured(&self) -> bool {
         self.calls > 0.0
+    }
+
+    /// Whether the mean rests on so many calls that a rule's cold start is no longer much of it.
+    pub fn is_settled(&self) -> bool {
+        self.calls > SETTLED_FRACTION * f64::from(CALLS_REMEMBERED)
     }
 
     /// What each call of its last request took, if that was a surprise, and otherwise nothing.

@@ -22,6 +22,8 @@ const NOMINAL_IN_WINDOW: f64 = 0.25;
 const NOMINAL_IN_CAPACITY: f64 = 2.0;
 /// A silence as long as this, while results are awaited, is a stall. No longer wait is taken to be usual.
 pub(super) const STALL_MIN: Duration = Duration::from_millis(100);
+/// Even on quiet machines, one result may take this much longer than the last.
+const RESULT_SLACK: Duration = Duration::from_millis(4);
 /// A cluster that is nine tenths full needs this many times as long as a stall to work off what came meanwhile.
 const CATCH_UP_FACTOR: u32 = 10;
 
@@ -95,6 +97,7 @@ pub(super) struct Window {
     /// What results take while the venue is calm, and the least that any has taken.
     usual_wait: Duration,
     least_wait: Option<Duration>,
+    latest_wait: Duration,
     /// When a result last came, or none was awaited.
     progress_at: Time,
     /// The longest stall that had ended by then, as far as it may not have been worked off.
@@ -115,6 +118,7 @@ impl Window {
             calm_seconds: 0.0,
             usual_wait: Duration::ZERO,
             least_wait: None,
+            latest_wait: Duration::ZERO,
             progress_at: Time::ZERO,
             stall: Duration::ZERO,
         }
@@ -127,6 +131,11 @@ impl Window {
     /// The wait that we will bear.
     pub fn span(&self) -> Duration {
         self.margin + 2 * self.usual_wait.max(self.least_wait.unwrap_or_default()).min(STALL_MIN)
+    }
+
+    /// By when a result should have come for what is sent now, if it takes no time itself.
+    pub fn result_due(&self, now: Time) -> Time {
+        now + 2 * self.latest_wait.max(self.usual_wait) + RESULT_SLACK
     }
 
     /// The most of this gateway's work that the cluster may be able to do in this time.
@@ -196,6 +205,7 @@ impl Window {
         self.latest_rate = (self.answered - answered).div_duration_f64(wait).min(self.nominal_rate);
         self.rate.add(price, elapsed, SHORT_MEMORY);
         self.usual_rate.add(work, elapsed, LONG_MEMORY);
+        self.latest_wait = wait;
         self.least_wait = Some(self.least_wait.map_or(wait, |least| least.min(wait)));
         // Otherwise the wait is the window's own doing, and to allow for it would only lengthen it.
         let is_calm = !is_queueing && self.in_flight[Place::Half as usize].is_zero();

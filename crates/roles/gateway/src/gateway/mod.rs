@@ -212,7 +212,7 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn review(&mut self, io: &mut dyn Io) {
-        self.admission.review(self.cluster.backlog(), self.cluster.sequencers.round_trip(io.now()), io.now());
+        self.admission.review(self.cluster.backlog(), io.now());
         self.cluster.on_keys_version(self.id, self.keys.version());
         for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
             io.send(other, Message::KeysVersion(self.keys.version()));

@@ -86,6 +86,7 @@ impl<Ticket> Gateway<Ticket> {
     pub(super) fn refresh_rules(&mut self, io: &mut dyn Io) {
         let progress = &self.cluster.progress;
         let rules = &mut self.admission.rules;
+        rules.is_known |= rules.digest == progress.rules_digest && self.cluster.is_connected(io.now());
         if rules.digest != progress.rules_digest && !rules.is_asking {
             rules.is_asking = true;
             let query = Query::Read {
@@ -152,7 +153,7 @@ impl<Ticket> Gateway<Ticket> {
             ReadResult::Keys(version, changes) => {
                 self.keys.learn(*version, changes, self.cluster.progress.time)
             }
-            ReadResult::Rules(digest, assets) => self.admission.rules.learn(*digest, assets),
+            ReadResult::Rules(digest, assets) => self.admission.on_rules(*digest, assets, io.now()),
             _ => {}
         }
         match (continuation, found) {

@@ -29,13 +29,17 @@ fn far_scene(capacity: u64, distance_ms: u64) -> Scene {
 }
 
 /// One broker has half of it, a twentieth comes in baskets, and it begins after a quiet spell.
+///
+/// With the quickest rule that broker makes 2,666 calls in the 10 ms to the log. That is more than one may have in flight
+/// at a gateway, so two brokers then share that half, and use both gateways.
 #[test]
 fn a_step_from_idle_to_four_fifths_of_the_capacity_is_served_whatever_the_rules_take() {
     for rule_us in [0, 1, 20, 150] {
         let rate = 800_000_000 / (500 + rule_us * 1_000);
         let asset = if rule_us == 0 { CASH } else { BOND };
         let part = |rate| Load { asset, rule_us, during_ms: 3_000..6_000, ..market(rate) };
-        let large = Load { brokers: 1..2, ..part(rate / 2) };
+        let is_spread = rule_us == 1;
+        let large = Load { brokers: 1..2 + u16::from(is_spread), is_spread, ..part(rate / 2) };
         let baskets = Load { size: 250, ..part(rate / 20) };
         for summary in offer(&mut far_scene(2_000_000, 10), [large, baskets, part(rate * 9 / 20)], |_, _| {})
         {

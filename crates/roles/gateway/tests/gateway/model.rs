@@ -51,6 +51,8 @@ pub struct Model {
     pub has_store: bool,
     /// What the resolver says of them.
     pub holdups: Vec<Holdup>,
+    /// The assets that were given a rule later.
+    pub new_rules: Vec<(AssetId, RuleId, u32)>,
     pub registry: Registry,
     /// Each transaction's mark, in sequence order.
     pub marks: Vec<u64>,
@@ -190,7 +192,7 @@ impl Model {
             time: self.registry.time(),
             keys_version: self.registry.keys_version(),
             revocation_count: self.registry.revocation_count(),
-            rules_digest: 1,
+            rules_digest: self.rules_digest(),
             halted: self.registry.halted(),
             feature_level: Default::default(),
             hottest: Vec::new(),
@@ -198,10 +200,14 @@ impl Model {
         }
     }
 
+    fn rules_digest(&self) -> u64 {
+        1 + self.new_rules.len() as u64
+    }
+
     fn find(&self, read: &Read) -> ReadResult {
         match read {
             Read::Stream(stream, recall) => ReadResult::Stream(self.registry.stream(stream, *recall)),
-            Read::Rules => ReadResult::Rules(1, RULES.to_vec()),
+            Read::Rules => ReadResult::Rules(self.rules_digest(), [&RULES[..], &self.new_rules].concat()),
             Read::Precedent(reference) => {
                 ReadResult::Precedent(self.registry.precedent(reference), self.registry.position().seq)
             }
@@ -214,6 +220,10 @@ fn mark_of(transaction: &Transaction) -> u64 {
     match transaction.operation {
         Operation::SetPrice { price, .. } => price.0,
         Operation::Move(Movement::Transfer { amount, .. }) => amount.0,
+        Operation::Atomic(ref legs) => match legs[0] {
+            Movement::Transfer { amount, .. } => amount.0,
+            _ => 0,
+        },
         _ => 0,
     }
 }

@@ -14,13 +14,18 @@ use crate::{
 
 #[test]
 fn offered_up_to_ten_times_its_capacity_a_cluster_confirms_nine_tenths_of_it_in_time_in_every_second() {
-    for (rule_us, factor, brokers) in [(0, 2, 200), (0, 10, 200), (10, 2, 1), (10, 10, 3), (100, 5, 200)] {
+    let cases = [(0, 2, 200), (0, 10, 200), (10, 2, 1), (10, 10, 3), (100, 5, 200)].map(|case| (1, case));
+    // Chance decides how many brokers have little waiting when the others are first refused.
+    for (seed, (rule_us, factor, brokers)) in
+        cases.into_iter().chain([11, 13].map(|seed| (seed, (0, 10, 200))))
+    {
         let capacity = 1_000_000 / (1 + rule_us);
         let asset = if rule_us == 0 { CASH } else { BOND };
         let part =
             |rate, during_ms| Load { brokers: 1..1 + brokers, asset, rule_us, during_ms, ..market(rate) };
         let loads = [part(factor * capacity, 0..3_000), part(capacity * 4 / 5, 3_000..6_000)];
-        let [overload, after] = offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, |_, _| {});
+        let [overload, after] =
+            offer(&mut Scene::new(seed, 1_000_000, Settings::default()), loads, |_, _| {});
         println!("{factor} times {capacity}: {overload:?}\n    after: {after:?}");
         assert!(overload.by_second[..3].iter().all(|&served| served >= capacity * 9 / 10), "{overload:?}");
         assert!(overload.unknown == 0 && overload.refusal_wait_max_ms <= 200, "{overload:?}");
@@ -105,17 +110,27 @@ fn five_brokers_who_send_many_large_requests_at_once_get_one_through_each_gatewa
 
 #[test]
 fn the_first_second_of_a_flood_keeps_nobody_else_waiting_either() {
-    for (asset, rule_us, size) in [(CASH, 1, 8_000), (BOND, 40, 20), (BOND, 2_400, 1)] {
+    for calls in [(CASH, 1, 8_000), (BOND, 40, 20), (BOND, 2_400, 1)] {
         for (count, honest_rate) in [(1, 2_000), (5, 80_000)] {
-            let flood = Load { brokers: 1..1 + count, asset, rule_us, size, is_spread: true, ..market(0) };
-            let flood = Load { rate: size * 2_000, during_ms: 1_000..SECONDS * 1_000, ..flood };
-            let honest = Load { brokers: 10..200, asset: BOND, ..market(honest_rate) };
-            let [_, others] =
-                offer(&mut Scene::new(1, 1_500_000, Settings::default()), [flood, honest], |_, _| {});
-            println!("{count} with calls of {rule_us} us: {others:?}");
-            others.assert_unharmed();
+            flood_begins(1, calls, count, honest_rate);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "refused: 0")]
+fn known_issue_nor_does_it_with_any_other_seed() {
+    (3..100).for_each(|seed| flood_begins(seed, (BOND, 40, 20), 1, 2_000));
+}
+
+fn flood_begins(seed: u64, (asset, rule_us, size): (AssetId, u64, u64), count: u16, honest_rate: u64) {
+    let flood = Load { brokers: 1..1 + count, asset, rule_us, size, is_spread: true, ..market(0) };
+    let flood = Load { rate: size * 2_000, during_ms: 1_000..SECONDS * 1_000, ..flood };
+    let honest = Load { brokers: 10..200, asset: BOND, ..market(honest_rate) };
+    let [_, others] =
+        offer(&mut Scene::new(seed, 1_500_000, Settings::default()), [flood, honest], |_, _| {});
+    println!("{count} with calls of {rule_us} us: {others:?}");
+    others.assert_unharmed();
 }
 
 #[test]
@@ -203,25 +218,53 @@ fn a_flood_that_meets_a_busy_market_gets_no_honest_broker_refused() {
 /// It has just doubled its traffic, which the cluster could bear.
 #[test]
 fn a_broker_that_sends_a_little_more_than_usual_is_not_blamed_with_those_who_send_far_more() {
+    (1..=9).for_each(little_more_than_usual);
+}
+
+fn little_more_than_usual(seed: u64) {
     let flood = Load { brokers: 1..6, asset: BOND, rule_us: 300, size: 1_600, is_spread: true, ..market(0) };
     let flood = Load { rate: 128_000_000, during_ms: 2_000..2_001, ..flood };
     let usual = Load { brokers: 6..7, during_ms: 0..4_000, ..market(100_000) };
     let more = Load { during_ms: 2_000..4_000, ..usual.clone() };
     let calls = Load { during_ms: 0..4_000, brokers: 10..BROKERS, asset: BOND, rule_us: 10, ..market(2_000) };
     let [flood, usual, more, _] =
-        offer(&mut Scene::new(1, 1_000_000, Settings::default()), [flood, usual, more, calls], |_, _| {});
+        offer(&mut Scene::new(seed, 1_000_000, Settings::default()), [flood, usual, more, calls], |_, _| {});
     assert!(flood.refused > 0 && usual.refused + more.refused == 0, "{flood:?} {usual:?} {more:?}");
 }
 
 /// Each group takes 40 ms and cannot be split. They would otherwise start afresh twice a second.
 #[test]
 fn brokers_who_keep_sending_groups_that_are_too_slow_stay_restrained() {
-    let flood =
-        Load { brokers: 1..6, asset: BOND, rule_us: 2_500, size: 16, is_spread: true, ..market(16_000) };
+    slow_groups(1);
+}
+
+/// Nothing is known of them, so they get as many in as the window takes until their first results are late.
+#[test]
+fn their_first_groups_stall_the_others_for_little_over_a_second() {
+    for seed in 2..=5 {
+        let others = Load { brokers: 10..BROKERS, during_ms: 0..2_500, ..market(2_000) };
+        let flood = Load { during_ms: 0..2_500, ..flood_of_slow_groups() };
+        let [_, others] =
+            offer(&mut Scene::new(seed, 1_000_000, Settings::default()), [flood, others], |_, _| {});
+        assert!(others.wait_max_ms <= 1_300, "{others:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the others were refused")]
+fn known_issue_they_get_nobody_else_refused_with_any_seed() {
+    (13..300).for_each(slow_groups);
+}
+
+fn flood_of_slow_groups() -> Load {
+    Load { brokers: 1..6, asset: BOND, rule_us: 2_500, size: 16, is_spread: true, ..market(16_000) }
+}
+
+fn slow_groups(seed: u64) {
     let others = |during_ms| Load { brokers: 10..BROKERS, during_ms, ..market(2_000) };
-    let loads = [flood, others(0..2_500), others(2_500..SECONDS * 1_000)];
-    let [_, at_first, later] = offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, |_, _| {});
-    assert_eq!((at_first.refused, at_first.unknown), (0, 0), "{at_first:?}");
+    let loads = [flood_of_slow_groups(), others(0..2_500), others(2_500..SECONDS * 1_000)];
+    let [_, at_first, later] = offer(&mut Scene::new(seed, 1_000_000, Settings::default()), loads, |_, _| {});
+    assert_eq!((at_first.refused, at_first.unknown), (0, 0), "the others were refused: {at_first:?}");
     later.assert_unharmed();
 }
 
@@ -288,7 +331,17 @@ fn when_the_whole_market_overloads_the_venue_a_broker_that_asks_for_little_is_st
 /// Were the target not to grow with the distance, less would be let in than fills the path, and less each time.
 #[test]
 fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
-    let mut scene = Scene::new(1, 80_000, Settings::default());
+    overload_from_afar(1);
+}
+
+#[test]
+#[should_panic(expected = "too little was in time")]
+fn known_issue_it_is_in_time_from_afar_with_any_seed() {
+    (2..200).for_each(overload_from_afar);
+}
+
+fn overload_from_afar(seed: u64) {
+    let mut scene = Scene::new(seed, 80_000, Settings::default());
     scene.world.set_filter(|_, to, _| {
         if to.role == Role::Sequencer { Delivery::Delay(ms(120)) } else { Delivery::Pass }
     });
@@ -297,7 +350,10 @@ fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
     println!("120 ms from the log: {summary:?}");
     assert!(summary.confirmed() >= 75_000 * (SECONDS - 1) * 9 / 10, "{summary:?}");
     // In the overload's first second, what waited until the deadline is late.
-    assert!(summary.by_second[2..10].iter().all(|&served| served >= 75_000 * 9 / 10), "{summary:?}");
+    assert!(
+        summary.by_second[2..10].iter().all(|&served| served >= 75_000 * 9 / 10),
+        "too little was in time: {summary:?}"
+    );
     assert!(summary.unknown == 0 && summary.refusal_wait_max_ms <= 200, "{summary:?}");
 }
 

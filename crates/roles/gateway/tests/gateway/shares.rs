@@ -47,23 +47,20 @@ fn a_request_that_is_too_costly_is_told_how_much_of_it_fits() {
         scene.ask(0, submit(1, transfers(asset, 1, fits.into()))).unwrap();
         scene.ask(0, submit(0, transfers(asset, 1, 8_000))).expect("the venue is trusted");
     }
-    for _ in 0..4 {
-        scene.ask(0, submit(2, transfers(BOND, 500, 190))).unwrap();
-    }
-    scene.ask(0, submit(2, transfers(BOND, 500, 600))).expect("it has not yet held anybody up");
-    let fits = scene.ask(0, submit(2, transfers(BOND, 500, 600))).unwrap_err().fits.unwrap();
-    assert!((390..440).contains(&fits), "{fits} calls of half a millisecond");
 }
 
+/// Its price rests on many calls, or on few that have held up the log.
 #[test]
-#[should_panic(expected = "a request that is priced at 300 ms is taken")]
-fn known_issue_a_request_is_split_only_once_its_broker_has_held_up_the_log() {
-    let mut scene = vetting_scene();
-    for _ in 0..4 {
-        scene.ask(0, submit(2, transfers(BOND, 500, 190))).unwrap();
+fn a_request_that_is_known_to_take_over_200_ms_is_split() {
+    for earlier in [&[190; 4][..], &[450]] {
+        let mut scene = vetting_scene();
+        for &count in earlier {
+            scene.ask(0, submit(2, transfers(BOND, 500, count))).unwrap();
+        }
+        let refusal = scene.ask(0, submit(2, transfers(BOND, 500, 600))).unwrap_err();
+        assert_eq!(refusal.code, Code::TooLarge);
+        assert!((390..440).contains(&refusal.fits.unwrap()), "{refusal:?}");
     }
-    let answer = scene.ask(0, submit(2, transfers(BOND, 500, 600)));
-    assert!(answer.is_err_and(|it| it.code == Code::TooLarge), "a request that is priced at 300 ms is taken");
 }
 
 #[test]
@@ -87,6 +84,17 @@ fn known_issue_a_broker_that_behaves_and_then_makes_slow_calls_does_no_harm() {
     assert_eq!((polite.refused, others.refused, others.unknown), (0, 0, 0));
     assert!(others.late == 0, "the first slow calls hold up the others: {others:?}");
     others.assert_unharmed();
+}
+
+/// Until it has run, nothing tells it from an honest request of quick calls.
+#[test]
+#[should_panic(expected = "one request holds up the others")]
+fn known_issue_nor_does_one_that_makes_them_in_one_request() {
+    let polite = Load { asset: BOND, rate: 4_000, size: 1, during_ms: 0..3_000, ..attackers(1) };
+    let abuse =
+        Load { rule_us: 150, size: 2_000, rate: 2_000_000, during_ms: 3_000..3_001, ..polite.clone() };
+    let [.., others] = offer(&mut scene(), [polite, abuse, honest(2_000)], |_, _| {});
+    assert!(others.late == 0, "one request holds up the others: {others:?}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A broker whose calls to a rule stop the venue for far longer than a gateway waits.
 
-use keelhaul_clearing::{AccountId, BrokerId, Operation, Transaction};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, RuleId, Transaction};
 use keelhaul_gateway::{Call, Settings};
 use keelhaul_protocol::{
     Role,
@@ -18,6 +18,8 @@ use crate::{
 };
 
 const SLOW_US: u64 = 10_000;
+/// It has no rule at first.
+const PLAIN_BOND: AssetId = AssetId(5);
 
 /// Broker 1 has earned a low price at every gateway.
 fn trusting_scene(distance_ms: u64) -> Scene {
@@ -36,23 +38,64 @@ fn slow_calls_in_log(scene: &Scene) -> usize {
     scene.model.borrow().marks.iter().filter(|&&mark| mark == SLOW_US).count()
 }
 
+fn give_rule(scene: &mut Scene) {
+    scene.model.borrow_mut().new_rules.push((PLAIN_BOND, RuleId(1), 10_000_000));
+}
+
+/// Broker 1's group of so many legs, which together take this long.
+fn group(legs: u64, rule_us: u64) -> Call {
+    let legs = transfers(BOND, rule_us, legs).iter().flat_map(|it| it.movements().to_vec()).collect();
+    submit(1, [Transaction { by: BrokerId(1), operation: Operation::Atomic(legs) }].iter().collect())
+}
+
 fn freeze() -> Call {
     let operation = Operation::SetFrozen { account: AccountId(1), frozen: true };
     submit(0, [Transaction { by: BrokerId::VENUE, operation }].iter().collect())
 }
 
 #[test]
-fn a_broker_gets_only_one_full_request_into_the_log_until_it_is_executed_or_three_from_afar() {
-    for (distance_ms, asset, size, calls_max) in
-        [(0, BOND, 2_048, 2_048), (0, CAPPED_EXOTIC, 64, 2_048), (20, BOND, 2_048, 6_144)]
-    {
+fn a_broker_gets_only_one_full_request_into_the_log_until_it_is_executed() {
+    for (distance_ms, asset, size) in [(0, BOND, 2_048), (0, CAPPED_EXOTIC, 64), (20, BOND, 2_048)] {
         let mut scene = trusting_scene(distance_ms);
         for _ in 0..15 {
             (0..8_192 / size).for_each(|_| scene.call(0, 0, submit(1, transfers(asset, SLOW_US, size))));
             scene.world.run_for(ms(1_000));
         }
-        assert_eq!(slow_calls_in_log(&scene), calls_max, "in requests of {size}");
+        assert_eq!(slow_calls_in_log(&scene), 2_048, "in requests of {size}");
     }
+}
+
+#[test]
+fn what_reaches_a_gateway_before_it_knows_the_rules_is_held_to_that_too() {
+    let mut scene = trusting_scene(0);
+    scene.start_gateway(0);
+    (0..8).for_each(|_| scene.call(0, 0, submit(1, transfers(BOND, SLOW_US, 2_048))));
+    scene.world.run_for(ms(2_000));
+    assert_eq!(slow_calls_in_log(&scene), 2_048);
+}
+
+#[test]
+fn so_is_what_waits_at_a_gateway_while_its_asset_is_given_a_rule() {
+    let mut scene = trusting_scene(0);
+    scene.model.borrow_mut().pause(ms(40));
+    (0..12).for_each(|_| scene.call(0, 0, submit(2, transfers(CASH, 1, 8_000))));
+    scene.call(0, 1, submit(1, transfers(PLAIN_BOND, SLOW_US, 8_000)));
+    (0..8).for_each(|_| scene.call(0, 0, submit(1, transfers(PLAIN_BOND, SLOW_US, 2_048))));
+    give_rule(&mut scene);
+    let (_, largest) =
+        (0..5_000).flat_map(|_| scene.step()).filter(|(ticket, _)| *ticket == 1).last().unwrap();
+    assert_eq!(slow_calls_in_log(&scene), 2_048);
+    assert_eq!(largest.unwrap_err().fits, Some(2_048));
+}
+
+#[test]
+#[should_panic(expected = "calls were not counted")]
+fn known_issue_so_is_what_a_gateway_sends_on_before_it_hears_that_an_asset_has_a_rule() {
+    let mut scene = trusting_scene(0);
+    give_rule(&mut scene);
+    (0..8).for_each(|_| scene.call(0, 0, submit(1, transfers(PLAIN_BOND, SLOW_US, 2_048))));
+    scene.world.run_for(ms(2_000));
+    assert!(slow_calls_in_log(&scene) <= 2_048, "calls were not counted");
 }
 
 #[test]
@@ -109,10 +152,6 @@ fn a_broker_that_the_resolvers_name_is_restrained_at_every_gateway_however_quick
         for (asset, fits) in [(BOND, 2), (CAPPED_EXOTIC, 51)] {
             assert_eq!(scene.ask(gateway, submit(1, transfers(asset, 1, 120))).unwrap_err().fits, Some(fits));
         }
-        let group = transfers(BOND, 1, 3).iter().flat_map(|it| it.movements().to_vec()).collect();
-        let group = [Transaction { by: BrokerId(1), operation: Operation::Atomic(group) }];
-        let refusal = scene.ask(gateway, submit(1, group.iter().collect())).unwrap_err();
-        assert_eq!((refusal.code, refusal.share), (Code::Overloaded, Some(Share::Execution)));
         scene.ask(gateway, submit(1, transfers(CASH, 1, 100))).expect("its payments call no rule");
         scene.ask(gateway, submit(2, transfers(BOND, 1, 2_048))).expect("nobody else is refused");
     }
@@ -123,4 +162,25 @@ fn a_broker_that_the_resolvers_name_is_restrained_at_every_gateway_however_quick
     scene.world.run_for(ms(20_000));
     scene.step();
     scene.ask(1, submit(1, transfers(BOND, 1, 2_048))).expect("its penalty is over");
+}
+
+#[test]
+fn a_broker_that_has_held_up_the_log_may_send_one_group_at_a_time_until_one_is_slow() {
+    let mut scene = trusting_scene(0);
+    scene.ask(0, submit(1, transfers(BOND, 600, 2_048))).unwrap();
+    for legs in [3, 16] {
+        scene.ask(0, group(legs, 600 * legs)).unwrap();
+    }
+
+    let before = scene.model.borrow().marks.len();
+    (0..4).for_each(|_| scene.call(0, 0, group(16, 300_000)));
+    scene.world.run_for(ms(1_000));
+    assert_eq!(scene.model.borrow().marks.len(), before + 1);
+
+    scene.step();
+    for _ in 0..300 {
+        scene.ask(0, submit(1, transfers(BOND, 1, 2))).unwrap();
+    }
+    let refusal = scene.ask(0, group(3, 1)).unwrap_err();
+    assert_eq!((refusal.code, refusal.share), (Code::Overloaded, Some(Share::Execution)));
 }
