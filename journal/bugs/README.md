@@ -60,9 +60,13 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 
 ## Rules and execution
 
+- [Requests that a gateway sized before it knew a rule escaped the bound on calls](exec-calls-escape-the-count.md)
+- [Costly groups without an authority held everybody up, and their broker was never charged](exec-failed-calls-are-not-charged.md)
 - [An executor kept the wrong module for a rule's id, and its verdicts were believed](exec-hedged-chunk-installs-wrong-module.md)
+- [A node that inherited an ignored SIGCHLD never compiled a rule](exec-ignored-signal-stops-compilation.md)
 - [A broker whose stall outlasted the gateway's patience was never restrained or named](exec-long-stall-is-not-restrained.md)
 - [A resolver did not notice that the log had gone back, if the same term had another leader](exec-resolver-misses-leader-of-restored-log.md)
+- [An honest broker whose one request was slow could send no group for minutes](exec-restrained-broker-cannot-send-groups.md)
 - [One valid rule exhausted the memory of every resolver and executor](exec-rule-exhausts-compiler-memory.md)
 - [One broker stopped the venue with a rule that is usually quick, and the venue could not step in](exec-slow-rule-stalls-venue.md)
 
@@ -87,12 +91,14 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [The venue's freeze was refused as `overloaded`](gateway-freeze-refused-with-the-queue.md)
 - [On loopback, a stranger could pass one node's handshake on to another](gateway-handshake-relay.md)
 - [A stranger's idle connections used up a node's open files](gateway-out-of-files.md)
+- [The gateway met its limits under overload only with the tests' own seed](gateway-overload-depends-on-chance.md)
 - [Under overload, calls over HTTP/1.1 were reset and got no answer](gateway-overload-resets-http1.md)
 - [A gateway that could not read all its calls served none](gateway-overload-serves-nobody.md)
 - [After a short pause, a gateway refused honest calls on new connections](gateway-pause-refuses-honest.md)
 - [A revoked key kept its feed at a gateway that was cut off from the resolvers](gateway-revoked-key-keeps-feed.md)
 - [A pause of its gateway cut a busy session off](gateway-session-cut-after-pause.md)
 - [A session that outran its gateway queued with no deadline](gateway-session-queues-without-deadline.md)
+- [A request that was known to take 300 ms was taken whole](gateway-slow-request-is-taken-whole.md)
 - [What a client had sent, and nobody had read, was not counted](gateway-uncounted-memory.md)
 - [A listener that did not read stopped every broker's feeds](gateway-unread-feed-stops-all.md)
 - [The feeds of a machine that had vanished still counted against its broker](gateway-vanished-host-keeps-feeds.md)

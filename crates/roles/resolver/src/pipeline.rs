@@ -227,7 +227,7 @@ impl Pipeline {
         let reasons: Vec<_> =
             details.filter_map(|(place, detail)| Some((seq(place), detail.reason()?))).collect();
         let result = BundleResult {
-            usage: validator.usage.take(&dispositions, &new_entries, executors),
+            usage: validator.usage.take(&dispositions, &block.outcomes, &new_entries, executors),
             originals: self.recent_requests.finish(&block, &dispositions, &reasons),
             channel: bundle.channel,
             number: bundle.number,

@@ -2,14 +2,17 @@
 //!
 //! A rule's cost says only roughly how long it takes, so times are measured, and then divided among the calls by
 //! their cost. No call is charged more than its cost can explain: the rest was a pause of the machine.
+//!
+//! The log also waits for calls that an executor runs and that are never made, as their transaction fails before them.
+//! So a transaction that fails is charged at least what was run for it.
 
-use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+use std::{cell::OnceCell, collections::VecDeque, ops::RangeInclusive, time::Duration};
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Outcome, Packed, Seq, Status};
 use keelhaul_engine::{RuleCall, Source};
 use keelhaul_protocol::{
     results::{Disposition, RequestUsage},
-    speculation::Traces,
+    speculation::{PackedTraces, Traces},
 };
 use keelhaul_rules::worst_case_time;
 
@@ -17,6 +20,8 @@ use keelhaul_rules::worst_case_time;
 const BLOCKING_MIN: Duration = Duration::from_millis(5);
 /// Nor does a chunk overlap if it takes this much longer than a nanosecond for each unit of its expected cost.
 const CHUNK_SLACK: Duration = Duration::from_millis(5);
+/// A chunk whose transactions took less than this each is not worth decoding for those that fail.
+const WASTE_MIN: Duration = Duration::from_micros(20);
 /// Far more chunks than can be waiting for their turn.
 const CHUNKS_MAX: usize = 4_096;
 
@@ -26,6 +31,29 @@ struct ChunkSpeed {
     unit_seconds: f32,
     /// It was far slower than expected, so the log stood still for it.
     is_blocking: bool,
+}
+
+/// What an executor ran for the transactions of a chunk, whether or not they then made those calls.
+struct ChunkWork {
+    seqs: RangeInclusive<Seq>,
+    busy: Duration,
+    traces: PackedTraces,
+    /// Each call's transaction and seconds, once they are needed.
+    calls: OnceCell<Vec<(Seq, f32)>>,
+}
+
+impl ChunkWork {
+    fn seconds_for(&self, seq: Seq) -> f32 {
+        let calls = self.calls.get_or_init(|| {
+            let costs = Vec::from_iter(self.traces.iter().map(|trace| (trace.seq, trace.cost)));
+            let total: u64 = costs.iter().map(|(_, cost)| cost).sum();
+            let unit_seconds = self.busy.as_secs_f32() / total.max(1) as f32;
+            let seconds = |cost| (cost as f32 * unit_seconds).min(seconds_max(cost));
+            costs.into_iter().map(|(seq, cost)| (seq, seconds(cost))).collect()
+        });
+        let own = calls[calls.partition_point(|&(other, _)| other < seq)..].iter();
+        own.map_while(|&(other, seconds)| (other == seq).then_some(seconds)).sum()
+    }
 }
 
 /// The seconds that one transaction's rules took.
@@ -41,6 +69,8 @@ struct Spent {
 pub(crate) struct UsageMeter {
     /// In the order of their first transactions.
     chunks: VecDeque<ChunkSpeed>,
+    /// In the same order, until their bundles are finished.
+    work: VecDeque<ChunkWork>,
     /// The transactions that have called a rule, in order, until their bundles are finished.
     spent: VecDeque<(Seq, Spent)>,
 }
@@ -55,6 +85,12 @@ impl UsageMeter {
         let place = self.chunks.partition_point(|chunk| *chunk.seqs.start() <= header.first);
         self.chunks.insert(place, ChunkSpeed { seqs: header.first..=header.last, unit_seconds, is_blocking });
         self.chunks.truncate(CHUNKS_MAX);
+        if busy >= WASTE_MIN * header.count {
+            let (seqs, traces) = (header.first..=header.last, traces.clone());
+            let place = self.work.partition_point(|chunk| *chunk.seqs.start() <= header.first);
+            self.work.insert(place, ChunkWork { seqs, busy, traces, calls: OnceCell::new() });
+            self.work.truncate(CHUNKS_MAX);
+        }
     }
 
     /// Counts the calls of one step of execution, which took `elapsed`. They are in order.
@@ -88,13 +124,15 @@ impl UsageMeter {
     pub fn take(
         &mut self,
         requests: &[Disposition],
+        outcomes: &Packed<Outcome>,
         new_entries: &[(u32, i32)],
         executors: usize,
     ) -> Vec<RequestUsage> {
-        if self.spent.is_empty() && new_entries.is_empty() {
+        if self.spent.is_empty() && self.work.is_empty() && new_entries.is_empty() {
             return Vec::new();
         }
         let (mut new_entries, mut end) = (new_entries.iter().peekable(), 0);
+        let mut outcomes = outcomes.iter();
         let usage = |disposition: &Disposition| {
             let Disposition::Sequenced { first, count } = *disposition else {
                 return RequestUsage::default();
@@ -102,16 +140,30 @@ impl UsageMeter {
             end += count;
             let own = std::iter::from_fn(|| new_entries.next_if(|&&(place, _)| place < end));
             let new_entries = own.map(|&(_, added)| added).sum();
-            RequestUsage {
-                rule_time: self.take_time(Seq(first.0 + u64::from(count)), executors),
-                new_entries,
-            }
+            let failures = (first.0..)
+                .zip(outcomes.by_ref().take(count as usize))
+                .filter(|(_, it)| it.status != Status::Ok);
+            let waste: f32 = failures.map(|(seq, _)| self.waste(Seq(seq), executors)).sum();
+            let rule_time = self.take_time(Seq(first.0 + u64::from(count)), executors);
+            RequestUsage { rule_time: rule_time + Duration::from_secs_f32(waste), new_entries }
         };
         requests.iter().map(usage).collect()
     }
 
+    /// For how many seconds a failed transaction held up the log, beyond those of the calls that it made.
+    fn waste(&self, seq: Seq, executors: usize) -> f32 {
+        let begun = self.work.partition_point(|chunk| *chunk.seqs.start() <= seq);
+        let Some(chunk) = self.work.range(..begun).next_back().filter(|chunk| chunk.seqs.contains(&seq))
+        else {
+            return 0.0;
+        };
+        let run = Spent { serial: 0.0, parallel: chunk.seconds_for(seq) };
+        (run.held_up(executors) - self.time_so_far(seq, 1, executors).as_secs_f32()).max(0.0)
+    }
+
     /// The time of all transactions before `end` that has not been taken yet.
     fn take_time(&mut self, end: Seq, executors: usize) -> Duration {
+        while self.work.pop_front_if(|chunk| *chunk.seqs.end() < end).is_some() {}
         let taken = std::iter::from_fn(|| self.spent.pop_front_if(|(seq, _)| *seq < end));
         Duration::from_secs_f32(taken.map(|(_, spent)| spent.held_up(executors)).sum())
     }
@@ -138,11 +190,12 @@ fn seconds_max(cost: u64) -> f32 {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_clearing::{AssetId, RuleId};
+    use keelhaul_clearing::{Amount, AssetId, RuleId};
     use keelhaul_protocol::{
         NodeId, Role,
-        speculation::{ChunkHeader, PackedTraces},
+        speculation::{ChunkHeader, Trace},
     };
+    use keelhaul_rules::{Arguments, ModuleHash, Verdict};
 
     use super::*;
 
@@ -151,9 +204,10 @@ mod tests {
     }
 
     /// The microseconds of two requests of two transactions each, on eight executors.
-    fn charges(meter: &mut UsageMeter) -> Vec<u128> {
+    fn charges(meter: &mut UsageMeter, status: Status) -> Vec<u128> {
+        let outcomes = [Outcome { status, amount: Amount(0) }; 4].iter().collect();
         let requests = [1, 3].map(|first| Disposition::Sequenced { first: Seq(first), count: 2 });
-        let usage = meter.take(&requests, &[(1, 1), (2, 2), (3, -1)], 8);
+        let usage = meter.take(&requests, &outcomes, &[(1, 1), (2, 2), (3, -1)], 8);
         assert_eq!([usage[0].new_entries, usage[1].new_entries], [1, 1]);
         usage.iter().map(|usage| (usage.rule_time.as_nanos() + 500) / 1_000).collect()
     }
@@ -165,14 +219,13 @@ mod tests {
             let mut meter = UsageMeter::default();
             let calls = [call(2, 1_000_000, Source::Untraced), call(4, 3_000_000, Source::Untraced)];
             meter.on_calls(&calls, Duration::from_millis(elapsed_ms));
-            assert_eq!(charges(&mut meter), expected);
+            assert_eq!(charges(&mut meter, Status::Ok), expected);
         }
     }
 
-    #[test]
-    fn time_on_executors_overlaps_unless_one_transaction_takes_long() {
+    fn header() -> ChunkHeader {
         let resolver = NodeId { role: Role::Resolver, index: 0 };
-        let header = ChunkHeader {
+        ChunkHeader {
             resolver,
             number: 0,
             first: Seq(1),
@@ -180,12 +233,53 @@ mod tests {
             count: 2,
             cost: 44_000_000,
             is_leading: true,
-        };
+        }
+    }
+
+    #[test]
+    fn time_on_executors_overlaps_unless_one_transaction_takes_long() {
+        let header = header();
         let mut meter = UsageMeter::default();
         meter.on_traces(&Traces { header, traces: PackedTraces::default(), busy_us: 8_800, repeated: 0 });
         let mut calls = vec![call(3, 10_000_000, Source::Validated); 4];
         calls.insert(0, call(1, 4_000_000, Source::Validated));
         meter.on_calls(&calls, Duration::ZERO);
-        assert_eq!(charges(&mut meter), [800 / 8, 8_000]);
+        assert_eq!(charges(&mut meter, Status::Ok), [800 / 8, 8_000]);
+    }
+
+    /// Executors take every authority to be granted, and every leg to succeed.
+    #[test]
+    fn a_transaction_that_fails_is_charged_once_for_all_that_was_run_for_it() {
+        let trace = |seq, cost| Trace {
+            seq: Seq(seq),
+            rule: RuleId(1),
+            module: ModuleHash([0; 32]),
+            arguments: Arguments {
+                op: 2,
+                from: 1,
+                to: 2,
+                asset: 1,
+                quantity: 1,
+                price: 1,
+                param: 0,
+                cost_max: 10_000_000,
+            },
+            read_set: Default::default(),
+            verdict: Verdict::Charge(0),
+            cost,
+        };
+        let traces: PackedTraces =
+            std::iter::once(trace(1, 4_000_000)).chain(vec![trace(3, 10_000_000); 4]).collect();
+        for calls_made in [0, 1, 4] {
+            let mut meter = UsageMeter::default();
+            meter.on_traces(&Traces {
+                header: header(),
+                traces: traces.clone(),
+                busy_us: 8_800,
+                repeated: 0,
+            });
+            meter.on_calls(&vec![call(3, 10_000_000, Source::Validated); calls_made], Duration::ZERO);
+            assert_eq!(charges(&mut meter, Status::NotPermitted), [800 / 8, 8_000]);
+        }
     }
 }
