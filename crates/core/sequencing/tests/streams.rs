@@ -183,6 +183,18 @@ fn time_stands_still_while_the_leaders_clock_is_behind() {
 }
 
 #[test]
+fn if_a_gap_opened_streams_that_are_not_named_none_of_that_brokers_is_taken_for_new() {
+    let mut registry = Registry::default();
+    let orphan =
+        |broker| Transaction { by: BrokerId(broker), operation: Operation::SetDate { date: Date(2) } };
+    registry.lose_streams([orphan(1), orphan(2)].into_iter());
+    registry.lose_openings(vec![StreamId::any_of(BrokerId(1)).short_hash()]);
+    registry = through_a_checkpoint(&registry);
+    assert_eq!(submit(&mut registry, 1, 1, 1), Disposition::MayRepeat);
+    assert_eq!(submit(&mut registry, 2, 1, 1), Sequenced { first: Seq(1), count: 1 });
+}
+
+#[test]
 fn a_transaction_that_lost_its_stream_is_refused_on_any_that_was_not_used_since() {
     let lose = |registry: &mut Registry, broker| {
         let operation = Operation::SetDate { date: Date(1) };

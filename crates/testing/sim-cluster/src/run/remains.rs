@@ -399,12 +399,13 @@ fn an_old_file_that_is_lost_under_a_whole_index_is_reported_and_a_recovery_bring
 -> Result<(), Violation> {
     for is_deleted in [false, true] {
         let mut run = Run::forgetful()?;
-        let stored = run.trade_until("history_files_total", 4)?;
+        let stored = run.trade_until("history_files_total", 40)?;
         run.trade_until("pruned_seq", stored)?;
         run.pass(Duration::from_secs(8))?;
         run.stop_roles(|role| role != Role::Ledger)?;
         let store = run.cluster.store.clone();
-        let old = store.list("transactions").unwrap().remove(1).key;
+        // The archives would prune before their checks came this far.
+        let old = store.list("transactions").unwrap().remove(35).key;
         if is_deleted { store.delete(&old) } else { store.put(&old, "rubbish".into()) }.unwrap();
 
         assert_eq!(condition(&run.rehearse(&[]), "tables"), Condition::Damaged);
