@@ -9,6 +9,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An expired key worked again when clocks were set back](log-expired-key-works.md)
 - [An id was called expired, and then applied](log-expired-then-applied.md)
 - [A passing jump of the clocks froze the log's time for a month](log-jump-freezes-time.md)
+- [After a jump of the clocks was taken back, no key expired until the false time had come](log-keys-outlive-a-jump.md)
 - [A lost sector and then a new leader aborted a sequencer](log-overruled-after-lost-header-aborts.md)
 - [A recovery on a machine with a slow clock let an id be applied twice](log-recover-slow-clock-pays-twice.md)
 - [A replaced sequencer came back, and both voted](log-replaced-sequencer-returns.md)
@@ -130,7 +131,9 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 ## Found by holding a run to the promises
 
 - [A gateway that was cut off called a new key unknown or revoked](promises-cut-off-gateway-denies-valid-key.md)
+- [A gateway that had been suspended took an expired key](promises-expired-key-works-after-a-suspension.md)
 - [One gateway's clock decided how long a key lived](promises-key-life-by-one-gateways-clock.md)
+- [A gateway that started without a majority refused keys that have an expiry](promises-new-gateway-refuses-keys-that-expire.md)
 - [Gateways that restarted while no poster was up never served](promises-no-poster-no-service.md)
 - [A gateway that is sent more plain calls than it can even refuse answers late](promises-overload-gives-no-answer.md)
 - [Proofs that waited got their broker's queries refused](promises-proofs-block-reads-without-majority.md)

@@ -4,7 +4,7 @@
 
 **Cause.** Keys expired by the last stamp, which could go back, and by each gateway's own clock.
 
-**Fix.** A resolver judges a key by the log's time, which never decreases. A gateway goes by [the venue's time](promises-key-life-by-one-gateways-clock.md).
+**Fix.** A resolver judges a key by the latest stamp, and when the time is set back, [what has expired stays so](log-keys-outlive-a-jump.md). A gateway goes by [the venue's time](promises-key-life-by-one-gateways-clock.md).
 
 **Test.** In [the tests of authorization](../../crates/core/sequencing/tests/authorization.rs): `an_expired_key_stays_so_however_far_the_time_is_set_back`.
 

@@ -1,12 +1,12 @@
 //! What the venue leaves on the notice board for its own recovery, since the entries hold nothing but transactions.
 //!
 //! A recovery may have no other source for a transaction than the base ledger. So before one is published, *memos* there
-//! say how many keys had been revoked by then, and which stream it opened. They are sealed, as that is nobody else's
-//! business. A note is a tag, which is a keyed hash of the memo, and then the memo, masked with a keyed hash of the tag.
+//! say how many keys had been revoked by then, which stream it opened, and how late its id was made. They are sealed, as that is
+//! nobody else's business. A note is a tag, which is a keyed hash of the memo, and then the memo, masked with a keyed hash of the tag.
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::keys::MemoKey;
+use keelhaul_protocol::{Timestamp, keys::MemoKey};
 use serde::{Deserialize, Serialize};
 
 const TAG_BYTES: usize = 16;
@@ -24,6 +24,13 @@ pub enum Memo {
         last: Seq,
         /// Their [short hashes](keelhaul_protocol::log::StreamId::short_hash), little-endian.
         streams: Vec<[u8; 8]>,
+    },
+    /// Some transactions have no id that was made after a time. Every one that is published has such a memo, if it has an id.
+    Horizon {
+        /// They are this one and later ones.
+        first: Seq,
+        /// The time.
+        time: Timestamp,
     },
 }
 

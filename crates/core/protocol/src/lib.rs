@@ -22,6 +22,7 @@ pub mod speculation;
 pub mod text;
 mod timestamp;
 mod topology;
+mod venue_clock;
 
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,7 @@ pub use replica_client::ReplicaClient;
 pub use report::{Histogram, Metric, Quantity, Report, Value};
 pub use timestamp::Timestamp;
 pub use topology::{NodeId, Role, Shard, Site, Topology};
+pub use venue_clock::VenueClock;
 
 /// The largest encoded [`Message`] that a link carries. Whatever can grow beyond it must travel in pages.
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;

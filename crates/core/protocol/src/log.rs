@@ -398,8 +398,6 @@ pub struct SequencerStatus {
     pub pruned: LogIndex,
     /// Why it has no leader, if that has lasted longer than an election.
     pub outage: Option<Outage>,
-    /// The venue's time, if a majority has just borne it out.
-    pub time: Option<Timestamp>,
 }
 
 /// To or from a sequencer.
@@ -414,9 +412,9 @@ pub enum LogMessage {
     ProposeHalt(HaltOrder),
     /// From the leader to a gateway, directly and through the follower that relayed the bundles, if one did.
     Committed(Committed),
-    /// From a gateway to every sequencer, with the gateway's clock.
-    Ping(Time),
-    /// The answer, with that same time.
+    /// From a gateway to every sequencer, with the gateway's clock and its uptime. It is an [`Self::AskTime`] too.
+    Ping(Time, Time),
+    /// The answer, with that same clock.
     Pong(Time, SequencerStatus),
     /// From every sequencer: to resolvers and archives regularly, and to gateways too when there is a new leader.
     Status(SequencerStatus),
@@ -473,6 +471,11 @@ pub enum LogMessage {
         /// Where the log ended then.
         last: LogIndex,
     },
+    /// From a resolver to the sequencers, or from a gateway that they leave without it to the resolvers, with its uptime: what is the venue's time?
+    AskTime(Time),
+    /// From a sequencer or a resolver that has kept it: that same uptime, the time, and whether a majority of the
+    /// sequencers has just borne that out.
+    Time(Time, Timestamp, bool),
     /// From a sequencer to the others, regularly, with its uptime: what is the time?
     AskClock(Time),
     /// The answer, with that same uptime.

@@ -96,7 +96,7 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
         LogMessage::Relay(_) => false,
         LogMessage::ProposeHalt(_) => link.is(&[Poster, Sequencer], &[Sequencer]),
         LogMessage::Committed(_) => link.is(&[Sequencer], &[Gateway, Sequencer]),
-        LogMessage::Ping(_) => link.is(&[Gateway], &[Sequencer]),
+        LogMessage::Ping(..) => link.is(&[Gateway], &[Sequencer]),
         LogMessage::Pong(..) => link.is(&[Sequencer], &[Gateway]),
         LogMessage::Status(_) => link.is(&[Sequencer], &[Gateway, Resolver, Archive]),
         LogMessage::Subscribe { .. } => link.is(&[Resolver], &[Sequencer]),
@@ -105,6 +105,10 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
         | LogMessage::Confirm { .. }
         | LogMessage::NotInLog { .. }
         | LogMessage::Pruned(_) => link.is(&[Sequencer], &[Resolver]),
+        LogMessage::AskTime(_) => link.is(&[Resolver], &[Sequencer]) || link.is(&[Gateway], &[Resolver]),
+        LogMessage::Time(.., is_borne_out) => {
+            link.is(&[Sequencer], &[Gateway, Resolver]) || link.is(&[Resolver], &[Gateway]) && !is_borne_out
+        }
         LogMessage::AskClock(_) | LogMessage::Clock(..) => link.is(&[Sequencer], &[Sequencer]),
         LogMessage::AskWitness => link.is(&[Sequencer], &[Archive, Resolver, Executor]),
         LogMessage::Witness { store_end: Some(_), .. } => link.is(&[Archive], &[Sequencer]),

@@ -269,8 +269,8 @@ pub struct Progress {
     pub executed: Seq,
     /// The last entry of the log that it has finished.
     pub index: LogIndex,
-    /// The log's time.
-    pub time: Timestamp,
+    /// The time by which the log has ended keys. It goes back only with `keys_version` high enough to keep them ended.
+    pub key_time: Timestamp,
     /// Grows with every change to the keys.
     pub keys_version: u64,
     /// How many keys were ever revoked.

@@ -80,7 +80,7 @@ impl Authorizer {
     pub fn authorize(&self, bundle: &mut Bundle, submitters: &[Submitter], registry: &Registry) -> usize {
         assert_eq!(submitters.len(), bundle.requests.len(), "each request has been examined");
         let mut proofs = std::mem::take(&mut bundle.key_proofs).into_iter();
-        let now = registry.time().max(bundle.time);
+        let now = registry.key_time().max(bundle.time);
         let mut replaced = 0;
         for (request, &submitter) in bundle.requests.iter_mut().zip(submitters) {
             let is_allowed = proofs.next().is_some_and(|proof| {

@@ -101,8 +101,7 @@ impl Ids {
             return Some(Precedent::Id { first: Seq(bucket.base.0 + u64::from(offset)) });
         }
         let is_closed = self.closed.get(&broker).is_some_and(|closed| closed.contains(id.made_at_ms()));
-        // No clock is trusted to say that a gap's transactions should be sent again under a new id.
-        let may_be_lost = self.gaps.may_hold(broker, id, likeness) || is_closed && likeness == Likeness::Same;
+        let may_be_lost = self.gaps.may_hold(id, likeness);
         (may_be_lost || is_closed).then_some(Precedent::OldId { may_be_lost })
     }
 
@@ -119,8 +118,6 @@ impl Ids {
         let is_in_dispute = (is_old || is_ahead) && window.contains(&now.shown);
         if is_old && !is_in_dispute {
             self.closed.entry(broker).or_default().add(id.made_at_ms(), id.made_at_ms());
-        } else if (is_old || is_ahead) && likeness == Likeness::Same {
-            self.gaps.note_early(broker, id);
         }
         match self.precedent(broker, id, likeness) {
             Some(precedent) => Err(Disposition::Repeat(precedent)),

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
-    Hash,
+    Hash, Timestamp,
     keys::{KeyGrant, Keyring},
     log::KeyChange,
     results::Disposition,
@@ -19,6 +19,9 @@ use crate::Registry;
 pub const KEYS_MAX: usize = 65_536;
 /// Gateways also know so many of the keys that expired last, and can tell their holders why they are refused.
 pub const EXPIRED_KEYS_SHOWN: usize = 1_024;
+
+/// A stamp that is earlier than the last by more than this has been set back, and is not just another leader's.
+const STAMP_JITTER_MS: u64 = 1_000;
 
 /// A key that expires or can only read would not keep the venue from locking itself out.
 const LASTING: Option<KeyGrant> = Some(KeyGrant::full(BrokerId::VENUE));
@@ -51,7 +54,31 @@ impl Registry {
 
     fn is_full_of_keys(&self) -> bool {
         self.keys.len() >= KEYS_MAX
-            && self.keys.values().flatten().filter(|grant| !grant.has_expired(self.time)).count() >= KEYS_MAX
+            && self.standing_keys().filter_map(|it| it.1).filter(|it| !it.has_expired(self.key_time)).count()
+                >= KEYS_MAX
+    }
+
+    /// Follows a stamp. When the time is set back, nobody knows that it is right now, so what has expired stays so. But the
+    /// time must not stand still for the other keys, or a new one would outlive its term by as long as the jump was.
+    pub(crate) fn age_keys(&mut self, stamp: Timestamp) {
+        if self.key_time.0.saturating_sub(stamp.0) <= STAMP_JITTER_MS {
+            self.key_time = self.key_time.max(stamp);
+            return;
+        }
+        let would_revive = |grant: KeyGrant| grant.has_expired(self.key_time) && !grant.has_expired(stamp);
+        let lapsed: Vec<_> = self.standing_keys().filter(|it| it.1.is_some_and(would_revive)).collect();
+        self.keys_version += u64::from(!lapsed.is_empty());
+        self.lapsed_keys.extend(lapsed.into_iter().map(|(id, _)| (id, stamp)));
+        self.key_time = stamp;
+    }
+
+    /// A key's grant, with the earlier end that it has if it has lapsed.
+    pub(crate) fn as_it_stands(&self, id: &Hash, grant: Option<KeyGrant>) -> Option<KeyGrant> {
+        grant.map(|grant| KeyGrant { expires: self.lapsed_keys.get(id).copied().or(grant.expires), ..grant })
+    }
+
+    fn standing_keys(&self) -> impl Iterator<Item = (Hash, Option<KeyGrant>)> {
+        self.keys.iter().map(|(id, &grant)| (*id, self.as_it_stands(id, grant)))
     }
 
     pub(crate) fn change_key(&mut self, id: Hash, grant: Option<KeyGrant>) {
@@ -64,10 +91,10 @@ impl Registry {
     /// know, so of the others it needs none that was revoked or has expired.
     pub fn keys_for_gateways(&self, initial_keys: &Keyring) -> Vec<(Hash, Option<KeyGrant>)> {
         let (mut changes, mut expired) = (Vec::new(), Vec::new());
-        for (&id, &change) in &self.keys {
+        for (id, change) in self.standing_keys() {
             match change {
                 _ if initial_keys.contains_key(&id) => changes.push((id, change)),
-                Some(grant) if grant.has_expired(self.time) => expired.push((Reverse(grant.expires), id)),
+                Some(grant) if grant.has_expired(self.key_time) => expired.push((Reverse(grant.expires), id)),
                 Some(_) => changes.push((id, change)),
                 None => {}
             }
@@ -75,7 +102,12 @@ impl Registry {
         if expired.len() > EXPIRED_KEYS_SHOWN {
             expired.select_nth_unstable(EXPIRED_KEYS_SHOWN);
         }
-        changes.extend(expired.iter().take(EXPIRED_KEYS_SHOWN).map(|&(_, id)| (id, self.keys[&id])));
+        changes.extend(
+            expired
+                .iter()
+                .take(EXPIRED_KEYS_SHOWN)
+                .map(|&(_, id)| (id, self.as_it_stands(&id, self.keys[&id]))),
+        );
         changes
     }
 }

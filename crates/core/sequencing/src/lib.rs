@@ -102,6 +102,10 @@ pub struct Registry {
     #[serde(skip)]
     keys: BTreeMap<Hash, Option<KeyGrant>>,
     keys_version: u64,
+    /// The time by which keys expire. Unlike the log's, it follows the venue's time when that is set back.
+    key_time: Timestamp,
+    /// The keys that had expired by then and would have worked again, each with the time that now ends it.
+    lapsed_keys: BTreeMap<Hash, Timestamp>,
     revocation_count: u64,
     /// In pages too.
     #[serde(skip)]
@@ -146,6 +150,7 @@ impl Registry {
         let now = Now::new(stamp, skew);
         self.time = self.time.max(stamp);
         self.ids.forget_old(now);
+        self.age_keys(stamp);
         now
     }
 
@@ -184,7 +189,7 @@ impl Registry {
             None => unless_halted,
             Some(&(Reference::Id(broker, id) | Reference::Piece(broker, id, _))) => {
                 let is_orphan = self.streams.orphans.has_first_of(transactions);
-                let likeness = if is_orphan { Likeness::Same } else { Likeness::Other };
+                let likeness = if is_orphan { Likeness::MayBeSame } else { Likeness::Other };
                 match self.ids.judge(broker, id, likeness, now) {
                     repeat @ Err(Disposition::Repeat(_)) => repeat,
                     verdict => unless_halted.and(verdict).and_then(|()| self.ids.take(broker, id, first)),
@@ -216,7 +221,7 @@ impl Registry {
     pub fn precedent(&self, reference: &Reference) -> Option<Precedent> {
         match *reference {
             Reference::Id(broker, id) | Reference::Piece(broker, id, _) => {
-                self.ids.precedent(broker, id, Likeness::Unknown)
+                self.ids.precedent(broker, id, Likeness::MayBeSame)
             }
             Reference::Stream(ref stream, number) => match self.stream(stream, None) {
                 Standing::Known { next, .. } => (number < next).then_some(Precedent::Stream { next }),
@@ -276,6 +281,11 @@ impl Registry {
         self.halted
     }
 
+    /// No key that expires by this time works any more.
+    pub fn key_time(&self) -> Timestamp {
+        self.key_time
+    }
+
     /// Grows with every change to the keys.
     pub fn keys_version(&self) -> u64 {
         self.keys_version
@@ -293,6 +303,6 @@ impl Registry {
 
     /// What a key was last set to, if it ever was.
     fn key_change(&self, id: &Hash) -> Option<Option<KeyGrant>> {
-        self.keys.get(id).copied()
+        self.keys.get(id).map(|&grant| self.as_it_stands(id, grant))
     }
 }

@@ -76,11 +76,11 @@ impl Registry {
         }
     }
 
-    /// Notes that the requests which were sequenced between two times were recovered without their ids. An id that could
-    /// have been among them is never again taken for new, nor said to have expired. If nothing says `until` when that was,
-    /// the next bundle does, whose time a majority of the sequencers has agreed on.
-    pub fn lose_ids(&mut self, from: Timestamp, until: Option<Timestamp>) {
-        self.ids.gaps.add(from, until);
+    /// Notes that the requests which were sequenced between two times were recovered without their ids, of which none was
+    /// made after `horizon`. An id that could have been among them is never again taken for new, nor said to have expired.
+    /// If nothing says `until` when that was, the next bundle does.
+    pub fn lose_ids(&mut self, from: Timestamp, until: Option<Timestamp>, horizon: Timestamp) {
+        self.ids.gaps.add(from, until, horizon);
     }
 
     /// Becomes a registry from after a gap. That one knows the streams, but has forgotten old ids, and the store lacks the

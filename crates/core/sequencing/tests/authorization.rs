@@ -130,6 +130,23 @@ fn a_key_works_from_its_place_in_the_log_until_it_is_revoked_or_expires() {
 }
 
 #[test]
+fn a_key_that_is_made_after_a_jump_was_taken_back_lives_as_long_as_it_says() {
+    let mut venue = Venue::default();
+    let until = |time| Some(KeyGrant { expires: Some(Timestamp(time)), ..KeyGrant::full(BrokerId(9)) });
+    assert!(venue.takes(set_key("venue", "old", until(3_600_000)), "venue"));
+    venue.time = Timestamp(86_400_000);
+    assert!(venue.takes(transfers_by(&[7]), "seven"));
+    venue.time = Timestamp(50_000);
+    assert!(venue.takes(set_key("venue", "new", until(60_000)), "venue"));
+    assert_eq!(["old", "new"].map(|key| venue.takes(transfers_by(&[9]), key)), [false, true]);
+    assert!(venue.registry.keys_for_gateways(&Default::default()).contains(&(id("old"), until(50_000))));
+    for time in [60_000, 5_000, 5_001] {
+        venue.time = Timestamp(time);
+        assert_eq!(["old", "new"].map(|key| venue.takes(transfers_by(&[9]), key)), [false, false]);
+    }
+}
+
+#[test]
 fn an_expired_key_stays_so_however_far_the_time_is_set_back() {
     let mut venue = Venue::default();
     let expiring = KeyGrant { expires: Some(Timestamp(3_600_000)), ..KeyGrant::full(BrokerId(9)) };

@@ -52,6 +52,15 @@ pub struct Runtime<N> {
     messages_denied: u64,
 }
 
+/// The time since the machine started. Unlike an [`Instant`], it counts a suspension too, at least on Linux.
+pub fn uptime() -> Time {
+    #[cfg(target_os = "linux")]
+    let clock = rustix::time::ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    let clock = rustix::time::ClockId::Monotonic;
+    rustix::time::clock_gettime(clock).try_into().unwrap_or_default()
+}
+
 /// What the node sees as its [`Io`].
 pub(crate) struct NodeIo {
     id: NodeId,
@@ -65,9 +74,8 @@ impl Io for NodeIo {
         self.started.elapsed()
     }
 
-    #[cfg(target_os = "linux")]
     fn uptime(&self) -> Time {
-        rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().unwrap_or_default()
+        uptime()
     }
 
     fn wall_clock(&self) -> Timestamp {

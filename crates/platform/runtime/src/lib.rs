@@ -21,7 +21,7 @@ mod transport;
 mod usage;
 
 pub use config::{ClusterView, Identity, Listing};
-pub use event_loop::{Runtime, Sockets};
+pub use event_loop::{Runtime, Sockets, uptime};
 pub use faults::{Cut, Faults};
 pub use handle::{Busy, Handle};
 pub use node_key::NodeKey;

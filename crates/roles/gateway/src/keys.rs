@@ -19,11 +19,13 @@ pub(crate) struct Keys {
     /// The version and the keys, once a resolver has told of the changes.
     current: Option<(u64, Arc<Keyring>)>,
     pub is_asking: bool,
+    /// The log has ended those that expire by this time.
+    pub time: Timestamp,
 }
 
 impl Keys {
     pub fn new(first: Keyring) -> Self {
-        Self { first, current: None, is_asking: false }
+        Self { first, current: None, is_asking: false, time: Timestamp::default() }
     }
 
     pub fn initial_venue_keys(&self) -> Vec<Hash> {
@@ -42,7 +44,12 @@ impl Keys {
         self.current.is_none() || self.version() < version
     }
 
-    pub fn learn(&mut self, version: u64, changes: &[(Hash, Option<KeyGrant>)], time: Timestamp) {
+    /// Follows the log's time for keys, but back only once it knows which of them that must not revive.
+    pub fn follow_time(&mut self, time: Timestamp, version: u64) {
+        self.time = if self.is_older_than(version) { self.time.max(time) } else { time };
+    }
+
+    pub fn learn(&mut self, version: u64, changes: &[(Hash, Option<KeyGrant>)]) {
         if !self.is_older_than(version) {
             return;
         }
@@ -58,7 +65,7 @@ impl Keys {
             info!(key = %short_id(key), broker = grant.broker.0, read_only = grant.is_read_only, expires = grant.expires.map(tracing::field::display), version, "an API key was added");
         }
         let gone = before.iter().filter(|(key, _)| !ring.contains_key(*key));
-        for (key, grant) in gone.filter(|(_, grant)| !grant.has_expired(time)) {
+        for (key, grant) in gone.filter(|(_, grant)| !grant.has_expired(self.time)) {
             info!(key = %short_id(key), broker = grant.broker.0, version, "an API key was revoked");
         }
         self.current = Some((version, Arc::new(ring)));

@@ -31,7 +31,6 @@ mod sequencers;
 mod settings;
 mod stages;
 mod state_export;
-mod venue_clock;
 
 pub use call::{Call, Provenance, Reply, Results, Submission};
 pub use gateway::Gateway;

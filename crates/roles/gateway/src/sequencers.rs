@@ -67,7 +67,7 @@ impl Sequencers {
         if self.ping_timer.due(now) {
             for link in &mut self.links {
                 link.unanswered_since.get_or_insert(now);
-                io.send(link.sequencer, LogMessage::Ping(now).into());
+                io.send(link.sequencer, LogMessage::Ping(now, io.uptime()).into());
             }
         }
         self.ping_timer.next()

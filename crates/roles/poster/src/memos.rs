@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_ledger_format::Memo;
 use keelhaul_protocol::{
-    Io, NodeId, ReplicaClient, Role, Time, Topology,
+    Io, NodeId, ReplicaClient, Role, Time, Timestamp, Topology,
     history::ExecutedBundle,
     keys::MemoKey,
     ledger::{LedgerMessage, Reply, Request},
@@ -16,6 +16,9 @@ use keelhaul_protocol::{
 /// time, and of any more it is told only that there were some.
 const NAMED_MAX: u32 = 65_536;
 const PERIOD_MS: u64 = 2 * 3_600_000;
+/// A horizon lies so far beyond the newest id. A nearer one would leave fewer new ids in doubt after a quick recovery,
+/// but would need more notes.
+const HORIZON_LEAD_SLOTS: u32 = 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct MemoQueue {
@@ -23,7 +26,10 @@ pub(crate) struct MemoQueue {
     ledger: ReplicaClient,
     /// The ids of the requests that have offered the memo in hand. A late answer to any of them counts.
     offers: Option<(Memo, BTreeSet<u64>)>,
-    openings: VecDeque<Memo>,
+    waiting: VecDeque<Memo>,
+    /// The last horizon that it has given: from which transaction on, and the time.
+    horizon: (Seq, Timestamp),
+    horizon_lead_ms: u64,
     /// The period, and how many streams each broker has opened in it.
     opened: (u64, BTreeMap<BrokerId, u32>),
     /// How many keys are known to be revoked, how many were by the last transaction fetched, and how many the ledger
@@ -35,12 +41,18 @@ pub(crate) struct MemoQueue {
 
 impl MemoQueue {
     pub fn new(id: NodeId, topology: &Topology, key: MemoKey) -> Self {
-        Self { key, ledger: ReplicaClient::new(id, Role::Ledger, topology), ..Self::default() }
+        let horizon_lead_ms = (HORIZON_LEAD_SLOTS * topology.slot).as_millis() as u64;
+        Self {
+            key,
+            horizon_lead_ms,
+            ledger: ReplicaClient::new(id, Role::Ledger, topology),
+            ..Self::default()
+        }
     }
 
     /// Whether the ledger has the memos of all that was fetched.
     pub fn is_posted(&self) -> bool {
-        self.openings.is_empty() && self.revoked_in_memo >= self.revoked_by_fetched
+        self.waiting.is_empty() && self.revoked_in_memo >= self.revoked_by_fetched
     }
 
     /// Learns how many keys have been revoked. No transaction need follow the last.
@@ -54,6 +66,15 @@ impl MemoQueue {
         let (Some(first), Some(last)) = (fresh.first(), fresh.last()) else { return };
         self.revoked_by_fetched = self.revoked_by_fetched.max(last.revocation_count);
         self.note_revoked(last.revocation_count);
+
+        let ids =
+            fresh.iter().flat_map(ExecutedBundle::requests).filter_map(|(.., reference)| reference?.id());
+        if let Some(newest) = ids.map(|id| id.made_at_ms()).max()
+            && (first.first < self.horizon.0 || newest > self.horizon.1.0)
+        {
+            self.horizon = (first.first, Timestamp(newest + self.horizon_lead_ms));
+            self.waiting.push_back(Memo::Horizon { first: self.horizon.0, time: self.horizon.1 });
+        }
 
         let mut streams = BTreeSet::new();
         for bundle in fresh {
@@ -70,7 +91,7 @@ impl MemoQueue {
         }
         let memo =
             |some: &[_]| Memo::Opened { first: first.first, last: last.last(), streams: some.to_vec() };
-        self.openings.extend(Vec::from_iter(streams).chunks(Memo::STREAMS_MAX).map(memo));
+        self.waiting.extend(Vec::from_iter(streams).chunks(Memo::STREAMS_MAX).map(memo));
     }
 
     /// Looks at an answer of the ledger, which may be to one of its own requests.
@@ -79,7 +100,7 @@ impl MemoQueue {
         let Some((memo, _)) = self.offers.take_if(|(_, ids)| is_posted && ids.contains(&id)) else { return };
         match memo {
             Memo::Revoked(count) => self.revoked_in_memo = count,
-            Memo::Opened { .. } => drop(self.openings.pop_front()),
+            Memo::Opened { .. } | Memo::Horizon { .. } => drop(self.waiting.pop_front()),
         }
         self.ledger.ask_again_at(Time::ZERO);
     }
@@ -88,7 +109,7 @@ impl MemoQueue {
     pub fn advance(&mut self, io: &mut dyn Io) -> Time {
         if self.offers.is_none() {
             let revoked = (self.revoked > self.revoked_in_memo).then_some(Memo::Revoked(self.revoked));
-            self.offers = self.openings.front().cloned().or(revoked).map(|memo| (memo, BTreeSet::new()));
+            self.offers = self.waiting.front().cloned().or(revoked).map(|memo| (memo, BTreeSet::new()));
         }
         let Some((memo, ids)) = &mut self.offers else { return Time::MAX };
         self.ledger.poll(io, |id| {
@@ -118,7 +139,7 @@ fn beyond_its_allowance_a_brokers_streams_are_not_named_one_by_one() {
     let mut named = |bundle| {
         queue.note_fetched(&[bundle], Seq(0));
         let streams = |memo| if let Memo::Opened { streams, .. } = memo { streams } else { Vec::new() };
-        BTreeSet::from_iter(queue.openings.drain(..).flat_map(streams).map(i64::from_le_bytes))
+        BTreeSet::from_iter(queue.waiting.drain(..).flat_map(streams).map(i64::from_le_bytes))
     };
     assert_eq!(named(opening((0..NAMED_MAX).map(|it| stream(1, it)).collect(), 0)).len(), NAMED_MAX as usize);
     let more = vec![stream(1, NAMED_MAX), stream(1, NAMED_MAX + 1), stream(2, 0)];

@@ -48,7 +48,7 @@ use std::sync::Arc;
 use keelhaul_engine::Engine;
 pub use keelhaul_engine::Workers;
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology,
+    Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology, VenueClock,
     archive::{ArchiveMessage, CheckpointPage},
     chain::another_history,
     keys::Keyring,
@@ -98,6 +98,7 @@ pub struct Resolver {
     read_service: ReadService,
     entry_timer: EntryTimer,
     holdups: Holdups,
+    clock: VenueClock,
     block_buffer: BlockBuffer,
 }
 
@@ -131,6 +132,7 @@ impl Resolver {
             read_service: ReadService::new(initial_keys),
             entry_timer: EntryTimer::default(),
             holdups: Holdups::default(),
+            clock: VenueClock::default(),
             block_buffer: BlockBuffer::new(LogIndex(0)),
         }
     }
@@ -295,6 +297,14 @@ impl Node for Resolver {
                 );
                 return Err(another_history("either this node or the log", evidence));
             }
+            Message::Log(LogMessage::AskTime(asked_at)) => {
+                if let Some(time) = self.clock.at(io.uptime()) {
+                    io.send(from, LogMessage::Time(asked_at, time, false).into());
+                }
+            }
+            Message::Log(LogMessage::Time(asked_at, time, is_borne_out)) => {
+                self.clock.hear(asked_at, time, is_borne_out, io.uptime());
+            }
             Message::Log(message) => self.on_log(from, message, io.now()),
             Message::Archive(message) => self.on_archive(from, message, io.now())?,
             Message::Speculation(message) => self.on_speculation(from, message, io),
@@ -308,6 +318,7 @@ impl Node for Resolver {
         if let Some(fork) = self.intake.fork {
             return Err(fork.met_in("the sequencers' log"));
         }
+        self.clock.ask(self.topology.of(Role::Sequencer), io);
         Ok(match &mut self.readiness {
             Readiness::Loading(loader)
                 if loader.has_stalled(io.now()) && self.pipeline.finished() > LogIndex(0) =>

@@ -226,7 +226,7 @@ impl Resolver {
             sequenced: self.pipeline.sequenced(),
             executed: self.pipeline.executed(),
             index: self.pipeline.finished(),
-            time: self.pipeline.registry.time(),
+            key_time: self.pipeline.registry.key_time(),
             keys_version: self.pipeline.registry.keys_version(),
             revocation_count: self.pipeline.registry.revocation_count(),
             rules_digest: self.pipeline.state.catalog().rules_digest(),

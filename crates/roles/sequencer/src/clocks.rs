@@ -123,10 +123,14 @@ impl Clocks {
         self.stamp
     }
 
-    /// The venue's time, unless the last turn was long ago.
-    pub fn time(&self, io: &dyn Io) -> Option<Timestamp> {
-        let (passed, (time, _)) = (io.uptime() - self.now, self.stamp?);
-        (passed < PAUSE_MIN).then(|| Timestamp(time.0 + passed.as_millis() as u64))
+    /// Tells a gateway or a resolver the venue's time, or without a majority its own reckoning, unless the last turn was long ago.
+    pub fn tell(&self, node: NodeId, asked_at: Time, io: &mut dyn Io) {
+        let (passed, own) = (io.uptime() - self.now, self.reckoning.filter(|_| self.is_kept));
+        if let Some(time) = self.stamp.map(|(time, _)| since_1970(time)).or(own)
+            && passed < PAUSE_MIN
+        {
+            io.send(node, LogMessage::Time(asked_at, timestamp(time + passed), self.stamp.is_some()).into());
+        }
     }
 
     /// Why the venue's time is not what most clocks show, if it is not.

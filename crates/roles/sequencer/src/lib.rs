@@ -136,13 +136,17 @@ impl Sequencer {
                 }
             },
             LogMessage::Committed(news) => io.send(news.channel.gateway, message.into()),
-            LogMessage::Ping(sent) => io.send(from, LogMessage::Pong(sent, self.status(io)).into()),
+            LogMessage::Ping(sent, uptime) => {
+                self.clocks.tell(from, uptime, io);
+                io.send(from, LogMessage::Pong(sent, self.status()).into());
+            }
             LogMessage::Subscribe { have, limit, rewind } if self.topology.nodes.contains(&from) => {
                 self.subscribers.subscribe(from, have, limit, rewind, io.now());
                 if let Some(leadership) = &mut self.leadership {
                     leadership.check_subscriber(from, have, &mut self.replica);
                 }
             }
+            LogMessage::AskTime(asked_at) => self.clocks.tell(from, asked_at, io),
             LogMessage::AskClock(asked_at) => self.clocks.answer(from, asked_at, io),
             LogMessage::Clock(asked_at, reading) => self.clocks.hear(from, asked_at, reading, io),
             LogMessage::Witness { held, store_end } => self.witnesses.hear(from, held, store_end),
@@ -197,7 +201,7 @@ impl Sequencer {
         Ok(())
     }
 
-    fn status(&self, io: &dyn Io) -> SequencerStatus {
+    fn status(&self) -> SequencerStatus {
         let doubt = self.clocks.doubt().filter(|doubt| doubt.is_outage());
         let outage = self.replica.outage().or(doubt.map(|doubt| OutageKind::Clocks(doubt).into()));
         SequencerStatus {
@@ -207,7 +211,6 @@ impl Sequencer {
             head: if outage.is_none() { self.replica.head() } else { None },
             pruned: self.replica.pruned(),
             outage,
-            time: self.clocks.time(io),
         }
     }
 
@@ -221,7 +224,7 @@ impl Sequencer {
             (true, false) => &[Role::Resolver, Role::Archive],
             (false, false) => return,
         };
-        let status = self.status(io);
+        let status = self.status();
         io.send_each(listeners.iter().flat_map(|&role| self.topology.of(role)), LogMessage::Status(status));
     }
 

@@ -408,6 +408,22 @@ impl Scene {
         self.world.report(self.sequencers()[0]).unwrap().not_ready.unwrap_or_default()
     }
 
+    fn is_waiting_for_clocks(&self) -> bool {
+        self.world.report(self.sequencers()[0]).unwrap().metric("waiting_for_clocks") > 0
+    }
+
+    /// Commits a bundle, and says by how many seconds its stamp and the clocks that it shows are ahead of the truth.
+    fn last_stamp(&mut self, number: u64) -> (i64, i64) {
+        let leader = self.leader().unwrap();
+        assert!(self.commit(number));
+        let bundle = |command| if let Command::Bundle(bundle) = command { Some(bundle) } else { None };
+        let last =
+            entries(self.subscribe(leader, 0, u64::MAX, true)).into_iter().filter_map(bundle).next_back();
+        let Bundle { time, skew, .. } = last.unwrap();
+        let ahead = |time: u64| (time as i64 - self.world.wall_clock().0 as i64 + 500).div_euclid(1_000);
+        (ahead(time.0), ahead(skew.added_to(time).0))
+    }
+
     /// Does what `keelhaul resume --confirm` does, but reaches only the first sequencer.
     fn confirm_clocks(&mut self) {
         let id = self.sequencers()[0];
@@ -667,26 +683,74 @@ fn one_saved_time_that_is_old_or_damaged_neither_stops_a_start_nor_lets_a_jump_i
     }
 }
 
+#[test]
+fn a_sequencer_without_a_majority_tells_the_time_only_if_it_has_kept_it() {
+    let mut scene = Scene::new();
+    scene.leader().unwrap();
+    scene.sequencers()[1..].iter().for_each(|&id| scene.world.kill(id));
+    scene.set_clock_errors(-HOUR_MS);
+    scene.wait(60_000);
+    let errors_ms = |scene: &mut Scene| -> Vec<_> {
+        let now = scene.world.wall_clock().0;
+        let error = |(_, said)| {
+            if let LogMessage::Time(_, time, false) = said { Some(time.0.abs_diff(now)) } else { None }
+        };
+        scene.tell(RESOLVER, &LogMessage::AskTime(Duration::ZERO)).into_iter().filter_map(error).collect()
+    };
+    let errors = errors_ms(&mut scene);
+    assert!(matches!(errors[..], [0..1_000]), "{errors:?}");
+    scene.restart(scene.sequencers()[0]);
+    assert!(errors_ms(&mut scene).is_empty());
+}
+
+/// Either clock may be the wrong one. To take the later could freeze the log's time, and the earlier could revive keys.
+#[test]
+fn two_clocks_that_differ_wait_after_a_stop_until_one_is_corrected_or_the_third_returns() {
+    for is_corrected in [true, false] {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        let [_, wrong, gone] = scene.sequencers()[..] else { unreachable!() };
+        scene.world.set_wall_clock_error(wrong, 20_000);
+        scene.sequencers().into_iter().for_each(|id| scene.world.kill(id));
+        scene.sequencers()[..2].iter().for_each(|&id| scene.restart(id));
+        scene.wait(40_000);
+        assert!(scene.is_waiting_for_clocks());
+        match is_corrected {
+            true => scene.world.set_wall_clock_error(wrong, 0),
+            false => scene.restart(gone),
+        }
+        scene.wait(1_000);
+        assert!(!scene.is_waiting_for_clocks());
+    }
+}
+
 /// The sequencers see just what they would after a stop of nine hours.
 #[test]
-#[should_panic(expected = "the log's time is ahead")]
-fn known_issue_a_jump_that_all_restart_in_is_believed_if_it_lasts() {
+fn a_jump_that_all_restart_in_is_believed_if_it_lasts_and_an_operator_can_take_it_back() {
     let mut scene = Scene::new();
     scene.leader().unwrap();
     scene.set_clock_errors(9 * HOUR_MS);
     scene.start_cold(Position::default());
     scene.wait(35_000);
     scene.set_clock_errors(0);
-    assert_eq!(scene.seconds_ahead(0), 0, "the log's time is ahead");
+    assert_eq!(scene.seconds_ahead(0), 9 * 3_600);
+    scene.wait(35_000);
+    assert!(scene.complaint().contains("keelhaul resume --confirm"), "{}", scene.complaint());
+    scene.confirm_clocks();
+    scene.wait(500);
+    assert_eq!(scene.last_stamp(1), (0, 0));
 }
 
-/// The sequencers see just what they would if their clocks had been slow, and were corrected.
+/// The sequencers see just what they would if their clocks had been fast, and were corrected.
 #[test]
-#[should_panic(expected = "right ids are malformed")]
-fn known_issue_a_wrong_step_of_some_minutes_is_followed_if_it_lasts() {
+fn a_wrong_step_of_some_minutes_is_followed_while_it_lasts_and_leaves_no_trace() {
     let mut scene = Scene::new();
     scene.leader().unwrap();
     scene.set_clock_errors(-300_000);
     scene.wait(180_000);
-    assert!(scene.seconds_ahead(0) >= -10, "right ids are malformed");
+    assert!(matches!(scene.last_stamp(0), (-15..=-14, -300)));
+    scene.set_clock_errors(0);
+    assert!(matches!(scene.last_stamp(1), (-15..=-14, 0)), "right ids are taken at once");
+    scene.wait(200_000);
+    assert_eq!(scene.last_stamp(2), (0, 0));
 }

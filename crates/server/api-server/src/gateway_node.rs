@@ -77,14 +77,16 @@ impl Node for GatewayNode {
             self.gateway.call_late(ticket, call, now - since, io);
         }
         let due = self.gateway.advance(io)?;
-        if let Some(time) = self.gateway.venue_time(io.now()) {
-            self.time.set(time, Instant::now());
+        let uptime = io.uptime();
+        if let Some(time) = self.gateway.venue_time(uptime) {
+            self.time.set(time, uptime);
         }
         self.pulse.note_keys(self.gateway.has_all_keys(io.now()));
         let keyring = self.gateway.keyring();
         if self.keys.borrow().as_ref().map(Arc::as_ptr) != keyring.map(Arc::as_ptr) {
             self.keys.send_replace(keyring.cloned());
         }
+        self.time.set_key_time(self.gateway.key_time());
         for (ticket, reply) in self.gateway.take_replies() {
             match ticket {
                 Ticket::Call(sender, _permit) => drop(sender.send(reply)),

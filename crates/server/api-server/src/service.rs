@@ -115,7 +115,9 @@ impl Service {
             Code::Unauthenticated.because("this key is unknown or revoked")
         })?;
         match grant.expires {
-            Some(expires) if grant.has_expired(self.time()?) => {
+            Some(expires)
+                if grant.has_expired(self.shared.time.key_time()) || grant.has_expired(self.time()?) =>
+            {
                 Err(Code::Unauthenticated.because(format_args!("this key expired at {expires}")))
             }
             _ => Ok(grant),

@@ -1,39 +1,49 @@
 //! The venue's time, as the gateway last knew it, for the tasks that serve calls.
 
 use std::{
-    sync::atomic::{AtomicI64, Ordering::Relaxed},
-    time::{Duration, Instant},
+    sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed},
+    time::Duration,
 };
 
 use keelhaul_gateway::{Call, Reply};
-use keelhaul_protocol::Timestamp;
+use keelhaul_protocol::{Time, Timestamp};
+use keelhaul_runtime::uptime;
 
 use crate::service::Service;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const UNKNOWN: i64 = i64::MIN;
 
-/// It runs on by itself, so it is right after a pause too, before the gateway has had a turn.
+/// It runs on by itself, so it is right after a pause or a suspension too, before the gateway has had a turn.
 pub struct VenueTime {
-    origin: Instant,
-    /// What it was at the origin.
+    /// What it was when the machine started.
     origin_ms: AtomicI64,
+    key_time_ms: AtomicU64,
 }
 
 impl Default for VenueTime {
     fn default() -> Self {
-        Self { origin: Instant::now(), origin_ms: UNKNOWN.into() }
+        Self { origin_ms: UNKNOWN.into(), key_time_ms: 0.into() }
     }
 }
 
 impl VenueTime {
-    pub fn set(&self, time: Timestamp, at: Instant) {
-        self.origin_ms.store(time.0.cast_signed() - (at - self.origin).as_millis() as i64, Relaxed);
+    pub fn set(&self, time: Timestamp, uptime: Time) {
+        self.origin_ms.store(time.0.cast_signed().wrapping_sub(uptime.as_millis() as i64), Relaxed);
+    }
+
+    /// It may go back, so it is set after the keys that go with it.
+    pub fn set_key_time(&self, time: Timestamp) {
+        self.key_time_ms.store(time.0, Relaxed);
+    }
+
+    pub fn key_time(&self) -> Timestamp {
+        Timestamp(self.key_time_ms.load(Relaxed))
     }
 
     pub fn now(&self) -> Option<Timestamp> {
         let origin_ms = Some(self.origin_ms.load(Relaxed)).filter(|&it| it != UNKNOWN)?;
-        Some(Timestamp((self.origin.elapsed().as_millis() as u64).saturating_add_signed(origin_ms)))
+        Some(Timestamp((uptime().as_millis() as u64).saturating_add_signed(origin_ms)))
     }
 }
 

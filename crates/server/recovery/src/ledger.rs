@@ -14,7 +14,7 @@ use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_disk::{Disk, OverlayDisk};
 use keelhaul_ledger_format::{Memo, Payload};
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Time, Topology,
+    Fatal, Io, Message, Node, NodeId, Time, Timestamp, Topology,
     keys::MemoKey,
     ledger::{Author, Height, Reply, Request, Response},
     settlement::{BatchNumber, Header},
@@ -89,6 +89,7 @@ pub(crate) struct Memos {
     pub revocation_count: u64,
     /// Stretches of transactions, each with the short hash of a stream that one of them opened.
     opened: Vec<(RangeInclusive<u64>, i64)>,
+    horizons: Vec<(Seq, Timestamp)>,
 }
 
 impl Memos {
@@ -99,9 +100,20 @@ impl Memos {
             Some(Memo::Opened { first, last, streams }) => {
                 memos.opened.extend(streams.into_iter().map(|it| (first.0..=last.0, i64::from_le_bytes(it))))
             }
+            Some(Memo::Horizon { first, time }) => memos.horizons.push((first, time)),
             None => {}
         })?;
         Ok(memos)
+    }
+
+    /// No transaction on the ledger up to this one has an id that was made later.
+    pub fn horizon(&self, last: Seq) -> Timestamp {
+        self.horizons
+            .iter()
+            .filter(|&&(first, _)| first <= last)
+            .map(|&(_, time)| time)
+            .max()
+            .unwrap_or_default()
     }
 
     /// The short hashes of the streams that were opened from one transaction to another, and of some near those.

@@ -394,7 +394,8 @@ impl<'a, 'b> Replay<'a, 'b> {
             "the venue has changed its keys but has no transaction, so make a new one"
         );
         if let Some((from, until)) = self.without_ids {
-            registry.lose_ids(from, until);
+            let last_lost = survey.lineage.lost.iter().copied().chain(self.kept.lost()).map(|it| it.1).max();
+            registry.lose_ids(from, until, survey.memos.horizon(last_lost.map_or(last, Seq)));
             for lost in survey.lineage.lost.iter().copied().chain(self.kept.lost()) {
                 registry.lose_openings(survey.memos.streams_opened(lost));
             }

@@ -70,6 +70,10 @@ impl Io for SimulatedIo<'_> {
         self.now.replace(self.now.get() + POLL_PERIOD)
     }
 
+    fn uptime(&self) -> Time {
+        self.now.get()
+    }
+
     fn wall_clock(&self) -> Timestamp {
         self.wall_clock
     }

@@ -16,7 +16,7 @@ mod submissions;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use keelhaul_protocol::{
-    Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
+    Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology, VenueClock,
     api::{Code, Failure},
     archive::ArchiveMessage,
     keys::Keyring,
@@ -36,7 +36,6 @@ use crate::{
     proposer::Proposer,
     settings::Settings,
     stages::StageTimer,
-    venue_clock::VenueClock,
 };
 
 /// A job is not sent, or asked about, with less than this left of its time.
@@ -188,9 +187,14 @@ impl<Ticket> Gateway<Ticket> {
         self.keys.keyring()
     }
 
-    /// The time by which keys are issued and expire, once a sequencer has told of it. It is never before the log's.
-    pub fn venue_time(&self, now: Time) -> Option<Timestamp> {
-        self.clock.now(now)
+    /// The time by which keys are issued and expire, once another node has told of it.
+    pub fn venue_time(&self, uptime: Time) -> Option<Timestamp> {
+        self.clock.at(uptime)
+    }
+
+    /// The log has ended the keys that expire by this time, whatever the venue's is.
+    pub fn key_time(&self) -> Timestamp {
+        self.keys.time
     }
 
     /// Whether it is in touch with the cluster, and has learnt of every change to the keys that it has heard of.
@@ -231,11 +235,13 @@ impl<Ticket> Gateway<Ticket> {
                 return;
             }
             LogMessage::Pong(sent, status) => {
-                status.time.into_iter().for_each(|time| self.clock.hear_sequencer(time, sent, now));
                 self.cluster.sequencers.on_pong(from, sent, status.clone(), now);
                 status
             }
             LogMessage::Status(status) => status,
+            LogMessage::Time(asked_at, time, is_borne_out) => {
+                return self.clock.hear(asked_at, time, is_borne_out, io.uptime());
+            }
             _ => return,
         };
         if self.cluster.on_sequencer_status(from, &status, now) {
@@ -259,7 +265,6 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Results(ResultMessage::Progress(progress)) => {
                 progress.feature_level.ensure_supported()?;
                 self.cluster.fork_guard.on_progress(from, progress.executed, now);
-                self.clock.hear_log(progress.time);
                 progress.holdups.iter().for_each(|&holdup| self.admission.on_holdup(holdup, now));
                 self.cluster.on_progress(progress, now);
             }
@@ -283,9 +288,14 @@ impl<Ticket> Node for Gateway<Ticket> {
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let observer_due = self.cluster.observe_ledger(self.id, io);
         self.cluster.fork_guard.update(io.now());
-        self.is_ready = self.is_connected(io.now());
+        let now = io.now();
+        self.is_ready = self.is_connected(now);
         self.cluster.log_outage(io.now());
         self.stages.log_slowest(io.now());
+        if !self.clock.is_borne_out() && !self.cluster.has_log(now) && self.cluster.has_listened(now) {
+            self.clock.ask(self.cluster.topology.of(Role::Resolver), io);
+        }
+        self.keys.follow_time(self.cluster.progress.key_time, self.cluster.progress.keys_version);
         self.refresh_keys(io);
         self.probe_resolvers(io);
         self.refresh_rules(io);

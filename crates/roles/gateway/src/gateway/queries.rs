@@ -150,9 +150,7 @@ impl<Ticket> Gateway<Ticket> {
         let Some(continuation) = self.requests.close(id, from) else { return };
         self.read_answered_at = io.now();
         match &found {
-            ReadResult::Keys(version, changes) => {
-                self.keys.learn(*version, changes, self.cluster.progress.time)
-            }
+            ReadResult::Keys(version, changes) => self.keys.learn(*version, changes),
             ReadResult::Rules(digest, assets) => self.admission.on_rules(*digest, assets, io.now()),
             _ => {}
         }

@@ -189,7 +189,7 @@ impl Model {
             sequenced: position.seq,
             executed: self.answered.last().map_or(Seq(0), |answer| answer.seq),
             index: self.queue.front().map_or(position.index, |(_, answer)| LogIndex(answer.index.0 - 1)),
-            time: self.registry.time(),
+            key_time: self.registry.key_time(),
             keys_version: self.registry.keys_version(),
             revocation_count: self.registry.revocation_count(),
             rules_digest: self.rules_digest(),
@@ -259,7 +259,7 @@ impl Node for Part {
                 self.inbox.push_back((io.now(), proposal));
                 return Ok(());
             }
-            Message::Log(LogMessage::Ping(sent)) => Message::Log(LogMessage::Pong(sent, model.status())),
+            Message::Log(LogMessage::Ping(sent, _)) => Message::Log(LogMessage::Pong(sent, model.status())),
             Message::Results(ResultMessage::Resend { channel, from }) => {
                 let wanted =
                     model.answered.iter().filter(|answer| answer.channel == channel && answer.number >= from);

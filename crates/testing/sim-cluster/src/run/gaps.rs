@@ -7,6 +7,8 @@ use keelhaul_clearing::{BrokerId, json};
 use keelhaul_gateway::{Results, Submission};
 use keelhaul_protocol::{RequestId, api::Code, log::Reference};
 use keelhaul_recovery::Kept;
+use keelhaul_replicated_log::operator;
+use keelhaul_sequencer::Sequencer;
 use keelhaul_store::{Object, Store};
 
 use super::{disaster::Loss, *};
@@ -65,6 +67,28 @@ impl Run {
             other => panic!("a submit was answered with {other:?}"),
         };
         replies.into_iter().map(|(_, reply)| reply.map(results_of).map_err(|failure| failure.code)).collect()
+    }
+
+    fn set_clocks(&mut self, time: u64) {
+        let error_ms = time.cast_signed() - self.cluster.world.wall_clock().0.cast_signed();
+        let sequencers = self.cluster.of(Role::Sequencer);
+        sequencers.iter().for_each(|&id| self.cluster.world.set_wall_clock_error(id, error_ms));
+    }
+
+    /// Sets the sequencers' clocks, confirms them, and stamps the log.
+    fn set_time(&mut self, time: u64) -> Result<(), Violation> {
+        self.set_clocks(time);
+        self.pass(Duration::from_secs(1))?;
+        for id in self.cluster.of(Role::Sequencer) {
+            self.cluster.world.call(id, |sequencer: &mut Sequencer, io| {
+                let survey = sequencer.answer_operator(None, io).unwrap();
+                for (_, order) in operator::confirm_clocks(&[(id, Some(survey))].into()) {
+                    sequencer.answer_operator(Some(order), io).unwrap();
+                }
+            });
+        }
+        self.pass(Duration::from_secs(1))?;
+        self.cluster.call_and_wait(Call::Barrier).map(drop)
     }
 
     fn objects(&self, folder: &str) -> Vec<Object> {
@@ -176,5 +200,33 @@ fn a_repeat_from_a_gap_is_in_doubt_though_no_time_survived_and_the_new_clocks_ar
     for answer in run.send(&requests) {
         assert_eq!(answer, Err(Code::Unavailable));
     }
+    Ok(())
+}
+
+#[test]
+fn a_first_repeat_from_a_gap_is_in_doubt_when_slow_clocks_come_to_its_id_and_a_later_id_is_taken()
+-> Result<(), Violation> {
+    let mut run = quiet_venue()?;
+    run.clock_faults.end();
+    run.set_time(run.cluster.world.wall_clock().0)?;
+    let mut requests = Vec::new();
+    // No one horizon covers them all.
+    for number in 0..3 {
+        run.pass(Duration::from_secs(4))?;
+        requests.extend(run.requests(number..number + 1));
+        assert!(run.send(&requests[number as usize..])[0].is_ok());
+    }
+    let made_at = run.cluster.world.wall_clock().0;
+    run.await_finality()?;
+    run.strike(Loss::Everything)?;
+    ["backup", "transactions"].into_iter().for_each(|folder| run.delete(&run.objects(folder)));
+    run.set_clocks(made_at - 9 * 3_600_000);
+    run.recover()?;
+    for time in [made_at - 9 * 3_600_000, made_at - 5 * 3_600_000, made_at] {
+        run.set_time(time)?;
+    }
+    assert_eq!(run.send(&requests), vec![Err(Code::Unavailable); 3]);
+    let reference = Some(Reference::Id(BrokerId::VENUE, RequestId::new(made_at + 4_000, 0)));
+    assert!(run.send(&[Submission { reference, ..requests.remove(0) }])[0].is_ok());
     Ok(())
 }
