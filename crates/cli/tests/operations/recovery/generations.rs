@@ -119,6 +119,26 @@ fn a_venue_that_lives_without_its_store_is_found_by_its_sequencers_and_is_stoppe
     assert_takes_nothing(&venue, &cluster);
 }
 
+/// No order can be left for them, as they finish no handshake.
+#[test]
+#[should_panic(expected = "the old venue went on")]
+fn known_issue_a_venue_without_its_store_trades_on_if_its_sequencers_hang_while_it_is_taken_over() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let cluster = start(&venue.dir, Options { slot_ms: Some(SLOT_MS), tls: true, ..Options::default() });
+    let (connection, store) = (Connection::new(&cluster.manifest()), elsewhere.path().join("store"));
+    await_settlement(&connection, venue.submit(&connection, 1_000));
+    take_store_away(&venue, &cluster, &store);
+    SEQUENCERS.into_iter().for_each(|name| cluster.pause(node(name)).unwrap());
+    let report = recover(&spare(&venue, &store), " --confirm --take-over");
+    assert!(report.to_string().contains("make sure that it is not running"));
+    SEQUENCERS.into_iter().for_each(|name| cluster.resume(node(name)).unwrap());
+    let last = connection.threads.block_on(async {
+        let stream = connection.client.stream("late", 1);
+        stream.submit(venue.transactions[..1].iter().collect()).await.map_or(0, |results| results[0].0.0)
+    });
+    assert!(last <= kept(&report), "the old venue went on");
+}
+
 #[test]
 fn folders_on_another_file_system_are_left_there_and_the_recovery_finishes() {
     let (venue, rescued) = (Venue::new(), TempDir::new_in("/dev/shm").unwrap());
