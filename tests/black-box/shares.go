@@ -55,11 +55,14 @@ func (r *run) crowd(claim string, count int, key string) int {
 }
 
 func (r *run) connectionCount() {
-	const claim, extra = "a gateway keeps 4,096 connections of strangers and 4,096 of brokers, and closes idle ones beyond that", 200
-	for key, kept := range map[string]int{"": 4096, r.Keys[80]: 4096} {
+	const claim = "a gateway closes no connection while it has room, and keeps no more than 12,288 of strangers"
+	for _, trial := range []struct {
+		key                 string
+		count, fewest, most int
+	}{{"", 5000, 0, 0}, {r.Keys[80], 5000, 0, 0}, {"", 12288 + 200, 200, 12288 + 200 - 4096}} {
 		r.client.CloseIdleConnections()
-		closed := r.crowd(claim, kept+extra, key)
-		r.observe(claim, extra <= closed && closed < 2*extra, "%d were closed, where %d are kept", closed, kept)
+		closed := r.crowd(claim, trial.count, trial.key)
+		r.observe(claim, trial.fewest <= closed && closed <= trial.most, "%d of %d were closed", closed, trial.count)
 	}
 }
 

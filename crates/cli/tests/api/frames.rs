@@ -8,7 +8,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Caller, TIMEOUT, Venue};
+use crate::{Caller, TIMEOUT, Venue, until};
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
@@ -55,6 +55,18 @@ async fn open_session(caller: &Caller, window: u32) -> TcpStream {
     socket
 }
 
+/// How many answers are in the whole messages that a session's body begins with.
+fn count_answers(mut body: &[u8]) -> usize {
+    let mut count = 0;
+    while let Some((&[_, length @ ..], rest)) = body.split_first_chunk::<5>()
+        && let Some((message, rest)) = rest.split_at_checked(u32::from_be_bytes(length) as usize)
+    {
+        count += rpc::decode::<Answers>(message.to_vec().into(), |_| Ok(())).unwrap().answers.len();
+        body = rest;
+    }
+    count
+}
+
 #[tokio::test]
 async fn a_session_answers_all_the_small_messages_that_came_while_its_gateway_was_paused() {
     const COUNT: usize = 30_000;
@@ -71,7 +83,7 @@ async fn a_session_answers_all_the_small_messages_that_came_while_its_gateway_wa
     venue.cluster.resume(gateway).unwrap();
     socket.write_all(unsent).await.unwrap();
 
-    let (mut body, mut answered) = (Vec::new(), 0);
+    let mut body = Vec::new();
     loop {
         match next_frame(&mut socket).await.expect("the session is not cut off") {
             (DATA, _, payload) => body.extend(payload),
@@ -79,11 +91,7 @@ async fn a_session_answers_all_the_small_messages_that_came_while_its_gateway_wa
             _ => {}
         }
     }
-    while let Some(&[_, length @ ..]) = body.first_chunk::<5>() {
-        let message: Vec<_> = body.drain(..5 + u32::from_be_bytes(length) as usize).skip(5).collect();
-        answered += rpc::decode::<Answers>(message.into(), |_| Ok(())).unwrap().answers.len();
-    }
-    assert_eq!(answered, COUNT);
+    assert_eq!(count_answers(&body), COUNT);
 }
 
 #[tokio::test]
@@ -98,6 +106,60 @@ async fn small_messages_that_are_on_their_way_when_a_session_ends_do_not_cost_it
         let (kind, ..) = next_frame(&mut socket).await.expect("the connection is not closed");
         awaited.retain(|&it| it != kind);
     }
+}
+
+/// On a busy machine the long message may be done before the rest is sent, and then this begins again.
+#[tokio::test]
+async fn a_session_that_works_through_a_long_message_does_not_keep_its_connection_from_being_read() {
+    const COUNT: usize = 200_000;
+    let venue = Venue::empty();
+    let submissions = [10, 0].repeat(COUNT);
+    let message = [&[0][..], &(submissions.len() as u32).to_be_bytes(), &submissions].concat();
+    let long: Vec<_> = message.chunks(16 << 10).flat_map(|piece| frame(DATA, 0, 1, piece)).collect();
+    let rest = [frame(DATA, 0, 1, &[0; 5]).repeat(10_000), frame(PING, 0, 0, &[0; 8])].concat();
+    until(async || {
+        let mut socket = open_session(&venue.broker(1, 0), 1 << 30).await;
+        socket.write_all(&long).await.unwrap();
+        let mut body = Vec::new();
+        loop {
+            match next_frame(&mut socket).await.unwrap() {
+                (DATA, _, payload) => {
+                    if body.is_empty() {
+                        socket.write_all(&rest).await.unwrap();
+                    }
+                    body.extend(payload);
+                }
+                (HEADERS, ..) => return None,
+                (PING, ..) => return (count_answers(&body) < COUNT / 2).then_some(()),
+                _ => {}
+            }
+        }
+    })
+    .await;
+}
+
+/// 127 sessions leave room for 129 calls of 8 KiB. Those whose bodies never end keep it until their deadline.
+#[tokio::test]
+async fn a_broker_may_have_as_many_calls_open_as_its_memory_holds_and_no_more() {
+    let venue = Venue::empty();
+    let broker = venue.broker(1, 0);
+    let (mut socket, mut streams) = (open_session(&broker, 1 << 30).await, (3..).step_by(2));
+    for stream in streams.by_ref().take(126) {
+        socket.write_all(&call(stream, "/keelhaul.v1.Keelhaul/Session", &broker.key)).await.unwrap();
+        while next_frame(&mut socket).await.unwrap().0 != HEADERS {}
+    }
+    for stream in streams.take(130) {
+        let calls = [call(stream, "/v1/transactions", &broker.key), frame(PING, 0, 0, &[0; 8])];
+        socket.write_all(&calls.concat()).await.unwrap();
+        while next_frame(&mut socket).await.unwrap().0 != PING {}
+    }
+    let mut codes = Vec::new();
+    while codes.len() < 130 {
+        if let (DATA, _, body) = next_frame(&mut socket).await.unwrap() {
+            codes.push(serde_json::from_slice::<serde_json::Value>(&body).unwrap()["error"]["code"].take());
+        }
+    }
+    assert_eq!(codes.iter().filter(|code| *code == "overloaded").count(), 1, "{codes:?}");
 }
 
 /// Each may be sent 2 MiB that it does not read, and a broker's connections may hold 384.

@@ -81,9 +81,12 @@ fn a_crowd_of_idle_connections_is_thinned_and_keeps_no_broker_out() {
     let cluster = start(&dir, Options { counts: [(Role::Gateway, 1)].into(), ..Options::default() });
     let manifest = cluster.manifest();
     let connect = |_| TcpStream::connect(manifest.gateways[0].trim_start_matches("http://")).unwrap();
-    let mut crowd: Vec<TcpStream> = (0..4_200).map(connect).collect();
+    let mut crowd: Vec<TcpStream> = (0..12_300).map(connect).collect();
     crowd[0].set_read_timeout(Some(TIMEOUT)).unwrap();
-    assert_eq!(crowd[0].read(&mut [0]).unwrap(), 0);
+    let mut farewell = String::new();
+    crowd[0].read_to_string(&mut farewell).unwrap();
+    let body: serde_json::Value = serde_json::from_str(farewell.split_once("\r\n\r\n").unwrap().1).unwrap();
+    assert_eq!(body["error"]["code"], "overloaded");
     Broker::new(&manifest).trade_during(|_| {});
 }
 
@@ -109,7 +112,7 @@ fn a_crowd_of_idle_connections_leaves_a_node_with_few_open_files_enough_for_itse
     last.read_exact(&mut [0]).unwrap();
     let is_open = |mut socket: &TcpStream| {
         socket.set_nonblocking(true).unwrap();
-        !matches!(socket.read(&mut [0]), Ok(0))
+        socket.read_to_end(&mut Vec::new()).is_err()
     };
     until("half of its files are its own", || crowd.iter().filter(|socket| is_open(socket)).count() <= 512);
     assert!(!cramped.has_ended());

@@ -3,7 +3,7 @@
 //! An idle connection is never timed out, as brokers keep theirs open all day. And a call is never broken to make room:
 //! an ordinary client opens a connection for each call that finds none idle, so any delay makes its pool grow. In a
 //! crowded port a connection is *dismissed*, which ends it with its next answer, and in a full one the first call of a
-//! new connection is refused.
+//! new connection is refused. Those that must be closed all the same get a [farewell](crate::farewell).
 
 use std::{
     cmp::Reverse,
@@ -24,18 +24,19 @@ use rustc_hash::FxHashMap;
 use crate::{
     Share,
     metered::Meter,
-    scheduler::{Task, lock, move_current, shed_current},
+    scheduler::{Task, lock, move_current, shed_current, welcome_current},
 };
 
-/// A connection is idle once it has had no request for one such period. A request that is sent just as its connection
-/// is closed breaks, so this is well beyond the time after which a pool in an overload comes back to its last connections.
+/// A connection is idle once it has had no request for one such period.
 pub(crate) const IDLE_PERIOD: Duration = Duration::from_secs(5);
-/// Connections that are in use may pass their budget by this factor.
+/// Connections may pass their budget by this factor before any is closed for it.
 const SURGE_FACTOR: usize = 3;
 /// A client that is overloaded itself may take this long from connecting to sending its request.
 const GRACE: Duration = Duration::from_secs(2);
 /// A dismissed connection is closed when so many periods have ended: one to make a call in, and one for its answer.
 const LEAVING_PERIODS_MAX: u8 = 3;
+/// An owner with no more connections than this is not to blame for the wait of a new one.
+const MODEST_POOL_MAX: usize = 8;
 
 /// Whose key a connection has shown: a broker's number, which is 0 for the venue.
 pub type Owner = u16;
@@ -110,11 +111,16 @@ pub(crate) struct Record {
 impl Connection {
     /// Notes that the running request has shown a valid key, and moves it to one of that owner's shares. For the
     /// connection the first owner counts, as a proxy may carry the requests of several. If the port has no room for
-    /// another connection of that owner's, the request is [shed](crate::is_shed).
+    /// another connection of that owner's, or no time, the request is [shed](crate::is_shed).
     pub fn identify(&self, owner: Owner, share: fn(Owner) -> Share) {
-        if self.owner().is_none() && !self.0.table.promote(self, owner) {
-            self.dismiss();
-            shed_current();
+        if self.owner().is_none() {
+            match self.0.table.promote(self, owner) {
+                Some(pool_size) => welcome_current(owner != 0 && pool_size > MODEST_POOL_MAX),
+                None => {
+                    self.dismiss();
+                    shed_current();
+                }
+            }
         }
         move_current(|place| place.share = share(owner));
     }
@@ -262,31 +268,33 @@ impl Connections {
         self.lock().all().inspect(|connection| connection.0.waker.wake()).count() == 0
     }
 
-    /// Closes the idle connections that are beyond the budgets. It is called once in each [`IDLE_PERIOD`].
+    /// If the port is crowded, closes the owners' idle connections beyond the budget. It is called once in each
+    /// [`IDLE_PERIOD`].
     pub fn close_idle_excess(&self) {
         let mut open = self.lock();
-        let strangers = open.excess_strangers(self.budgets.stranger_connections);
-        let owned = open.excess_owned(self.budgets.owned_connections);
-        for connection in strangers.iter().chain(&owned).filter(|connection| connection.activity() == 0) {
-            open.evict(connection.0.number, "it is idle, and the port has too many connections");
+        if open.owned.len() >= self.budgets.kept_max() {
+            let excess = open.excess_owned(self.budgets.owned_connections);
+            for connection in excess.iter().filter(|connection| connection.activity() == 0) {
+                open.evict(connection.0.number, "it is idle, and the port is crowded");
+            }
         }
         open.review_leaving(self.budgets.kept_max());
         open.all().for_each(|connection| connection.0.was_used.store(false, Relaxed));
     }
 
-    /// Makes a stranger's connection an owner's, and says whether there was room. The last eighth of the room is for
-    /// owners who have not been asked to give any up.
-    fn promote(&self, connection: &Connection, owner: Owner) -> bool {
+    /// Makes a stranger's connection an owner's, if there is room, and says how many that owner then keeps. The last
+    /// eighth of the room is for owners who have not been asked to give any up.
+    fn promote(&self, connection: &Connection, owner: Owner) -> Option<usize> {
         let (mut open, number) = (self.lock(), connection.0.number);
         // It may have been evicted while its request was on the way, or another request may have been quicker.
         if !open.strangers.contains_key(&number) {
-            return true;
+            return Some(0);
         }
         let (most, kept_max) = (self.budgets.owned_max(), self.budgets.kept_max());
         let is_shrinking = open.pools.get(&owner).is_some_and(|pool| !pool.leaving.is_empty());
         if open.owned.len() >= if is_shrinking { most - most / 8 } else { most } {
             log_limited!(warn, broker = owner, "refused a call: the port has no room for its connection");
-            return false;
+            return None;
         }
         connection.0.owner.set(owner).expect("a stranger's connection has no owner");
         connection.0.task.place().share = Share::Calls(owner);
@@ -296,7 +304,7 @@ impl Connections {
         if open.owned.len() > kept_max && open.kept_count() > kept_max {
             open.dismiss_one(owner, number);
         }
-        true
+        Some(open.pools[&owner].kept.len())
     }
 
     /// Summing what all connections hold is too slow for every request, so budgets may be passed by an eighth of

@@ -8,6 +8,9 @@
 //! towards it, as no client is to blame for that. Work that never ends, as a busy connection's, goes before a late
 //! request only once.
 //!
+//! Every request is owed an answer in time, and even a refusal takes half as long as serving it. So a share whose backlog
+//! is about to miss that may borrow time from the others, to refuse it.
+//!
 //! Two things cannot be shared by taking turns: the network, and a thread during one long step. Those are counted in a
 //! token bucket for each share, and a share that has emptied its bucket is held back.
 
@@ -17,7 +20,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_timing::QUEUE_DEADLINE;
+use keelhaul_timing::{GATEWAY_CALL_TIMEOUT, QUEUE_DEADLINE};
 use rustc_hash::FxHashMap;
 
 use crate::Owner;
@@ -40,8 +43,21 @@ const STALL_MIN: Duration = Duration::from_millis(50);
 const SHED_BACKLOG_MIN: usize = 64;
 /// However many requests are late, a share gets to serve one after shedding this many.
 const SHED_IN_A_ROW_MAX: u32 = 4;
+/// A share whose oldest request has waited this long is *urgent*. All such together weigh half as much as the others.
+const URGENT: Duration = GATEWAY_CALL_TIMEOUT.checked_div(2).unwrap();
+const SHED_IN_A_ROW_URGENT_MAX: u32 = 32;
 /// A new connection takes up to four steps to bring its first request, so each is late after this long.
 const NEWCOMER_DEADLINE: Duration = QUEUE_DEADLINE.checked_div(4).unwrap();
+/// After this long it is marked to be shed. Most steps from empty pools are served sooner.
+const NEWCOMER_OVERDUE: Duration = QUEUE_DEADLINE.saturating_mul(2);
+/// After this long the newcomers weigh as much as all the others, if they are brokers. Four times as many may wait
+/// unseen behind them, in the kernel, and so for four times as long.
+const NEWCOMER_URGENT: Duration = URGENT.checked_div(4).unwrap();
+/// A newcomer that shows a key vouches for this many steps, of which only so many are saved up.
+const STEPS_PER_KEY: u32 = 4;
+const VOUCHED_STEPS_MAX: u32 = 256;
+/// A port that is five sixths busy takes this many times as long as a standstill lasted to catch up.
+const CATCH_UP_FACTOR: u32 = 5;
 /// The newcomers may be every broker at once, so they weigh as much as one in so many of the shares that wait.
 /// With much more they make the calls of open connections late, and each late call brings another newcomer.
 const NEWCOMERS_PART: usize = 16;
@@ -49,7 +65,7 @@ const NEWCOMERS_PART: usize = 16;
 /// Whose work a step is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Share {
-    /// Connections that have made no request yet. Nothing of theirs is shed, as nobody knows who is to blame for the wait.
+    /// Connections that have made no request yet. Only a key can show who is to blame for their wait.
     Newcomers,
     /// Those that have shown no key.
     Strangers,
@@ -93,10 +109,9 @@ struct Account<Step> {
     paid_up_at: Instant,
     running: usize,
     shed_in_a_row: u32,
-    /// How many of the steps under way still go before the next late request.
+    /// How many of the steps under way still go before the next late request, or the newest newcomer.
     ahead: usize,
-    /// Whether the last newcomer's step was the newest.
-    took_newest: bool,
+    is_urgent: bool,
 }
 
 pub(crate) struct FairQueue<Step> {
@@ -108,6 +123,11 @@ pub(crate) struct FairQueue<Step> {
     mean_step_time: Duration,
     /// When a thread last asked for a step, or the time at which it was told to come back.
     attended_until: Instant,
+    /// Until when newcomers may be late because the process has stood still.
+    excused_until: Instant,
+    /// How many more of their steps count as brokers' work.
+    vouched_steps: u32,
+    urgent_shares: usize,
     threads: usize,
     /// Half of the threads are kept for shares that are not heavy, and run on less than a quarter. This is what is free
     /// of the other half.
@@ -123,6 +143,9 @@ impl<Step> FairQueue<Step> {
             virtual_clock,
             mean_step_time,
             attended_until: Instant::now(),
+            excused_until: Instant::now(),
+            vouched_steps: 0,
+            urgent_shares: 0,
             threads,
             limited_threads: threads.div_ceil(2),
         }
@@ -166,9 +189,14 @@ impl<Step> FairQueue<Step> {
         };
         let account = self.accounts.get_mut(&claim.share).expect("it was just found");
         let ((since, step), is_shed) = if claim.share == Share::Newcomers {
-            (account.pop_newcomer(now), false)
+            let (step, is_overdue) = account.pop_newcomer(now);
+            (step, is_overdue && now > self.excused_until)
         } else {
-            account.pop(now)
+            let step = account.pop(now);
+            let is_urgent = age(&account.new, now) > URGENT;
+            self.urgent_shares += usize::from(is_urgent);
+            self.urgent_shares -= usize::from(replace(&mut account.is_urgent, is_urgent));
+            step
         };
         account.running += 1;
         if account.is_empty() {
@@ -208,9 +236,20 @@ impl<Step> FairQueue<Step> {
                 *steps = wanted;
                 extracted.extend(unwanted);
             }
+            self.urgent_shares -= usize::from(account.is_empty() && take(&mut account.is_urgent));
             !account.is_empty()
         });
         extracted
+    }
+
+    /// Notes that the process has stood still for this long, during which every call has opened a connection.
+    pub fn excuse_newcomers(&mut self, standstill: Duration, now: Instant) {
+        self.excused_until = self.excused_until.max(now + URGENT.min(CATCH_UP_FACTOR * standstill));
+    }
+
+    /// Notes that a newcomer has turned out to be a broker.
+    pub fn vouch_for_newcomers(&mut self) {
+        self.vouched_steps = VOUCHED_STEPS_MAX.min(self.vouched_steps + STEPS_PER_KEY);
     }
 
     /// Charges a step the time that it took.
@@ -219,7 +258,17 @@ impl<Step> FairQueue<Step> {
         self.mean_step_time = (self.mean_step_time * (STEP_TIME_SAMPLES - 1) + time) / STEP_TIME_SAMPLES;
         self.limited_threads += usize::from(is_limited);
         account.running -= 1;
-        let weight = if share == Share::Newcomers { self.waiting.len() / NEWCOMERS_PART } else { 1 };
+        let shares = self.waiting.len();
+        let weight = if share == Share::Newcomers {
+            let is_urgent =
+                self.vouched_steps > 0 && age(&account.under_way, self.attended_until) > NEWCOMER_URGENT;
+            self.vouched_steps = self.vouched_steps.saturating_sub(1);
+            if is_urgent { shares } else { shares / NEWCOMERS_PART }
+        } else if account.is_urgent {
+            shares.saturating_sub(self.urgent_shares) / (2 * self.urgent_shares)
+        } else {
+            1
+        };
         account.uncharged += time / weight.max(1) as u32;
         if account.uncharged < QUANTUM && !account.is_empty() {
             return;
@@ -259,7 +308,7 @@ impl<Step> Account<Step> {
             running: 0,
             shed_in_a_row: 0,
             ahead: 0,
-            took_newest: false,
+            is_urgent: false,
         }
     }
 
@@ -277,12 +326,16 @@ impl<Step> Account<Step> {
     }
 
     /// While newcomers are late, every other step is the newest. A client that gives up on a late call connects again,
-    /// so if all were served in order, all could be served too late for ever.
-    fn pop_newcomer(&mut self, now: Instant) -> (Instant, Step) {
-        let is_late = self.under_way.front().is_some_and(|&(since, _)| now > since + NEWCOMER_DEADLINE);
-        self.took_newest = is_late && !self.took_newest;
-        let step = if self.took_newest { self.under_way.pop_back() } else { self.under_way.pop_front() };
-        step.expect("a waiting share has a step")
+    /// so if all were served in order, all could be served too late for ever. Those that are overdue go several in a
+    /// row, and are marked.
+    fn pop_newcomer(&mut self, now: Instant) -> ((Instant, Step), bool) {
+        let waited = age(&self.under_way, now);
+        let is_overdue = waited > NEWCOMER_OVERDUE;
+        let takes_newest = waited > NEWCOMER_DEADLINE && self.ahead == 0;
+        let in_a_row = if is_overdue { SHED_IN_A_ROW_MAX as usize } else { 1 };
+        self.ahead = if takes_newest { in_a_row } else { self.ahead.saturating_sub(1) };
+        let step = if takes_newest { self.under_way.pop_back() } else { self.under_way.pop_front() };
+        (step.expect("a waiting share has a step"), is_overdue && !takes_newest)
     }
 
     /// A step, and whether its request is to be shed.
@@ -291,9 +344,9 @@ impl<Step> Account<Step> {
     /// the oldest is late, a share goes in rounds: it sheds a few, runs the steps that are under way by then, and serves
     /// the newest request.
     fn pop(&mut self, now: Instant) -> ((Instant, Step), bool) {
-        let waited = self.new.front().map(|&(since, _)| now.saturating_duration_since(since));
-        let (is_late, is_long) = (waited > Some(QUEUE_DEADLINE), self.new.len() >= SHED_BACKLOG_MIN);
-        let is_shed = is_late && is_long && self.shed_in_a_row < SHED_IN_A_ROW_MAX;
+        let (is_late, is_long) = (age(&self.new, now) > QUEUE_DEADLINE, self.new.len() >= SHED_BACKLOG_MIN);
+        let in_a_row_max = if self.is_urgent { SHED_IN_A_ROW_URGENT_MAX } else { SHED_IN_A_ROW_MAX };
+        let is_shed = is_late && is_long && self.shed_in_a_row < in_a_row_max;
         if is_shed || !is_late {
             self.ahead = self.under_way.len();
             self.shed_in_a_row = if is_shed { self.shed_in_a_row + 1 } else { 0 };
@@ -309,6 +362,11 @@ impl<Step> Account<Step> {
         };
         (step.expect("a waiting share has a step"), is_shed)
     }
+}
+
+/// How long the first of some steps has waited.
+fn age<Step>(steps: &VecDeque<(Instant, Step)>, now: Instant) -> Duration {
+    steps.front().map_or(Duration::ZERO, |&(since, _)| now.saturating_duration_since(since))
 }
 
 #[cfg(test)]

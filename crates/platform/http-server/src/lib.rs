@@ -13,6 +13,7 @@
 mod coalesced;
 mod connections;
 mod fair_queue;
+mod farewell;
 mod listener;
 mod metered;
 mod read_ahead;

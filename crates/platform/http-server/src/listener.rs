@@ -12,6 +12,7 @@ use std::{
 };
 
 use axum::{BoxError, Router, response::Response};
+use futures_util::future::BoxFuture;
 use hyper::{
     Request, Version,
     body::Incoming,
@@ -24,10 +25,8 @@ use keelhaul_timing::QUEUE_DEADLINE;
 use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     sync::Semaphore,
-    task::yield_now,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -37,8 +36,7 @@ use tower_service::Service;
 use crate::{
     Share, Stopping,
     connections::{Budgets, Connection, Connections, IDLE_PERIOD},
-    metered::{MeteredSocket, OpenRequest},
-    read_ahead::ReadAhead,
+    metered::{MeteredSocket, OpenRequest, Socket},
     scheduler::{Scheduler, waiting_since},
 };
 
@@ -53,8 +51,9 @@ const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
 /// What a socket may have queued beyond what is in flight.
 #[cfg(target_os = "linux")]
 const UNSENT_IN_KERNEL_BYTES_MAX: u32 = 128 << 10;
-/// At most so many connections are accepted and not yet begun. Others wait in the kernel, where nothing pushes them out.
-const UNBEGUN_CONNECTIONS_MAX: usize = 1024;
+/// At most so many connections are accepted and not yet begun. Others wait in the kernel, where nothing pushes them out,
+/// up to 4,096 on Linux. Beyond those no client can connect, and so none can send a call that would be answered too late.
+pub(crate) const UNBEGUN_CONNECTIONS_MAX: usize = 1024;
 /// Every call is answered in a quarter of this. The rest is for clients that read slowly.
 const STOPPING_TIME_MAX: Duration = Duration::from_secs(20);
 /// When accepting fails the process is probably out of files, and trying again at once would spin.
@@ -65,6 +64,9 @@ pub type Unsent = Option<Arc<dyn Send + Sync>>;
 
 /// What a port serves.
 pub trait Routes: Send + Sync + 'static {
+    /// The JSON of the 429 that a connection of HTTP/1.1 gets when it is closed between two calls.
+    const FAREWELL: &'static str = "{}";
+
     /// Answers one request.
     fn answer(
         &self,
@@ -134,14 +136,17 @@ pub async fn serve(
             continue;
         };
         let task = scheduler.task(Share::Newcomers, true);
-        let connection = connections.admit(address, task.clone());
-        let (connections, tls, routes) = (connections.clone(), tls(), routes.clone());
+        // The port's threads watch it from now on, so that its first step finds what has come meanwhile.
+        let Ok(socket) = hand_over(socket, &scheduler, budgets.silence) else { continue };
+        let (connection, connections) = (connections.admit(address, task.clone()), connections.clone());
+        let serving = serve_socket(socket, tls(), routes.clone(), connection.clone());
         task.start(Instant::now(), async move {
+            drop(place);
             connection.0.waker.register(&poll_fn(|context| Poll::Ready(context.waker().clone())).await);
             // It may have been closed since this step began, when nobody could wake it.
-            yield_now().await;
-            drop(place);
-            if let Err(error) = serve_socket(socket, budgets.silence, tls, routes, &connection).await {
+            if !connection.is_evicted()
+                && let Err(error) = serving.await
+            {
                 tracing::debug!(%address, %error, "an HTTP connection failed");
             }
             connections.remove(&connection);
@@ -163,15 +168,7 @@ pub async fn serve(
     Ok(())
 }
 
-async fn serve_socket(
-    socket: TcpStream,
-    silence: Duration,
-    tls: Option<Arc<ServerConfig>>,
-    routes: Arc<impl Routes>,
-    connection: &Connection,
-) -> Result<(), BoxError> {
-    // From now on the port's threads watch it.
-    let socket = TcpStream::from_std(socket.into_std()?)?;
+fn hand_over(socket: TcpStream, scheduler: &Scheduler, silence: Duration) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(silence / 2).with_interval(silence / 2);
     SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
@@ -181,21 +178,34 @@ async fn serve_socket(
     // Unread answers must wait where they are counted, and not in the kernel. Not every kernel has the option.
     #[cfg(target_os = "linux")]
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_IN_KERNEL_BYTES_MAX);
+    let _context = scheduler.runtime.enter();
+    TcpStream::from_std(socket.into_std()?)
+}
+
+/// Without TLS a call can come before the first step, so the socket is ready for its farewell before that.
+fn serve_socket<R: Routes>(
+    socket: TcpStream,
+    tls: Option<Arc<ServerConfig>>,
+    routes: Arc<R>,
+    connection: Connection,
+) -> BoxFuture<'static, Result<(), BoxError>> {
     let meter = connection.clone();
     let socket = InspectReader::new(socket, move |bytes| meter.note_received(bytes.len()));
+    let (read_ahead, farewell) = (Arc::default(), R::FAREWELL);
     match tls {
-        Some(tls) => serve_requests(TlsAcceptor::from(tls).accept(socket).await?, routes, connection).await,
-        None => serve_requests(socket, routes, connection).await,
+        Some(tls) => Box::pin(async move {
+            let socket = TlsAcceptor::from(tls).accept(socket).await?;
+            serve_requests(MeteredSocket { socket, connection, read_ahead, farewell }, routes).await
+        }),
+        None => Box::pin(serve_requests(MeteredSocket { socket, connection, read_ahead, farewell }, routes)),
     }
 }
 
 async fn serve_requests(
-    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    socket: MeteredSocket<impl Socket>,
     routes: Arc<impl Routes>,
-    connection: &Connection,
 ) -> Result<(), BoxError> {
-    let read_ahead = Arc::<ReadAhead>::default();
-    let socket = MeteredSocket { socket, connection: connection.clone(), read_ahead: read_ahead.clone() };
+    let (connection, read_ahead) = (socket.connection.clone(), socket.read_ahead.clone());
     let service = service_fn(|mut request: Request<Incoming>| {
         let is_multiplexed = request.version() == Version::HTTP_2;
         let (open_request, routes) = (OpenRequest::new(connection.clone(), is_multiplexed), routes.clone());

@@ -10,7 +10,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
 };
@@ -22,6 +22,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::{
     Connection, Share, Unsent,
+    farewell::say_farewell,
     listener::{HTTP1_BUFFER_BYTES, STREAM_WINDOW_BYTES},
     read_ahead::ReadAhead,
     scheduler::{self, Place, move_current},
@@ -43,6 +44,8 @@ pub(crate) struct Meter {
     input_bytes: AtomicUsize,
     /// What is held for the headers of answers, until the socket has taken all that was written to it.
     unflushed_bytes: AtomicUsize,
+    /// Whether a request has been taken whose answer the socket has yet to get in full.
+    owes_answer: AtomicBool,
 }
 
 impl Connection {
@@ -53,6 +56,10 @@ impl Connection {
 
     /// Counts what is read from the socket, beneath any TLS, as half a handshake takes memory too.
     pub(crate) fn note_received(&self, bytes: usize) {
+        // What a closed connection holds is in no sum any more.
+        if self.is_evicted() {
+            return;
+        }
         let meter = &self.0.meter;
         // The bodies of an owner's requests are counted where they are served, against its quota.
         let most = if self.owner().is_some() { HTTP1_BUFFER_BYTES } else { usize::MAX };
@@ -72,7 +79,9 @@ impl Connection {
     fn note_flush(&self) {
         let meter = &self.0.meter;
         let mut released = meter.unflushed_bytes.swap(0, Relaxed);
-        if self.0.open_requests.load(Relaxed) == 0 || self.owner().is_some() {
+        let has_answered_all = self.0.open_requests.load(Relaxed) == 0;
+        meter.owes_answer.fetch_and(!has_answered_all, Relaxed);
+        if has_answered_all || self.owner().is_some() {
             meter.received_bytes.fetch_min(HTTP1_BUFFER_BYTES, Relaxed);
             released +=
                 meter.input_bytes.fetch_min(HTTP1_BUFFER_BYTES, Relaxed).saturating_sub(HTTP1_BUFFER_BYTES);
@@ -114,6 +123,7 @@ pub(crate) struct OpenRequest {
 impl OpenRequest {
     pub fn new(connection: Connection, is_multiplexed: bool) -> Self {
         connection.0.open_requests.fetch_add(1, Relaxed);
+        connection.0.meter.owes_answer.store(true, Relaxed);
         connection.hold(REQUEST_BYTES);
         connection.0.task.place().is_new = false;
         connection.0.is_multiplexed.store(is_multiplexed, Relaxed);
@@ -202,19 +212,32 @@ impl Drop for UnsentPiece {
 }
 
 /// A socket, above any TLS, that tells of what is read and of when all is written.
-pub(crate) struct MeteredSocket<S> {
+pub(crate) struct MeteredSocket<S: Socket> {
     pub socket: S,
     pub connection: Connection,
     pub read_ahead: Arc<ReadAhead>,
+    pub farewell: &'static str,
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for S {}
+
+impl<S: Socket> Drop for MeteredSocket<S> {
+    fn drop(&mut self) {
+        let owes_answer = self.connection.0.meter.owes_answer.load(Relaxed);
+        if self.connection.is_evicted() && !owes_answer && !self.read_ahead.is_http2() {
+            _ = say_farewell(&mut self.socket, self.farewell);
+        }
+    }
+}
+
+impl<S: Socket> AsyncRead for MeteredSocket<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (Self { socket, connection, read_ahead }, before) = (&mut *self, buffer.filled().len());
+        let (Self { socket, connection, read_ahead, .. }, before) = (&mut *self, buffer.filled().len());
         if read_ahead.is_paused() {
             return Poll::Pending;
         }
@@ -225,7 +248,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
+impl<S: Socket> AsyncWrite for MeteredSocket<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

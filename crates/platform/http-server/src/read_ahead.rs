@@ -32,6 +32,7 @@ pub(crate) struct ReadAhead(Mutex<State>);
 #[derive(Default)]
 struct State {
     has_begun: bool,
+    is_http2: bool,
     /// What is still to come of a frame's payload, and what has come of the next one's head.
     payload_bytes: u64,
     head: Vec<u8>,
@@ -53,6 +54,10 @@ impl ReadAhead {
     pub fn is_paused(&self) -> bool {
         let state = lock(&self.0);
         state.small_frames >= SMALL_FRAMES_MAX || state.pause.strong_count() > 0
+    }
+
+    pub fn is_http2(&self) -> bool {
+        lock(&self.0).is_http2
     }
 
     /// Counts the small frames among the next bytes of the connection.
@@ -101,8 +106,9 @@ impl State {
                 usize::from(kind == DATA && flags & END_STREAM == 0 && length < SMALL_FRAME_BYTES);
             self.payload_bytes = length.into();
         } else {
+            self.is_http2 = PREFACE.starts_with(&head);
             // Any other protocol is one payload without end.
-            self.payload_bytes = PREFACE.strip_prefix(&head).map_or(u64::MAX, |rest| rest.len() as u64);
+            self.payload_bytes = if self.is_http2 { (PREFACE.len() - HEAD_BYTES) as u64 } else { u64::MAX };
         }
     }
 }

@@ -25,7 +25,11 @@ use std::{
 
 use async_task::Runnable;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::{runtime::Runtime, task::yield_now, time::timeout_at};
+use tokio::{
+    runtime::Runtime,
+    task::yield_now,
+    time::{sleep, timeout_at},
+};
 
 use crate::fair_queue::{FairQueue, Share, Turn};
 
@@ -38,6 +42,7 @@ const BEHIND: Duration = Duration::from_micros(500);
 const STUCK: Duration = Duration::from_millis(4);
 /// How often cancelled tasks are taken out of the queue. In a share that is held back they would stay, with their memory.
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
+const WATCH_PERIOD: Duration = Duration::from_millis(100);
 /// A byte in either direction takes this much from its share's bucket, which so refills at 64 MB a second.
 /// That is twice what a broker needs for half the peak in JSON, with each transaction in a request of its own.
 const BYTE_TIME: Duration = Duration::from_nanos(16);
@@ -53,6 +58,10 @@ struct Step {
     task: Arc<Task>,
     since: Instant,
     is_shed: bool,
+    /// Whether it is a newcomer's first, and has waited too long. It is not yet known who is to blame for that.
+    is_overdue: bool,
+    /// Whether it has made a stranger's connection an owner's.
+    has_shown_key: bool,
     /// What it has received and sent, and the share that it was in when it last did.
     bytes: usize,
     payer: Share,
@@ -96,6 +105,15 @@ pub(crate) fn shed_current() {
     with_current(|step| step.is_shed = true);
 }
 
+/// Notes that a connection has shown its first key. If it has waited too long, and its owner `is_to_blame`, that
+/// request is refused.
+pub(crate) fn welcome_current(is_to_blame: bool) {
+    with_current(|step| {
+        step.has_shown_key = true;
+        step.is_shed |= step.is_overdue && is_to_blame;
+    });
+}
+
 /// Counts bytes that the running step receives or sends.
 pub(crate) fn count_bytes(bytes: usize) {
     with_current(|step| (step.bytes, step.payer) = (step.bytes + bytes, step.task.place().share));
@@ -115,6 +133,8 @@ pub(crate) struct Task {
     /// Whether its next step gets a head start.
     is_hurried: AtomicBool,
     is_queued: AtomicBool,
+    /// Whether it has had a step as a newcomer.
+    has_begun: AtomicBool,
 }
 
 /// Where a task queues when it is next woken.
@@ -139,6 +159,7 @@ impl Task {
             is_cancelled: self.is_cancelled.clone(),
             is_queued: false.into(),
             is_hurried: false.into(),
+            has_begun: false.into(),
         })
     }
 
@@ -209,8 +230,20 @@ impl Scheduler {
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let scheduler = Arc::new(Self { state: Mutex::new(state), runtime });
+        scheduler.runtime.spawn(scheduler.clone().watch_for_standstills());
         Worker::start(&scheduler, 0..threads, Worker::lead)?;
         Ok(scheduler)
+    }
+
+    /// The queue cannot tell a standstill from a time in which nothing came.
+    async fn watch_for_standstills(self: Arc<Self>) {
+        loop {
+            let began = Instant::now();
+            sleep(WATCH_PERIOD).await;
+            lock(&self.state)
+                .queue
+                .excuse_newcomers(began.elapsed().saturating_sub(WATCH_PERIOD), Instant::now());
+        }
     }
 
     pub fn task(self: &Arc<Self>, share: Share, is_new: bool) -> Arc<Task> {
@@ -221,6 +254,7 @@ impl Scheduler {
             is_cancelled: Arc::default(),
             is_queued: false.into(),
             is_hurried: false.into(),
+            has_begun: false.into(),
         })
     }
 
@@ -255,10 +289,22 @@ impl Scheduler {
 
             task.is_queued.store(false, Relaxed);
             let runnable = Some(runnable).filter(|_| !task.is_cancelled());
-            CURRENT.set(Some(Step { task, since, is_shed, bytes: 0, payer: claim.share }));
+            // A later step follows a handshake, beside which a refusal would save next to nothing.
+            let is_overdue =
+                claim.share == Share::Newcomers && !task.has_begun.swap(true, Relaxed) && is_shed;
+            let is_shed = is_shed && claim.share != Share::Newcomers;
+            CURRENT.set(Some(Step {
+                task,
+                since,
+                is_shed,
+                is_overdue,
+                has_shown_key: false,
+                bytes: 0,
+                payer: claim.share,
+            }));
             // This gives the step tokio's budget, so that it ends even if its socket is always ready.
             self.runtime.handle().block_on(async { runnable.map(Runnable::run) });
-            let Step { bytes, payer, .. } = CURRENT.take().expect("steps do not nest");
+            let Step { bytes, payer, has_shown_key, .. } = CURRENT.take().expect("steps do not nest");
             let began = replace(&mut now, Instant::now());
             let (mut time, mut spent) = (now - began, BYTE_TIME * bytes as u32);
             if time > LONG_STEP {
@@ -268,6 +314,9 @@ impl Scheduler {
             }
 
             state = lock(&self.state);
+            if has_shown_key {
+                state.queue.vouch_for_newcomers();
+            }
             state.queue.finish(claim, time);
             state.queue.spend(payer, spent, now);
         }

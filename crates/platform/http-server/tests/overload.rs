@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Extension, Router, http::StatusCode, routing::get};
+use axum::{Extension, Router, extract::Path, http::StatusCode, routing::get};
 use keelhaul_http_server::{Budgets, Connection, Share, is_shed, serve};
 use keelhaul_timing::REQUEST_DEADLINE;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -113,6 +113,39 @@ async fn a_pool_that_grows_past_the_budget_during_a_delay_loses_no_request() {
     assert_eq!(ask_at_once(address, 40).await, ["200"; 40]);
 }
 
+#[tokio::test]
+async fn a_call_that_crosses_the_close_of_its_connection_is_refused() {
+    let budgets = Budgets { stranger_connections: 16, ..Budgets::default() };
+    let mut pool = connect(start(Router::new().route("/", get(async || {})), budgets), 100).await;
+    ask_on_each(&mut pool[99..], "/").await;
+    let statuses = ask_on_each(&mut pool, "/").await;
+    let count = |status| statuses.iter().filter(|it| *it == status).count();
+    assert!(count("429") >= 52 && count("200") + count("429") == 100, "{statuses:?}");
+}
+
+#[tokio::test]
+async fn a_connection_that_is_closed_refuses_the_next_call_but_never_one_that_was_taken() {
+    let (taken, mut connections) = tokio::sync::mpsc::unbounded_channel();
+    let take = async move |Extension(connection): Extension<Connection>, Path(is_answered): Path<bool>| {
+        taken.send(connection).unwrap();
+        if !is_answered {
+            std::future::pending().await
+        }
+    };
+    let address = start(Router::new().route("/{is_answered}", get(take)), Budgets::default());
+    for is_answered in [true, false] {
+        let mut pool = connect(address, 1).await;
+        send_on_each(&mut pool, &format!("/{is_answered}")).await;
+        if is_answered {
+            read_head(&mut pool[0]).await;
+        }
+        connections.recv().await.unwrap().close("the test says so");
+        let mut rest = String::new();
+        pool[0].read_to_string(&mut rest).await.unwrap();
+        assert_eq!(rest.get(..12), is_answered.then_some("HTTP/1.1 429"));
+    }
+}
+
 async fn slow_unless_shed() -> StatusCode {
     if is_shed() {
         return StatusCode::TOO_MANY_REQUESTS;
@@ -125,6 +158,33 @@ async fn slow_unless_shed() -> StatusCode {
 async fn the_first_requests_of_new_connections_are_not_shed() {
     let address = start(Router::new().route("/", get(slow_unless_shed)), Budgets::default());
     assert_eq!(ask_at_once(address, 120).await, ["200"; 120]);
+}
+
+/// To serve them all would take four seconds.
+#[tokio::test]
+async fn a_pool_that_grows_faster_than_it_can_be_served_is_refused_but_a_small_one_is_not() {
+    let call = async |Extension(connection): Extension<Connection>, Path(owner)| {
+        connection.identify(owner, Share::Calls);
+        slow_unless_shed().await
+    };
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    socket2::SockRef::from(&listener).listen(1024).unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut pools = Vec::new();
+    for (owner, count) in [(1, 250), (2, 8), (0, 20), (1, 150)] {
+        let mut pool = connect(address, count).await;
+        send_on_each(&mut pool, &format!("/{owner}")).await;
+        pools.push(pool);
+    }
+    let routes = Router::new().route("/{owner}", get(call));
+    tokio::spawn(serve(listener, || None, routes, Budgets::default(), Default::default()));
+    let mut refused = [0; 4];
+    for (pool, refused) in pools.iter_mut().zip(&mut refused) {
+        for socket in pool {
+            *refused += usize::from(read_head(socket).await.starts_with("HTTP/1.1 429"));
+        }
+    }
+    assert!(matches!(refused, [100..=250, 0, 0, _]), "{refused:?}");
 }
 
 #[tokio::test]
@@ -225,14 +285,14 @@ async fn assert_flood_is_answered_in_time(send_and_hear_all: impl AsyncFnOnce(So
     assert!(began.elapsed() < REQUEST_DEADLINE, "some calls have no answer in time");
 }
 
-/// The port could turn new connections away while it is that far behind.
+/// A real port holds far fewer connections than that, so there these calls wait to connect, and are not yet sent.
 #[tokio::test]
 #[should_panic(expected = "some calls have no answer in time")]
 async fn known_issue_more_new_connections_come_than_can_be_refused_one_by_one() {
     assert_flood_is_answered_in_time(async |address| drop(ask_at_once(address, FLOOD).await)).await;
 }
 
-/// The port could refuse all that are late with one GOAWAY.
+/// Each connection may have 4,096 calls open, and nothing limits them all together.
 #[tokio::test]
 #[should_panic(expected = "some calls have no answer in time")]
 async fn known_issue_more_calls_come_over_http2_than_can_be_refused_one_by_one() {

@@ -113,7 +113,7 @@ async fn a_crowd_of_strangers_pushes_out_its_oldest_and_no_broker() {
     for _ in 0..100 {
         strangers.push(TcpStream::connect(address).await.unwrap());
     }
-    assert!(timeout(TIMEOUT, strangers[0].read_u8()).await.unwrap().is_err());
+    timeout(TIMEOUT, strangers[0].read_to_end(&mut Vec::new())).await.unwrap().unwrap();
     ask(&mut broker, "/", PAGE_BYTES).await;
 }
 
@@ -131,9 +131,9 @@ async fn assert_counted(tls: Option<Arc<ServerConfig>>, first_path: Option<&str>
             ask(&mut socket, path, 0).await;
         }
         _ = socket.write_all(opening).await;
-        closings.spawn(async move { socket.read_u8().await });
+        closings.spawn(async move { drop(socket.read_to_end(&mut Vec::new()).await) });
     }
-    assert!(timeout(TIMEOUT, closings.join_next()).await.expect("all are open").unwrap().unwrap().is_err());
+    timeout(TIMEOUT, closings.join_next()).await.expect("all are open").unwrap().unwrap();
 }
 
 #[tokio::test]

@@ -143,6 +143,8 @@ impl Api {
 }
 
 impl Routes for Api {
+    const FAREWELL: &'static str = r#"{"error":{"code":"overloaded","message":"this gateway has closed the connection, and took nothing more"}}"#;
+
     async fn answer(&self, request: Request<Incoming>, connection: &Connection) -> (Response, Unsent) {
         let path = request.uri().path();
         let (form, writes) = if let Some(method) = path.strip_prefix(grpc::PREFIX) {

@@ -147,12 +147,7 @@ impl Messages {
             }
         };
         // Nobody knows how long anything has waited in the window, so it is moved here, and the window fills again.
-        while self.body.is_some()
-            && self.buffer.len() < length + AHEAD_BYTES_MAX
-            && let Some(outcome) = self.read_piece(memory).now_or_never()
-        {
-            outcome.and(memory.grow_to(2 * self.buffer.len() - length))?;
-        }
+        self.read_beyond(length, memory).now_or_never().transpose()?;
         let mut left = length;
         while let Some((_, bytes)) = self.arrivals.pop_front_if(|&mut (_, bytes)| bytes < left) {
             left -= bytes;
@@ -162,6 +157,19 @@ impl Messages {
         Ok(Some((self.buffer.split_to(length).freeze().split_off(HEAD_BYTES), *arrived_at)))
     }
 
+    /// Does some work, and goes on reading while that waits. The connection's other calls may be behind what is unread.
+    pub async fn read_during<T>(
+        &mut self,
+        memory: &Reservation,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            Err(failure) = self.read_beyond(0, memory) => Err(failure),
+        }
+    }
+
     /// Reads away what the client sends until it has seen the last answer. Small frames that nobody reads would cost it
     /// its connection first.
     pub async fn discard(self) {
@@ -169,6 +177,14 @@ impl Messages {
         drop(buffer);
         let read_all = async { while let Ok(Some(_)) = reader.read(body::next_piece(&mut body)).await {} };
         _ = timeout(REQUEST_DEADLINE, read_all).await;
+    }
+
+    async fn read_beyond(&mut self, length: usize, memory: &Reservation) -> Result<(), Failure> {
+        while self.body.is_some() && self.buffer.len() < length + AHEAD_BYTES_MAX {
+            self.read_piece(memory).await?;
+            memory.grow_to(2 * self.buffer.len() - length)?;
+        }
+        Ok(())
     }
 
     async fn read_piece(&mut self, memory: &Reservation) -> Result<(), Failure> {

@@ -135,7 +135,7 @@ impl Session {
                 refused_in_a_row = if refusal.is_some() { refused_in_a_row + 1 } else { 0 };
                 match refusal {
                     Some(refusal) => self.ticket(submission.id)?.finish(Err(refusal)),
-                    None => self.take(submission).await?,
+                    None => messages.read_during(&self.caller.memory, self.take(submission)).await?,
                 }
             }
         }

@@ -3,13 +3,19 @@
 //! The gateways take turns, as behind a balancer. Nothing is batched, hedged or held back, and over HTTP/1.1 every call
 //! that finds no idle connection opens one more.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::{
+    error::Error,
+    iter::successors,
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use keelhaul_clearing::{AccountId, Amount, Outcome, Packed, Seq, Status, Transaction, json};
 use keelhaul_client::{
     Code, Failure, Options, Results,
     rpc::{self, keelhaul_client::KeelhaulClient},
 };
+use keelhaul_timing::REQUEST_DEADLINE;
 use reqwest::{Url, header::HeaderValue};
 use serde::Deserialize;
 use tonic::{
@@ -17,7 +23,10 @@ use tonic::{
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
 
-use crate::report::MISS_LATENCY;
+use crate::{record::UNSENT, report::MISS_LATENCY};
+
+/// What is left of a call's time once its gateway has had all that it may take.
+const CONNECT_TIME_MAX: Duration = MISS_LATENCY.saturating_sub(REQUEST_DEADLINE);
 
 pub(crate) struct PlainCalls {
     gateways: Vec<Gateway>,
@@ -48,6 +57,7 @@ impl PlainCalls {
 
     pub fn http(options: &Options) -> anyhow::Result<Self> {
         let mut builder = reqwest::Client::builder().http1_only().no_proxy().tls_built_in_root_certs(false);
+        builder = builder.connect_timeout(CONNECT_TIME_MAX);
         if let Some(authority) = &options.ca {
             builder = builder.add_root_certificate(reqwest::Certificate::from_pem(authority.as_bytes())?);
         }
@@ -135,8 +145,9 @@ impl PlainCalls {
 
     async fn post(&self, request: reqwest::RequestBuilder) -> Result<bytes::Bytes, Failure> {
         in_time(async {
+            let response = request.header("authorization", self.bearer.0.clone()).send().await;
             let response =
-                request.header("authorization", self.bearer.0.clone()).send().await.map_err(broken)?;
+                response.map_err(|error| if error.is_connect() { unsent() } else { broken(error) })?;
             let (is_success, body) =
                 (response.status().is_success(), response.bytes().await.map_err(broken)?);
             if is_success {
@@ -158,7 +169,15 @@ fn result(seq: u64, status: &str, amount: u64) -> Option<(Seq, Outcome)> {
 }
 
 fn grpc_failure(status: tonic::Status) -> Failure {
+    if successors(status.source(), |&error| error.source()).any(|cause| cause.is::<tonic::ConnectError>()) {
+        return unsent();
+    }
     rpc::failure_of(&status).unwrap_or_else(|| broken(status))
+}
+
+/// A call that got no connection was never sent.
+fn unsent() -> Failure {
+    Code::Unavailable.because(UNSENT)
 }
 
 /// A call that broke on the way says nothing of what became of its request.
@@ -188,4 +207,24 @@ struct JsonFailure<'a> {
 #[derive(Deserialize)]
 struct JsonError<'a> {
     code: &'a str,
+}
+
+#[tokio::test]
+async fn a_call_that_gets_no_connection_is_unsent_but_one_that_breaks_is_unknown() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let hangs_up = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for socket in listener.incoming() {
+            _ = socket.unwrap().peek(&mut [0]);
+        }
+    });
+    for (url, is_unsent) in [("http://127.0.0.1:1".to_owned(), true), (hangs_up, false)] {
+        let options = Options { gateways: vec![url], ..Options::default() };
+        for calls in [PlainCalls::http(&options), PlainCalls::grpc(&options)] {
+            let failure = calls.unwrap().read(AccountId(1), true).await.unwrap_err();
+            let mut counts = crate::record::Counts::default();
+            counts.count(Duration::ZERO, Some(&failure));
+            assert_eq!((counts.unsent, counts.unknown), (is_unsent.into(), (!is_unsent).into()), "{failure}");
+        }
+    }
 }

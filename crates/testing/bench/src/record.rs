@@ -12,6 +12,9 @@ use crate::Schedule;
 /// The longest wait that is good enough.
 pub(crate) const IN_TIME: Duration = Duration::from_millis(200);
 
+/// The message of a failure that the load makes up for a call that it could not send, and the name of such a miss.
+pub(crate) const UNSENT: &str = "unsent";
+
 /// All that a trial saw.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Record {
@@ -36,6 +39,9 @@ pub struct Record {
 pub(crate) struct Counts {
     pub confirmed: LatencyHistogram,
     pub refused: LatencyHistogram,
+    /// Those that no gateway saw, and whose waits so say nothing about its refusals.
+    #[serde(default)]
+    pub unsent: u64,
     pub unknown: u64,
     pub in_time: u64,
     /// Those confirmed with a status other than `ok`.
@@ -118,7 +124,8 @@ impl Record {
             self.seconds[second].not_ok += u64::from(status.is_ok_and(|status| status != Some(Status::Ok)));
         }
         if let Err(failure) = answer {
-            *self.misses.entry(failure.code.name().to_owned()).or_default() += due.len() as u64;
+            let name = if failure.message == UNSENT { UNSENT } else { failure.code.name() };
+            *self.misses.entry(name.to_owned()).or_default() += due.len() as u64;
         }
     }
 }
@@ -132,6 +139,7 @@ impl Counts {
             }
             // A request that was applied, but whose results are gone, was not refused.
             Some(Code::OutcomeUnknown | Code::AlreadyApplied) => self.unknown += 1,
+            Some(_) if failure.is_some_and(|failure| failure.message == UNSENT) => self.unsent += 1,
             Some(_) => self.refused.record(wait, 1),
         }
     }
@@ -139,6 +147,7 @@ impl Counts {
     pub fn add(&mut self, other: &Self) {
         self.confirmed.add(&other.confirmed);
         self.refused.add(&other.refused);
+        self.unsent += other.unsent;
         self.unknown += other.unknown;
         self.in_time += other.in_time;
         self.not_ok += other.not_ok;

@@ -23,6 +23,7 @@ pub struct Summary {
     pub confirmed: u64,
     pub not_ok: u64,
     pub refused: u64,
+    pub unsent: u64,
     pub unknown: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
@@ -52,7 +53,7 @@ pub struct Report {
 impl Summary {
     pub(crate) fn new(counts: &Counts, seconds: usize) -> Self {
         let rate = |count: u64| (count as f64 * 10.0 / seconds.max(1) as f64).round() / 10.0;
-        let (confirmed, refused) = (counts.confirmed.count(), counts.refused.count());
+        let (confirmed, refused) = (counts.confirmed.count(), counts.refused.count() + counts.unsent);
         let mut waits = counts.confirmed.clone();
         waits.record(MISS_LATENCY, refused + counts.unknown);
         Self {
@@ -62,6 +63,7 @@ impl Summary {
             confirmed,
             not_ok: counts.not_ok,
             refused,
+            unsent: counts.unsent,
             unknown: counts.unknown,
             p50_ms: waits.quantile_ms(0.5),
             p99_ms: waits.quantile_ms(0.99),

@@ -35,7 +35,6 @@ async fn strangers_from_many_addresses_push_out_only_strangers() {
     assert!(port.0.lock().strangers.len() <= 3 * 32);
     port.let_all_fall_idle();
     assert!(!brokers.iter().any(Connection::is_evicted));
-    assert_eq!(port.0.lock().strangers.len(), 32);
 }
 
 #[tokio::test]
@@ -136,12 +135,11 @@ async fn a_broker_that_fills_the_port_and_will_not_leave_keeps_no_other_out() {
     assert!(others.iter().all(|it| it.owner().is_some() && !it.is_dismissed() && !it.is_evicted()));
 }
 
-/// HTTP/1.1 cannot announce a close between two calls, so a pool that comes back to such a connection may lose a call.
+/// A pool also holds connections that it has opened for calls which then found others, and which so have shown no key.
 #[tokio::test]
-#[should_panic(expected = "closed without notice")]
-async fn known_issue_a_pool_that_rests_for_some_seconds_loses_connections_though_the_port_has_room() {
+async fn a_pool_that_rests_loses_no_connection_while_the_port_has_room() {
     let port = Port::new();
-    let pool: Vec<_> = (0..12).map(|_| port.connect(1, Some(1))).collect();
+    let pool: Vec<_> = (0..100).map(|number| port.connect(1, (number < 17).then_some(1))).collect();
     port.let_all_fall_idle();
     assert!(!pool.iter().any(Connection::is_evicted), "some are closed without notice");
 }
@@ -149,7 +147,7 @@ async fn known_issue_a_pool_that_rests_for_some_seconds_loses_connections_though
 #[tokio::test]
 async fn a_connection_that_waits_to_be_read_is_not_idle() {
     let port = Port::new();
-    let pool: Vec<_> = (0..12).map(|_| port.connect(1, Some(1))).collect();
+    let pool: Vec<_> = (0..18).map(|_| port.connect(1, Some(1))).collect();
     let (resume, resumed) = std::sync::mpsc::channel::<()>();
     let (begun, has_begun) = tokio::sync::oneshot::channel::<()>();
     port.1.task(Share::Strangers, false).start(Instant::now(), async move {

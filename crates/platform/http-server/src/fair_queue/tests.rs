@@ -1,3 +1,5 @@
+mod pools;
+
 use super::*;
 
 const STEP: Duration = Duration::from_micros(50);
@@ -269,4 +271,59 @@ fn late_newcomers_are_served_from_both_ends() {
     port.ask(Share::Newcomers, 100);
     port.now += NEWCOMER_DEADLINE + STEP;
     assert_eq!([(); 4].map(|()| port.run(STEP).step), [99, 0, 98, 1]);
+}
+
+/// Runs for so long, while 200 brokers keep the port busy with a request each. Gives the turns of the other shares.
+fn beside_a_crowd(port: &mut Port, time: Duration, mut after_each: impl FnMut(&mut Port)) -> Vec<Turn<u32>> {
+    let (end, mut others) = (port.now + time, Vec::new());
+    (1..=200).for_each(|broker| port.ask(Share::Calls(broker), 1));
+    while port.now < end {
+        let turn = port.run(STEP);
+        match turn.claim.share {
+            share @ Share::Calls(1..=200) => port.ask(share, 1),
+            _ => others.push(turn),
+        }
+        after_each(port);
+    }
+    others
+}
+
+/// At its own share of the time it would take 40 s.
+#[test]
+fn a_large_brokers_backlog_is_answered_in_time_beside_many_small_ones() {
+    let mut port = Port::new(1);
+    port.ask(Share::Calls(201), 4_096);
+    assert_eq!(beside_a_crowd(&mut port, Duration::from_secs(3), |_| {}).len(), 4_096);
+}
+
+#[test]
+fn urgent_shares_together_take_no_more_than_a_third_of_the_time() {
+    let mut port = Port::new(1);
+    (201..=205).for_each(|broker| port.ask(Share::Calls(broker), 20_000));
+    beside_a_crowd(&mut port, URGENT, |_| {});
+    let steps = beside_a_crowd(&mut port, 30_000 * STEP, |_| {}).len();
+    assert!((9_000..=10_500).contains(&steps), "{steps}");
+    port.queue.extract(|_| true);
+    assert_eq!(port.queue.urgent_shares, 0);
+}
+
+#[test]
+fn late_newcomers_get_half_of_the_time_only_if_they_show_keys() {
+    for (show_keys, expected) in [(true, 9_000..10_500), (false, 1_000..1_300)] {
+        let mut port = Port::new(1);
+        port.ask(Share::Newcomers, 20_000);
+        port.now += URGENT;
+        let vouch = |port: &mut Port| _ = show_keys.then(|| port.queue.vouch_for_newcomers());
+        let steps = beside_a_crowd(&mut port, 20_000 * STEP, vouch).len();
+        assert!(expected.contains(&steps), "{steps}");
+    }
+}
+
+#[test]
+fn newcomers_are_not_marked_while_the_port_catches_up_after_a_standstill() {
+    let mut port = Port::new(1);
+    port.queue.excuse_newcomers(Duration::from_millis(300), port.now);
+    port.ask(Share::Newcomers, 40_000);
+    let unmarked = (0..40_000).take_while(|_| !port.run(STEP).is_shed).count();
+    assert_eq!(unmarked as u32 / 100, 300);
 }

@@ -1,0 +1,96 @@
+//! A model of 200 brokers whose pools of HTTP/1.1 begin empty, with the costs that we measured on one core.
+//! A call that finds no idle connection opens one, and is never sent if the kernel has no room for that.
+
+use super::*;
+use crate::listener::UNBEGUN_CONNECTIONS_MAX;
+
+const BROKERS: usize = 200;
+/// To read and refuse a call takes as long as to read it and pass it on. So the port can serve 22,000 a second.
+const READING: Duration = Duration::from_micros(25);
+const ANSWERING: Duration = Duration::from_micros(20);
+const ACCEPTING: Duration = Duration::from_micros(20);
+const CONNECTING: Duration = Duration::from_micros(40);
+const SEQUENCING: Duration = Duration::from_millis(10);
+const KERNEL_BACKLOG_MAX: usize = 4096;
+const KEPT_MAX: usize = 9_216;
+
+#[derive(Clone, Copy)]
+struct Call {
+    broker: usize,
+    sent_at: Instant,
+    is_sequenced: bool,
+    keeps_connection: bool,
+}
+
+#[derive(Debug, Default)]
+struct Tally {
+    served: u32,
+    refused: u32,
+    unsent: u32,
+    longest_wait: Duration,
+}
+
+fn offer(rate: u32, seconds: u32) -> Tally {
+    let (mut queue, start, mut tally) = (FairQueue::new(1), Instant::now(), Tally::default());
+    let (mut kernel, mut sequencing) = (VecDeque::new(), VecDeque::<(Instant, Call)>::new());
+    let (mut now, mut idle, mut kept, mut unbegun) = (start, [0; BROKERS], 0, 0);
+    let mut calls = (0..rate * seconds).peekable();
+    let due = |number: u32| start + Duration::from_secs(1) * number / rate;
+    while tally.served + tally.refused + tally.unsent < rate * seconds {
+        while let Some(number) = calls.next_if(|&number| due(number) <= now) {
+            let broker =
+                (u64::from(number).wrapping_mul(2_654_435_761).wrapping_pow(3) >> 32) as usize % BROKERS;
+            let call = Call { broker, sent_at: due(number), is_sequenced: false, keeps_connection: true };
+            if idle[broker] > 0 {
+                idle[broker] -= 1;
+                queue.push(Share::Calls(1 + broker as u16), true, now, call);
+            } else if kernel.len() < KERNEL_BACKLOG_MAX {
+                kernel.push_back(call);
+            } else {
+                tally.unsent += 1;
+            }
+        }
+        while let Some((_, call)) = sequencing.pop_front_if(|&mut (at, _)| at <= now) {
+            queue.push(Share::Calls(1 + call.broker as u16), false, now, call);
+        }
+        if let Some(call) = kernel.pop_front_if(|_| unbegun < UNBEGUN_CONNECTIONS_MAX) {
+            (now, unbegun) = (now + ACCEPTING, unbegun + 1);
+            queue.push(Share::Newcomers, true, now, call);
+        }
+        let Ok(Turn { step: mut call, is_shed, claim, .. }) = queue.next(now) else {
+            now += READING;
+            continue;
+        };
+        let mut time = if call.is_sequenced { ANSWERING } else { READING };
+        if claim.share == Share::Newcomers {
+            call.keeps_connection = kept < KEPT_MAX;
+            (time, kept, unbegun) = (time + CONNECTING, kept + 1, unbegun - 1);
+            queue.vouch_for_newcomers();
+        }
+        now += time;
+        queue.finish(claim, time);
+        if is_shed || call.is_sequenced {
+            *(if is_shed { &mut tally.refused } else { &mut tally.served }) += 1;
+            tally.longest_wait = tally.longest_wait.max(now - call.sent_at);
+            idle[call.broker] += usize::from(call.keeps_connection);
+        } else {
+            sequencing.push_back((now + SEQUENCING, Call { is_sequenced: true, ..call }));
+        }
+    }
+    tally
+}
+
+#[test]
+fn a_step_from_empty_pools_is_served_whole_or_its_excess_is_refused_within_a_second() {
+    assert_eq!(offer(18_000, 3).served, 3 * 18_000);
+    let tally = offer(21_000, 3);
+    assert!(tally.longest_wait < Duration::from_secs(1) && tally.served > 60_000, "{tally:?}");
+}
+
+#[test]
+fn in_an_overload_every_call_that_could_be_sent_is_answered_in_time_and_most_of_the_capacity_is_served() {
+    for rate in [24_000, 40_000] {
+        let tally = offer(rate, 10);
+        assert!(tally.longest_wait < Duration::from_secs(3) && tally.served > 180_000, "{tally:?}");
+    }
+}
