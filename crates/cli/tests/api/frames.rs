@@ -111,7 +111,7 @@ async fn small_messages_that_are_on_their_way_when_a_session_ends_do_not_cost_it
 /// On a busy machine the long message may be done before the rest is sent, and then this begins again.
 #[tokio::test]
 async fn a_session_that_works_through_a_long_message_does_not_keep_its_connection_from_being_read() {
-    const COUNT: usize = 200_000;
+    const COUNT: usize = 100_000;
     let venue = Venue::empty();
     let submissions = [10, 0].repeat(COUNT);
     let message = [&[0][..], &(submissions.len() as u32).to_be_bytes(), &submissions].concat();

@@ -7,6 +7,7 @@
 use std::{
     collections::VecDeque,
     convert::Infallible,
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -19,7 +20,11 @@ use axum::{
     response::Response,
 };
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use futures_util::{FutureExt, Stream, StreamExt, stream};
+use futures_util::{
+    FutureExt, Stream, StreamExt,
+    future::{Either, select},
+    stream,
+};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Incoming;
@@ -157,16 +162,19 @@ impl Messages {
         Ok(Some((self.buffer.split_to(length).freeze().split_off(HEAD_BYTES), *arrived_at)))
     }
 
-    /// Does some work, and goes on reading while that waits. The connection's other calls may be behind what is unread.
+    /// Does some work, and goes on reading while that waits or yields. The connection's other calls may be behind what is unread.
     pub async fn read_during<T>(
         &mut self,
         memory: &Reservation,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
-        tokio::select! {
-            biased;
-            outcome = work => outcome,
-            Err(failure) = self.read_beyond(0, memory) => Err(failure),
+        // Tokio's `select!` would look at neither once the step has used up its budget.
+        match select(pin!(work), pin!(self.read_beyond(0, memory))).await {
+            Either::Left((outcome, _)) => outcome,
+            Either::Right((outcome, work)) => {
+                outcome?;
+                work.await
+            }
         }
     }
 
