@@ -86,9 +86,12 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 
 ## Gateways and ports
 
+- [A session that worked through a long message kept its connection from being read](gateway-busy-session-holds-its-connection.md)
+- [A call beyond a broker's 32,768 seemed not to be refused](gateway-call-over-the-limit-seems-taken.md)
 - [The demo's address paid twice for one `Idempotency-Key`](gateway-demo-drops-idempotency-key.md)
 - [The demo's address refused a body of over 2 MB, and gave no code](gateway-demo-refuses-long-bodies.md)
 - [One key's dry runs stopped all reads at a gateway, and the key could not be revoked there](gateway-dry-runs-block-reads.md)
+- [A step from empty pools to near a gateway's capacity brought waits of seconds](gateway-empty-pools-wait-for-seconds.md)
 - [The venue's freeze was refused as `overloaded`](gateway-freeze-refused-with-the-queue.md)
 - [On loopback, a stranger could pass one node's handshake on to another](gateway-handshake-relay.md)
 - [A stranger's idle connections used up a node's open files](gateway-out-of-files.md)
@@ -135,7 +138,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [One gateway's clock decided how long a key lived](promises-key-life-by-one-gateways-clock.md)
 - [A gateway that started without a majority refused keys that have an expiry](promises-new-gateway-refuses-keys-that-expire.md)
 - [Gateways that restarted while no poster was up never served](promises-no-poster-no-service.md)
-- [A gateway that is sent more plain calls than it can even refuse answers late](promises-overload-gives-no-answer.md)
+- [Under an overload of plain calls, many were answered late or counted as unknown](promises-overload-gives-no-answer.md)
 - [Proofs that waited got their broker's queries refused](promises-proofs-block-reads-without-majority.md)
 
 ## Tests and dependencies

@@ -8,8 +8,8 @@
 
 At first they weighed half, which was worse than before near a gateway's capacity. They made the calls of open connections late, so pools opened more, and a step from empty pools to 13,000 to 15,000 calls a second on one core brought waits of 5 to 9 s. With a twelfth or less, the same steps were served whole but for a few refusals, and the longest wait was 0.6 to 4.4 s.
 
-**What remains.** In a later run, 251 of 123,500 calls still broke. The only connections that the gateway logged closing were idle ones beyond its budget, to which the pools must just have come back. `known_issue_a_pool_that_rests_…` among the connections' tests shows such a close.
+After that, up to 251 of 123,500 calls still broke. They did so in the seconds after the port had closed idle connections beyond its budget of 4,096, which was the only cause that it logged. The pools had just come back to them. So no connection is closed for being idle any more, unless the port is crowded. And a connection of HTTP/1.1 that is closed between two calls, for whatever cause, first gets [a refusal in advance](../../crates/platform/http-server/src/farewell.rs). That also covers one address that opens more silent connections than strangers may have.
 
-**Test.** `every_call_is_answered_however_far_pools_grow_past_the_budgets` in [overload.rs](../../crates/platform/http-server/tests/overload.rs), `newcomers_neither_starve_among_many_brokers_nor_take_much_of_their_time` among [the queue's tests](../../crates/platform/http-server/src/fair_queue/tests.rs), and `a_connection_that_waits_to_be_read_is_not_idle` among [the connections'](../../crates/platform/http-server/src/connections/tests.rs).
+**Test.** `every_call_is_answered_however_far_pools_grow_past_the_budgets`, `a_call_that_crosses_the_close_of_its_connection_is_refused` and `a_connection_that_is_closed_refuses_the_next_call_but_never_one_that_was_taken` in [overload.rs](../../crates/platform/http-server/tests/overload.rs), `newcomers_neither_starve_among_many_brokers_nor_take_much_of_their_time` among [the queue's tests](../../crates/platform/http-server/src/fair_queue/tests.rs), and `a_connection_that_waits_to_be_read_is_not_idle` and `a_pool_that_rests_loses_no_connection_while_the_port_has_room` among [the connections'](../../crates/platform/http-server/src/connections/tests.rs).
 
-**Cost.** A flood of handshakes can now take about 6% of a busy port's time. Pools that outgrow the port pay for a connection with each further call, so a saturated gateway refuses about a third fewer calls a second. The others wait to connect, for seconds, and some are never sent. The two `known_issue_` tests in overload.rs show that calls go unanswered once more come than a port can refuse. Near its capacity, a step from empty pools can still bring waits of seconds, where it used to bring refusals or resets.
+**Cost.** A flood of handshakes can now take about 6% of a busy port's time. Pools that outgrow the port pay for a connection with each further call, so a saturated gateway refuses about a third fewer calls a second, and [the others wait to connect](promises-overload-gives-no-answer.md). Up to 21,504 idle connections stay open, where 8,192 did. A client may log the refusal that it did not ask for. One that writes its request in several pieces may still see the closed connection before it reads the refusal.

@@ -1,12 +1,19 @@
-# A gateway that is sent more plain calls than it can even refuse answers late
+# Under an overload of plain calls, many were answered late or counted as unknown
 
-**How it showed.** A venue on three cores was offered 60,000 plain calls a second. The p99 of the answers was over 6 s, and over HTTP/1.1 many outcomes were unknown.
+**How it showed.** A venue on three cores was offered 60,000 plain calls a second. The p99 of the answers was over 6 s, and over HTTP/1.1 up to 206,000 of 360,000 outcomes were unknown.
 
-**Cause.** Its gateways had a core and a half, which reads and refuses about 45,000 calls a second over gRPC, and 20,000 to 30,000 over HTTP/1.1. The profile is flat. The rest wait in the client's queue, or to connect.
-Every failure that we sampled over HTTP/1.1 was the load's own: it had run out of open files, and `bench` counts a call that it could not send as unknown.
+**Cause.** We sampled the sockets, and timed the port's queues. Calls waited in four places.
 
-**Fix.** Only in part. [Calls that were accepted are no longer broken](gateway-overload-resets-http1.md). The late answers remain. Writing to the sockets less often gained nothing. Sessions carry the same load with prompt refusals.
+- Those that were unknown were never sent. `bench` had used its 20,000 open files, and counted a failure to connect as a broken call.
+- New connections had a sixteenth of a busy port's time. The kernel's queue of 4,096 stayed full, and moved by 200 to 500 a second. Their calls had been sent, and waited for 7 to 8 s.
+- The largest broker had no more time than any other, so its 2,000 open calls waited for up to 5.6 s.
+- On a busy machine the load's own three threads fell up to 3 s behind.
 
-**Test.** None, as it takes eight cores and a clock.
+**Fix.** `bench` counts a call that got no connection as `unsent`. New connections get half of the time once they are 550 ms behind, if they show keys, so the kernel's queue is through in under 3 s. Brokers whose calls have waited 2.2 s get a third of the time together, and refuse 32 for each that they serve.
 
-**Cost.** None beyond that fix's.
+**What remains.** Over half of what a plain call costs is the kernel's, so a refusal cannot be much cheaper than an answer, even if it skips the parser and the key. A client can always send more than a gateway can refuse, and the excess must then wait somewhere. Over HTTP/1.1 it now waits to connect, unsent. Over HTTP/2 it waits in up to 4,096 open calls for each connection, and then in the client. A `GOAWAY` would not help: the library has read those calls by then, and clients send the rest again on a new connection.
+We also tried giving late newcomers half of the time at once, and shedding short backlogs. Either halved what was served, and the first made an overload out of a load that the port could carry.
+
+**Test.** `in_an_overload_every_call_that_could_be_sent_is_answered_in_time_and_most_of_the_capacity_is_served` in [a model of the pools](../../crates/platform/http-server/src/fair_queue/tests/pools.rs), `a_large_brokers_backlog_is_answered_in_time_beside_many_small_ones` among [the queue's tests](../../crates/platform/http-server/src/fair_queue/tests.rs), and `a_call_that_gets_no_connection_is_unsent_but_one_that_breaks_is_unknown` in [plain_calls.rs](../../crates/testing/bench/src/plain_calls.rs). The two `known_issue_` tests in [overload.rs](../../crates/platform/http-server/tests/overload.rs) show what remains.
+
+**Cost.** In the model, an overloaded port serves about an eighth less. A hostile broker can take a third of a saturated port's time with a backlog, and half with new connections, until its key is revoked. The report of `bench` has a new figure.

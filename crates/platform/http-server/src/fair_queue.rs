@@ -244,7 +244,9 @@ impl<Step> FairQueue<Step> {
 
     /// Notes that the process has stood still for this long, during which every call has opened a connection.
     pub fn excuse_newcomers(&mut self, standstill: Duration, now: Instant) {
-        self.excused_until = self.excused_until.max(now + URGENT.min(CATCH_UP_FACTOR * standstill));
+        if standstill >= STALL_MIN {
+            self.excused_until = self.excused_until.max(now + URGENT.min(CATCH_UP_FACTOR * standstill));
+        }
     }
 
     /// Notes that a newcomer has turned out to be a broker.

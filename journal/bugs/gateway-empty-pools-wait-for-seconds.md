@@ -1,0 +1,11 @@
+# A step from empty pools to near a gateway's capacity brought waits of seconds
+
+**How it showed.** 200 brokers stepped to 14,000 calls a second over HTTP/1.1, at a gateway on one core. The longest wait was 1.1 to 5.6 s, where 0.3 had refused the excess within 0.7 s.
+
+**Cause.** Since [the fix for pauses](gateway-pause-refuses-honest.md), the first call of a new connection was never shed. The backlog that a step leaves was served in what little time the open connections left over.
+
+**Fix.** Such a call is refused once it has waited 280 ms, and its connection stays. That spares the venue, a broker with up to eight connections, and a call that follows a handshake. After a standstill it spares everybody, for five times as long as that lasted, and at most 2.2 s.
+
+**Test.** `a_step_from_empty_pools_is_served_whole_or_its_excess_is_refused_within_a_second` in [a model of the pools](../../crates/platform/http-server/src/fair_queue/tests/pools.rs), and `a_pool_that_grows_faster_than_it_can_be_served_is_refused_but_a_small_one_is_not` in [overload.rs](../../crates/platform/http-server/tests/overload.rs).
+
+**Cost.** Such a step gets a few calls in a hundred refused again, which were served late.
