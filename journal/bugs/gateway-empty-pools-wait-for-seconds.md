@@ -4,7 +4,7 @@
 
 **Cause.** Since [the fix for pauses](gateway-pause-refuses-honest.md), the first call of a new connection was never shed. The backlog that a step leaves was served in what little time the open connections left over.
 
-**Fix.** Such a call is refused once it has waited 280 ms, and its connection stays. That spares the venue, a broker with up to eight connections, and a call that follows a handshake. After a standstill it spares everybody, for five times as long as that lasted, and at most 2.2 s.
+**Fix.** Such a call is refused once it has waited 280 ms, and its connection stays. That spares the venue, a broker with up to eight connections, and a call that follows a handshake. After a standstill it spares everybody, for twenty times as long as that lasted, and at most 5 s. What is shed from open connections after a pause of 250 ms, and not only of 500, gets `unavailable`, as no broker is to blame.
 
 **Test.** `a_step_from_empty_pools_is_served_whole_or_its_excess_is_refused_within_a_second` in [a model of the pools](../../crates/platform/http-server/src/fair_queue/tests/pools.rs), and `a_pool_that_grows_faster_than_it_can_be_served_is_refused_but_a_small_one_is_not` in [overload.rs](../../crates/platform/http-server/tests/overload.rs).
 

@@ -20,7 +20,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_timing::{GATEWAY_CALL_TIMEOUT, QUEUE_DEADLINE};
+use keelhaul_timing::{GATEWAY_CALL_TIMEOUT, QUEUE_DEADLINE, REQUEST_DEADLINE};
 use rustc_hash::FxHashMap;
 
 use crate::Owner;
@@ -56,8 +56,8 @@ const NEWCOMER_URGENT: Duration = URGENT.checked_div(4).unwrap();
 /// A newcomer that shows a key vouches for this many steps, of which only so many are saved up.
 const STEPS_PER_KEY: u32 = 4;
 const VOUCHED_STEPS_MAX: u32 = 256;
-/// A port that is five sixths busy takes this many times as long as a standstill lasted to catch up.
-const CATCH_UP_FACTOR: u32 = 5;
+/// A busy port may take this many times as long as a standstill lasted to catch up.
+const CATCH_UP_FACTOR: u32 = 20;
 /// The newcomers may be every broker at once, so they weigh as much as one in so many of the shares that wait.
 /// With much more they make the calls of open connections late, and each late call brings another newcomer.
 const NEWCOMERS_PART: usize = 16;
@@ -245,7 +245,8 @@ impl<Step> FairQueue<Step> {
     /// Notes that the process has stood still for this long, during which every call has opened a connection.
     pub fn excuse_newcomers(&mut self, standstill: Duration, now: Instant) {
         if standstill >= STALL_MIN {
-            self.excused_until = self.excused_until.max(now + URGENT.min(CATCH_UP_FACTOR * standstill));
+            self.excused_until =
+                self.excused_until.max(now + REQUEST_DEADLINE.min(CATCH_UP_FACTOR * standstill));
         }
     }
 

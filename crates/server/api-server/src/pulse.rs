@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 
 /// A gateway's timers give it a turn several times in this time, even when it is idle.
 const STANDSTILL_MIN: Duration = Duration::from_millis(500);
+/// Even so short a one can leave a busy gateway behind for seconds, as pools open connections meanwhile.
+const PAUSE_MIN: Duration = STANDSTILL_MIN.checked_div(2).unwrap();
 
 #[derive(Default)]
 pub struct Pulse(Mutex<Times>);
@@ -27,8 +29,8 @@ struct Times {
 }
 
 impl Times {
-    fn is_silent(&self, now: Instant) -> bool {
-        self.last_turn.is_some_and(|turn| now >= turn + STANDSTILL_MIN)
+    fn is_silent_for(&self, time: Duration, now: Instant) -> bool {
+        self.last_turn.is_some_and(|turn| now >= turn + time)
     }
 }
 
@@ -36,7 +38,7 @@ impl Pulse {
     /// Notes a turn of the gateway.
     pub fn beat(&self, now: Instant) {
         let mut times = self.0.lock();
-        if times.is_silent(now) {
+        if times.is_silent_for(PAUSE_MIN, now) {
             times.woke_at = Some(now);
         }
         times.last_turn = Some(now);
@@ -50,7 +52,7 @@ impl Pulse {
     /// The answer to a key that this gateway does not know, if that may be the gateway's fault.
     pub fn doubt_of_keys(&self, now: Instant) -> Option<Failure> {
         let times = self.0.lock();
-        (!times.had_all_keys || times.is_silent(now)).then(|| {
+        (!times.had_all_keys || times.is_silent_for(STANDSTILL_MIN, now)).then(|| {
             Code::Unavailable
                 .because("this gateway does not know this key, but is out of touch with the cluster")
         })
@@ -59,12 +61,21 @@ impl Pulse {
     /// The answer to a request that is shed. The port may shed some before the gateway has had its first turn again.
     pub fn refusal(&self, now: Instant) -> Failure {
         let times = self.0.lock();
-        if times.is_silent(now) || times.woke_at.is_some_and(|time| now < time + REQUEST_DEADLINE) {
+        if times.is_silent_for(STANDSTILL_MIN, now)
+            || times.woke_at.is_some_and(|time| now < time + REQUEST_DEADLINE)
+        {
             Code::Unavailable.because("this gateway has stood still: use another")
         } else {
             Code::Overloaded.because("this broker sends more than this gateway can read in time")
         }
     }
+}
+
+#[test]
+fn what_is_shed_after_a_short_pause_is_not_called_overload_either() {
+    let (pulse, start) = (Pulse::default(), Instant::now());
+    [0, 300, 400].into_iter().for_each(|millis| pulse.beat(start + Duration::from_millis(millis)));
+    assert_eq!(pulse.refusal(start + Duration::from_millis(450)).code, Code::Unavailable);
 }
 
 #[test]

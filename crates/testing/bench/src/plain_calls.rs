@@ -219,7 +219,7 @@ async fn a_call_that_gets_no_connection_is_unsent_but_one_that_breaks_is_unknown
         }
     });
     for (url, is_unsent) in [("http://127.0.0.1:1".to_owned(), true), (hangs_up, false)] {
-        let options = Options { gateways: vec![url], ..Options::default() };
+        let options = Options::new(vec![url], "key");
         for calls in [PlainCalls::http(&options), PlainCalls::grpc(&options)] {
             let failure = calls.unwrap().read(AccountId(1), true).await.unwrap_err();
             let mut counts = crate::record::Counts::default();

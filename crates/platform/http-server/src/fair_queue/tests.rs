@@ -322,7 +322,7 @@ fn late_newcomers_get_half_of_the_time_only_if_they_show_keys() {
 #[test]
 fn newcomers_are_not_marked_while_the_port_catches_up_after_a_standstill() {
     let mut port = Port::new(1);
-    port.queue.excuse_newcomers(Duration::from_millis(300), port.now);
+    port.queue.excuse_newcomers(Duration::from_millis(75), port.now);
     port.ask(Share::Newcomers, 40_000);
     let unmarked = (0..40_000).take_while(|_| !port.run(STEP).is_shed).count();
     assert_eq!(unmarked as u32 / 100, 300);
