@@ -67,7 +67,9 @@ fn pipelined_requests_keep_their_order() {
     for seed in 0..20 {
         let (scene, mut replies) = (&mut scene(seed), Vec::new());
         // The log is slower than the archives.
-        scene.model.borrow_mut().rate = 1_000;
+        scene.world.set_filter(|_, to, _| {
+            if to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass }
+        });
         for number in 1..=100 {
             scene.call(0, number, on("new", number, number));
             replies.extend(if number % (1 + seed) == 0 { scene.step() } else { Vec::new() });
