@@ -6,6 +6,8 @@ use keelhaul_protocol::log::StreamId;
 use super::*;
 
 const FILES: Range<u64> = 0..4 * STREAMS_KEPT_FEW as u64;
+/// The files of `transactions/` that have those streams.
+const EARLY_TABLES: &str = "early";
 
 impl Run {
     /// Each is the first request of a stream of its own.
@@ -37,13 +39,14 @@ impl Run {
 
 #[test]
 fn no_forgotten_stream_is_applied_again_whatever_a_recovery_has_lost() -> Result<(), Violation> {
-    let losses: [&[&str]; 5] = [
+    let losses: [&[&str]; 6] = [
         &[],
         &["backup"],
         &["backup", "transactions"],
         &["backup", "transactions", "index"],
-        // A snapshot from after the hole knows only the streams that it keeps.
         &["backup/0/pieces", "transactions", "index"],
+        // A snapshot from after the hole knows only the streams that it keeps.
+        &["backup/0/pieces", EARLY_TABLES, "index"],
     ];
     let few = 0..STREAMS_KEPT_FEW.into();
     for (numbers, lost) in [FILES, few].into_iter().flat_map(|it| losses.map(|lost| (it.clone(), lost))) {
@@ -52,10 +55,16 @@ fn no_forgotten_stream_is_applied_again_whatever_a_recovery_has_lost() -> Result
         let files = run.files(numbers.clone());
         let originals = run.send_in_turn(&files);
         assert!(originals.iter().all(Result::is_ok), "{originals:?}");
+        run.wait(|run| {
+            (run.highest("history_stored_seq") < numbers.end * REQUEST_SIZE).then(|| "storing lags".into())
+        })?;
+        let early = run.objects("transactions");
         run.await_snapshot()?;
         run.await_finality()?;
         run.strike(Loss::Everything)?;
-        lost.iter().for_each(|folder| run.delete(&run.objects(folder)));
+        for &folder in lost {
+            run.delete(&if folder == EARLY_TABLES { early.clone() } else { run.objects(folder) });
+        }
         run.recover()?;
 
         let later = run.files(100..100 + FILES.end);
@@ -63,7 +72,7 @@ fn no_forgotten_stream_is_applied_again_whatever_a_recovery_has_lost() -> Result
         assert!(answers.iter().all(Result::is_ok), "without {lost:?}, new files got {answers:?}");
         for (answer, original) in run.send_in_turn(&files).into_iter().zip(originals) {
             let is_refused = matches!(answer, Err(Code::Unavailable | Code::AlreadyApplied));
-            let is_right = answer == original || (is_refused && lost.contains(&"transactions"));
+            let is_right = answer == original || (is_refused && lost.len() > 1);
             assert!(
                 is_right,
                 "without {lost:?}, a repeat among {numbers:?} got {:?}",
