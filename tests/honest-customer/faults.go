@@ -24,8 +24,9 @@ func faults() {
 				victim.restart("killing", syscall.SIGKILL, false)
 			}
 		case "pools":
-			victim = oneOf(random, "gateway")
-			victim.pause(time.Duration(200+random.IntN(700)) * time.Millisecond)
+			victim = &cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(n node) bool { return n.URL == cluster.Gateways[0] })]
+			victim.pause(time.Duration(200+random.IntN(300)) * time.Millisecond)
+			time.Sleep(3 * time.Second)
 		case "rough":
 			victim = harm(random, turn+int(*seed))
 		default:

@@ -137,6 +137,9 @@ func (b *brokers) deliver(r *request) (last Copy, fits int) {
 		fits int
 	}
 	gateways, first := len(cluster.Gateways), b.choose(rand.IntN(len(cluster.Gateways)))
+	if *kind == "pools" {
+		first = 0 // The others are spares.
+	}
 	answers, inDoubt, open := make(chan answer, gateways), false, 0
 	for sent, start := 0, time.Now(); time.Since(start) < 5*time.Minute; {
 		var hedge <-chan time.Time

@@ -93,7 +93,10 @@ func offer(setUpLines int, begin func() time.Time, send func(broker int, txs [][
 		lines.Scan()
 	}
 	random, gathered := rand.New(rand.NewPCG(*seed, 0)), make([][][]byte, firstOwnBroker+ownBrokers)
-	start, marketDue, ownDue := begin(), 0.0, 0.0
+	start, marketDue, ownDue, period := begin(), 0.0, 0.0, gatherMs
+	if *kind == "pools" {
+		period = 1
+	}
 	for ms := range *seconds * 1000 {
 		time.Sleep(time.Until(start.Add(time.Duration(ms) * time.Millisecond)))
 		for ; marketDue < float64(ms); marketDue += random.ExpFloat64() * 1000 / *rate {
@@ -108,7 +111,7 @@ func offer(setUpLines int, begin func() time.Time, send func(broker int, txs [][
 			gathered[broker] = append(gathered[broker], txs...)
 			ownDue += random.ExpFloat64() * 1.6 * 20 * 1000 / *rate // An order has 1.6 transactions on average.
 		}
-		for broker := ms % gatherMs; broker < len(gathered); broker += gatherMs {
+		for broker := ms % period; broker < len(gathered); broker += period {
 			if len(gathered[broker]) > 0 {
 				send(broker, gathered[broker])
 				gathered[broker] = nil
