@@ -213,6 +213,7 @@ func (r *run) streamCount() {
 	codes, again := r.pipeline(broker, [][]byte{packedRequest("0", 1, marker(0, broker))})
 	r.observe(claim, codes["ok"] == 1 && again[0] == oldest, "%v: %d, and at first %d", codes, again[0], oldest)
 	r.expectCall(claim, "out_of_order", broker, "Submit", packedRequest("2", 3, marker(0, broker)))
+	r.expectCall(claim, "stream_conflict", broker, "Submit", packedRequest("3", 1, marker(1, broker)))
 	r.expectCall(claim, "ok", broker, "Submit", packedRequest("1", 2, marker(0, broker)))
 	r.expectCall(claim, "ok", broker+1, "Submit", packedRequest("one more", 1, marker(0, broker+1)))
 }

@@ -1,11 +1,14 @@
 """Nodes fail under load, and nobody makes a mistake."""
 
 import copy
+import itertools
 import os
+import random
 import signal
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 from brokers import Exchange, new_id
 from operator_steps import begin, known_bug, leader, lose_every_disk
@@ -60,6 +63,39 @@ def storm_with_pruning(venue, brokers, chance):
     chance.random()
     storm(venue, brokers, chance, PRUNING)
     judge(venue, brokers, lose_every_disk(venue, brokers))
+
+
+def more_streams_than_are_kept(venue, brokers, chance):
+    """A broker opens so many streams that the idle ones are left to the store. It takes them up again amid faults."""
+    begin(venue, brokers, PRUNING)
+
+    def open_a_stream(name):
+        request = brokers.new_request(1, 2, {"stream": f"file-{name}", "first": 1})
+        require(brokers.settle(request).status == 200, f"the stream number {name} got {request.copies[-1]}")
+        return request
+
+    with ThreadPoolExecutor(24) as threads:
+        idle, new_names = list(threads.map(open_a_stream, range(66_000)))[:30_000], itertools.count(66_000)
+
+    def take_one_up():
+        first = idle.pop()
+        name, way = first.reference["stream"], random.randrange(3)
+        if way == 0:
+            brokers.send_to_all(first)
+        elif way == 1:
+            position = venue.get(f"/v1/streams/{name}", 2)[1]
+            require(int(position.get("next", 0)) == 2, f"the stream {name} is at 2, not {position}")
+        brokers.send_to_all(second := brokers.new_request(2, 2, {"stream": name, "first": 2}))
+        for request in (second, first, open_a_stream(next(new_names))):
+            require(brokers.settle(request).status == 200, f"{request.reference} got {request.copies[-1]}")
+
+    for faults in (8, 2):
+        brokers.start(senders=2)
+        brokers.also(*[take_one_up] * 4)
+        for _ in range(faults):
+            deal_a_fault(venue, brokers, chance)
+        anonymous = lose_every_disk(venue, brokers)
+    judge(venue, brokers, anonymous)
 
 
 def says_it_leads(venue, name):
@@ -259,5 +295,5 @@ def falsified_record(venue, brokers, chance):
 SCENARIOS = [
     storm, storm_with_pruning, stalling_leaders, stalling_leaders_of_five, deafened_gateway, terminated_gateways,
     without_posters, final_through_restarts, proofs_without_a_majority, majority_back_without_the_third,
-    falsified_record,
+    falsified_record, more_streams_than_are_kept,
 ]
