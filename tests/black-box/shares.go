@@ -55,11 +55,11 @@ func (r *run) crowd(claim string, count int, key string) int {
 }
 
 func (r *run) connectionCount() {
-	const claim = "a gateway closes no connection while it has room, and keeps no more than 12,288 of strangers"
+	const claim = "a gateway closes no connection while it has room, and keeps no more than 12,288 of strangers or 9,216 of brokers"
 	for _, trial := range []struct {
 		key                 string
 		count, fewest, most int
-	}{{"", 5000, 0, 0}, {r.Keys[80], 5000, 0, 0}, {"", 12288 + 200, 200, 12288 + 200 - 4096}} {
+	}{{"", 5000, 0, 0}, {r.Keys[80], 5000, 0, 0}, {"", 12288 + 200, 200, 12288 + 200 - 4096}, {r.Keys[80], 9216 + 200, 200, 9216 + 200 - 4096}} {
 		r.client.CloseIdleConnections()
 		closed := r.crowd(claim, trial.count, trial.key)
 		r.observe(claim, trial.fewest <= closed && closed <= trial.most, "%d of %d were closed", closed, trial.count)

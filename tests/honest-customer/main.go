@@ -38,6 +38,7 @@ var cluster struct {
 	Gateways, Ledgers []string
 	Keys              map[int]string
 	CA                string
+	MonitoringCA      string `json:"monitoring_ca"` // for the nodes' health, and the ledgers
 	Nodes             []node
 }
 
@@ -103,6 +104,9 @@ func newCaller(key string) *caller {
 	}
 	authorities, protocols := x509.NewCertPool(), new(http.Protocols)
 	authorities.AppendCertsFromPEM([]byte(cluster.CA))
+	if key == "" {
+		authorities.AppendCertsFromPEM([]byte(cluster.MonitoringCA))
+	}
 	protocols.SetHTTP1(key == "") // Only gateways promise HTTP/2.
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
