@@ -82,6 +82,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A gateway that restarted said that nothing was final](settle-final-goes-back.md)
 - [A second history on the ledger passed for the first](settle-forked-chain-passes-audit.md)
 - [An upheld challenge never halted the venue if the secrets were replaced first](settle-halt-lost-in-rotation.md)
+- [Memos filled the notice board, and a stolen file could forge one for ever](settle-memos-fill-the-notice-board.md)
 - [A challenge beyond an unknown feature level stopped the referee at every start](settle-referee-exits-at-unknown-level.md)
 
 ## Gateways and ports

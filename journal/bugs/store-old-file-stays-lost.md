@@ -8,6 +8,6 @@
 
 In a longer history that would turn a recovery of minutes into one of days, and need all history on the archives' disks. There it holds the listing against the index, and reports a file that is missing. The guide says how to have it made again.
 
-**Test.** `an_old_file_that_is_lost_under_a_whole_index_is_reported_and_a_recovery_brings_it_back` in [the simulation's remains](../../crates/testing/sim-cluster/src/run/remains.rs).
+**Test.** `an_old_file_that_is_lost_under_a_whole_index_is_reported_and_a_recovery_brings_it_back` in [the simulation's remains](../../crates/testing/sim-cluster/src/run/remains.rs), and `in_a_long_history_an_old_file_is_made_again_only_once_its_run_is_gone` in [the tests of repeated recoveries](../../crates/testing/sim-cluster/src/run/gaps/again.rs).
 
 **Cost.** A rehearsal of a short history reads all of `transactions/`. The file that is made again has no ids, streams or true times, as after any gap.

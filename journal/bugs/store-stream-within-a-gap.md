@@ -4,9 +4,9 @@
 
 **Cause.** Only the store knew the stream's name. Without it the sources were those of a name that was never used, so no rule of `recover` could refuse the one and serve the other.
 
-**Fix.** The base ledger now knows it too. Before posters publish a transaction that opens a stream, they post the stream's hash on the notice board, in a sealed memo. `recover` takes the gap's streams from there, and no longer from the index or the lineage. Any other name is truly new.
+**Fix.** The base ledger now knows it too. Before posters publish a transaction that opens a stream, they post the stream's hash there, in a sealed memo. `recover` takes the gap's streams from there, and no longer from the index or the lineage. Any other name is truly new.
 
 **Test.** `a_stream_that_only_the_base_ledger_has_is_told_from_a_new_one_after_any_recovery` in [the tests of repeated recoveries](../../crates/testing/sim-cluster/src/run/gaps/again.rs), and `beyond_its_allowance_a_brokers_streams_are_not_named_one_by_one` in [the poster's memos](../../crates/roles/poster/src/memos.rs), with `if_a_gap_opened_streams_that_are_not_named_none_of_that_brokers_is_taken_for_new` in [the registry's tests](../../crates/core/sequencing/tests/streams.rs).
 
-**Cost.** A batch that opens streams waits for a note for every 59 of them before it is compressed. Each replica of the ledger keeps the notes in memory, and a poster reads them all when it starts. By calculation, 200 brokers with a new stream each minute add 10 MB a day, which is a third of what the public may post for free.
+**Cost.** A batch that opens streams waits for a memo for every 57 of them before it is compressed. Each replica of the ledger keeps the memos [on its disk](settle-memos-fill-the-notice-board.md).
 A broker that opens over 65,536 streams in two hours is named only as a whole, and if a gap covers that, it can open no more.

@@ -1,15 +1,15 @@
-//! What the venue leaves on the notice board for its own recovery, since the entries hold nothing but transactions.
+//! What the venue leaves on the base ledger for its own recovery, since the entries hold nothing but transactions.
 //!
 //! A recovery may have no other source for a transaction than the base ledger. So before one is published, *memos* there
 //! say how many keys had been revoked by then, which stream it opened, and how late its id was made. They are sealed, as that is
-//! nobody else's business. A note is a tag, which is a keyed hash of the memo, and then the memo, masked with a keyed hash of the tag.
+//! nobody else's business. The cipher is ChaCha20-Poly1305. Its nonce comes first, and is a keyed hash of the memo, so no two
+//! memos that differ share one.
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{Timestamp, keys::MemoKey};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
-
-const TAG_BYTES: usize = 16;
 
 /// A fact that no recovery may forget.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,43 +35,46 @@ pub enum Memo {
 }
 
 impl Memo {
-    /// A note has room for so many streams.
-    pub const STREAMS_MAX: usize = 59;
+    /// One has room for so many streams.
+    pub const STREAMS_MAX: usize = 57;
 
-    /// The body of its note. That is the same whoever seals it, so the ledger keeps it only once.
+    /// What the ledger is given. That is the same whoever seals it, so the ledger can tell a repeat.
     pub fn seal(&self, key: &MemoKey) -> Bytes {
-        let plain = postcard::to_stdvec(self).expect("encoding into memory cannot fail");
-        let tag = hash(key, "tag", &plain, TAG_BYTES);
-        [&tag[..], &masked(key, &tag, &plain)].concat().into()
+        let mut bytes = postcard::to_stdvec(self).expect("encoding into memory cannot fail");
+        let hash = blake3::keyed_hash(&blake3::derive_key("keelhaul memo nonce", &key.0), &bytes);
+        let nonce: [u8; NONCE_LEN] = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+        let sealed = cipher(key).seal_in_place_append_tag(
+            Nonce::assume_unique_for_key(nonce),
+            Aad::empty(),
+            &mut bytes,
+        );
+        sealed.expect("a memo is short");
+        [&nonce[..], &bytes].concat().into()
     }
 
-    /// What a note's body says, if it was sealed with this key.
+    /// What a body says, if it was sealed with this key.
     pub fn unseal(body: &[u8], key: &MemoKey) -> Option<Self> {
-        let (tag, sealed) = body.split_at_checked(TAG_BYTES)?;
-        let plain = masked(key, tag, sealed);
-        postcard::from_bytes(&plain).ok().filter(|_| hash(key, "tag", &plain, TAG_BYTES) == tag)
+        let (&nonce, sealed) = body.split_first_chunk()?;
+        let mut bytes = sealed.to_vec();
+        let plain = cipher(key).open_in_place(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes);
+        postcard::from_bytes(plain.ok()?).ok()
     }
 }
 
-fn masked(key: &MemoKey, tag: &[u8], bytes: &[u8]) -> Vec<u8> {
-    hash(key, "mask", tag, bytes.len()).iter().zip(bytes).map(|(mask, byte)| mask ^ byte).collect()
-}
-
-fn hash(key: &MemoKey, purpose: &str, bytes: &[u8], size: usize) -> Vec<u8> {
-    let mut hash = vec![0; size];
-    blake3::Hasher::new_keyed(&key.0).update(purpose.as_bytes()).update(bytes).finalize_xof().fill(&mut hash);
-    hash
+fn cipher(key: &MemoKey) -> LessSafeKey {
+    let key = blake3::derive_key("keelhaul memo cipher", &key.0);
+    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &key).expect("its keys have 32 bytes"))
 }
 
 #[test]
 fn the_format_is_pinned() {
     keelhaul_golden::Schema::default().with::<Memo>("a memo").assert_pinned("ledger-memo");
     let sealed = Memo::Revoked(3).seal(&MemoKey([1; 32]));
-    assert_eq!(blake3::hash(&sealed).to_hex()[..16], *"ad82d625f11ef3de");
+    assert_eq!(blake3::hash(&sealed).to_hex()[..16], *"07fff21bba77c71c");
 }
 
 #[test]
-fn the_largest_fits_a_note_and_is_of_no_use_without_the_key() {
+fn the_largest_fits_and_is_of_no_use_without_the_key() {
     let (key, last) = (MemoKey([1; 32]), Seq(u64::MAX));
     let memo = Memo::Opened { first: last, last, streams: vec![*b"a stream"; Memo::STREAMS_MAX] };
     let mut sealed = memo.seal(&key).to_vec();

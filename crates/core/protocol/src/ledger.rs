@@ -146,10 +146,10 @@ pub struct Rewrite {
     pub replace: bool,
 }
 
-/// Something on the notice board. It is final as soon as it can be read.
+/// Something on the notice board, or a memo. It is final as soon as it can be read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
-    /// Its place on the board, from 1.
+    /// Its place on the board or among the memos, from 1.
     pub number: u64,
     /// The slot in which it was posted.
     pub slot: u64,
@@ -177,6 +177,11 @@ pub enum Request {
     /// Posts a note, or finds the one with the same author and body. `stamp` is the proof of work that
     /// the public must bring while the board is busy, and otherwise anything.
     Post { body: Bytes, stamp: u64 },
+    /// For the venue only. Leaves a *memo*: a note to itself, which stays off the notice board. One that repeats a recent
+    /// one is not kept again.
+    Memo(Bytes),
+    /// Up to `limit` memos from number `from` on.
+    Memos { from: u64, limit: u32 },
 }
 
 /// What came of a [`Request`].
@@ -193,10 +198,12 @@ pub enum Reply {
     Accepted(EntryRef),
     /// This many entries were taken.
     Rewritten(u8),
-    /// The note is durable under this number.
+    /// The note or the memo is durable under this number.
     Posted(u64),
     /// Nothing changed.
     Rejected(Rejection),
+    /// Consecutive memos, perhaps none.
+    Memos(Vec<Note>),
 }
 
 /// Why the ledger turned a request down.

@@ -20,7 +20,7 @@ use keelhaul_protocol::ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::notice_board::NoticeBoard;
+use crate::{memos::Memos, notice_board::NoticeBoard};
 
 /// An entry is final once this many later slots have begun.
 const FINALITY_SLOTS: u64 = 2;
@@ -29,7 +29,7 @@ const LATENCY_SLOTS: u64 = 2;
 /// Two pending appends use every slot. The rest is slack for a poster that works ahead.
 const PENDING_MAX: usize = 4;
 
-/// The chain and its notice board.
+/// The chain, its notice board, and the venue's memos.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Chain {
     /// The final entries that have not been handed over, the recent ones and the pending ones.
@@ -41,6 +41,7 @@ pub struct Chain {
     /// It only grows, so a replica stores it note by note.
     #[serde(skip)]
     pub(crate) board: NoticeBoard,
+    pub(crate) memos: Memos,
 }
 
 impl Chain {
@@ -50,7 +51,11 @@ impl Chain {
             Request::Head => Ok(Reply::Head),
             Request::Entries { from, limit, pending } => Ok(Reply::Entries(self.page(from, limit, pending))),
             Request::Notes { from, limit } => Ok(Reply::Notes(self.board.page(from, limit))),
-            Request::Append(_) | Request::Rewrite(_) if author != Author::Venue => Err(Rejection::Forbidden),
+            Request::Memos { from, limit } => Ok(Reply::Memos(self.memos.page(from, limit))),
+            Request::Append(_) | Request::Rewrite(_) | Request::Memo(_) if author != Author::Venue => {
+                Err(Rejection::Forbidden)
+            }
+            Request::Memo(body) => self.memos.add(self.slot, body).map(Reply::Posted),
             Request::Append(append) => self.append(append).map(Reply::Accepted),
             Request::Rewrite(rewrite) => self.rewrite(rewrite).map(Reply::Rewritten),
             Request::Post { body, stamp } => self.post(author, body, stamp).map(Reply::Posted),
@@ -127,8 +132,9 @@ impl Chain {
     /// Whether serving a request would change anything. If not, it need not be replicated.
     pub(crate) fn would_change(&self, author: Author, request: &Request) -> bool {
         match request {
-            Request::Head | Request::Entries { .. } | Request::Notes { .. } => false,
-            Request::Append(_) | Request::Rewrite(_) if author != Author::Venue => false,
+            Request::Head | Request::Entries { .. } | Request::Notes { .. } | Request::Memos { .. } => false,
+            Request::Append(_) | Request::Rewrite(_) | Request::Memo(_) if author != Author::Venue => false,
+            Request::Memo(body) => self.memos.check(body) == Ok(None),
             Request::Append(append) => self.check_append(append).is_ok(),
             Request::Rewrite(rewrite) => check_depth(*rewrite).is_ok() && !self.head().recent.is_empty(),
             Request::Post { body, stamp } => self.board.check(self.slot, author, body, *stamp) == Ok(None),

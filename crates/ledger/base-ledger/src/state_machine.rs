@@ -8,7 +8,9 @@ use std::io;
 use bytes::Bytes;
 use keelhaul_protocol::{
     Fatal,
-    ledger::{Author, Height, LedgerEntry, PAGE_ENTRIES_MAX, Reply, Request, Response, Rewrite},
+    ledger::{
+        Author, Height, LedgerEntry, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response, Rewrite,
+    },
     log::LogIndex,
 };
 use keelhaul_replicated_log::Replica;
@@ -97,6 +99,7 @@ impl StateMachine {
                 for note in state.chain.board.page(notes_before + 1, u32::MAX) {
                     state.notes_bytes = self.files.write_note(state.notes_bytes, &note)?;
                 }
+                state.chain.memos.take().iter().try_for_each(|memo| self.files.write_memo(memo))?;
                 Ok(Some(response))
             }
         }
@@ -120,9 +123,37 @@ impl StateMachine {
         author: Author,
         request: Request,
     ) -> Result<Option<Response>, Fatal> {
-        let Request::Entries { from, limit, pending } = request else {
-            return Ok(Some(self.state.chain.serve(author, request)));
-        };
+        match request {
+            Request::Entries { from, limit, pending } => self.read_entries(replica, from, limit, pending),
+            Request::Memos { from, limit } => self.read_memos(from, limit),
+            _ => Ok(Some(self.state.chain.serve(author, request))),
+        }
+    }
+
+    fn read_memos(&mut self, from: u64, limit: u32) -> Result<Option<Response>, Fatal> {
+        let mut memos = Vec::new();
+        for number in (from.max(1)..=self.chain().memos.len()).take(limit.min(PAGE_NOTES_MAX) as usize) {
+            let Some(memo) = self.files.read_memo(number)? else {
+                return self.start_again("a memo is damaged").map(|()| None);
+            };
+            memos.push(memo);
+        }
+        Ok(Some(Response { head: self.chain().head(), reply: Reply::Memos(memos) }))
+    }
+
+    fn start_again(&mut self, reason: &str) -> Result<(), Fatal> {
+        self.state = self.files.discard(reason)?;
+        self.saved = self.applied();
+        Ok(())
+    }
+
+    fn read_entries(
+        &mut self,
+        replica: &mut Replica,
+        from: Height,
+        limit: u32,
+        pending: bool,
+    ) -> Result<Option<Response>, Fatal> {
         let (head, limit) = (self.chain().head(), limit.min(PAGE_ENTRIES_MAX) as usize);
         let mut entries = Vec::new();
         for height in (from.0.max(1)..=head.finalized.height.0).take(limit) {
@@ -151,9 +182,7 @@ impl StateMachine {
         height: Height,
     ) -> Result<Option<LedgerEntry>, Fatal> {
         let Some(FinalEntry { entry, append }) = self.files.read_final_entry(height)? else {
-            self.state = self.files.discard("a final entry is damaged")?;
-            self.saved = self.applied();
-            return Ok(None);
+            return self.start_again("a final entry is damaged").map(|()| None);
         };
         let Some(index) = append else { return Ok(Some(entry)) };
         let Some(bytes) = replica.read(index, 1)?.into_iter().next() else { return Ok(None) };

@@ -7,8 +7,8 @@ use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
     Message, NodeId, Role, Topology,
     ledger::{
-        Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerMessage, Rejection, Reply, Request,
-        Response, Rewrite,
+        Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerMessage, NOTE_BYTES_MAX, Rejection,
+        Reply, Request, Response, Rewrite,
     },
 };
 use keelhaul_replicated_log::StoppedLog;
@@ -327,17 +327,46 @@ fn a_restart_reads_only_the_end_of_a_long_log() {
 }
 
 #[test]
+fn memos_are_kept_once_each_and_survive_a_power_cut() {
+    let mut cluster = Cluster::new(7, NO_REWRITES);
+    let body = |number: u64| number.to_le_bytes().repeat(NOTE_BYTES_MAX / 8);
+    for number in 1..=300 {
+        for _ in 0..2 {
+            assert_eq!(cluster.ask(Request::Memo(body(number).into())).reply, Reply::Posted(number));
+        }
+    }
+    for index in 0..3 {
+        assert!(cluster.disks[index].filled_bytes("checkpoint") < 4096, "memory holds no memo");
+        cluster.disks[index].lose_power(index as u64);
+        cluster.start(index);
+    }
+    let mut read = Vec::new();
+    while let Reply::Memos(page) =
+        cluster.ask(Request::Memos { from: read.len() as u64 + 1, limit: u32::MAX }).reply
+        && !page.is_empty()
+    {
+        read.extend(page.into_iter().map(|memo| memo.body));
+    }
+    assert_eq!(read, Vec::from_iter((1..=300).map(body)));
+    assert_eq!(cluster.ask(Request::Head).head.notes, 0);
+}
+
+#[test]
 fn damage_to_any_file_of_the_checkpoint_changes_no_answer() {
-    for name in ["checkpoint", "final-entries", "notes"] {
+    for name in ["checkpoint", "final-entries", "notes", "memos"] {
         let mut cluster = Cluster::new(6, Settings { rewrite_one_in: 6, rewrite_seed: 6 });
         cluster.ask(Request::Post { body: "hello".into(), stamp: 0 });
+        cluster.ask(Request::Memo("to myself".into()));
         cluster.post_for(60 * SLOT);
-        let notes = |cluster: &mut Cluster| cluster.ask(Request::Notes { from: 1, limit: 9 }).reply;
+        let notes = |cluster: &mut Cluster| {
+            [Request::Notes { from: 1, limit: 9 }, Request::Memos { from: 1, limit: 9 }]
+                .map(|it| cluster.ask(it).reply)
+        };
         let before = (cluster.final_chain(), notes(&mut cluster));
         for index in 0..3 {
             assert!(cluster.disks[index].filled_bytes(name) > 0);
-            // This reaches both copies of the first final entry.
-            [20, 148].into_iter().for_each(|byte| cluster.disks[index].flip_bit_in(name, byte * 8));
+            // This reaches both copies of the first final entry, and of the memo.
+            [20, 148, 580].into_iter().for_each(|byte| cluster.disks[index].flip_bit_in(name, byte * 8));
             cluster.start(index);
         }
         assert_eq!((cluster.final_chain(), notes(&mut cluster)), before, "{name}");

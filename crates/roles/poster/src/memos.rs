@@ -12,12 +12,12 @@ use keelhaul_protocol::{
     log::{Reference, StreamId},
 };
 
-/// The ledger keeps every note in memory. So of a broker's streams only so many are named in each period of the log's
-/// time, and of any more it is told only that there were some.
+/// Publishing waits for each memo, and the ledger keeps it for ever. So of a broker's streams only so many are named in
+/// each period of the log's time, and of any more it is told only that there were some.
 const NAMED_MAX: u32 = 65_536;
 const PERIOD_MS: u64 = 2 * 3_600_000;
 /// A horizon lies so far beyond the newest id. A nearer one would leave fewer new ids in doubt after a quick recovery,
-/// but would need more notes.
+/// but would need more memos.
 const HORIZON_LEAD_SLOTS: u32 = 10;
 
 #[derive(Debug, Default)]
@@ -114,7 +114,7 @@ impl MemoQueue {
         let Some((memo, ids)) = &mut self.offers else { return Time::MAX };
         self.ledger.poll(io, |id| {
             ids.insert(id);
-            LedgerMessage::Request { id, request: Request::Post { body: memo.seal(&self.key), stamp: 0 } }
+            LedgerMessage::Request { id, request: Request::Memo(memo.seal(&self.key)) }
         })
     }
 }

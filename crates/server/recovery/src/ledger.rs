@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::RangeInclusive,
     sync::mpsc,
     time::Duration,
 };
@@ -16,7 +15,7 @@ use keelhaul_ledger_format::{Memo, Payload};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Time, Timestamp, Topology,
     keys::MemoKey,
-    ledger::{Author, Height, Reply, Request, Response},
+    ledger::{Author, Height, PAGE_NOTES_MAX, Reply, Request, Response},
     settlement::{BatchNumber, Header},
 };
 use keelhaul_replicated_log::StoppedLog;
@@ -87,21 +86,17 @@ fn newest_headers(
 #[derive(Default)]
 pub(crate) struct Memos {
     pub revocation_count: u64,
-    /// Stretches of transactions, each with the short hash of a stream that one of them opened.
-    opened: Vec<(RangeInclusive<u64>, i64)>,
+    key: MemoKey,
     horizons: Vec<(Seq, Timestamp)>,
 }
 
 impl Memos {
     pub fn read(ledger: &mut dyn LedgerSource, key: &MemoKey) -> Result<Self, Error> {
-        let mut memos = Self::default();
-        ledger.read_notes(&mut |note| match Memo::unseal(&note.body, key) {
-            Some(Memo::Revoked(count)) => memos.revocation_count = memos.revocation_count.max(count),
-            Some(Memo::Opened { first, last, streams }) => {
-                memos.opened.extend(streams.into_iter().map(|it| (first.0..=last.0, i64::from_le_bytes(it))))
-            }
-            Some(Memo::Horizon { first, time }) => memos.horizons.push((first, time)),
-            None => {}
+        let mut memos = Self { key: *key, ..Self::default() };
+        read_memos(ledger, key, |memo| match memo {
+            Memo::Revoked(count) => memos.revocation_count = memos.revocation_count.max(count),
+            Memo::Horizon { first, time } => memos.horizons.push((first, time)),
+            Memo::Opened { .. } => {}
         })?;
         Ok(memos)
     }
@@ -116,10 +111,36 @@ impl Memos {
             .unwrap_or_default()
     }
 
-    /// The short hashes of the streams that were opened from one transaction to another, and of some near those.
-    pub fn streams_opened(&self, (first, last): (u64, u64)) -> Vec<i64> {
-        let near = self.opened.iter().filter(|(seqs, _)| *seqs.start() <= last && first <= *seqs.end());
-        near.map(|&(_, stream)| stream).collect()
+    /// The short hashes of the streams that were opened in some stretches of transactions, and of some near those. All
+    /// that a venue has ever opened might not fit in memory, so this reads the ledger again.
+    pub fn streams_opened(
+        &self,
+        ledger: &mut dyn LedgerSource,
+        stretches: &[(u64, u64)],
+    ) -> Result<Vec<i64>, Error> {
+        let mut opened = Vec::new();
+        read_memos(ledger, &self.key, |memo| {
+            if let Memo::Opened { first, last, streams } = memo
+                && stretches.iter().any(|&(from, to)| first.0 <= to && from <= last.0)
+            {
+                opened.extend(streams.into_iter().map(i64::from_le_bytes));
+            }
+        })?;
+        Ok(opened)
+    }
+}
+
+fn read_memos(ledger: &mut dyn LedgerSource, key: &MemoKey, mut read: impl FnMut(Memo)) -> Result<(), Error> {
+    let mut from = 1;
+    loop {
+        let Reply::Memos(page) = ledger.ask(Request::Memos { from, limit: PAGE_NOTES_MAX })?.reply else {
+            return Err(Error::Unchecked("the base ledger did not answer with memos".into()));
+        };
+        if page.is_empty() {
+            return Ok(());
+        }
+        page.iter().filter_map(|memo| Memo::unseal(&memo.body, key)).for_each(&mut read);
+        from += page.len() as u64;
     }
 }
 

@@ -394,11 +394,11 @@ impl<'a, 'b> Replay<'a, 'b> {
             "the venue has changed its keys but has no transaction, so make a new one"
         );
         if let Some((from, until)) = self.without_ids {
-            let last_lost = survey.lineage.lost.iter().copied().chain(self.kept.lost()).map(|it| it.1).max();
+            let lost = Vec::from_iter(survey.lineage.lost.iter().copied().chain(self.kept.lost()));
+            let last_lost = lost.iter().map(|it| it.1).max();
             registry.lose_ids(from, until, survey.memos.horizon(last_lost.map_or(last, Seq)));
-            for lost in survey.lineage.lost.iter().copied().chain(self.kept.lost()) {
-                registry.lose_openings(survey.memos.streams_opened(lost));
-            }
+            let opened = survey.memos.streams_opened(survey.ledger, &lost);
+            registry.lose_openings(opened.context("cannot read the base ledger")?);
         }
         registry.lose_history(self.holes);
         let time = registry.time();

@@ -301,12 +301,12 @@ fn no_transaction_is_published_before_its_memos_are_on_the_ledger() {
     for amend in [open_stream, |bundle| bundle.revocation_count = 1] {
         let mut stage = Stage::new(0, Rc::new(History::new(traffic(1, 500), repeat(50))));
         stage.shared.borrow_mut().amend = Some(amend);
-        stage.shared.borrow_mut().is_board_away = true;
+        stage.shared.borrow_mut().are_memos_lost = true;
         stage.start_poster(0);
         stage.run_for(5 * SLOT);
         let settled = stage.shared.borrow().settled.clone();
         assert!(settled.anchored.0 > 0 && settled.published.0 == 0, "{settled:?}");
-        stage.shared.borrow_mut().is_board_away = false;
+        stage.shared.borrow_mut().are_memos_lost = false;
         assert!(stage.run_until_final());
     }
 }

@@ -14,7 +14,7 @@ use reqwest::{
     blocking::{self, RequestBuilder},
 };
 
-use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRITE_PATH};
+use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, MEMOS_PATH, NOTES_PATH, Page, Post, REWRITE_PATH};
 use crate::find_stamp;
 
 /// A replica that sends nothing for this long is given up. A live one answers sooner, if only with an error.
@@ -112,6 +112,8 @@ impl Client {
             Request::Append(append) => post(APPEND_PATH).json(&append),
             Request::Rewrite(rewrite) => post(REWRITE_PATH).json(&rewrite),
             Request::Post { body, stamp } => post(NOTES_PATH).json(&Post { body, stamp }),
+            Request::Memo(body) => post(MEMOS_PATH).json(&Post { body, stamp: 0 }),
+            Request::Memos { from, limit } => get(MEMOS_PATH).query(&Page { from, limit, pending: false }),
         }
     }
 }

@@ -204,6 +204,16 @@ fn a_historian_that_starts_before_an_old_hole_and_has_no_index_is_not_ready_unti
 }
 
 #[test]
+#[should_panic(expected = "storing waits at the hole")]
+fn known_issue_storing_goes_on_past_an_old_hole_though_no_historian_saw_the_index() {
+    let (mut rig, ..) = with_an_old_hole_and_no_index(true);
+    rig.historians = vec![rig.start(0), rig.start(1)];
+    rig.execute(u32::MAX.into());
+    rig.run_for(2 * A_WHILE);
+    assert_eq!(rig.metric(0, "history_stored_seq"), rig.executed.0, "storing waits at the hole");
+}
+
+#[test]
 fn a_store_of_another_history_stops_the_historian_before_it_answers_or_writes() {
     let (mut rig, other) = (stored_venue(1), stored_venue(3));
     rig.store = other.store;

@@ -28,8 +28,8 @@ pub struct Shared {
     pub settled: SettlementProgress,
     /// Changes what the archives say of the transactions.
     pub amend: Option<fn(&mut ExecutedBundle)>,
-    /// Whether every note is lost on its way.
-    pub is_board_away: bool,
+    /// Whether every memo is lost on its way.
+    pub are_memos_lost: bool,
 }
 
 /// An archive or a replica of the ledger.
@@ -89,8 +89,8 @@ impl Node for StandIn {
                     Message::Archive(ArchiveMessage::LookupResult { id, result: self.look_up(&lookup) }),
                 );
             }
-            Message::Ledger(LedgerMessage::Request { request: Request::Post { .. }, .. })
-                if self.shared.borrow().is_board_away => {}
+            Message::Ledger(LedgerMessage::Request { request: Request::Memo(_), .. })
+                if self.shared.borrow().are_memos_lost => {}
             Message::Ledger(LedgerMessage::Request { id, request }) => {
                 let author = if from.role == Role::Poster { Author::Venue } else { Author::Referee };
                 let mut shared = self.shared.borrow_mut();

@@ -10,9 +10,12 @@ use std::{
 
 use bytes::Bytes;
 use keelhaul_archive::Remains;
+use keelhaul_audit::LedgerSource;
+use keelhaul_ledger_format::Memo;
 use keelhaul_protocol::{
     Hash,
     keys::KeyGrant,
+    ledger,
     log::StreamId,
     results::{Read, ReadResult, Standing},
 };
@@ -216,6 +219,29 @@ fn a_stream_that_only_the_base_ledger_has_is_told_from_a_new_one_after_any_recov
     Ok(())
 }
 
+/// The key of the memos outlives a poster's other secrets.
+#[test]
+fn whoever_has_stolen_the_key_of_the_memos_cannot_stop_a_recovery() -> Result<(), Violation> {
+    let mut run = Run::stricken()?;
+    let body = Memo::Revoked(u64::MAX).seal(&crate::cluster::MEMO_KEY);
+    let posted = run.cluster.ask(ledger::Request::Post { body: body.clone(), stamp: 0 }).unwrap();
+    assert!(matches!(posted.reply, ledger::Reply::Posted(_)));
+    let refused = run.cluster.ask(ledger::Request::Memo(body)).unwrap();
+    assert_eq!(refused.reply, ledger::Reply::Rejected(ledger::Rejection::Forbidden));
+    assert_eq!(run.refusal(), "");
+    Ok(())
+}
+
+/// A poster, the referee and a challenger each read all of it before they can go on.
+#[test]
+fn memos_do_not_lengthen_the_notice_board() -> Result<(), Violation> {
+    let mut run = Run::stricken()?;
+    let mut authors = Vec::new();
+    run.cluster.read_notes(&mut |note| authors.push(note.author)).unwrap();
+    assert!(!authors.contains(&ledger::Author::Venue));
+    Ok(())
+}
+
 /// A venue that has lost every disk, and has a file in each table for each of its requests.
 fn with_four_files() -> Result<Run, Violation> {
     let mut run = quiet_venue()?;
@@ -253,4 +279,43 @@ fn a_damaged_file_of_legs_does_not_stay_beside_one_that_has_its_rows_too() -> Re
     run.lose(&["index"]);
     run.recover()?;
     run.wait(|run| run.cluster.store.get(&damaged).is_ok_and(|it| it == "rubbish").then(|| "it stays".into()))
+}
+
+/// To make an old file again, a recovery executes all that came after it.
+#[test]
+fn in_a_long_history_an_old_file_is_made_again_only_once_its_run_is_gone() -> Result<(), Violation> {
+    let forgetful = keelhaul_archive::Settings {
+        history_bytes: 0,
+        history_ms: 0,
+        history_batches: 0,
+        ..keelhaul_archive::Settings::small()
+    };
+    let mut run = quiet_venue_with(forgetful)?;
+    for first in (0..1_120).step_by(40) {
+        assert!(run.send(&run.requests(first..first + 40)).iter().all(Result::is_ok));
+        run.pass(Duration::from_millis(300))?;
+    }
+    let end = run.await_finality()?;
+    run.pass(Duration::from_secs(8))?;
+    let old = run.objects("transactions").remove(1).key;
+    run.strike(Loss::Everything)?;
+    run.cluster.store.delete(&old).unwrap();
+    let tables = |run: &mut Run| {
+        let report = run.with_sources(&[], |sources| keelhaul_recovery::rehearse(sources).report);
+        format!("{:?}", report.sources.iter().find(|source| source.name == "tables").unwrap())
+    };
+    assert!(tables(&mut run).contains("is missing, and stays so"), "{}", tables(&mut run));
+    let kept = run.recover()?;
+    assert!(
+        kept.kept_through == end.0 && kept.executed_after > end.0 / 2 && kept.bridged.is_empty(),
+        "{kept:?}"
+    );
+
+    run.strike(Loss::Everything)?;
+    run.delete(&run.objects("index/manifests")[..1]);
+    run.recover()?;
+    run.wait(|run| (run.highest("history_stored_seq") < end.0).then(|| "storing stalls".into()))?;
+    assert!(run.cluster.store.get(&old).is_ok());
+    assert!(tables(&mut run).contains("Whole"), "{}", tables(&mut run));
+    Ok(())
 }
