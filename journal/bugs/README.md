@@ -130,6 +130,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`submit` named one reading of a file and sent another](clients-submit-file-changes-while-it-runs.md)
 - [A file that was mended after `submit` had stopped was paid again from its start](clients-submit-mended-file-pays-twice.md)
 - [A file that was mended after `submit` had stopped was paid again from another machine](clients-submit-mended-on-another-machine-pays-twice.md)
+- [`submit` paid twice where the venue's record of runs had blind spots](clients-submit-misses-earlier-runs.md)
 - [`submit` paid a file again in a shell that lacked the broker's key](clients-submit-other-key-pays-twice.md)
 
 ## Found by holding a run to the promises

@@ -58,8 +58,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // A pipe that has a name is sent as it comes.
         let pipe = input::open(&args.file)?;
         return args.cluster.run(async |client, status| {
-            let lines = input::lines(pipe, &args.file, BrokerId(status.broker.try_into()?));
-            apply(&args, &client, name, client.stream_next(name).await? - 1, lines, None).await
+            let broker = BrokerId(status.broker.try_into()?);
+            let mut lines = input::lines(pipe, &args.file, broker);
+            let first = lines.next().transpose()?;
+            let survey = Survey::of_beginning(first.as_ref())?;
+            let run = Run::choose(&args, &survey, &client, broker).await?;
+            run.begin().await?;
+            apply(&args, &client, name, run.applied, first.map(Ok).into_iter().chain(lines), None).await?;
+            finish(&run).await;
+            Ok(())
         });
     }
     let snapshot = Snapshot::take(&args.file)?;
@@ -74,14 +81,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let name = run.stream();
         apply(&args, &client, name, run.applied, snapshot.lines(broker)?, Some(survey.count)).await?;
         ensure_current().with_context(|| format!("to apply only what is new, give --stream {name}"))?;
-        if let Err(failure) = run.finish().await {
-            remark!(
-                "warning: every line is applied, but the venue could not be told so ({failure}). Run this again, or \
-                 a file like this one will be refused"
-            );
-        }
+        finish(&run).await;
         Ok(())
     })
+}
+
+async fn finish(run: &Run<'_>) {
+    if let Err(failure) = run.finish().await {
+        remark!(
+            "warning: every line is applied, but the venue could not be told so ({failure}). Run this again, or a file \
+             like this one will be refused"
+        );
+    }
 }
 
 /// Applies those of the lines that the stream lacks, once the others have proved to be the ones that it has `applied`.
@@ -153,7 +164,8 @@ impl Sender<'_> {
                 if failure.to_string().contains(Code::StreamConflict.name()) {
                     return anyhow!(
                         "stream_conflict: this file differs from what was applied under its name, at line {first} or \
-                         later: undo the change, or put what is new in another file"
+                         later: undo the change, or put what is new in another file. If this is another file, give it a new \
+                         name with --stream"
                     );
                 }
                 anyhow!(failure).context(format!("lines {first} to {last}"))

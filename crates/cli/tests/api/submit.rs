@@ -295,3 +295,90 @@ async fn an_unfinished_run_is_remembered_through_a_restart_of_every_node() {
     venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
     assert_eq!(offered(&venue.refusal(&submit("file"))), name);
 }
+
+#[tokio::test]
+async fn a_file_that_is_mended_with_a_first_line_of_the_venues_is_not_paid_twice() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    let name = venue.submit_unfinished("file");
+    venue.write("file", &[r#"{"op":"set_date_limit","by":0,"days":9}"#, &payment(1, 1)]);
+    assert!(venue.refusal(&submit("file")).contains(&name));
+
+    // A broker's run holds up no file that has none of its lines.
+    venue.write("file", &[&payment(2, 1)]);
+    venue.run(&submit("file"));
+    assert_eq!(venue.paid().await, 1);
+}
+
+#[tokio::test]
+async fn a_broker_does_not_pay_again_what_is_left_of_a_file_that_the_venue_has_mended() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1), &payment(2, 2)]);
+    venue.refusal(&submit("file --results missing/results"));
+    venue.write("file", &[&payment(1, 1)]);
+    let name = offered(&venue.refusal(&submit("file"))).to_owned();
+    venue.run(&submit(&format!("file --stream {name}")));
+    let said = venue.refusal(&submit("file --as 1"));
+    assert!(said.contains("broker 0's key") && !said.contains(&name), "{said}");
+    assert_eq!(venue.paid().await, 1);
+}
+
+#[tokio::test]
+async fn a_pipe_that_has_a_name_is_a_run_like_any_other() {
+    let venue = Venue::funded().await;
+    let pipe = |amount, words: &str| {
+        let mut command = venue.command(&submit(&format!("/dev/stdin {words}")));
+        let mut running = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+        running.stdin.take().unwrap().write_all(payment(1, amount).as_bytes()).unwrap();
+        running.wait().unwrap().success()
+    };
+    assert!(pipe(1, "--stream monday") && pipe(1, "--stream monday"));
+    assert!(!pipe(1, "--stream monday --as 1"));
+    venue.write("file", &[&payment(1, 1)]);
+    assert!(venue.refusal(&submit("file --stream monday --as 1")).contains("broker 0's key"));
+
+    assert!(!pipe(2, "--stream tuesday --results /dev/full"));
+    venue.write("file", &[&payment(1, 2), &payment(1, 4)]);
+    assert_eq!(offered(&venue.refusal(&submit("file"))), "tuesday");
+    assert!(pipe(2, "--stream tuesday"));
+    assert_eq!(venue.paid().await, 3);
+    venue.run(&submit("file"));
+}
+
+#[tokio::test]
+async fn two_keys_that_give_a_file_one_name_at_once_do_not_both_pay() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    for day in 0..10 {
+        let before = venue.paid().await;
+        let runs = [0, 1].map(|broker| {
+            let mut command = venue.command(&submit(&format!("file --stream day-{day} --as {broker}")));
+            command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+        });
+        runs.into_iter().for_each(|mut run| _ = run.wait().unwrap());
+        assert!(venue.paid().await <= before + 1, "on day {day}");
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_was_tried_under_anothers_name_is_told_the_way_on() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    let name = venue.submit_unfinished("file");
+    venue.write("file", &[&payment(1, 2), &payment(1, 4)]);
+    for words in [format!("file --stream {name}"), format!("file --abandon {name}")] {
+        assert!(venue.refusal(&submit(&words)).contains("a new name with --stream"));
+    }
+    venue.run(&submit("file --stream another"));
+    assert_eq!(venue.paid().await, 7);
+}
+
+#[tokio::test]
+async fn a_name_that_only_looks_like_a_files_is_the_venues_own() {
+    let venue = Venue::funded().await;
+    for broker in [0, 1] {
+        let payments = json!([serde_json::from_str::<Value>(&payment(1, 1)).unwrap()]);
+        venue.broker(broker, 0).submit("file-of-broker-1-20270102", 1, payments).await.unwrap();
+    }
+    assert_eq!(venue.paid().await, 2);
+}

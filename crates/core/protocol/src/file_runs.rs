@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::StreamId;
 
-const NAME_PREFIX: &str = "file-of-broker-";
+/// How the name of a file's stream begins.
+pub const NAME_PREFIX: &str = "file-of-broker-";
 
 /// Half of a BLAKE3 hash.
 pub type Digest = [u8; 16];
@@ -39,7 +40,9 @@ pub fn stream_of(caller: BrokerId, name: String) -> StreamId {
 /// The owner and the contents that a name states, if [`stream_name`] made it.
 pub fn parse_name(name: &str) -> Option<(BrokerId, Digest)> {
     let (owner, contents) = name.strip_prefix(NAME_PREFIX)?.split_once('-')?;
-    Some((BrokerId(owner.parse().ok()?), u128::from_str_radix(contents, 16).ok()?.to_be_bytes()))
+    let (owner, contents) =
+        (BrokerId(owner.parse().ok()?), u128::from_str_radix(contents, 16).ok()?.to_be_bytes());
+    (stream_name(owner, &contents) == name).then_some((owner, contents))
 }
 
 /// One version of a file, and the stream on which it is sent.

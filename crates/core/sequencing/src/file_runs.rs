@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use keelhaul_clearing::{BrokerId, Transaction};
 use keelhaul_protocol::{
-    file_runs::{EarlierRun, FileRun, RunChange, digest_of_first, parse_name, stream_name},
+    file_runs::{EarlierRun, FileRun, NAME_PREFIX, RunChange, digest_of_first, parse_name, stream_name},
     log::StreamId,
 };
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,7 @@ impl FileRuns {
                 if runs.len() == FILE_RUNS_MAX {
                     // A user who has named a file can name it again, and has the least need of the record.
                     let worth =
-                        |it: &Remembered| (!it.is_finished, parse_name(&it.run.stream.name).is_some());
+                        |it: &Remembered| (!it.is_finished, it.run.stream.name.starts_with(NAME_PREFIX));
                     let least = (0..runs.len()).min_by_key(|&place| worth(&runs[place]));
                     runs.remove(least.expect("it is full"));
                 }
@@ -67,21 +67,25 @@ impl FileRuns {
         self.change(&RunChange::Begin(run));
     }
 
-    /// Only the venue and the broker of a file's first line can have sent that line. A broker is told nothing of the
-    /// venue's files that begin with another's.
+    /// Only the venue and the broker of a file's first line can have sent that line. But a file may get another first line,
+    /// so the venue is told of every unfinished run at its path. A broker is told nothing of the venue's files that begin
+    /// with another's.
     pub fn earlier(&self, reader: BrokerId, file: &FileRun) -> Vec<EarlierRun> {
-        let broker = if reader == BrokerId::VENUE { file.first_by } else { reader };
-        let lists = self.0.iter().filter(|&(&owner, _)| owner == broker || owner == BrokerId::VENUE);
+        let is_venue = reader == BrokerId::VENUE;
+        let lists = self.0.iter().filter(|(owner, _)| is_venue || [reader, BrokerId::VENUE].contains(owner));
         let earlier = |Remembered { run, is_finished }: &Remembered| {
-            let is_own = reader == BrokerId::VENUE || run.stream.broker == reader;
-            let (is_same_file, is_same_name) =
-                (run.contents == file.contents, run.stream.name == file.stream.name);
+            let is_own = is_venue || run.stream.broker == reader;
+            let may_have_first = !is_venue || [file.first_by, BrokerId::VENUE].contains(&run.stream.broker);
+            let is_same_file = may_have_first && run.contents == file.contents;
+            let (is_same_first, is_same_name) =
+                (may_have_first && run.first == file.first, run.stream.name == file.stream.name);
+            // A file that has finished under a name of the user's may be applied anew under any other.
             let is_alike = if *is_finished {
-                is_same_name && run.first == file.first
+                (is_same_first && is_same_name) || (is_same_file && parse_name(&run.stream.name).is_some())
             } else {
-                run.first == file.first || (file.path.is_some() && run.path == file.path)
+                is_same_file || is_same_first || (file.path.is_some() && run.path == file.path)
             };
-            ((is_own || run.first_by == reader) && (is_same_file || is_alike)).then(|| {
+            ((is_own || run.first_by == reader) && is_alike).then(|| {
                 let mut stream = run.stream.clone();
                 stream.name.retain(|_| is_own || is_same_name);
                 EarlierRun { stream, is_same_file, is_finished: *is_finished }
@@ -161,6 +165,30 @@ mod tests {
         registry.into_pages().for_each(|page| loaded.load_page(&page).unwrap());
         let unfinished = EarlierRun { stream: alike(2).stream, is_same_file: false, is_finished: false };
         assert_eq!(loaded.earlier_runs(ONE, &alike(3)), [unfinished]);
+    }
+
+    #[test]
+    #[should_panic(expected = "would be paid again")]
+    fn known_issue_a_mended_file_is_known_however_many_were_mended_since() {
+        let mut runs = FileRuns::default();
+        for day in 0..=FILE_RUNS_MAX as u128 {
+            let mended = FileRun { stream: file(ONE, day, 2 * day).stream, ..file(ONE, day, 2 * day + 1) };
+            runs.change(&RunChange::Begin(mended.clone()));
+            runs.change(&end(&mended));
+        }
+        assert!(!runs.earlier(ONE, &file(ONE, 0, 1)).is_empty(), "the oldest would be paid again");
+    }
+
+    #[test]
+    #[should_panic(expected = "would be paid again")]
+    fn known_issue_after_a_gap_a_file_that_gets_another_first_line_is_known_by_its_path() {
+        let mut runs = FileRuns::default();
+        runs.presume(
+            &file(ONE, 7, 1).stream,
+            &Transaction { by: ONE, operation: Operation::SetDate { date: Date(2) } },
+        );
+        let mended = FileRun { path: Some([9; 16]), ..file(ONE, 8, 2) };
+        assert!(!runs.earlier(ONE, &mended).is_empty(), "its old lines would be paid again");
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The file to be submitted. It is copied once, so that what is sent is just what was checked and named.
 
 use std::{
+    collections::BTreeSet,
     fs::File,
     io::{self, Seek},
     path::Path,
@@ -31,6 +32,8 @@ pub struct Survey {
     pub first: Option<Transaction>,
     /// The broker whose key could submit it all, or else the venue.
     pub owner: BrokerId,
+    /// Every broker that has a line in it.
+    pub brokers: BTreeSet<u32>,
 }
 
 impl<'a> Snapshot<'a> {
@@ -65,11 +68,12 @@ impl<'a> Snapshot<'a> {
 
 impl Survey {
     pub fn of(lines: impl Iterator<Item = Line>) -> anyhow::Result<Self> {
-        let (mut count, mut first, mut owner) = (0, None, BrokerId::VENUE);
+        let (mut count, mut first, mut owner, mut brokers) = (0, None, BrokerId::VENUE, BTreeSet::new());
         let (mut packer, mut hasher) = (Packer::default(), blake3::Hasher::new());
         for line in lines {
             let (_, transaction) = line?;
             count += 1;
+            brokers.insert(transaction.by.0.into());
             packer.push(&transaction);
             hasher.update(packer.take().bytes());
             if first.is_none() {
@@ -79,7 +83,13 @@ impl Survey {
                 owner = BrokerId::VENUE;
             }
         }
-        Ok(Self { count, contents: digest(hasher.finalize()), first, owner })
+        Ok(Self { count, contents: digest(hasher.finalize()), first, owner, brokers })
+    }
+
+    /// For a pipe that is sent as it comes, and so is known only by its first line. No file has its digest.
+    pub fn of_beginning(first: Option<&(u64, Transaction)>) -> anyhow::Result<Self> {
+        let survey = Self::of(first.cloned().map(Ok).into_iter())?;
+        Ok(Self { contents: digest(blake3::hash(&survey.contents)), ..survey })
     }
 }
 

@@ -76,6 +76,7 @@ impl Run {
         }
         self.cluster.tables_kept = recovered.tables_kept;
         self.fork_detector = ForkDetector::install(&mut self.cluster.world);
+        self.file_runs.forget();
         self.nemesis.release();
     }
 

@@ -1,6 +1,7 @@
 //! Recoveries from tables that are damaged or cut short, and what the venue stores and says afterwards.
 
 mod again;
+mod files;
 mod forgotten;
 
 use keelhaul_clearing::{BrokerId, json};

@@ -1,0 +1,48 @@
+//! A run of `keelhaul submit` that stops just before a disaster, and the mended file that follows the recovery.
+
+use keelhaul_protocol::{
+    file_runs::{FileRun, RunChange, digest_of_first, stream_name},
+    log::StreamId,
+    results::{Read, ReadResult},
+};
+
+use super::*;
+
+/// Whether a mended file is warned of the first run, and what it gets if it is sent all the same.
+fn mend_after_losing(folders: &[&str]) -> Result<(bool, Result<(), Code>), Violation> {
+    let mut run = quiet_venue()?;
+    let request = run.requests(0..1).remove(0);
+    let first = digest_of_first(request.transactions.iter().next().as_ref());
+    let [stopped, mended] = [[1; 16], [2; 16]].map(|contents| {
+        let stream = StreamId { broker: BrokerId::VENUE, name: stream_name(BrokerId::VENUE, &contents) };
+        FileRun { stream, contents, first, first_by: BrokerId::VENUE, path: None }
+    });
+    let on = |file: &FileRun| {
+        [Submission { reference: Some(Reference::Stream(file.stream.clone(), 1)), ..request.clone() }]
+    };
+    run.cluster
+        .call_and_wait(Call::FileRun(RunChange::Begin(stopped.clone()), crate::cluster::venue_key()))?;
+    assert!(run.send(&on(&stopped))[0].is_ok());
+    run.await_finality()?;
+    // The second recovery has only what the first has left.
+    for _ in 0..2 {
+        run.strike(Loss::Everything)?;
+        folders.iter().for_each(|folder| run.delete(&run.objects(folder)));
+        run.recover()?;
+    }
+    let read = Call::Read { reader: BrokerId::VENUE, read: Read::FileRuns(mended.clone()), min_seq: None };
+    let Reply::Found(_, ReadResult::FileRuns(runs)) = run.cluster.call_and_wait(read)? else {
+        panic!("another kind of reply")
+    };
+    let is_warned = runs.iter().any(|it| it.stream == stopped.stream && !it.is_finished);
+    Ok((is_warned, run.send(&on(&mended)).remove(0).map(drop)))
+}
+
+#[test]
+fn whatever_a_recovery_has_a_mended_file_is_not_paid_again() -> Result<(), Violation> {
+    assert!(mend_after_losing(&[])?.0);
+    assert!(mend_after_losing(&["backup", "snapshots"])?.0);
+    let all = ["backup", "snapshots", "transactions", "legs", "index"];
+    assert_eq!(mend_after_losing(&all)?.1, Err(Code::Unavailable));
+    Ok(())
+}
