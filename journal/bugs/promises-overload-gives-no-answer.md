@@ -7,9 +7,9 @@
 - Those that were unknown were never sent. `bench` had used its 20,000 open files, and counted a failure to connect as a broken call.
 - New connections had a sixteenth of a busy port's time. The kernel's queue of 4,096 stayed full, and moved by 200 to 500 a second. Their calls had been sent, and waited for 7 to 8 s.
 - The largest broker had no more time than any other, so its 2,000 open calls waited for up to 5.6 s.
-- On a busy machine the load's own three threads fell up to 3 s behind.
+- On a busy machine the load's own three threads fell up to 4 s behind, while two of its five cores were idle.
 
-**Fix.** `bench` counts a call that got no connection as `unsent`. New connections get half of the time once they are 550 ms behind, if they show keys, so the kernel's queue is through in under 3 s. Brokers whose calls have waited 2.2 s get a third of the time together, and refuse 32 for each that they serve.
+**Fix.** `bench` counts a call that got no connection as `unsent`, and may use all its cores for plain calls. New connections get half of the time once they are 550 ms behind, if they show keys, so the kernel's queue is through in under 3 s. Brokers whose calls have waited 2.2 s get a third of the time together, and refuse 32 for each that they serve.
 
 **What remains.** Over half of what a plain call costs is the kernel's, so a refusal cannot be much cheaper than an answer, even if it skips the parser and the key. A client can always send more than a gateway can refuse, and the excess must then wait somewhere. Over HTTP/1.1 it now waits to connect, unsent. Over HTTP/2 it waits in up to 4,096 open calls for each connection, and then in the client. A `GOAWAY` would not help: the library has read those calls by then, and clients send the rest again on a new connection.
 We also tried giving late newcomers half of the time at once, and shedding short backlogs. Either halved what was served, and the first made an overload out of a load that the port could carry.

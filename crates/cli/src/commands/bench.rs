@@ -86,7 +86,7 @@ struct Load {
     /// Threads that make traffic [default: one for every 400,000 a second]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     lanes: Option<u32>,
-    /// Threads that run the connections [default: one for every 20,000 a second or 10,000 plain calls, and half the cores at most]
+    /// Threads that run the connections [default: one for every 20,000 a second up to half the cores, or for every 10,000 plain calls]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     workers: Option<u32>,
     /// How often a thread sends what has come due [default: 1, rising to 16 at 1,600,000 a second]
@@ -193,9 +193,9 @@ fn trial<'a>(
         Protocol::Session | Protocol::Streams => {
             attempts.div_ceil(WORKER_RATE * part.count).min(cores.div_ceil(2))
         }
-        // A plain call costs twice as much as a message.
+        // A plain call costs twice as much as a message. With too few threads it would wait here, and the venue be blamed.
         Protocol::Grpc | Protocol::Http => {
-            attempts.div_ceil(WORKER_RATE / 2 * part.count).min(cores.div_ceil(2))
+            attempts.div_ceil(WORKER_RATE / 2 * part.count).min(cores.saturating_sub(lanes).max(1))
         }
     };
     Trial {
