@@ -6,6 +6,8 @@
 
 **Fix.** Such a call is refused once it has waited 280 ms, and its connection stays. That spares the venue, a broker with up to eight connections, and a call that follows a handshake. After a standstill it spares everybody, for twenty times as long as that lasted, and at most 5 s. What is shed from open connections after a pause of 250 ms, and not only of 500, gets `unavailable`, as no broker is to blame.
 
+**What remains.** Clients that hang up after 250 ms and connect again can still drive a gateway that is near its capacity into [an overload](promises-overload-gives-no-answer.md), with waits of seconds.
+
 **Test.** `a_step_from_empty_pools_is_served_whole_or_its_excess_is_refused_within_a_second` in [a model of the pools](../../crates/platform/http-server/src/fair_queue/tests/pools.rs), and `a_pool_that_grows_faster_than_it_can_be_served_is_refused_but_a_small_one_is_not` in [overload.rs](../../crates/platform/http-server/tests/overload.rs).
 
 **Cost.** Such a step gets a few calls in a hundred refused again, which were served late.
