@@ -24,7 +24,7 @@ use tracing::{error, warn};
 
 use crate::{
     index::{
-        Span,
+        Manifest, Span,
         catalog::{self, Catalog},
     },
     parquet_file::ParquetFiles,
@@ -109,6 +109,16 @@ impl TableChecker {
     pub fn wanted(&self) -> Option<Seq> {
         let (span, tail) = self.remake.as_ref()?;
         (tail.end() < span.last).then_some(Seq(tail.end().0 + 1))
+    }
+
+    /// Whether the file with a transaction was found lost, or is in a run that had to be passed. It may be back since.
+    pub fn may_have_lost(&self, catalog: &Catalog, seq: Seq) -> bool {
+        let Some(file) = catalog.file_span(seq) else { return false };
+        self.lost.contains(&transactions::key(file.first))
+            || catalog
+                .runs
+                .iter()
+                .any(|run| run.level == Manifest::LOST && (run.span.first..=run.span.last).contains(&seq))
     }
 
     pub fn feed(&mut self, bundles: &[ExecutedBundle]) {

@@ -214,6 +214,9 @@ impl Historian {
                 files: self.files.clone(),
                 catalog: catalog.clone(),
                 tail: self.tail.through(last),
+                kept_after_loss: (last < self.held.start
+                    && self.checker.may_have_lost(catalog, last.max(Seq(1))))
+                .then_some(self.held.start),
             };
             self.readers.advance(self.tail.end(), view, now);
         }

@@ -17,6 +17,7 @@ use keelhaul_protocol::{
     log::Reference,
     timing::{GATEWAY_CALL_TIMEOUT, log_limited},
 };
+use keelhaul_store::is_damage;
 
 use crate::{statement::statement, view::HistoryView};
 
@@ -78,9 +79,13 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
         return Ok(view.find_ids(&ids)?.into_iter().map(LookupResult::Reference).collect());
     }
     Ok(vec![match lookups[0] {
-        Lookup::Entries { from, limit, .. } if from <= view.catalog.stored() => LookupResult::Entries(
-            view.stored_entries(from.max(Seq(1)), limit.clamp(1, ENTRIES_MAX) as usize)?,
-        ),
+        Lookup::Entries { from, limit, .. } if from <= view.catalog.stored() => {
+            let read = view.stored_entries(from.max(Seq(1)), limit.clamp(1, ENTRIES_MAX) as usize);
+            match (read, view.kept_after_loss) {
+                (Err(error), Some(kept)) if is_damage(&error) => LookupResult::Pruned(kept),
+                (read, _) => LookupResult::Entries(read?),
+            }
+        }
         Lookup::Entries { .. } => LookupResult::Entries(
             view.tail.last().map(|unstored| unstored.bundle.clone()).into_iter().collect(),
         ),

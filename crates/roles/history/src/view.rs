@@ -25,6 +25,8 @@ pub(crate) struct HistoryView {
     pub catalog: Catalog,
     /// It may begin with transactions that are stored already.
     pub tail: Vec<Arc<Unstored>>,
+    /// If the file with its last transaction may be lost for good, the first transaction that the archive holds.
+    pub kept_after_loss: Option<Seq>,
 }
 
 impl HistoryView {

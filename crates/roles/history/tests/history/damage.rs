@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use keelhaul_clearing::AccountId;
+use keelhaul_clearing::{AccountId, Seq};
 use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     history::Statement,
@@ -186,6 +186,34 @@ fn storing_goes_on_past_an_old_hole_though_the_index_is_lost_and_all_is_mended_w
         rig.run_for(4 * A_WHILE);
         assert_eq!(ask_around(&mut rig, &expected), 0);
         assert_eq!(rig.seqs_in("legs"), unharmed.seqs_in("legs"));
+    }
+}
+
+/// Only that answer sends an export to the base ledger.
+#[test]
+fn the_transactions_of_a_lost_file_are_said_to_be_pruned_until_it_is_back() {
+    let with_an_index = |is_deleted| {
+        let mut rig = stored_venue(1);
+        rig.pruned = rig.executed;
+        let (key, intact) = objects(&rig, "transactions").into_iter().nth(1).unwrap();
+        if is_deleted { rig.store.delete(&key) } else { rig.store.put(&key, "rubbish".into()) }.unwrap();
+        (rig, key, intact)
+    };
+    for lose in [with_an_old_hole_and_no_index, with_an_index] {
+        for is_deleted in [false, true] {
+            let (mut rig, key, intact) = lose(is_deleted);
+            rig.run_for(A_WHILE);
+            let from = Seq(key.rsplit(['/', '.']).nth(1).unwrap().parse().unwrap());
+            let read = |rig: &mut Rig, from| rig.ask(0, &Lookup::Entries { from, limit: 1, min_seq: from });
+            let found = read(&mut rig, from);
+            assert!(
+                matches!(found, Some(LookupResult::Pruned(kept)) if kept.0 == rig.pruned.0 + 1),
+                "{found:?}"
+            );
+            assert!(matches!(read(&mut rig, Seq(1)), Some(LookupResult::Entries(_))));
+            rig.store.put(&key, intact).unwrap();
+            assert!(matches!(read(&mut rig, from), Some(LookupResult::Entries(_))));
+        }
     }
 }
 

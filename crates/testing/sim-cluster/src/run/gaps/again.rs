@@ -190,6 +190,37 @@ fn a_lost_revocation_shows_though_no_transaction_followed_it() -> Result<(), Vio
     Ok(())
 }
 
+/// While the posters are down, no memo shows it.
+#[test]
+fn without_memos_each_other_witness_shows_a_lost_revocation_by_itself() -> Result<(), Violation> {
+    let witnesses = ["backup", "transactions", "keys", "generations"];
+    for witness in witnesses {
+        let mut run = quiet_venue()?;
+        run.set_key(Some(KeyGrant::full(BrokerId(1))))?;
+        run.set_key(None)?;
+        assert!(run.send(&run.requests(0..1))[0].is_ok());
+        run.await_finality()?;
+        let (copy, hole) = (run.copy_of_revocation(), run.objects("backup/0/pieces"));
+        let (grant, author) = (Some(KeyGrant::full(BrokerId(2))), crate::cluster::venue_key());
+        run.cluster.call_and_wait(Call::SetKey { key: [8; 32], grant, author })?;
+        assert!(run.send(&run.requests(1..2))[0].is_ok());
+        run.await_finality()?;
+        run.strike(Loss::Everything)?;
+        if witness == "generations" {
+            run.recover_within(i64::MAX).unwrap();
+        }
+        run.delete(&hole);
+        run.cluster.store.delete(&copy).unwrap();
+        run.lose(&Vec::from_iter(witnesses.into_iter().filter(|&it| it != witness)));
+        let refusal = run.with_sources(&[], |sources| {
+            sources.memo_key = Default::default();
+            keelhaul_recovery::rehearse(sources).report.refusal.unwrap_or_default()
+        });
+        assert!(refusal.contains("only 0 of the 1 keys"), "{witness}: {refusal}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_stream_that_only_the_base_ledger_has_is_told_from_a_new_one_after_any_recovery() -> Result<(), Violation>
 {
