@@ -49,16 +49,13 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         plan.check_sites()?;
     }
     // A venue's store that seems empty is more likely to be unmounted than to be lost.
-    let is_other_store = archive_before.as_ref().is_none_or(|before| before.store != plan.store());
-    if is_other_store {
+    if archive_before.as_ref().is_none_or(|before| before.store != plan.store()) {
         plan.found_store()?;
+        // Once the plan is written, a second try cannot know of the old store. That may also be lost, and so the reason for the move.
+        _ = archive_before.map(|before| before.open_store().map(|store| store.leave()));
     }
     plan.write()?;
     plan.write_manifest(&plan.manifest())?;
-    // The old store may be lost, which is then the reason for the move.
-    if let Some(before) = archive_before.filter(|_| is_other_store) {
-        _ = before.open_store().map(|store| store.leave());
-    }
     Ok(plan)
 }
 

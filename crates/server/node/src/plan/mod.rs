@@ -44,6 +44,8 @@ pub(crate) use sites::VOTING_ROLES;
 const FORMAT: u32 = 4;
 /// This file lies beside a plan from its making until its venue is bootstrapped. Only then does `up` bootstrap.
 const NEW_MARK: &str = "awaits-bootstrap";
+/// A new plan has this name until its store is marked. The marks are made with its secrets, so a second try needs the same.
+const DRAFT: &str = "plan.draft";
 /// The venue and this many brokers start with a key. More can be added while the cluster runs.
 const BROKERS_WITH_KEYS: u16 = 200;
 
@@ -112,7 +114,7 @@ impl Plan {
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let path = dir.join("plan.json");
         let plan = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::blank()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Self::unwritten(dir),
             text => text.map_err(anyhow::Error::from).and_then(|text| Self::parse(&text)),
         };
         Ok(Self { dir: dir.to_owned(), ..plan.with_context(|| format!("cannot read {}", path.display()))? })
@@ -136,6 +138,17 @@ impl Plan {
             env!("CARGO_PKG_VERSION")
         );
         Ok(serde_json::from_value(json)?)
+    }
+
+    /// A plan with no nodes, for the venue that an earlier try has begun to make in this folder, if any did.
+    fn unwritten(dir: &Path) -> anyhow::Result<Self> {
+        match fs::read(dir.join(DRAFT)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::blank()),
+            text => {
+                let Self { venue, store_key, keys, .. } = Self::parse(&text?)?;
+                Ok(Self { venue, store_key, keys, ..Self::blank() })
+            }
+        }
     }
 
     fn blank() -> Self {
@@ -203,6 +216,9 @@ impl Plan {
         let configs = self.checked_configs()?;
         let config = configs.iter().find(|it| it.store_key.is_some()).expect("there is an archive");
         let (location, owner) = (config.store_location()?, config.store_owner()?);
+        if self.is_new() {
+            self.save_as(DRAFT)?;
+        }
         keelhaul_store::make(&location)
             .and_then(|objects| VenueStore::new(objects, owner).at(&config.store).found())
             .with_context(|| format!("cannot make the venue's store at {location}"))
@@ -216,7 +232,11 @@ impl Plan {
     }
 
     fn save(&self) -> anyhow::Result<()> {
-        write_private(&self.dir.join("plan.json"), &serde_json::to_string_pretty(self)?)?;
+        self.save_as("plan.json")
+    }
+
+    fn save_as(&self, name: &str) -> anyhow::Result<()> {
+        write_private(&self.dir.join(name), &serde_json::to_string_pretty(self)?)?;
         // The secrets cannot be made again, so their file's name must be durable too.
         Ok(fs::File::open(&self.dir)?.sync_all()?)
     }
@@ -226,6 +246,9 @@ impl Plan {
         let configs = self.checked_configs()?;
         if self.is_new() {
             write_private(&self.dir.join(NEW_MARK), "This venue has not been bootstrapped yet.\n")?;
+            // No draft may outlive this, or a folder that lost its plan would begin the same venue again.
+            self.save_as(DRAFT)?;
+            fs::rename(self.dir.join(DRAFT), self.dir.join("plan.json"))?;
         }
         self.save()?;
         for config in &configs {

@@ -377,6 +377,36 @@ fn a_file_from_before_a_move_of_the_store_backs_up_nothing_until_the_venue_moves
 }
 
 #[test]
+fn a_first_init_that_stops_once_it_has_marked_the_store_is_finished_by_the_next() {
+    let dir = TempDir::new().unwrap();
+    let obstacle = dir.path().join(NEW_MARK);
+    fs::create_dir(&obstacle).unwrap();
+    assert!(try_init(&dir, MACHINES, &["sequencer.election_ms=500"]).is_err());
+    assert!(dir.path().join("store/owner").exists());
+    fs::remove_dir(obstacle).unwrap();
+    let plan = try_init(&dir, MACHINES, &[]).unwrap();
+    assert!(plan.awaits_bootstrap() && read(&plan, "sequencer-0").settings.is_empty());
+    read(&plan, "archive-0").open_store().unwrap().backup().put("piece", "".into()).unwrap();
+
+    fs::remove_file(dir.path().join("plan.json")).unwrap();
+    assert!(try_init(&dir, MACHINES, &[]).is_err_and(|error| error.contains("another venue")));
+}
+
+#[test]
+fn a_move_of_the_store_that_stops_once_the_plan_is_written_has_shut_out_the_old_files() {
+    let dir = TempDir::new().unwrap();
+    let old = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
+    let store = Some(keelhaul_store::Location::Folder(dir.path().join("other")));
+    let (options, obstacle) =
+        (Options { store, ..Options::default() }, dir.path().join("config/archive-0.temporary"));
+    fs::create_dir(&obstacle).unwrap();
+    assert!(init(&dir.path().join("machines.txt"), dir.path(), &options).is_err());
+    fs::remove_dir(obstacle).unwrap();
+    init(&dir.path().join("machines.txt"), dir.path(), &options).unwrap();
+    assert!(old.open_store().unwrap().backup().put("piece", "".into()).is_err());
+}
+
+#[test]
 fn a_voters_folder_refuses_a_file_from_which_another_voter_was_taken_out() {
     let dir = TempDir::new().unwrap();
     let plan = try_init(&dir, &format!("{MACHINES} fd00::8 ledger*2"), &[]).unwrap();
