@@ -25,6 +25,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A folder with the name of the next table file ended storing](store-folder-at-an-objects-name.md)
 - [An empty S3 object named `owner/` aborted every sequencer and archive](store-folder-marker-kills-venue.md)
 - [A recovery kept the first part of a request](store-half-a-request-kept.md)
+- [Sequencers that hung or were down in a recovery traded on without their store](store-hung-sequencers-trade-on.md)
 - [After a gap, ids that could not be in it were in doubt for ever](store-id-in-doubt-for-ever.md)
 - [After a recovery every archive took the venue's own index for another history](store-index-ends-in-a-gap.md)
 - [A recovery that was interrupted took sources away from the next run](store-interrupted-recovery-forgets.md)
@@ -53,6 +54,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An executor's certificate passed for the gateway on its machine](ops-any-certificate-poses-as-gateway.md)
 - [A resolver whose file was cut short forked the venue](ops-cut-config-forks-resolvers.md)
 - [A replica whose file listed no peers went on alone](ops-edited-file-makes-a-majority.md)
+- [A first `init` that was killed left a store that the next one refused](ops-first-init-cannot-be-repeated.md)
 - [`storage_full` never ended, though all was final and stored](ops-full-disk-never-heals.md)
 - [Daily keys use up the venue's keys in eleven months](ops-keys-run-out.md)
 - [A `rotate` that failed skipped a step when it was run again](ops-rotate-skips-a-step.md)

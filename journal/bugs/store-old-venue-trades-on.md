@@ -10,4 +10,4 @@ The order is proven with the store's key as the marks in the store are, since it
 **Test.** `a_venue_that_lives_without_its_store_is_found_by_its_sequencers_and_is_stopped_if_it_is_taken_over` in [the tests of generations](../../crates/cli/tests/operations/recovery/generations.rs).
 
 **Cost.** Sequencers have a new route, `POST /generation`. Each machine that does not answer at all delays `--confirm` by 3 s, side by side. A venue out of reach of both the store and `recover` still trades on, as it must during an outage of the store.
-Sequencers that hang through a `--take-over` are as good as out of reach. To refuse then would only make the operator cut them off, which stops them no more.
+Sequencers that hang or are down meanwhile [were a bug of their own](store-hung-sequencers-trade-on.md).

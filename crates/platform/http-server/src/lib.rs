@@ -22,6 +22,7 @@ mod scheduler;
 pub use coalesced::Coalesced;
 pub use connections::{Budgets, Connection, Owner};
 pub use fair_queue::Share;
+pub use hyper::body::Incoming;
 pub use listener::{Routes, Unsent, serve};
 pub use read_ahead::BodyReader;
 pub use scheduler::{hurry_next_step, is_shed, lock, spawn, spawn_in, waiting_since};

@@ -5,9 +5,10 @@ use std::{
     future::poll_fn,
     io,
     mem::replace,
+    net::SocketAddr,
     pin::pin,
     sync::Arc,
-    task::Poll,
+    task::{Context, Poll},
     time::{Duration, Instant},
 };
 
@@ -84,6 +85,15 @@ pub trait Routes: Send + Sync + 'static {
     fn between_turns(&self) -> impl Future<Output = ()> + Send {
         async {}
     }
+
+    /// Takes the next connection that waits at the port.
+    fn poll_accept(
+        &self,
+        listener: &TcpListener,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<(TcpStream, SocketAddr)>> {
+        listener.poll_accept(context)
+    }
 }
 
 impl Routes for Router {
@@ -128,7 +138,8 @@ pub async fn serve(
             while connections.is_full_of_newcomers(Instant::now()) {
                 sleep(PAUSE).await;
             }
-            (take(&unbegun).await, take(&files).await, listener.accept().await)
+            let next = poll_fn(|context| routes.poll_accept(&listener, context));
+            (take(&unbegun).await, take(&files).await, next.await)
         };
         let Some((place, file, accepted)) = stopping.run_until_cancelled(accept).await else { break };
         let Ok((socket, address)) = accepted else {

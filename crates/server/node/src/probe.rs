@@ -1,6 +1,7 @@
 //! Asking a node something over HTTP.
 
 use std::{
+    io::{self, Write},
     net::{TcpStream, ToSocketAddrs},
     thread,
     time::Duration,
@@ -17,8 +18,18 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// Whether anything takes connections at a node's HTTP port.
 pub fn is_in_reach(config: &Config) -> bool {
-    let mut addresses = config.http_address().to_socket_addrs().into_iter().flatten();
-    addresses.any(|address| TcpStream::connect_timeout(&address, ANSWER_TIME_MAX).is_ok())
+    connect(config).is_ok()
+}
+
+/// Sends these bytes to a node's HTTP port, with no handshake, and waits for no answer.
+pub fn leave(config: &Config, bytes: &[u8]) -> io::Result<()> {
+    connect(config)?.write_all(bytes)
+}
+
+fn connect(config: &Config) -> io::Result<TcpStream> {
+    let mut addresses = config.http_address().to_socket_addrs()?;
+    let socket = addresses.find_map(|address| TcpStream::connect_timeout(&address, ANSWER_TIME_MAX).ok());
+    socket.ok_or(io::ErrorKind::NotConnected.into())
 }
 
 /// The body of a successful answer to a `GET`.

@@ -28,6 +28,7 @@ pub struct Leaseholder<N> {
     timer: Periodic,
     /// What the store said when it was last in reach.
     standing: Option<Standing>,
+    orders: Box<dyn FnMut() -> Option<u32> + Send>,
 }
 
 impl<N> Leaseholder<N> {
@@ -41,7 +42,13 @@ impl<N> Leaseholder<N> {
             store,
             timer: Periodic::new(LEASE_RENEWAL_PERIOD),
             standing: None,
+            orders: Box::new(|| None),
         }
+    }
+
+    /// The same, but before each step it asks `orders` whether it must give way to a generation.
+    pub fn obeying(self, orders: impl FnMut() -> Option<u32> + Send + 'static) -> Self {
+        Self { orders: Box::new(orders), ..self }
     }
 
     /// The node inside.
@@ -49,9 +56,11 @@ impl<N> Leaseholder<N> {
         &mut self.node
     }
 
-    /// Stops it for good, as the store would if it were in reach.
-    pub fn give_way_to(&mut self, generation: u32) {
-        self.learn(Standing::Superseded(generation));
+    /// Stops it for good if it has been ordered to, as the store would if it were in reach.
+    pub fn read_orders(&mut self) {
+        if let Some(generation) = (self.orders)() {
+            self.learn(Standing::Superseded(generation));
+        }
     }
 
     /// The generation for which it has stopped, if it has.
@@ -92,8 +101,9 @@ impl<N> Leaseholder<N> {
 
 impl<N: Node> Node for Leaseholder<N> {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        self.read_orders();
         match message {
-            Message::Superseded(generation) => self.give_way_to(generation),
+            Message::Superseded(generation) => self.learn(Standing::Superseded(generation)),
             _ if self.successor().is_some() => {}
             _ => self.node.receive(from, message, io)?,
         }
@@ -101,6 +111,7 @@ impl<N: Node> Node for Leaseholder<N> {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        self.read_orders();
         if let Some(Ok(standing)) = self.worker.poll() {
             self.learn(standing);
         }

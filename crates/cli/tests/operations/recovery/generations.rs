@@ -1,6 +1,6 @@
 //! A recovery beside a venue that lives, and one that is interrupted.
 
-use std::os::unix::fs::MetadataExt;
+use std::{io::Write, net::TcpStream, os::unix::fs::MetadataExt};
 
 use keelhaul_client::Code;
 use rustix::process::{Pid, WaitOptions, waitpid};
@@ -119,24 +119,58 @@ fn a_venue_that_lives_without_its_store_is_found_by_its_sequencers_and_is_stoppe
     assert_takes_nothing(&venue, &cluster);
 }
 
-/// No order can be left for them, as they finish no handshake.
 #[test]
-#[should_panic(expected = "the old venue went on")]
-fn known_issue_a_venue_without_its_store_trades_on_if_its_sequencers_hang_while_it_is_taken_over() {
+fn sequencers_that_hang_without_their_store_while_it_is_taken_over_stop_when_they_wake() {
     let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
     let cluster = start(&venue.dir, Options { slot_ms: Some(SLOT_MS), tls: true, ..Options::default() });
     let (connection, store) = (Connection::new(&cluster.manifest()), elsewhere.path().join("store"));
     await_settlement(&connection, venue.submit(&connection, 1_000));
     take_store_away(&venue, &cluster, &store);
-    SEQUENCERS.into_iter().for_each(|name| cluster.pause(node(name)).unwrap());
+    let pause = || SEQUENCERS.into_iter().for_each(|name| cluster.pause(node(name)).unwrap());
+    let wake = || SEQUENCERS.into_iter().for_each(|name| cluster.resume(node(name)).unwrap());
+
+    // A pause alone heals, and so does one in which somebody without the plan has left an order.
+    pause();
+    let forged = serde_json::json!({"generation": 1, "proof": ([0; 32])}).to_string();
+    for sequencer in cluster.manifest().nodes.iter().filter(|it| SEQUENCERS.contains(&&*it.name)) {
+        let mut socket = TcpStream::connect(sequencer.url.trim_start_matches("https://")).unwrap();
+        socket.write_all(forged.as_bytes()).unwrap();
+    }
+    thread::sleep(Duration::from_millis(1_500));
+    wake();
+    venue.submit(&connection, REQUEST_SIZE);
+
+    pause();
     let report = recover(&spare(&venue, &store), " --confirm --take-over");
-    assert!(report.to_string().contains("make sure that it is not running"));
-    SEQUENCERS.into_iter().for_each(|name| cluster.resume(node(name)).unwrap());
-    let last = connection.threads.block_on(async {
-        let stream = connection.client.stream("late", 1);
-        stream.submit(venue.transactions[..1].iter().collect()).await.map_or(0, |results| results[0].0.0)
+    let answer = connection.threads.block_on(async {
+        let options = keelhaul_client::Options::of(&cluster.manifest());
+        let client = Client::new(keelhaul_client::Options { timeout: Duration::from_secs(6), ..options });
+        let stream = client.unwrap().stream("late", 1);
+        // The request waits in the sequencers' sockets, beside the order.
+        let wake_soon = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            wake();
+        };
+        tokio::join!(stream.submit(venue.transactions[..1].iter().collect()), wake_soon).0
     });
-    assert!(last <= kept(&report), "the old venue went on");
+    assert!(answer.is_err(), "the old venue went on");
+    assert!(report.to_string().contains("was left at its port"));
+    for name in SEQUENCERS {
+        until("it keeps the order", || venue.path(&format!("data/{name}/superseded-by.1")).exists());
+    }
+}
+
+#[test]
+fn sequencers_that_are_down_in_a_take_over_do_not_start_again_on_the_word_of_the_old_archives() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let (mut cluster, store) = (venue.start(), elsewhere.path().join("store"));
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 1_000));
+    take_store_away(&venue, &cluster, &store);
+    SEQUENCERS.into_iter().for_each(|name| cluster.kill(node(name)).unwrap());
+    recover(&spare(&venue, &store), " --confirm --take-over");
+    SEQUENCERS.into_iter().for_each(|name| cluster.restart(node(name)).unwrap());
+    assert_stops_acknowledging(&venue, &cluster);
 }
 
 #[test]
@@ -172,10 +206,12 @@ fn a_second_recovery_does_not_discard_what_a_venue_acknowledged_while_it_could_n
     let connection = Connection::new(&cluster.manifest());
     await_settlement(&connection, venue.submit(&connection, 1_000));
     take_store_away(&venue, &cluster, &store);
-    // The spare machines have other addresses, so they do not reach the old sequencers either.
+    // The spare machines have other addresses, so they do not reach the old nodes either.
     let spare = spare(&venue, &store);
     let mut plan: Value = serde_json::from_slice(&fs::read(spare.path().join("plan.json")).unwrap()).unwrap();
-    SEQUENCERS.into_iter().for_each(|name| plan["members"][name]["place"]["host"] = "127.0.0.2".into());
+    for name in SEQUENCERS.into_iter().chain(ARCHIVES) {
+        plan["members"][name]["place"]["host"] = "127.0.0.2".into();
+    }
     fs::write(spare.path().join("plan.json"), plan.to_string()).unwrap();
     assert_eq!(kept(&recover(&spare, " --confirm")), 1_000);
     (0..5).for_each(|_| _ = venue.submit(&connection, 1_000));

@@ -1,9 +1,9 @@
-//! `POST /generation`, by which `keelhaul recover` finds a sequencer that lives without its store, and stops it.
+//! `POST /generation`, by which `keelhaul recover` finds a sequencer or an archive that lives without its store, and stops it.
 //!
-//! The body is an [`Order`], or `null`, and the answer is the sequencer's [`Life`]. An order is proven with the store's
+//! The body is an [`Order`], or `null`, and the answer is the node's [`Life`]. An order is proven with the store's
 //! key, as the marks in the store are, since it says what they would.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use axum::{Json, Router, http::StatusCode, routing::post};
 use keelhaul_protocol::Node;
@@ -12,7 +12,7 @@ use keelhaul_runtime::Handle;
 use keelhaul_store::{Proof, VenueStore};
 use serde::{Deserialize, Serialize};
 
-use super::data_dir::Successor;
+use super::letterbox::Letterbox;
 
 pub const PATH: &str = "/generation";
 const PROOF_NAME: &str = "an order to give way";
@@ -20,7 +20,7 @@ const PROOF_NAME: &str = "an order to give way";
 /// Has every earlier generation stop for good.
 #[derive(Serialize, Deserialize)]
 pub struct Order {
-    generation: u32,
+    pub(super) generation: u32,
     proof: Proof,
 }
 
@@ -29,12 +29,12 @@ impl Order {
         Self { generation, proof: store.prove(PROOF_NAME, &generation.to_le_bytes()) }
     }
 
-    fn verify(&self, store: &VenueStore) -> io::Result<()> {
+    pub(super) fn verify(&self, store: &VenueStore) -> io::Result<()> {
         store.verify(PROOF_NAME, &self.generation.to_le_bytes(), &self.proof)
     }
 }
 
-/// Whose a sequencer is, and whether it has stopped for good. None of it is a secret.
+/// Whose a node is, and whether it has stopped for good. None of it is a secret.
 #[derive(Serialize, Deserialize)]
 pub struct Life {
     pub venue: String,
@@ -46,15 +46,13 @@ pub fn routes<N: Node + 'static>(
     handle: Handle<Leaseholder<N>>,
     venue: String,
     store: VenueStore,
-    on_disk: Successor,
+    letterbox: Arc<Letterbox>,
 ) -> Router {
     let handler = async move |Json(order): Json<Option<Order>>| {
         order.iter().try_for_each(|order| order.verify(&store)).map_err(|_| StatusCode::UNAUTHORIZED)?;
-        let successor = order.map(|order| order.generation).filter(|&it| it > store.generation());
-        // It stops even if its disk fails, but the caller must not then count on that.
-        let saved = successor.map_or(Ok(()), |generation| on_disk.save(generation));
-        let has_stopped = handle.call(move |host, _| {
-            successor.into_iter().for_each(|generation| host.give_way_to(generation));
+        let saved = order.iter().try_for_each(|order| letterbox.take(order));
+        let has_stopped = handle.call(|host, _| {
+            host.read_orders();
             host.successor().is_some()
         });
         let has_stopped =

@@ -7,6 +7,7 @@ pub(crate) mod data_dir;
 pub(crate) mod generation_api;
 #[cfg(target_os = "linux")]
 mod kernel;
+mod letterbox;
 mod logging;
 mod monitor;
 mod operator_api;
@@ -38,6 +39,7 @@ use tokio::{
 use crate::{Config, files::retry_until_released};
 use config_watcher::ConfigWatcher;
 pub(crate) use data_dir::DataDir;
+use letterbox::{Letterbox, WithLetterbox};
 pub use logging::{LogFormat, start_logging};
 pub(crate) use operator_api::PATH as OPERATOR_PATH;
 
@@ -84,10 +86,10 @@ struct Process {
 
 impl Process {
     /// Runs the node that `open` makes on its own thread, and serves what `api` makes of it and of every node's routes.
-    fn host<N: Node + 'static>(
+    fn host<N: Node + 'static, R: Routes>(
         &self,
         open: impl FnOnce() -> Result<N, Fatal> + Send + 'static,
-        api: impl FnOnce(Handle<N>, Router) -> Router,
+        api: impl FnOnce(Handle<N>, Router) -> R,
     ) -> anyhow::Result<()> {
         self.serve(|runtime, stopped, handle, routes| {
             let role = thread::Builder::new().name(self.config.name.to_string()).stack_size(ROLE_STACK_BYTES);
@@ -142,19 +144,16 @@ impl Process {
         api: impl FnOnce(Handle<Leaseholder<N>>, Router) -> Router,
     ) -> anyhow::Result<()> {
         let (id, topology, store) = (self.config.name, self.config.topology(), self.config.open_store()?);
-        let (venue, on_disk) = (self.config.venue.clone(), self.data.successor());
-        let (own_store, successor) = (store.clone(), on_disk.load()?);
-        let open = move || {
-            let mut host = Leaseholder::new(open()?, id, &topology, own_store);
-            successor.into_iter().for_each(|generation| host.give_way_to(generation));
-            Ok(host)
-        };
-        self.host(open, |handle, routes| match id.role {
-            Role::Sequencer => {
-                api(handle.clone(), routes.merge(generation_api::routes(handle, venue, store, on_disk)))
-            }
-            _ => api(handle, routes),
-        })
+        let letterbox = Letterbox::open(store.clone(), self.data.successor())?;
+        let (venue, own_store, orders) =
+            (self.config.venue.clone(), store.clone(), letterbox.clone().reader());
+        self.host(
+            move || Ok(Leaseholder::new(open()?, id, &topology, own_store).obeying(orders)),
+            |handle, routes| {
+                let own_routes = generation_api::routes(handle.clone(), venue, store, letterbox.clone());
+                WithLetterbox(api(handle, routes.merge(own_routes)), letterbox)
+            },
+        )
     }
 }
 

@@ -1,6 +1,7 @@
-//! Finding the old venue's sequencers, and stopping them.
+//! Finding the old venue's sequencers and archives, and stopping them.
 //!
 //! A venue that has lost its store trades on, and its lease runs out. So the store alone cannot show that it has died.
+//! Nor can the sequencers alone: they start again without the store, on the word of archives that have once read it.
 
 use std::thread;
 
@@ -14,23 +15,27 @@ use crate::{
     process::generation_api::{Life, Order, PATH},
 };
 
-/// A sequencer in reach that may still acknowledge transactions.
+/// A node in reach that has not stopped for good.
 pub struct Living {
     id: NodeId,
     /// An error if it does not say, as when it is paused.
     generation: anyhow::Result<u32>,
 }
 
-/// All are asked at once, as one that is gone takes seconds to give up on.
-pub fn find_living(plan: &Plan) -> Vec<Living> {
+pub fn find(plan: &Plan) -> Vec<Living> {
+    let nodes = plan.nodes(Role::Sequencer).chain(plan.nodes(Role::Archive));
+    at_once(nodes, |id| look_for(plan, id)).into_iter().flatten().collect()
+}
+
+/// A node that is gone or hangs takes seconds to give up on.
+fn at_once<T: Send, R: Send>(items: impl Iterator<Item = T>, ask: impl Fn(T) -> R + Copy + Send) -> Vec<R> {
     thread::scope(|scope| {
-        let askers: Vec<_> =
-            plan.nodes(Role::Sequencer).map(|id| scope.spawn(move || find(plan, id))).collect();
-        askers.into_iter().filter_map(|asker| asker.join().expect("asking does not panic")).collect()
+        let askers: Vec<_> = items.map(|item| scope.spawn(move || ask(item))).collect();
+        askers.into_iter().map(|asker| asker.join().expect("asking does not panic")).collect()
     })
 }
 
-fn find(plan: &Plan, id: NodeId) -> Option<Living> {
+fn look_for(plan: &Plan, id: NodeId) -> Option<Living> {
     let config = plan.config(id);
     match probe::is_in_reach(&config).then(|| ask(plan, id, None))? {
         Ok(life) => (life.venue == plan.venue && !life.has_stopped)
@@ -56,7 +61,7 @@ pub fn ensure_none(living: &[Living]) -> anyhow::Result<()> {
     )
 }
 
-/// Has them give way to a generation, and notes what became of each. Those that stop tell the others.
+/// Has them give way to a generation, and notes what became of each. Those that stop tell the sequencers.
 pub fn stop(
     plan: &Plan,
     living: &[Living],
@@ -69,13 +74,21 @@ pub fn stop(
             "{id} is of a later generation than the store, which must be a copy from before a recovery; nothing was changed"
         );
     }
-    for Living { id, generation } in living {
-        let fate = match ask(plan, *id, Some(Order::new(store, successor))) {
+    let letter = serde_json::to_vec(&Order::new(store, successor))?;
+    // The letter comes first. If no answer follows, the node has hung for so long that it looks for one when it wakes.
+    let answers = at_once(living.iter(), |&Living { id, .. }| {
+        (probe::leave(&plan.config(id), &letter).is_ok(), ask(plan, id, Some(Order::new(store, successor))))
+    });
+    for (Living { id, generation }, (is_left, answer)) in living.iter().zip(answers) {
+        let fate = match answer {
             Ok(Life { has_stopped: true, .. }) => {
                 "it was running, and was stopped; keep its folder, which may hold more"
             }
             _ if generation.is_ok() => {
                 bail!("{id} is running, and did not take the order to stop: run this again")
+            }
+            _ if is_left => {
+                "it does not answer, so the order to stop was left at its port, for when it wakes; stop it, and keep its folder"
             }
             _ => "its port is open, but it did not take the order to stop; make sure that it is not running",
         };

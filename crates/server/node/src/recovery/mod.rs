@@ -4,7 +4,7 @@
 //! any point and run again, here or on another machine.
 
 mod folders;
-mod sequencers;
+mod living;
 
 use std::{
     collections::BTreeSet,
@@ -73,10 +73,10 @@ pub fn recover(
     folders::ensure_homes_are_writable(&plan).context("nothing was changed")?;
     if take_over {
         let successor = (&sources.store, keelhaul_recovery::unused_generation(&sources)?);
-        sequencers::stop(&plan, &sequencers::find_living(&plan), successor, &mut others)?;
+        living::stop(&plan, &living::find(&plan), successor, &mut others)?;
     } else {
         await_expiry(&sources.store, &leases?, read_at)
-            .and_then(|()| sequencers::ensure_none(&sequencers::find_living(&plan)))
+            .and_then(|()| living::ensure_none(&living::find(&plan)))
             .context("nothing was changed")?;
     }
 

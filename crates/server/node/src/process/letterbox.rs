@@ -1,0 +1,116 @@
+//! How a sequencer or an archive takes `recover`'s order to stop, even one that came while it hung.
+//!
+//! A process that hangs finishes no handshake, but its kernel still takes connections, and keeps their first bytes. So
+//! `recover` leaves its order there as a *letter*. A role that finds it has stood still does nothing more until every
+//! connection that waited at the HTTP port has been looked at.
+
+use std::{
+    io,
+    net::{self, SocketAddr},
+    os::fd::AsRawFd,
+    sync::{Arc, Mutex, OnceLock},
+    task::{Context, Poll, ready},
+    thread,
+    time::{Duration, Instant},
+};
+
+use axum::{Router, extract::Request, response::Response};
+use keelhaul_http_server::{Connection, Incoming, Routes, Unsent, lock};
+use keelhaul_store::VenueStore;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpStream};
+
+use super::{data_dir::Successor, generation_api::Order};
+
+/// Far less than `recover` waits for an answer after it has left a letter.
+const STANDSTILL: Duration = Duration::from_secs(1);
+const LOOK_PERIOD: Duration = Duration::from_millis(1);
+/// Strangers could keep the port from ever emptying. This is counted and not timed, as the process may hang again.
+const LOOKS_MAX: usize = 3_000;
+const LETTER_BYTES_MAX: usize = 256;
+
+pub struct Letterbox {
+    store: VenueStore,
+    on_disk: Successor,
+    successor: OnceLock<u32>,
+    /// The HTTP port, once it is served. It is locked from when a connection is taken until that has been looked at.
+    port: Mutex<Option<net::TcpListener>>,
+}
+
+impl Letterbox {
+    pub fn open(store: VenueStore, on_disk: Successor) -> io::Result<Arc<Self>> {
+        let successor = on_disk.load()?.map(OnceLock::from).unwrap_or_default();
+        Ok(Arc::new(Self { store, on_disk, successor, port: Mutex::default() }))
+    }
+
+    /// Obeys an order that is proven. The node stops even if its disk fails, but nobody must then count on that.
+    pub fn take(&self, order: &Order) -> io::Result<()> {
+        if order.generation <= self.store.generation() {
+            return Ok(());
+        }
+        _ = self.successor.set(order.generation);
+        self.on_disk.save(order.generation)
+    }
+
+    /// What the role calls before each step, to learn whether it must give way to a generation.
+    pub fn reader(self: Arc<Self>) -> impl FnMut() -> Option<u32> + Send {
+        let mut awake_at = Instant::now();
+        move || {
+            for _ in 0..LOOKS_MAX {
+                let now = Instant::now();
+                if now < awake_at + STANDSTILL || self.successor.get().is_some() || self.is_empty() {
+                    awake_at = now;
+                    return self.successor.get().copied();
+                }
+                thread::sleep(LOOK_PERIOD);
+            }
+            awake_at = Instant::now();
+            self.successor.get().copied()
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.port.try_lock().is_ok_and(|port| port.as_ref().is_some_and(|port| !has_callers(port)))
+    }
+
+    fn look_at(&self, socket: TcpStream) -> io::Result<TcpStream> {
+        let (socket, mut bytes) = (socket.into_std()?, [0; LETTER_BYTES_MAX]);
+        let count = socket.peek(&mut bytes).unwrap_or(0);
+        if let Ok(order) = serde_json::from_slice::<Order>(&bytes[..count])
+            && order.verify(&self.store).is_ok()
+            && let Err(error) = self.take(&order)
+        {
+            tracing::error!(%error, "cannot keep the order to stop on disk");
+        }
+        TcpStream::from_std(socket)
+    }
+}
+
+#[expect(unsafe_code, reason = "the standard library cannot ask this without taking a connection")]
+fn has_callers(port: &net::TcpListener) -> bool {
+    let mut entry = libc::pollfd { fd: port.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+    // SAFETY: the call uses only the one entry, and only until it returns.
+    unsafe { libc::poll(&raw mut entry, 1, 0) != 0 }
+}
+
+/// Routes at a port whose connections pass a letterbox first.
+pub struct WithLetterbox(pub Router, pub Arc<Letterbox>);
+
+impl Routes for WithLetterbox {
+    async fn answer(&self, request: Request<Incoming>, connection: &Connection) -> (Response, Unsent) {
+        self.0.answer(request, connection).await
+    }
+
+    fn poll_accept(
+        &self,
+        listener: &TcpListener,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<(TcpStream, SocketAddr)>> {
+        let mut port = lock(&self.1.port);
+        if port.is_none() {
+            *port = Some(SockRef::from(listener).try_clone()?.into());
+        }
+        let (socket, address) = ready!(listener.poll_accept(context))?;
+        Poll::Ready(Ok((self.1.look_at(socket)?, address)))
+    }
+}
