@@ -43,6 +43,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A revoked key worked again if only the base ledger was left from after its revocation](store-revocation-without-a-trace.md)
 - [A revoked key paid again after a recovery](store-revoked-key-returns.md)
 - [A file that was made again after a recovery repeated the rows of later ones](store-rows-repeated-after-recovery.md)
+- [An archive that lacked old history had it deleted from the backup](store-short-archive-cuts-the-backup.md)
 - [An empty file with a huge number in its name aborted `recover`](store-stray-name-aborts.md)
 - [After a gap a stream said too low a number, and used its numbers again](store-stream-behind-after-a-gap.md)
 - [A stream that was opened and last used in a gap was taken for a new one](store-stream-within-a-gap.md)

@@ -24,6 +24,8 @@ pub(super) struct Addition {
     pub segment: Segment,
     /// Where the archive's files end.
     pub until: Place,
+    /// Whether the archive lacks older history that it has not pruned.
+    pub is_short: bool,
 }
 
 /// Says where the backup ends afterwards. It takes the `believed` end only if the store has that piece.
@@ -40,11 +42,14 @@ pub(super) fn upload(
             return Ok(found);
         }
     }
-    let Some(Addition { mut files, segment, until }) = addition else { return Ok(believed) };
+    let Some(Addition { mut files, segment, until, is_short }) = addition else { return Ok(believed) };
     let mut end = believed;
-    // A backup that is new to an old venue begins where this archive's history does.
+    // A backup that is new to an old venue begins where this archive's history does, if the rest was pruned. What the
+    // archive merely lacks is left as a hole, for another to mend.
     if segment.start.index > end.next.0 {
-        layout::mark_start(backup, segment.start.index)?;
+        if !is_short {
+            layout::mark_start(backup, segment.start.index)?;
+        }
         (end.position, end.next) = (segment.start, (segment.start.index, 0));
     }
     Ok(add_piece(backup, &mut files, Some(&segment), end, until)?.unwrap_or(believed))

@@ -171,6 +171,7 @@ impl Uploader {
             files: files.share(),
             segment: storage.segment(|segment_end| segment_end.index <= end.next.0).without_indexes(),
             until,
+            is_short: storage.is_short,
         })
     }
 

@@ -219,8 +219,8 @@ fn a_hole_that_nobody_can_mend_is_reported_until_what_it_held_is_no_longer_neede
     rig.settle();
 }
 
-#[test]
-fn an_archive_that_was_refilled_around_a_hole_gets_the_rest_when_another_returns_and_mends_it() {
+/// Only archive 0 runs. It has been refilled from a backup that lacks its first piece.
+fn refilled_around_a_hole() -> Rig {
     let mut rig = backed_up_venue(600);
     rig.store.delete(&keys(&rig, "backup/0/pieces")[0]).unwrap();
     rig.stage.pruned.set(100);
@@ -230,9 +230,30 @@ fn an_archive_that_was_refilled_around_a_hole_gets_the_rest_when_another_returns
     rig.start(archive(0));
     rig.world.run_for(A_WHILE);
     assert!(rig.metric(0, "stored_index") == 600 && !rig.world.report(archive(0)).unwrap().is_ready());
+    rig
+}
+
+#[test]
+fn an_archive_that_was_refilled_around_a_hole_gets_the_rest_when_another_returns_and_mends_it() {
+    let mut rig = refilled_around_a_hole();
+    rig.start(archive(1));
+    rig.settle();
+    rig.examine(0).unwrap();
+}
+
+#[test]
+fn an_archive_that_lacks_the_start_of_history_does_not_take_it_from_the_backup() {
+    let mut rig = refilled_around_a_hole();
+    // The backup now ends before this archive's history begins, so it uploads all that it has.
+    keys(&rig, "backup/0/pieces").iter().for_each(|key| rig.store.delete(key).unwrap());
+    rig.world.run_for(A_WHILE);
+    assert_eq!(rig.metric(0, "backup_seq"), rig.position().seq.0);
 
     rig.start(archive(1));
     rig.settle();
+    lose_every_disk(&mut rig);
+    rig.settle();
+    assert_eq!(total(&rig, "pruned_seq"), 0);
     rig.examine(0).unwrap();
 }
 

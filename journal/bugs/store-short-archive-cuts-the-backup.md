@@ -1,0 +1,11 @@
+# An archive that lacked old history had it deleted from the backup
+
+**How it showed.** In seed 3003322 a resend got `already_applied` after less than a minute, while the store was away. All three archives had been refilled without the first 1,649 transactions, which none of them had pruned.
+
+**Cause.** One archive had been refilled around a hole in the backup, so its history began late. It believed the backup to end before that, and took it for one that is new to an old venue. So it marked the backup as beginning where its own history did. The others, which could have mended the hole, then deleted every piece before the mark. The tables still had those transactions.
+
+**Fix.** An archive that is short of history sets no such mark. It uploads what it has, and the rest stays a hole, which another archive mends or reports.
+
+**Test.** `an_archive_that_lacks_the_start_of_history_does_not_take_it_from_the_backup` in [the archive's tests of damage](../../crates/roles/archive/tests/archive/damage.rs).
+
+**Cost.** None.
