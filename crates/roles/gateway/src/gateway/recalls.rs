@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, btree_map::Entry};
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     Io, Time,
     api::{Code, Failure},
@@ -84,10 +84,12 @@ impl<Ticket> Gateway<Ticket> {
         }
         let answered = self.recalls.iter().filter(|(_, held)| held.answer.is_some());
         let mut ready = BTreeSet::from_iter(answered.map(|(stream, _)| stream.clone()));
-        let brokers = BTreeSet::from_iter(ready.iter().map(|stream| stream.broker));
+        let mut brokers = BTreeSet::from_iter(ready.iter().map(|stream| stream.broker));
         if brokers.is_empty() {
             return;
         }
+        // The venue's key may use a broker's stream.
+        brokers.insert(BrokerId::VENUE);
         let queued = brokers.into_iter().flat_map(|broker| self.admission.queued(broker));
         for (stream, _) in self.proposer.jobs().chain(queued).filter_map(Job::stream) {
             ready.remove(stream);

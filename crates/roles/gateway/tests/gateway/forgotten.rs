@@ -78,3 +78,25 @@ fn pipelined_requests_keep_their_order() {
         assert!(replies.len() == 100 && replies.iter().all(|(_, reply)| reply.is_ok()), "{replies:?}");
     }
 }
+
+/// The venue's key may use the stream of a broker's file, and then they wait in the venue's queue.
+#[test]
+fn they_keep_it_while_some_wait_for_admission_whoever_sends_them() {
+    const SIZE: u64 = 4_000;
+    for sender in [7, 0] {
+        let (scene, mut replies) = (&mut scene(1), Vec::new());
+        scene.world.set_filter(|_, to, _| {
+            if to.role == Role::Sequencer { Delivery::Delay(ms(10)) } else { Delivery::Pass }
+        });
+        for place in 0..45 {
+            let Call::Submit(mut request) = submission(sender, None, 0..SIZE) else { unreachable!() };
+            let stream = StreamId { broker: BrokerId(7), name: "new".into() };
+            request.reference = Some(Reference::Stream(stream, 1 + place * SIZE));
+            scene.call(0, place, Call::Submit(request));
+            replies.extend(if place >= 25 { scene.step() } else { Vec::new() });
+        }
+        replies.extend((0..5_000).flat_map(|_| scene.step()));
+        let codes = Vec::from_iter(replies.into_iter().map(|(_, reply)| reply.err().map(|it| it.code)));
+        assert_eq!(codes, [None; 45], "with the key of {sender}");
+    }
+}
