@@ -58,6 +58,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A first `init` that was killed left a store that the next one refused](ops-first-init-cannot-be-repeated.md)
 - [`storage_full` never ended, though all was final and stored](ops-full-disk-never-heals.md)
 - [Daily keys use up the venue's keys in eleven months](ops-keys-run-out.md)
+- [One broker's repeats on many streams keep another from its results](ops-repeats-crowd-out-others.md)
 - [A `rotate` that failed skipped a step when it was run again](ops-rotate-skips-a-step.md)
 - [A machine that was taken off the list could join again](ops-stolen-file-rejoins.md)
 - [A file a minute uses up a broker's streams in 46 days](ops-streams-run-out.md)

@@ -26,7 +26,7 @@ const SLICE_REQUESTS: usize = 256;
 pub(crate) struct Server {
     queues: RequestQueues,
     /// How many requests of each queue are yet to have their turn in this round.
-    turns_left: [usize; 2],
+    turns_left: [usize; 3],
     pub answered_count: u64,
 }
 
@@ -37,8 +37,11 @@ impl Server {
 
     /// Works on each queue for one slice, and says whether there may be more to do.
     pub fn advance(&mut self, responder: &mut Responder, io: &mut dyn Io) -> Result<bool, ReadError> {
-        let has_more = self.serve(Priority::Cluster, responder, io)?;
-        Ok(self.serve(Priority::Brokers, responder, io)? || has_more)
+        let mut has_more = false;
+        for priority in [Priority::Cluster, Priority::Brokers, Priority::Searches] {
+            has_more |= self.serve(priority, responder, io)?;
+        }
+        Ok(has_more)
     }
 
     fn serve(

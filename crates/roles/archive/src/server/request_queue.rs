@@ -4,17 +4,20 @@
 //! lookups have a queue of their own, and the requests that keep the cluster going never stand behind them.
 //! Nor is work spent on a lookup that is already queued, or that has waited so long that nobody may be
 //! left to hear the answer.
+//!
+//! To find a number of a stream takes as long as its broker has many streams. So those *searches* have a third queue, in
+//! which the brokers take turns.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem::discriminant,
     time::Duration,
 };
 
-use keelhaul_clearing::PARTITIONS;
+use keelhaul_clearing::{BrokerId, PARTITIONS};
 use keelhaul_protocol::{
     NodeId, Role, Time,
-    archive::{ArchiveMessage, Delta},
+    archive::{ArchiveMessage, Delta, Lookup},
 };
 
 /// How long a request may wait, for its turn or for what it asks about.
@@ -27,12 +30,15 @@ const QUEUED_MAX: usize = 16_384;
 pub(crate) enum Priority {
     Cluster,
     Brokers,
+    Searches,
 }
 
 pub(crate) struct PendingRequest {
     pub from: NodeId,
     pub request: ArchiveMessage,
     until: Time,
+    /// Its queue is in the order of these.
+    turn: u64,
     /// The part of a long answer that earlier turns gathered.
     pub deltas: Vec<Delta>,
 }
@@ -48,13 +54,33 @@ impl PendingRequest {
         let ArchiveMessage::Lookup { id, .. } = self.request else { return None };
         (self.from.role == Role::Gateway).then_some((self.from, id))
     }
+
+    /// The broker whose stream it searches for.
+    fn searcher(&self) -> Option<BrokerId> {
+        match &self.request {
+            ArchiveMessage::Lookup { lookup: Lookup::Reference { reference, .. }, .. } => {
+                reference.stream().map(|(stream, _)| stream.broker)
+            }
+            _ => None,
+        }
+    }
+
+    fn priority(&self) -> Priority {
+        match (self.lookup(), self.searcher()) {
+            (None, _) => Priority::Cluster,
+            (_, None) => Priority::Brokers,
+            (_, Some(_)) => Priority::Searches,
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct RequestQueues {
-    queues: [VecDeque<PendingRequest>; 2],
-    /// Those in the brokers' queue.
+    queues: [VecDeque<PendingRequest>; 3],
+    /// The brokers' lookups in them.
     lookups: BTreeSet<(NodeId, u64)>,
+    /// The turn that each broker's latest search was given.
+    turns: BTreeMap<BrokerId, u64>,
 }
 
 impl RequestQueues {
@@ -71,7 +97,21 @@ impl RequestQueues {
             _ => self.queues[Priority::Cluster as usize]
                 .retain(|old| (old.from, discriminant(&old.request)) != (from, kind)),
         }
-        self.requeue(PendingRequest { from, request, until: now + REQUEST_TIMEOUT, deltas: Vec::new() }, now);
+        let mut pending =
+            PendingRequest { from, request, until: now + REQUEST_TIMEOUT, turn: 0, deltas: Vec::new() };
+        if !self.admit(&pending, now) {
+            return;
+        }
+        let queue = &mut self.queues[pending.priority() as usize];
+        if let Some(broker) = pending.searcher().filter(|_| pending.priority() == Priority::Searches) {
+            if queue.is_empty() {
+                self.turns.clear();
+            }
+            let latest = self.turns.entry(broker).or_default();
+            *latest = queue.front().map_or(0, |first| first.turn).max(*latest + 1);
+            pending.turn = *latest;
+        }
+        queue.insert(queue.partition_point(|other| other.turn <= pending.turn), pending);
     }
 
     pub fn len(&self, priority: Priority) -> usize {
@@ -93,21 +133,25 @@ impl RequestQueues {
 
     /// Puts a request at the back of its queue, unless its time is over.
     pub fn requeue(&mut self, pending: PendingRequest, now: Time) {
-        let priority = if pending.lookup().is_some() { Priority::Brokers } else { Priority::Cluster };
-        let queue = &mut self.queues[priority as usize];
-        if now < pending.until
-            && queue.len() < QUEUED_MAX
-            && pending.lookup().is_none_or(|it| self.lookups.insert(it))
-        {
-            queue.push_back(pending);
+        if self.admit(&pending, now) {
+            let queue = &mut self.queues[pending.priority() as usize];
+            let turn = queue.back().map_or(pending.turn, |last| last.turn);
+            queue.push_back(PendingRequest { turn, ..pending });
         }
+    }
+
+    /// Says whether a request is to be queued, and if so counts it as queued.
+    fn admit(&mut self, pending: &PendingRequest, now: Time) -> bool {
+        now < pending.until
+            && self.len(pending.priority()) < QUEUED_MAX
+            && pending.lookup().is_none_or(|it| self.lookups.insert(it))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use keelhaul_clearing::{Seq, Shard};
-    use keelhaul_protocol::archive::Lookup;
+    use keelhaul_protocol::log::{Reference, StreamId};
 
     use super::*;
 
@@ -128,6 +172,23 @@ mod tests {
             Time::ZERO,
         );
         assert_eq!(queues.next(Priority::Cluster, Time::ZERO).map(|pending| pending.from), Some(RESOLVER));
+    }
+
+    fn search(id: u64, broker: u16) -> ArchiveMessage {
+        let reference = Reference::Stream(StreamId { broker: BrokerId(broker), name: "desk".into() }, 1);
+        ArchiveMessage::Lookup { id, lookup: Lookup::Reference { reference, min_seq: Seq(0) } }
+    }
+
+    #[test]
+    fn a_flood_of_one_brokers_searches_delays_no_other_lookup() {
+        let mut queues = RequestQueues::default();
+        (0..1_000).for_each(|id| queues.take(GATEWAY, search(id, 1), Time::ZERO));
+        for request in [search(1_000, 2), search(1_001, 2), lookup(1_002)] {
+            queues.take(GATEWAY, request, Time::ZERO);
+        }
+        let mut next = |priority| queues.next(priority, Time::ZERO).unwrap().lookup().unwrap().1;
+        assert_eq!(next(Priority::Brokers), 1_002);
+        assert_eq!([Priority::Searches; 5].map(next), [0, 1_000, 1, 1_001, 2]);
     }
 
     #[test]

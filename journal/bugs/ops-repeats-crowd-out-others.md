@@ -1,0 +1,13 @@
+# One broker's repeats on many streams keep another from its results
+
+**How it showed.** Two brokers opened 60,000 streams each, and then sent their old requests again, 1,000 at a time. While that lasted, a third broker's repeats took 2 to 4 s, and many got `outcome_unknown`. New transactions were served in time.
+
+**Cause.** To find a number of a stream, an archive decodes all of that broker's streams in each finished segment, which takes many milliseconds if there are so many.
+All brokers' lookups waited in one queue, where each is dropped after a second.
+
+**Fix.** Such searches have [a queue of their own](../../crates/roles/archive/src/server/request_queue.rs), in which the brokers take turns. Beside such a flood, the third broker's repeats took 90 ms, and 400 ms at worst.
+A search is as slow as it was, and still runs on the archive's own thread.
+
+**Test.** `a_flood_of_one_brokers_searches_delays_no_other_lookup`, [beside the queues](../../crates/roles/archive/src/server/request_queue.rs).
+
+**Cost.** None.
