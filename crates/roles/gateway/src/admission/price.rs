@@ -23,8 +23,8 @@ const COSTLY_CALL_TIME: Duration = Duration::from_micros(640);
 const FIRST_CALL_TIME_MAX: Duration = Duration::from_micros(90);
 /// A broker's calls are priced at the mean of about so many of its latest, or of as many as it has under way.
 const CALLS_REMEMBERED: u32 = 256;
-/// That memory is this full after about 600 calls.
-const SETTLED_FRACTION: f64 = 0.9;
+/// That mean has *settled* once so many calls have been made since it last doubled.
+const SETTLING_CALLS: u32 = 600;
 /// Calls that take over so many times that mean are a *surprise*.
 const SURPRISE_FACTOR: f64 = 8.0;
 
@@ -117,24 +117,27 @@ impl AssetRules {
 }
 
 /// What one broker's latest calls took, as the resolvers measured it. Both sums fade as it makes more calls.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct CallTimes {
     first_guess: f64,
     calls: f64,
     seconds: f64,
     /// What each call of its last request took.
     latest: Duration,
+    /// How many calls it has made since the mean last doubled, and the least that the mean has been meanwhile.
+    steady_calls: u32,
+    least_mean: f64,
 }
 
 impl CallTimes {
     pub fn new(executors: usize) -> Self {
         let first_guess = (COSTLY_CALL_TIME / executors.max(1) as u32).min(FIRST_CALL_TIME_MAX);
-        Self { first_guess: first_guess.as_secs_f64(), calls: 0.0, seconds: 0.0, latest: Duration::ZERO }
+        Self { first_guess: first_guess.as_secs_f64(), ..Self::default() }
     }
 
     /// Those of a broker that has made no call.
     pub fn unmeasured(&self) -> Self {
-        Self { calls: 0.0, seconds: 0.0, latest: Duration::ZERO, ..*self }
+        Self { first_guess: self.first_guess, ..Self::default() }
     }
 
     /// Takes in what a request's calls were said to take, while `under_way` more are to be priced. A machine may have paused
@@ -151,6 +154,11 @@ impl CallTimes {
         self.calls = self.calls * kept + weight;
         self.seconds = self.seconds * kept + weight * believed.as_secs_f64() / f64::from(calls);
         self.latest = each;
+        if self.mean() > 2.0 * self.least_mean {
+            (self.steady_calls, self.least_mean) = (0, self.mean());
+        }
+        self.steady_calls = self.steady_calls.saturating_add(calls);
+        self.least_mean = self.least_mean.min(self.mean());
     }
 
     /// The best guess at what a request will take.
@@ -162,9 +170,9 @@ impl CallTimes {
         self.calls > 0.0
     }
 
-    /// Whether the mean rests on so many calls that a rule's cold start is no longer much of it.
+    /// Whether the mean has held for so many calls that it is no rule's cold start, nor a pause of the machines.
     pub fn is_settled(&self) -> bool {
-        self.calls > SETTLED_FRACTION * f64::from(CALLS_REMEMBERED)
+        self.steady_calls >= SETTLING_CALLS
     }
 
     /// What each call of its last request took, if that was a surprise, and otherwise nothing.

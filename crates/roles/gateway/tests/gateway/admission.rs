@@ -165,6 +165,22 @@ fn calls_that_were_slow_for_a_moment_do_not_make_a_basket_too_large() {
     scene.ask(0, submit(1, transfers(BOND, 50, 500))).unwrap();
 }
 
+/// A rule may be replaced, or an executor start again, at any time of the day.
+#[test]
+fn nor_do_they_if_the_broker_has_made_many_calls_before() {
+    for (rule_us, count, pause_ms) in [(2_000, 20, 0), (20, 200, 150)] {
+        let mut scene = Scene::new(1, 1_000_000, Settings::default());
+        for _ in 0..10 {
+            scene.ask(0, submit(1, transfers(BOND, 20, 500))).unwrap();
+        }
+        for _ in 0..200 / count {
+            scene.model.borrow_mut().pause(ms(pause_ms));
+            scene.ask(0, submit(1, transfers(BOND, rule_us, count))).unwrap();
+        }
+        scene.ask(0, submit(1, transfers(BOND, 20, 2_000))).unwrap();
+    }
+}
+
 #[test]
 fn a_broker_is_not_restrained_for_a_pause_of_the_machines_in_its_basket() {
     let mut scene = Scene::new(1, 1_000_000, Settings::default());
