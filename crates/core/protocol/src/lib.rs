@@ -71,6 +71,9 @@ pub enum Message {
     /// To the sequencers, from a node that has found that a recovery gave the store to this later generation.
     #[from(skip)]
     Superseded(u32),
+    /// Between gateways: the sender is about to propose the first `set_rule` of these assets.
+    #[from(skip)]
+    FirstRules(Vec<keelhaul_clearing::AssetId>),
 }
 
 /// How much room a node's disk has left.

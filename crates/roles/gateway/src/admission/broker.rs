@@ -89,7 +89,8 @@ pub(super) struct Broker<Ticket> {
     /// The price of what was sent on and has no result yet, and its calls to rules.
     pub in_flight: Duration,
     pub calls_in_flight: u32,
-    /// By when the first of those should be answered, but for their price.
+    pub possible_calls_in_flight: u32,
+    /// By when the first of its calls should be answered, but for their price.
     pub calls_due: Time,
     /// The longest that those calls can take.
     pub worst_in_flight: Duration,
@@ -123,6 +124,7 @@ impl<Ticket> Broker<Ticket> {
             turn: None,
             in_flight: Duration::ZERO,
             calls_in_flight: 0,
+            possible_calls_in_flight: 0,
             calls_due: Time::ZERO,
             worst_in_flight: Duration::ZERO,
             memory_bytes: 0,

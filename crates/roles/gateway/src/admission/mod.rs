@@ -211,7 +211,7 @@ impl<Ticket> Admission<Ticket> {
             let is_too_slow = broker.call_times.price(size) > time_max;
             // One transaction cannot be split, and a request may always make as many calls as one group can.
             let can_split = fits > 0 && !(1..=GROUP_CALLS_MAX).contains(&size.calls);
-            if size.calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || (is_too_slow && can_split) {
+            if size.possible_calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || (is_too_slow && can_split) {
                 return Err(too_large(fits));
             }
             if !size.risk.is_zero() && now < self.suspended_until {
@@ -243,12 +243,23 @@ impl<Ticket> Admission<Ticket> {
         Ok(size)
     }
 
-    /// Takes in which assets have a rule. The requests that wait were sized without knowing that.
+    /// Takes in which assets have a rule.
     pub fn on_rules(&mut self, digest: u64, assets: &[(AssetId, RuleId, u32)], now: Time) {
         if self.rules.is_known && self.rules.digest == digest {
             return;
         }
         self.rules.learn(digest, assets);
+        self.resize_queued(now);
+    }
+
+    /// Takes in that these assets are about to get their first rule. The resolvers tell of it only once it is in force.
+    pub fn expect_rules(&mut self, assets: &[AssetId], now: Time) {
+        self.rules.expect(assets, now);
+        self.resize_queued(now);
+    }
+
+    /// The requests that wait were sized by what was known of the rules when they came.
+    fn resize_queued(&mut self, now: Time) {
         for Turn { broker: id, .. } in Vec::from_iter(self.turns.iter().copied()) {
             for (job, reservation) in std::mem::take(&mut self.broker(id).queue) {
                 let submission = job.submission().expect("only submissions need admission");
@@ -327,10 +338,13 @@ impl<Ticket> Admission<Ticket> {
                 let is_trusted = now >= broker.distrusted_until
                     || broker.worst_in_flight + size.worst <= RISK_MAX
                     || (broker.calls_in_flight == 0 && broker.may_send_group(size, now));
-                turn.broker == BrokerId::VENUE
-                    || (is_trusted && broker.calls_in_flight + size.calls <= REQUEST_CALLS_MAX)
+                let calls = broker.possible_calls_in_flight + size.possible_calls;
+                turn.broker == BrokerId::VENUE || (is_trusted && calls <= REQUEST_CALLS_MAX)
             };
-            if size.risk > risk_max || (size.calls > 0 && (is_on_hold() || !may_call())) {
+            if size.risk > risk_max
+                || (size.calls > 0 && is_on_hold())
+                || (size.possible_calls > 0 && !may_call())
+            {
                 continue;
             }
             let price = broker.next_price(&self.call_times);
@@ -376,6 +390,7 @@ impl<Ticket> Admission<Ticket> {
         }
         broker.in_flight += price;
         broker.calls_in_flight += reservation.size.calls;
+        broker.possible_calls_in_flight += reservation.size.possible_calls;
         broker.worst_in_flight += reservation.size.worst;
         self.window.in_flight[place as usize] += price;
         self.risk_in_flight += reservation.size.risk;
@@ -469,6 +484,7 @@ impl<Ticket> Admission<Ticket> {
         broker.in_flight -= price;
         broker.held -= size;
         broker.calls_in_flight -= size.calls;
+        broker.possible_calls_in_flight -= size.possible_calls;
         broker.worst_in_flight -= size.worst;
         self.risk_in_flight -= size.risk;
         broker.memory_bytes -= reservation.memory_bytes();
@@ -537,6 +553,7 @@ impl<Ticket> Admission<Ticket> {
     pub fn review(&mut self, backlog: Backlog, now: Time) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.shares.review(self.brokers.values_mut().map(|broker| &mut broker.holding), elapsed, backlog);
+        self.rules.review(now);
         self.brake.review(backlog.limits, backlog.executed);
         let kept = self.window.fade_calm();
         self.brokers.values_mut().for_each(|broker| broker.usual = broker.usual.map(|count| count * kept));
@@ -558,7 +575,10 @@ impl<Ticket> Admission<Ticket> {
         }
         for (id, broker) in &self.brokers {
             let (price, calls, mut size, mut bytes) = held.get(id).copied().unwrap_or_default();
-            assert_eq!(broker.worst_in_flight, size.worst);
+            assert_eq!(
+                (broker.worst_in_flight, broker.possible_calls_in_flight),
+                (size.worst, size.possible_calls)
+            );
             for (_, reservation) in &broker.queue {
                 size += reservation.size;
                 bytes += reservation.memory_bytes();

@@ -4,12 +4,13 @@
 //! through.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ops::{AddAssign, SubAssign},
     time::Duration,
 };
 
-use keelhaul_clearing::{AssetId, Packed, RuleId, Transaction};
+use keelhaul_clearing::{AssetId, Operation, Packed, RuleId, Transaction};
+use keelhaul_protocol::{Time, timing::GATEWAY_CALL_TIMEOUT};
 use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashMap;
 
@@ -35,6 +36,8 @@ pub(super) struct Size {
     pub movements: u32,
     /// Calls to rules.
     pub calls: u32,
+    /// Those, and the movements of assets that are about to get their first rule.
+    pub possible_calls: u32,
     /// The longest that those of the calls can take whose rules the venue has not vetted.
     pub risk: Duration,
     /// The longest that all of the calls can take.
@@ -45,6 +48,7 @@ impl AddAssign for Size {
     fn add_assign(&mut self, other: Self) {
         self.movements += other.movements;
         self.calls += other.calls;
+        self.possible_calls += other.possible_calls;
         self.risk += other.risk;
         self.worst += other.worst;
     }
@@ -54,6 +58,7 @@ impl SubAssign for Size {
     fn sub_assign(&mut self, other: Self) {
         self.movements -= other.movements;
         self.calls -= other.calls;
+        self.possible_calls -= other.possible_calls;
         self.risk -= other.risk;
         self.worst -= other.worst;
     }
@@ -62,7 +67,7 @@ impl SubAssign for Size {
 impl Size {
     /// That of a request with nothing in it.
     pub const EMPTY_REQUEST: Self =
-        Self { movements: 1, calls: 0, risk: Duration::ZERO, worst: Duration::ZERO };
+        Self { movements: 1, calls: 0, possible_calls: 0, risk: Duration::ZERO, worst: Duration::ZERO };
 }
 
 /// The price of a request without its calls.
@@ -82,11 +87,14 @@ pub(crate) struct AssetRules {
     vetted: Option<BTreeSet<u32>>,
     /// The size of one call. Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
     assets: FxHashMap<AssetId, Size>,
+    /// The assets whose first `set_rule` is on its way, and by when it has been executed if it ever will be.
+    expected: BTreeMap<AssetId, Time>,
 }
 
 impl AssetRules {
     pub(super) fn new(vetted: Option<BTreeSet<u32>>) -> Self {
-        Self { digest: 0, is_asking: false, is_known: false, vetted, assets: FxHashMap::default() }
+        let (assets, expected) = Default::default();
+        Self { digest: 0, is_asking: false, is_known: false, vetted, assets, expected }
     }
 
     /// Takes in each asset that has a rule, with that rule and the asset's `cost_max`.
@@ -94,10 +102,28 @@ impl AssetRules {
         let is_vetted = |rule: RuleId| self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
         let call = |rule, cost_max| {
             let worst = worst_case_time(cost_max);
-            Size { movements: 0, calls: 1, risk: if is_vetted(rule) { Duration::ZERO } else { worst }, worst }
+            let risk = if is_vetted(rule) { Duration::ZERO } else { worst };
+            Size { movements: 0, calls: 1, possible_calls: 1, risk, worst }
         };
         self.assets = assets.iter().map(|&(asset, rule, cost_max)| (asset, call(rule, cost_max))).collect();
         (self.digest, self.is_known) = (digest, true);
+    }
+
+    /// The assets that have no rule, and that these transactions would give one.
+    pub fn first_set_by(&self, transactions: &Packed<Transaction>) -> Vec<AssetId> {
+        let gets_rule = |transaction: Transaction| match transaction.operation {
+            Operation::SetRule { asset, rule, .. } if rule != RuleId::NONE => Some(asset),
+            _ => None,
+        };
+        transactions.iter().filter_map(gets_rule).filter(|asset| !self.assets.contains_key(asset)).collect()
+    }
+
+    pub(super) fn expect(&mut self, assets: &[AssetId], now: Time) {
+        self.expected.extend(assets.iter().map(|&asset| (asset, now + GATEWAY_CALL_TIMEOUT)));
+    }
+
+    pub(super) fn review(&mut self, now: Time) {
+        self.expected.retain(|_, until| now < *until);
     }
 
     /// The size of a whole request.
@@ -109,8 +135,11 @@ impl AssetRules {
     pub(super) fn add(&self, mut size: Size, transaction: &Transaction) -> Size {
         let movements = transaction.movements();
         size.movements += movements.len().max(1) as u32;
-        for &call in movements.iter().filter_map(|movement| self.assets.get(&movement.asset())) {
-            size += call;
+        for asset in movements.iter().map(|movement| movement.asset()) {
+            match self.assets.get(&asset) {
+                Some(&call) => size += call,
+                None => size.possible_calls += u32::from(self.expected.contains_key(&asset)),
+            }
         }
         size
     }

@@ -278,6 +278,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Settlement(settled) => self.cluster.on_settled(settled),
             Message::ForkCheck(check) => self.cluster.on_posters_check(check, now),
             Message::KeysVersion(version) => self.cluster.on_keys_version(from, version),
+            Message::FirstRules(assets) => self.admission.expect_rules(&assets, now),
             Message::Room(room) => self.cluster.disk_brake.on_warning(from, room, now),
             Message::Report(report) => self.cluster.on_report(from, report, now),
             _ => {}

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{Outcome, Seq};
+use keelhaul_clearing::{BrokerId, Outcome, Seq};
 use keelhaul_protocol::{
-    Io, Time,
+    Io, Message, Role, Time,
     api::{Code, Failure},
     results::{BundleResult, Disposition, RequestUsage, reasons_of},
     timing::GATEWAY_CALL_TIMEOUT,
@@ -59,6 +59,7 @@ impl<Ticket> Gateway<Ticket> {
             return self.refuse_unless_duplicate(job, failure, io);
         }
         if is_submission {
+            self.announce_first_rules(&job, now, io);
             self.admission.push(job, now);
             self.advance_admission(io);
         } else if self.proposer.unsent.len() < UNSENT_JOBS_MAX || matches!(job.task, Task::SetKey(..)) {
@@ -66,6 +67,18 @@ impl<Ticket> Gateway<Ticket> {
             self.send(job);
         } else {
             self.fail(job.ticket, Code::Overloaded.because("too many reads wait for the log"));
+        }
+    }
+
+    /// Has every gateway count an asset's movements as calls, from before its first rule is in the log.
+    fn announce_first_rules(&mut self, job: &Job<Ticket>, now: Time, io: &mut dyn Io) {
+        let Some(submission) = job.submission().filter(|it| it.broker == BrokerId::VENUE) else { return };
+        let assets = self.admission.rules.first_set_by(&submission.transactions);
+        if !assets.is_empty() {
+            self.admission.expect_rules(&assets, now);
+            for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
+                io.send(other, Message::FirstRules(assets.clone()));
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! A broker whose calls to a rule stop the venue for far longer than a gateway waits.
 
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, RuleId, Transaction};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Operation, RuleId, Transaction};
 use keelhaul_gateway::{Call, Settings};
 use keelhaul_protocol::{
     Role,
@@ -40,6 +40,12 @@ fn slow_calls_in_log(scene: &Scene) -> usize {
 
 fn give_rule(scene: &mut Scene) {
     scene.model.borrow_mut().new_rules.push((PLAIN_BOND, RuleId(1), 10_000_000));
+}
+
+fn set_rule(asset: AssetId) -> Call {
+    let (param, charge_max) = (Amount(0), Amount(0));
+    let operation = Operation::SetRule { asset, rule: RuleId(1), param, cost_max: 10_000_000, charge_max };
+    submit(0, [Transaction { by: BrokerId::VENUE, operation }].iter().collect())
 }
 
 /// Broker 1's group of so many legs, which together take this long.
@@ -88,14 +94,36 @@ fn so_is_what_waits_at_a_gateway_while_its_asset_is_given_a_rule() {
     assert_eq!(largest.unwrap_err().fits, Some(2_048));
 }
 
-#[test]
-#[should_panic(expected = "calls were not counted")]
-fn known_issue_so_is_what_a_gateway_sends_on_before_it_hears_that_an_asset_has_a_rule() {
-    let mut scene = trusting_scene(0);
-    give_rule(&mut scene);
+/// Broker 1 strikes at gateway 0, as soon as the venue has its result from this one.
+fn strike_after_first_rule(scene: &mut Scene, venues_gateway: u16) {
+    scene.ask(venues_gateway, set_rule(PLAIN_BOND)).unwrap();
+    give_rule(scene);
+    scene.call(0, 0, submit(1, transfers(PLAIN_BOND, SLOW_US, 8_000)));
     (0..8).for_each(|_| scene.call(0, 0, submit(1, transfers(PLAIN_BOND, SLOW_US, 2_048))));
     scene.world.run_for(ms(2_000));
-    assert!(slow_calls_in_log(&scene) <= 2_048, "calls were not counted");
+    assert_eq!(slow_calls_in_log(scene), 2_048, "calls were not counted");
+}
+
+#[test]
+fn so_is_what_comes_before_the_resolvers_tell_of_an_assets_first_rule() {
+    (0..GATEWAYS).for_each(|gateway| strike_after_first_rule(&mut trusting_scene(0), gateway));
+}
+
+#[test]
+#[should_panic(expected = "calls were not counted")]
+fn known_issue_so_it_is_at_a_gateway_that_does_not_hear_the_others() {
+    let mut scene = trusting_scene(0);
+    scene.world.set_filter(|from, to, _| if from.role == to.role { Delivery::Drop } else { Delivery::Pass });
+    strike_after_first_rule(&mut scene, 1);
+}
+
+#[test]
+fn a_set_rule_that_comes_to_nothing_limits_only_its_asset_and_only_for_seconds() {
+    let mut scene = trusting_scene(0);
+    scene.ask(1, set_rule(PLAIN_BOND)).unwrap();
+    scene.ask(0, submit(1, transfers(CASH, 1, 8_000))).unwrap();
+    scene.world.run_for(ms(5_000));
+    scene.ask(0, submit(1, transfers(PLAIN_BOND, 1, 8_000))).unwrap();
 }
 
 #[test]
