@@ -7,9 +7,13 @@ And when the whole market was overloaded, about as many brokers were spared as j
 
 **Fix.** A broker whose calls were never measured gets no more than 16 in while the first are late. For 1.3 s after a guess has held up the log, no other goes in that is too large for the window. If most brokers are to blame, fewer are spared.
 
-Three tests still fail with some seeds. With 1 of 16, slow groups get honest brokers refused at a gateway that has seen no calm, and so knows neither their usual traffic nor the capacity. With 2 of 8, over 1% wait between 100 and 200 ms as a flood begins.
-With 1 of 16, much of an overload is late when the log is 120 ms away, and to give restrained brokers less room did not help.
+Two more causes were left. A gateway that had no result of any call priced all calls at nothing, saw little get done, and blamed those who sent payments. It now blames nobody until its first calls have ended.
+And while a flood was still taken for a slow spell, everybody waited behind it in the order of arrival. The others now go before a broker whose excess is three quarters of all that is offered, unless there has been a stall.
+With slow groups 1 of 64 seeds had failed, and with that flood 3 of 32. Now none does.
 
-**Test.** `their_first_groups_stall_the_others_for_little_over_a_second`, `a_broker_that_sends_a_little_more_than_usual_is_not_blamed_with_those_who_send_far_more` and the first test, with more seeds, in [overload.rs](../../crates/roles/gateway/tests/gateway/overload.rs). Three there show what remains.
+One test still fails with about 1 seed of 12: much of an overload is late when the log is 120 ms away. To give restrained brokers less room did not help, and nor did a longer silence before a stall is assumed.
 
-**Cost.** A new broker's first calls may wait for one more round trip. When the whole market is overloaded, more of its brokers are restrained.
+**Test.** `their_first_groups_stall_the_others_for_little_over_a_second`, `a_broker_that_sends_a_little_more_than_usual_is_not_blamed_with_those_who_send_far_more` and the first test, with more seeds, in [overload.rs](../../crates/roles/gateway/tests/gateway/overload.rs). Also `nobody_else_is_blamed_while_their_first_groups_run` and `nor_does_a_flood_that_is_not_yet_known_for_one`. One there shows what remains.
+
+**Cost.** A new broker's first calls may wait for one more round trip. In the model, a market that opens into a pause of 100 ms, or 80 ms from the log, then has up to 42 more transactions late, by up to 56 ms.
+A flood that meets a gateway's very first calls is refused only once they have ended. When the whole market is overloaded, more of its brokers are restrained.

@@ -64,6 +64,7 @@ pub(super) enum Class {
     /// The venue, when its next request stops an abuse.
     Urgent,
     /// One whose next request has waited long, with no sign of overload. These go in the order of their arrival.
+    /// If one broker makes nearly all of the queue, the others count as overdue at once, and go before it.
     Overdue,
     Ordinary,
     /// One that was lately refused for overload, or has stalled the log.
@@ -207,16 +208,18 @@ impl<Ticket> Broker<Ticket> {
     }
 
     /// The entry that it should have in the fair queue.
-    pub fn next_turn(&self, overdue_before: Option<Time>, now: Time) -> Option<Turn> {
+    pub fn next_turn(&self, overdue_before: Option<Time>, hog: Option<BrokerId>, now: Time) -> Option<Turn> {
         let &(_, Reservation { broker, size, since, is_urgent, .. }) = self.queue.front()?;
+        let is_overdue = Some(since) < overdue_before || hog.is_some_and(|hog| hog != broker);
         let class = match () {
             _ if is_urgent => Class::Urgent,
             _ if self.is_restrained(now) => Class::Restrained,
-            _ if Some(since) < overdue_before && !self.is_setting_up() => Class::Overdue,
+            _ if is_overdue && !self.is_setting_up() => Class::Overdue,
             _ => Class::Ordinary,
         };
         let work = self.in_flight + self.call_times.price(size);
-        Some(Turn { class, work: if class == Class::Overdue { Duration::ZERO } else { work }, since, broker })
+        let goes_by_arrival = class == Class::Overdue && hog != Some(broker);
+        Some(Turn { class, work: if goes_by_arrival { Duration::ZERO } else { work }, since, broker })
     }
 
     /// Notes that a request is refused, so that the next in its stream would be out of order.

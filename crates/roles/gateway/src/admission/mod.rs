@@ -122,6 +122,10 @@ pub(crate) struct Admission<Ticket> {
     overdue_before: Option<Time>,
     /// When a request was last overdue with no such signs.
     bearable_at: Time,
+    /// A broker that makes nearly all of such a queue. The others do not wait behind it.
+    hog: Option<BrokerId>,
+    /// Whether any request with calls to rules has ended here.
+    has_ended_calls: bool,
     reviewed_at: Time,
     refusals: Refusals,
 }
@@ -147,6 +151,8 @@ impl<Ticket> Admission<Ticket> {
             deadline_timer: Periodic::new(DEADLINE_POLL),
             overdue_before: Some(Time::ZERO),
             bearable_at: Time::ZERO,
+            hog: None,
+            has_ended_calls: false,
             reviewed_at: Time::ZERO,
             refusals: Refusals::default(),
         }
@@ -291,7 +297,7 @@ impl<Ticket> Admission<Ticket> {
     /// Brings a broker's entry in the fair queue up to date.
     fn schedule(&mut self, id: BrokerId, now: Time) {
         let broker = self.brokers.get_mut(&id).expect("no broker is forgotten");
-        let turn = broker.next_turn(self.overdue_before, now);
+        let turn = broker.next_turn(self.overdue_before, self.hog, now);
         if turn != broker.turn {
             broker.turn.inspect(|old| _ = self.turns.remove(old));
             self.turns.extend(turn);
@@ -487,6 +493,7 @@ impl<Ticket> Admission<Ticket> {
         broker.possible_calls_in_flight -= size.possible_calls;
         broker.worst_in_flight -= size.worst;
         self.risk_in_flight -= size.risk;
+        self.has_ended_calls |= size.calls > 0;
         broker.memory_bytes -= reservation.memory_bytes();
         self.memory_bytes -= reservation.memory_bytes();
         if let Some(RequestUsage { rule_time, new_entries }) = usage {

@@ -20,9 +20,26 @@ const USUAL_IN_CAPACITY_MAX: u32 = 3;
 /// A pause of a machine raises some prices for a moment, so the signs of overload must last this long.
 const CONFIRMATION: Duration = Duration::from_millis(25);
 
+/// The price of what the brokers who are not restrained have at a gateway.
+struct Offer {
+    offered: Duration,
+    /// That of their usual traffic in the same time.
+    usual: Duration,
+    /// How far each is over its usual traffic, and all that it has.
+    excesses: Vec<(Duration, Duration, BrokerId)>,
+}
+
+impl Offer {
+    /// The broker whose excess alone is most of it, if there is one.
+    fn hog(&self) -> Option<BrokerId> {
+        self.excesses.iter().find(|&&(excess, ..)| excess > self.offered * 3 / 4).map(|&(.., id)| id)
+    }
+}
+
 impl<Ticket> Admission<Ticket> {
     /// The brokers who are to be refused now. While any are under suspicion, nothing is overdue.
     pub(super) fn find_culprits(&mut self, oldest_in_flight: Option<Time>, now: Time) -> Vec<BrokerId> {
+        self.hog = None;
         let unrestrained = self.turns.iter().filter(|turn| turn.class != Class::Restrained);
         let oldest = unrestrained.map(|turn| turn.since).min().unwrap_or(now);
         self.overdue_before = Some(now.saturating_sub(self.margin * 3 / 4));
@@ -30,9 +47,12 @@ impl<Ticket> Admission<Ticket> {
             return Vec::new();
         }
         let age = now - oldest.min(oldest_in_flight.unwrap_or(now));
-        let (suspects, is_far_over) = self.suspects(age, now);
+        let offer = self.offer(age, now);
+        // After a stall, one broker's price may hold the pause.
+        let hog = offer.hog().filter(|_| self.window.stall(now).is_zero());
+        let (suspects, is_far_over) = self.suspects(offer, age, now);
         if suspects.is_empty() {
-            self.bearable_at = now;
+            (self.bearable_at, self.hog) = (now, hog);
             return suspects;
         }
         self.overdue_before = None;
@@ -46,9 +66,8 @@ impl<Ticket> Admission<Ticket> {
         suspects
     }
 
-    /// The brokers who are furthest over their usual traffic, if the gateway holds too much, and whether it holds twice
-    /// that. Its oldest unanswered request has this `age`.
-    fn suspects(&self, age: Duration, now: Time) -> (Vec<BrokerId>, bool) {
+    /// What is offered, while the oldest unanswered request has this `age`.
+    fn offer(&self, age: Duration, now: Time) -> Offer {
         let periods = USUAL_SLACK * self.window.calm_periods_in(age);
         let usual_max = self.window.capacity_in(age * USUAL_IN_CAPACITY_MAX);
         let (mut offered, mut usual, mut excesses) = (Duration::ZERO, Duration::ZERO, Vec::new());
@@ -60,6 +79,17 @@ impl<Ticket> Admission<Ticket> {
                 excesses.push((backlog.saturating_sub(allowed), backlog, id));
             }
         }
+        Offer { offered, usual, excesses }
+    }
+
+    /// The brokers who are furthest over their usual traffic, if the gateway holds too much, and whether it holds twice
+    /// that.
+    fn suspects(&self, offer: Offer, age: Duration, now: Time) -> (Vec<BrokerId>, bool) {
+        // The very first calls may be what takes the time. Those who make them would seem to offer no more than the rest.
+        if !self.has_ended_calls && self.brokers.values().any(|broker| broker.calls_in_flight > 0) {
+            return (Vec::new(), false);
+        }
+        let Offer { mut offered, usual, mut excesses } = offer;
         let tolerance = self.margin * 2;
         let spare = self.window.capacity_in(tolerance / 3);
         let limit = self.window.capacity_in(self.window.span() + self.window.stall(now) + tolerance);
