@@ -30,22 +30,40 @@ fn far_scene(capacity: u64, distance_ms: u64) -> Scene {
 
 /// One broker has half of it, a twentieth comes in baskets, and it begins after a quiet spell.
 ///
-/// With the quickest rule that broker makes 2,666 calls in the 10 ms to the log. That is more than one may have in flight
-/// at a gateway, so two brokers then share that half, and use both gateways.
+/// With the quickest rule that broker makes 2,666 calls in 10 ms. That is more than one may have in flight at a gateway,
+/// so the log must then be nearer, or the calls be spread.
 #[test]
 fn a_step_from_idle_to_four_fifths_of_the_capacity_is_served_whatever_the_rules_take() {
-    for rule_us in [0, 1, 20, 150] {
-        let rate = 800_000_000 / (500 + rule_us * 1_000);
-        let asset = if rule_us == 0 { CASH } else { BOND };
-        let part = |rate| Load { asset, rule_us, during_ms: 3_000..6_000, ..market(rate) };
-        let is_spread = rule_us == 1;
-        let large = Load { brokers: 1..2 + u16::from(is_spread), is_spread, ..part(rate / 2) };
-        let baskets = Load { size: 250, ..part(rate / 20) };
-        for summary in offer(&mut far_scene(2_000_000, 10), [large, baskets, part(rate * 9 / 20)], |_, _| {})
-        {
-            println!("calls of {rule_us} us: {summary:?}");
-            assert_eq!((summary.refused, summary.unknown, summary.late), (0, 0, 0), "{summary:?}");
-        }
+    for (rule_us, distance_ms) in [(0, 10), (1, 2), (20, 10), (150, 10)] {
+        step_from_idle(rule_us, distance_ms, |large| large);
+    }
+    step_from_idle(1, 10, |large| Load { brokers: 1..3, is_spread: true, ..large });
+}
+
+#[test]
+#[should_panic(expected = "not all were served")]
+fn known_issue_so_is_one_broker_with_266_000_calls_a_second_at_a_gateway_10_ms_from_the_log() {
+    step_from_idle(1, 10, |large| large);
+}
+
+/// It then has about five sixths of its 2,048 calls in flight.
+#[test]
+fn one_broker_at_a_distant_gateway_is_served_as_far_as_its_calls_in_flight_allow() {
+    for (distance_ms, rate) in [(10, 120_000), (20, 70_000), (40, 40_000)] {
+        step_from_idle(1, distance_ms, |large| Load { rate, ..large });
+    }
+}
+
+fn step_from_idle(rule_us: u64, distance_ms: u64, change_large: impl Fn(Load) -> Load) {
+    let rate = 800_000_000 / (500 + rule_us * 1_000);
+    let asset = if rule_us == 0 { CASH } else { BOND };
+    let part = |rate| Load { asset, rule_us, during_ms: 3_000..6_000, ..market(rate) };
+    let large = change_large(Load { brokers: 1..2, ..part(rate / 2) });
+    let loads = [large, Load { size: 250, ..part(rate / 20) }, part(rate * 9 / 20)];
+    for summary in offer(&mut far_scene(2_000_000, distance_ms), loads, |_, _| {}) {
+        println!("calls of {rule_us} us, from {distance_ms} ms: {summary:?}");
+        let missed = (summary.refused, summary.unknown, summary.late);
+        assert_eq!(missed, (0, 0, 0), "not all were served: {summary:?}");
     }
 }
 
