@@ -15,5 +15,5 @@ One test still fails with about 1 seed of 12: much of an overload is late when t
 
 **Test.** `their_first_groups_stall_the_others_for_little_over_a_second`, `a_broker_that_sends_a_little_more_than_usual_is_not_blamed_with_those_who_send_far_more` and the first test, with more seeds, in [overload.rs](../../crates/roles/gateway/tests/gateway/overload.rs). Also `nobody_else_is_blamed_while_their_first_groups_run` and `nor_does_a_flood_that_is_not_yet_known_for_one`. One there shows what remains.
 
-**Cost.** A new broker's first calls may wait for one more round trip. In the model, a market that opens into a pause of 100 ms, or 80 ms from the log, then has up to 42 more transactions late, by up to 56 ms.
+**Cost.** A new broker's first calls may wait for one more round trip. In the model, a market that opens into a pause of 100 ms then has about a dozen of 6,000 transactions late, and one that opens 80 ms from the log some dozens more than it had.
 A flood that meets a gateway's very first calls is refused only once they have ended. When the whole market is overloaded, more of its brokers are restrained.
