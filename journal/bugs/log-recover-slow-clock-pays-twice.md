@@ -4,10 +4,10 @@
 
 **Cause.** The ids in doubt ended at that machine's time.
 
-**Fix.** `recover` reads no clock. The gap stays open until the new log has a bundle that is not earlier than its beginning, and each gateway sends an empty one as it starts. The new sequencers are given the log's last time, and judge their clocks by it.
-Most of them may be slow too, so a request that begins with one of the gap's transactions is doubted up to [a horizon](log-slow-clocks-end-a-gap-too-soon.md) that rests on no clock.
+**Fix.** `recover` reads no clock. The new sequencers are given the venue's last time, and judge their clocks by it.
+Most of them may be slow too, so the ids in doubt are those of [the times that the ledger's memos give](log-slow-clocks-end-a-gap-too-soon.md).
 
 **Test.** In [the tests of `recover`](../../crates/cli/tests/operations/recovery/clocks.rs): `a_gap_keeps_its_ids_and_no_others_whatever_the_clock_of_the_machine_that_recovers`.
 In [the registry's tests](../../crates/core/sequencing/tests/ids.rs): `a_request_from_a_gap_is_neither_new_nor_expired_though_the_clocks_around_it_were_wrong`.
 
-**Cost.** That of the horizon.
+**Cost.** That of the memos.

@@ -5,18 +5,19 @@ With right clocks, an id that was made in the first 10 s, or in 15 minutes for a
 
 **Cause.** Nothing that survived said how late the gap's ids were, so that was guessed from the new log's first time.
 A first fix added guesses: it doubted what the time leapt over soon afterwards, and ids that came too early. Clocks that stayed slow beat it.
+A second put a bound on the ledger, two minutes beyond the newest id. But it doubted a request for other transactions only by the log's times, so slow clocks let a gap's id be used again.
+And one id from a false future put the bound there, so that after any later gap no payment like one of the gap's was taken for a month.
 
-**Fix.** The evidence now survives wherever the transactions do. A poster publishes none until a [memo](../../docs/settlement.md#memos) on the base ledger gives a *horizon*: a time beyond their newest id.
-A memo is final at once, and is in the replicas' log before the entry. A request like one of the gap's, and a lookup, are doubted up to the horizon and not after it. The leaps, the early ids and the 15 minutes are gone.
-A recovery that found a checkpoint from after the gap used to forget the gap's transactions, and so went by the log's times alone. It now keeps them.
+**Fix.** The evidence now survives wherever the transactions do. A poster publishes none until a [memo](../../docs/settlement.md#memos) on the ledger says when their oldest and their newest id were made.
+A memo is final at once, and is in the replicas' log before the entry. An id of the times that a gap's memos give is in doubt, whatever its transactions and whatever the clocks say.
+An id that expired in the gap is in no memo, but its successor is. So a payment like one of the gap's is not taken under an id that is older than the gap's last, nor any under one that had been too old by then for up to 15 minutes.
 
-Two other designs lost. To refuse the gap's payments under every id for ever would refuse a broker's daily payment too. A time in each entry would be exact, but every auditor's reader would have to change.
+Two other designs lost. To refuse the gap's payments under every id for ever would refuse a broker's daily payment too. With a time in each entry, every auditor's reader would have to change.
 
-What is left is that the horizon is up to ten slots late. An id that is made before it, for a payment like one of the gap's, meets just what a resend would, so both must get `unavailable`. A lead of one slot would take ten times the notes, and
-a recovery of a large venue takes two minutes anyway.
+What is left is that a gap loses its refusals, so slower clocks can let in an id that expired in it and had no successor there, and any slow clocks one that expired in a stretch from the tables. The memos and the tables could say which times had been closed, but posters see only what was applied.
 
-**Test.** In [the registry's tests](../../crates/core/sequencing/tests/ids.rs): `a_first_resend_is_not_taken_just_as_clocks_that_stayed_slow_reach_its_id`, and the four after it.
-In [the simulation](../../crates/testing/sim-cluster/src/run/gaps.rs): `a_first_repeat_from_a_gap_is_in_doubt_when_slow_clocks_come_to_its_id_and_a_later_id_is_taken`.
+**Test.** In [the registry's tests](../../crates/core/sequencing/tests/ids.rs): `a_first_resend_is_not_taken_just_as_clocks_that_stayed_slow_reach_its_id`, and those around it.
+In [the simulation](../../crates/testing/sim-cluster/src/run/gaps.rs): `a_first_repeat_from_a_gap_is_in_doubt_when_slow_clocks_come_to_its_id_and_a_later_id_is_taken`, and all [its tests of clocks](../../crates/testing/sim-cluster/src/run/gaps/clocks.rs), with a `known_issue_…` for what is left.
 
-**Cost.** Up to about 720 memos a day from each poster, which take under 1 MB of each ledger's disk. Once in ten slots a poster needs one more round trip to the ledger.
-After a gap, a lookup of any earlier id that was not applied gets `unavailable`. The formats of the registry and of the memos have changed. The ledger's entries have not.
+**Cost.** A memo for each batch that has ids, so up to about 43,000 a day from each poster. The ledgers keep them on disk for ever, `recover` reads them all, and for each a poster needs one more round trip to the ledger.
+When wrong clocks pass a gap's times, every broker's new ids are refused. The formats of the registry and of the memos have changed. The ledger's entries have not.

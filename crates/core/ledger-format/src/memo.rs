@@ -1,7 +1,7 @@
 //! What the venue leaves on the base ledger for its own recovery, since the entries hold nothing but transactions.
 //!
 //! A recovery may have no other source for a transaction than the base ledger. So before one is published, *memos* there
-//! say how many keys had been revoked by then, which stream it opened, and how late its id was made. They are sealed, as that is
+//! say how many keys had been revoked by then, which stream it opened, and when its id was made. They are sealed, as that is
 //! nobody else's business. The cipher is ChaCha20-Poly1305. Its nonce comes first, and is a keyed hash of the memo, so no two
 //! memos that differ share one.
 
@@ -25,12 +25,16 @@ pub enum Memo {
         /// Their [short hashes](keelhaul_protocol::log::StreamId::short_hash), little-endian.
         streams: Vec<[u8; 8]>,
     },
-    /// Some transactions have no id that was made after a time. Every one that is published has such a memo, if it has an id.
-    Horizon {
-        /// They are this one and later ones.
+    /// Some ids were used. Every transaction that is published has such a memo, if it has an id.
+    Ids {
+        /// By this transaction or later ones.
         first: Seq,
-        /// The time.
-        time: Timestamp,
+        /// By this one or earlier ones.
+        last: Seq,
+        /// When the oldest of them was made.
+        oldest: Timestamp,
+        /// When the newest was.
+        newest: Timestamp,
     },
 }
 

@@ -1,51 +1,72 @@
 //! Which ids may have been applied in a *gap*: a stretch of the log that was recovered without its ids.
 //!
-//! The base ledger holds no ids, but it has a *horizon* for them: a time after which none of them was made. That was
-//! taken from the ids themselves, so no clock can make it untrue. It alone decides whatever could lead to a second payment.
+//! The base ledger holds no ids, but its memos say between which times they were made. That was taken from the ids
+//! themselves, so no clock can make it untrue, and none is read here.
 
-use keelhaul_protocol::{RequestId, Timestamp};
+use std::ops::RangeInclusive;
+
+use keelhaul_protocol::{RequestId, Timestamp, clocks::Skew};
 use serde::{Deserialize, Serialize};
 
-/// What is known of a request, for the question whether it may be in a gap.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Likeness {
-    /// No gap has its transactions. At worst its id was used for others.
-    Other,
-    /// A gap has its transactions, or only its id is known.
-    MayBeSame,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Gap {
-    /// The log's time before it.
-    from: Timestamp,
-    /// A time after it. That is not known until the log has gone on.
-    until: Option<Timestamp>,
-    horizon: Timestamp,
-}
+/// Beyond this many stretches, the oldest become one. Those that lie in a false future stay apart from the present.
+const STRETCHES_MAX: usize = 1_024;
+/// Stretches that are no further apart become one, so that steady trading makes only one.
+const REACH_MS: u64 = 10_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Gaps(Vec<Gap>);
+pub(crate) struct Gaps {
+    /// The first and last time of each stretch in which lost ids were made, in order and apart.
+    stretches: Vec<(Timestamp, Timestamp)>,
+    /// When the id was made that was used last.
+    reached: Timestamp,
+}
 
 impl Gaps {
-    pub fn add(&mut self, from: Timestamp, until: Option<Timestamp>, horizon: Timestamp) {
-        self.0.push(Gap { from, until, horizon });
+    pub fn add(&mut self, times: impl IntoIterator<Item = RangeInclusive<Timestamp>>) {
+        for (first, last) in times.into_iter().map(RangeInclusive::into_inner) {
+            self.stretches.push((first, last));
+            self.reached = last;
+        }
+        self.stretches.sort_unstable();
+        self.stretches.dedup_by(|next, kept| {
+            let is_near = next.0.0.saturating_sub(kept.1.0) <= REACH_MS;
+            if is_near {
+                kept.1 = kept.1.max(next.1);
+            }
+            is_near
+        });
+        let surplus = self.stretches.len().saturating_sub(STRETCHES_MAX);
+        if let Some((first, _)) = self.stretches.drain(..surplus).min() {
+            self.stretches[0].0 = first;
+        }
     }
 
-    /// Notes a bundle's time, and ends the gaps that nothing has followed yet. A time from before one says nothing of its end.
-    pub fn pass(&mut self, now: u64) {
-        self.0
-            .iter_mut()
-            .filter(|gap| gap.from.0 <= now)
-            .for_each(|gap| _ = gap.until.get_or_insert(Timestamp(now)));
+    pub fn may_hold(&self, id: RequestId) -> bool {
+        let made_at = Timestamp(id.made_at_ms());
+        let place = self.stretches.partition_point(|&(_, last)| last < made_at);
+        self.stretches.get(place).is_some_and(|&(first, _)| first <= made_at)
     }
 
-    /// A horizon lies a little beyond the last id, and far beyond it after a jump of the clocks. So a request that cannot
-    /// be a resend is doubted only if its id also fits the log's times around the gap.
-    pub fn may_hold(&self, id: RequestId, likeness: Likeness) -> bool {
-        let (first, last) = id.window_ms().into_inner();
-        let fits = |gap: &Gap| gap.from.0 <= last && gap.until.is_none_or(|until| first <= until.0);
-        let mut later = self.0.iter().filter(|gap| id.made_at_ms() <= gap.horizon.0);
-        later.any(|gap| likeness == Likeness::MayBeSame || fits(gap))
+    /// Whether an id may have expired in a gap, and seem fresh only to slow clocks. If a gap has its transactions, they may
+    /// have been sent again under another. Else it allows only for clocks that no operator need confirm, since a gap that
+    /// ended in a false future must not stop all ids until then.
+    pub fn may_have_refused(&self, id: RequestId, is_orphan: impl FnOnce() -> bool) -> bool {
+        let overdue_ms = self.reached.0.saturating_sub(*id.window_ms().end());
+        id.made_at_ms() < self.reached.0
+            && ((1..=Skew::PLAUSIBLE_MAX.as_millis() as u64).contains(&overdue_ms) || is_orphan())
     }
+}
+
+#[test]
+fn it_stays_small_loses_no_time_and_keeps_the_latest_apart() {
+    let (mut gaps, holds) = (Gaps::default(), |gaps: &Gaps, time| gaps.may_hold(RequestId::new(time, 0)));
+    let times: Vec<_> = (0..3_000).map(|turn| turn * 7_919 % 2_999 * 2 * REACH_MS).collect();
+    for some in times.chunks(500) {
+        gaps.add(some.iter().map(|&time| Timestamp(time)..=Timestamp(time + 10)));
+        gaps.add(some.iter().map(|&time| Timestamp(time + 1)..=Timestamp(time + 2)));
+    }
+    assert_eq!(gaps.stretches.len(), STRETCHES_MAX);
+    assert!(times.iter().all(|&time| holds(&gaps, time) && holds(&gaps, time + 10)));
+    let latest = 2_998 * 2 * REACH_MS;
+    assert!(!holds(&gaps, latest - 1) && !holds(&gaps, latest + 11));
 }

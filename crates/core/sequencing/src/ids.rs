@@ -19,11 +19,7 @@ use keelhaul_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    closed::Closed,
-    gaps::{Gaps, Likeness},
-    paged_map::PagedMap,
-};
+use crate::{closed::Closed, gaps::Gaps, paged_map::PagedMap};
 
 /// The room that all brokers' ids share, which is about 250 MB. A broker may hold only as many as there is room left
 /// for. So one alone can use half of it, which is 100,000 requests a second, and whoever holds the most is refused first.
@@ -93,7 +89,7 @@ impl Ids {
     }
 
     /// Why an id can never be taken for a new one, if so. It goes by no clock, so no later stamp can make it untrue.
-    pub fn precedent(&self, broker: BrokerId, id: RequestId, likeness: Likeness) -> Option<Precedent> {
+    pub fn precedent(&self, broker: BrokerId, id: RequestId) -> Option<Precedent> {
         let (key, suffix) = locate(broker, id);
         if let Some(bucket) = self.buckets.get(&key)
             && let Some(offset) = bucket.offsets.get(suffix)
@@ -101,25 +97,19 @@ impl Ids {
             return Some(Precedent::Id { first: Seq(bucket.base.0 + u64::from(offset)) });
         }
         let is_closed = self.closed.get(&broker).is_some_and(|closed| closed.contains(id.made_at_ms()));
-        let may_be_lost = self.gaps.may_hold(id, likeness);
+        let may_be_lost = self.gaps.may_hold(id);
         (may_be_lost || is_closed).then_some(Precedent::OldId { may_be_lost })
     }
 
     /// Why a request in the log cannot have its id, if it cannot. Its sender may be told that it never will.
-    pub fn judge(
-        &mut self,
-        broker: BrokerId,
-        id: RequestId,
-        likeness: Likeness,
-        now: Now,
-    ) -> Result<(), Disposition> {
+    pub fn judge(&mut self, broker: BrokerId, id: RequestId, now: Now) -> Result<(), Disposition> {
         let window = id.window_ms();
         let (is_old, is_ahead) = (*window.end() < now.earliest, now.latest < *window.start());
         let is_in_dispute = (is_old || is_ahead) && window.contains(&now.shown);
         if is_old && !is_in_dispute {
             self.closed.entry(broker).or_default().add(id.made_at_ms(), id.made_at_ms());
         }
-        match self.precedent(broker, id, likeness) {
+        match self.precedent(broker, id) {
             Some(precedent) => Err(Disposition::Repeat(precedent)),
             None if is_in_dispute => Err(Disposition::IdInDispute),
             None if is_ahead => Err(Disposition::IdAhead),
@@ -129,7 +119,7 @@ impl Ids {
 
     /// Remembers the id of a request that was sequenced, whatever the time. If there is no room, it is closed.
     pub fn assume(&mut self, broker: BrokerId, id: RequestId, first: Seq) {
-        let is_known = matches!(self.precedent(broker, id, Likeness::Other), Some(Precedent::Id { .. }));
+        let is_known = matches!(self.precedent(broker, id), Some(Precedent::Id { .. }));
         if !is_known && self.take(broker, id, first).is_err() {
             self.closed.entry(broker).or_default().add(id.made_at_ms(), id.made_at_ms());
         }

@@ -43,7 +43,6 @@ pub use crate::streams::{STREAMS_KEPT, StreamKey, simulate_streams_kept};
 use crate::{
     channels::Channels,
     file_runs::FileRuns,
-    gaps::Likeness,
     ids::{Ids, Now},
     streams::Streams,
 };
@@ -141,7 +140,7 @@ impl Registry {
             return Admitted::Nothing;
         }
         let now = self.take_stamp(bundle.time, bundle.skew);
-        self.ids.gaps.pass(now.latest);
+        self.age_keys(bundle.time);
         Admitted::Bundle(bundle.requests.iter().map(|request| self.admit_request(request, now)).collect())
     }
 
@@ -150,7 +149,6 @@ impl Registry {
         let now = Now::new(stamp, skew);
         self.time = self.time.max(stamp);
         self.ids.forget_old(now);
-        self.age_keys(stamp);
         now
     }
 
@@ -188,10 +186,12 @@ impl Registry {
         match reference {
             None => unless_halted,
             Some(&(Reference::Id(broker, id) | Reference::Piece(broker, id, _))) => {
-                let is_orphan = self.streams.orphans.has_first_of(transactions);
-                let likeness = if is_orphan { Likeness::MayBeSame } else { Likeness::Other };
-                match self.ids.judge(broker, id, likeness, now) {
+                let is_orphan = || self.streams.orphans.has_first_of(transactions);
+                match self.ids.judge(broker, id, now) {
                     repeat @ Err(Disposition::Repeat(_)) => repeat,
+                    Ok(()) if self.ids.gaps.may_have_refused(id, is_orphan) => {
+                        unless_halted.and(Err(Disposition::IdInDispute))
+                    }
                     verdict => unless_halted.and(verdict).and_then(|()| self.ids.take(broker, id, first)),
                 }
             }
@@ -220,9 +220,7 @@ impl Registry {
     /// Why a request with this reference would not be taken for a new one, if it came next.
     pub fn precedent(&self, reference: &Reference) -> Option<Precedent> {
         match *reference {
-            Reference::Id(broker, id) | Reference::Piece(broker, id, _) => {
-                self.ids.precedent(broker, id, Likeness::MayBeSame)
-            }
+            Reference::Id(broker, id) | Reference::Piece(broker, id, _) => self.ids.precedent(broker, id),
             Reference::Stream(ref stream, number) => match self.stream(stream, None) {
                 Standing::Known { next, .. } => (number < next).then_some(Precedent::Stream { next }),
                 Standing::Forgotten { through } => Some(Precedent::Forgotten { through }),

@@ -1,5 +1,7 @@
 //! What only a recovery does to a registry: follow a log that has gaps, and begin another log.
 
+use std::ops::RangeInclusive;
+
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_protocol::{
     Hash, Timestamp,
@@ -8,18 +10,23 @@ use keelhaul_protocol::{
     log::{Command, Reference, Request},
 };
 
-use crate::{Registry, StreamKey, gaps::Likeness};
+use crate::{Registry, StreamKey};
 
 impl Registry {
     /// Takes in an entry that follows a gap, on the word of whoever executed it. `sequenced` says for each request
     /// whether it got sequence numbers, and `first` is the first of those.
     pub fn assume(&mut self, time: Timestamp, command: &Command, sequenced: &[bool], mut first: Seq) {
+        let time_before = self.time;
         self.time = self.time.max(time);
         if let Command::Halt(batch) = *command {
             self.halted.get_or_insert(batch);
         }
         let Command::Bundle(bundle) = command else { return };
         let now = self.take_stamp(bundle.time, bundle.skew);
+        // The tables have no stamps but the log's time, which stands still after a jump that was taken back.
+        if bundle.time != time_before {
+            self.age_keys(bundle.time);
+        }
         for pair in bundle.requests.iter().zip(sequenced) {
             match pair {
                 (Request::SetKey(change), _) => _ = self.set_key(change),
@@ -42,7 +49,7 @@ impl Registry {
                     },
                     false,
                 ) => {
-                    _ = self.ids.judge(broker, id, Likeness::Other, now);
+                    _ = self.ids.judge(broker, id, now);
                 }
                 _ => {}
             }
@@ -76,15 +83,14 @@ impl Registry {
         }
     }
 
-    /// Notes that the requests which were sequenced between two times were recovered without their ids, of which none was
-    /// made after `horizon`. An id that could have been among them is never again taken for new, nor said to have expired.
-    /// If nothing says `until` when that was, the next bundle does.
-    pub fn lose_ids(&mut self, from: Timestamp, until: Option<Timestamp>, horizon: Timestamp) {
-        self.ids.gaps.add(from, until, horizon);
+    /// Notes that requests were recovered without their ids, which were made at these times, in the order of their use.
+    /// An id of such a time is never again taken for new, nor said to have expired.
+    pub fn lose_ids(&mut self, times: impl IntoIterator<Item = RangeInclusive<Timestamp>>) {
+        self.ids.gaps.add(times);
     }
 
-    /// Becomes a registry from after a gap. That one knows the streams, but has forgotten old ids, and the store lacks the
-    /// gap's. So it must still be able to tell a resend by its transactions.
+    /// Becomes a registry from after a gap. That one may have forgotten streams, and the store lacks their uses in the
+    /// gap. So it must still be able to tell a resend by its transactions.
     pub fn adopt(&mut self, later: Self) {
         let earlier = std::mem::replace(self, later);
         self.streams.orphans.recognize(earlier.streams.orphans);

@@ -1,6 +1,8 @@
 //! A request counts only if its key allows it where it stands in the log, whatever the gateway says.
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Transaction};
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Seq, Transaction,
+};
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
     keys::{KeyGrant, KeyProof},
@@ -144,6 +146,20 @@ fn a_key_that_is_made_after_a_jump_was_taken_back_lives_as_long_as_it_says() {
         venue.time = Timestamp(time);
         assert_eq!(["old", "new"].map(|key| venue.takes(transfers_by(&[9]), key)), [false, false]);
     }
+}
+
+#[test]
+fn rows_whose_time_stands_still_in_a_false_future_end_no_key() {
+    let mut venue = Venue { time: Timestamp(86_400_000), ..Venue::default() };
+    assert!(venue.takes(transfers_by(&[7]), "seven"));
+    venue.time = Timestamp(50_000);
+    let grant = KeyGrant { expires: Some(Timestamp(60_000)), ..KeyGrant::full(BrokerId(9)) };
+    assert!(venue.takes(set_key("venue", "new", Some(grant)), "venue"));
+    let channel =
+        Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
+    let rows = Bundle { time: venue.registry.time(), ..Bundle::new(channel, 0, []) };
+    venue.registry.assume(rows.time, &Command::Bundle(rows), &[], Seq(2));
+    assert!(venue.takes(transfers_by(&[9]), "new"));
 }
 
 #[test]

@@ -99,7 +99,7 @@ fn an_id_of_a_time_that_was_recovered_without_ids_is_neither_new_nor_expired() {
     let registry = &mut Registry::default();
     let known = RequestId::new(NOW, 0);
     submit(registry, NOW, 1, known);
-    registry.lose_ids(Timestamp(NOW), Some(Timestamp(NOW + 5_000)), Timestamp(NOW + 2 * MINUTE));
+    registry.lose_ids([Timestamp(NOW - 65_000)..=Timestamp(NOW + 15_000)]);
     assert_eq!(submit(registry, NOW + 20_000, 1, known), repeat(1));
     let times = [NOW - 65_001, NOW - 65_000, NOW + 15_000, NOW + 15_001];
     let found = times.map(|time| submit(registry, NOW + 20_000, 1, RequestId::new(time, 1)));
@@ -174,25 +174,24 @@ fn an_id_that_goes_by_clocks_that_are_hours_off_is_neither_blamed_nor_closed() {
     }
 }
 
-/// A registry that lost the ids of broker 1's transaction, of which the last was made at `newest`. Broker 2's is another.
-fn with_open_gap(newest: u64) -> Registry {
+/// A registry that lost the ids of the minute up to `newest`.
+fn with_gap(newest: u64) -> Registry {
     let mut registry = Registry::default();
     submit(&mut registry, NOW, 3, RequestId::new(NOW, 0));
     registry.lose_streams([transaction(1)].into_iter());
-    registry.lose_ids(Timestamp(NOW), None, Timestamp(newest + 2 * MINUTE));
+    registry.lose_ids([Timestamp(newest - MINUTE)..=Timestamp(newest)]);
     registry
 }
 
 #[test]
-fn a_gap_ends_with_the_next_bundle_and_ids_that_cannot_be_in_it_get_their_answers() {
-    let (registry, restart) = (&mut with_open_gap(NOW + DAY), NOW + DAY);
-    submit(registry, restart, 3, RequestId::new(restart, 0));
-    let times = [NOW - DAY, NOW - 65_001, NOW + MINUTE, restart + 10_000, restart + 10_001];
-    let found = times.map(|time| submit(registry, restart + 1_000, 2, RequestId::new(time, 0)));
-    assert_eq!(found, [OLD, OLD, LOST, LOST, sequenced(3)]);
-    submit(registry, restart + 15 * MINUTE, 3, RequestId::new(0, 0));
-    let later = restart + 16 * MINUTE;
-    assert_eq!(submit(registry, later, 1, RequestId::new(later, 0)), sequenced(5));
+fn ids_that_cannot_be_in_a_gap_get_their_answers_at_once_whatever_their_transactions() {
+    let end = NOW + DAY;
+    for broker in [1, 2] {
+        let registry = &mut with_gap(end);
+        let times = [NOW - DAY, end - MINUTE - 1, end - MINUTE, end, end + 1];
+        let found = times.map(|time| submit(registry, end + 10_000, broker, RequestId::new(time, 0)));
+        assert_eq!(found, [OLD, OLD, LOST, LOST, sequenced(3)]);
+    }
 }
 
 #[test]
@@ -201,7 +200,7 @@ fn a_request_from_a_gap_is_neither_new_nor_expired_though_the_clocks_around_it_w
     for (made_at, restart) in
         [(NOW + 20 * MINUTE, NOW + 10 * MINUTE), (NOW + DAY, NOW - DAY), (NOW - 30 * DAY, NOW - 29 * DAY)]
     {
-        let (registry, id) = (&mut with_open_gap(made_at), RequestId::new(made_at, 0));
+        let (registry, id) = (&mut with_gap(made_at), RequestId::new(made_at, 0));
         submit(registry, restart, 3, RequestId::new(restart, 1));
         for time in [restart, made_at, made_at + 2 * MINUTE] {
             assert_eq!(submit(registry, time, 1, id), LOST);
@@ -214,7 +213,7 @@ const MADE_IN_GAP: u64 = NOW + DAY;
 
 /// The same, in a venue that has come back with clocks that are hours behind the gap's ids, and one such id.
 fn with_slow_restart() -> (Registry, RequestId) {
-    let (mut registry, restart) = (with_open_gap(MADE_IN_GAP), MADE_IN_GAP - DAY / 4);
+    let (mut registry, restart) = (with_gap(MADE_IN_GAP), MADE_IN_GAP - DAY / 4);
     submit(&mut registry, restart, 3, RequestId::new(restart, 1));
     (registry, RequestId::new(MADE_IN_GAP, 0))
 }
@@ -235,8 +234,7 @@ fn an_id_from_a_gap_stays_in_doubt_when_slow_clocks_are_soon_put_right() {
         submit(&mut registry, corrected, 3, RequestId::new(corrected, 1));
         assert_eq!(precedent(&registry, 1, id), Some(LOST));
         assert_eq!(submit(&mut registry, corrected, 1, id), LOST);
-        let later = corrected.max(MADE_IN_GAP + 2 * MINUTE + 1);
-        assert_eq!(submit(&mut registry, later, 1, RequestId::new(later, 0)), sequenced(5));
+        assert_eq!(submit(&mut registry, corrected, 1, RequestId::new(corrected, 0)), sequenced(7));
     }
 }
 
@@ -244,13 +242,13 @@ fn an_id_from_a_gap_stays_in_doubt_when_slow_clocks_are_soon_put_right() {
 fn a_resend_from_a_gap_that_is_ahead_of_slow_clocks_is_not_taken_when_its_time_comes() {
     let (mut registry, id) = with_slow_restart();
     trade_on(&mut registry);
-    let (now, other) = (registry.time().0, RequestId::new(MADE_IN_GAP, 1));
+    let (now, other) = (registry.time().0, RequestId::new(MADE_IN_GAP + 1, 1));
     assert_eq!([submit(&mut registry, now, 1, id), submit(&mut registry, now, 2, other)], [LOST, IdAhead]);
-    assert_eq!(submit(&mut registry, now, 1, RequestId::new(now, 0)), LOST);
-    assert_eq!(submit(&mut registry, now, 2, RequestId::new(now, 0)), sequenced(123));
+    assert_eq!(submit(&mut registry, now, 1, RequestId::new(now, 0)), IdInDispute);
+    assert_eq!(submit(&mut registry, now, 2, RequestId::new(now, 0)), sequenced(125));
     assert_eq!(submit(&mut registry, MADE_IN_GAP, 1, id), LOST);
     assert_eq!(precedent(&registry, 1, id), Some(LOST));
-    assert_eq!(submit(&mut registry, MADE_IN_GAP, 2, other), sequenced(125));
+    assert_eq!(submit(&mut registry, MADE_IN_GAP, 2, other), sequenced(127));
 }
 
 #[test]
@@ -258,7 +256,7 @@ fn a_resend_from_a_gap_is_never_called_expired_however_long_the_clocks_were_slow
     let (mut registry, id) = with_slow_restart();
     (0..7).for_each(|_| trade_on(&mut registry));
     let now = registry.time().0;
-    assert_eq!([1, 2].map(|broker| submit(&mut registry, now, broker, id)), [LOST, OLD]);
+    assert_eq!([1, 2].map(|broker| submit(&mut registry, now, broker, id)), [LOST, LOST]);
 }
 
 #[test]
@@ -269,31 +267,11 @@ fn a_first_resend_is_not_taken_just_as_clocks_that_stayed_slow_reach_its_id() {
 }
 
 #[test]
-fn a_lookup_doubts_an_id_of_a_gap_after_clocks_that_stayed_slow_and_none_beyond_its_horizon() {
+fn a_lookup_doubts_an_id_of_a_gap_after_clocks_that_stayed_slow_and_no_later_one() {
     let (mut registry, id) = with_slow_restart();
     (0..7).for_each(|_| trade_on(&mut registry));
     assert_eq!(precedent(&registry, 1, id), Some(LOST), "the lookup denies the gap's id");
-    assert_eq!(precedent(&registry, 1, RequestId::new(MADE_IN_GAP + 2 * MINUTE + 1, 0)), None);
-}
-
-#[test]
-fn an_id_that_is_made_just_after_a_gap_is_taken_even_for_a_payment_like_one_of_the_gaps() {
-    let restart = NOW + 3 * MINUTE;
-    let registry = &mut with_open_gap(NOW);
-    submit(registry, restart, 3, RequestId::new(restart, 0));
-    let found = [1, 2].map(|broker| submit(registry, restart, broker, RequestId::new(restart, 0)));
-    assert_eq!(found, [sequenced(5), sequenced(7)], "a new id is in doubt");
-}
-
-/// Nothing tells it from a resend.
-#[test]
-fn a_venue_that_is_back_before_its_gaps_horizon_doubts_some_new_ids_until_then() {
-    let (registry, restart) = (&mut with_open_gap(NOW), NOW + MINUTE);
-    submit(registry, restart, 3, RequestId::new(restart, 0));
-    let found = [10_000, 10_001, MINUTE + 1].map(|later| {
-        [1, 2].map(|broker| submit(registry, restart + later, broker, RequestId::new(restart + later, 0)))
-    });
-    assert_eq!(found, [[LOST, LOST], [LOST, sequenced(3)], [sequenced(5), sequenced(7)]]);
+    assert_eq!(precedent(&registry, 1, RequestId::new(MADE_IN_GAP + 1, 0)), None);
 }
 
 #[test]
@@ -302,9 +280,8 @@ fn a_resend_is_not_called_expired_when_a_checkpoint_from_after_its_gap_has_survi
     assert_eq!(submit_skewed(&mut later, NOW, id.made_at_ms(), 1, id), sequenced(1));
     submit(&mut later, NOW + DAY, 3, RequestId::new(NOW + DAY, 0));
     let mut registry = Registry::default();
-    registry.lose_streams([transaction(1)].into_iter());
     registry.adopt(later);
-    registry.lose_ids(Timestamp(NOW), Some(Timestamp(NOW)), Timestamp(NOW + 7 * MINUTE));
+    registry.lose_ids([Timestamp(id.made_at_ms())..=Timestamp(id.made_at_ms())]);
     assert_eq!(submit(&mut registry, NOW + DAY, 1, id), LOST);
 }
 

@@ -16,9 +16,8 @@ use keelhaul_protocol::{
 /// each period of the log's time, and of any more it is told only that there were some.
 const NAMED_MAX: u32 = 65_536;
 const PERIOD_MS: u64 = 2 * 3_600_000;
-/// A horizon lies so far beyond the newest id. A nearer one would leave fewer new ids in doubt after a quick recovery,
-/// but would need more memos.
-const HORIZON_LEAD_SLOTS: u32 = 10;
+/// Ids that are further apart get a memo each, so that a jump of the clocks casts no doubt on the times that it leapt over.
+const ID_DISTANCE_MAX_MS: u64 = 60_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct MemoQueue {
@@ -27,9 +26,6 @@ pub(crate) struct MemoQueue {
     /// The ids of the requests that have offered the memo in hand. A late answer to any of them counts.
     offers: Option<(Memo, BTreeSet<u64>)>,
     waiting: VecDeque<Memo>,
-    /// The last horizon that it has given: from which transaction on, and the time.
-    horizon: (Seq, Timestamp),
-    horizon_lead_ms: u64,
     /// The period, and how many streams each broker has opened in it.
     opened: (u64, BTreeMap<BrokerId, u32>),
     /// How many keys are known to be revoked, how many were by the last transaction fetched, and how many the ledger
@@ -41,13 +37,7 @@ pub(crate) struct MemoQueue {
 
 impl MemoQueue {
     pub fn new(id: NodeId, topology: &Topology, key: MemoKey) -> Self {
-        let horizon_lead_ms = (HORIZON_LEAD_SLOTS * topology.slot).as_millis() as u64;
-        Self {
-            key,
-            horizon_lead_ms,
-            ledger: ReplicaClient::new(id, Role::Ledger, topology),
-            ..Self::default()
-        }
+        Self { key, ledger: ReplicaClient::new(id, Role::Ledger, topology), ..Self::default() }
     }
 
     /// Whether the ledger has the memos of all that was fetched.
@@ -69,11 +59,10 @@ impl MemoQueue {
 
         let ids =
             fresh.iter().flat_map(ExecutedBundle::requests).filter_map(|(.., reference)| reference?.id());
-        if let Some(newest) = ids.map(|id| id.made_at_ms()).max()
-            && (first.first < self.horizon.0 || newest > self.horizon.1.0)
-        {
-            self.horizon = (first.first, Timestamp(newest + self.horizon_lead_ms));
-            self.waiting.push_back(Memo::Horizon { first: self.horizon.0, time: self.horizon.1 });
+        let times = Vec::from_iter(BTreeSet::from_iter(ids.map(|id| Timestamp(id.made_at_ms()))));
+        for near in times.chunk_by(|one, next| next.0 - one.0 <= ID_DISTANCE_MAX_MS) {
+            let (oldest, newest) = (near[0], near[near.len() - 1]);
+            self.waiting.push_back(Memo::Ids { first: first.first, last: last.last(), oldest, newest });
         }
 
         let mut streams = BTreeSet::new();
@@ -100,7 +89,7 @@ impl MemoQueue {
         let Some((memo, _)) = self.offers.take_if(|(_, ids)| is_posted && ids.contains(&id)) else { return };
         match memo {
             Memo::Revoked(count) => self.revoked_in_memo = count,
-            Memo::Opened { .. } | Memo::Horizon { .. } => drop(self.waiting.pop_front()),
+            Memo::Opened { .. } | Memo::Ids { .. } => drop(self.waiting.pop_front()),
         }
         self.ledger.ask_again_at(Time::ZERO);
     }

@@ -47,8 +47,8 @@ impl VenueTime {
     }
 }
 
-/// Puts one empty bundle in the log, as soon as it can. After a recovery, ids are in doubt up to the time of the first
-/// bundle, and that should not be a broker's first request.
+/// Puts one empty bundle in the log, as soon as it can. Until one has come, keys go by the last stamp from before a stop or
+/// a recovery, which may lie in a false future.
 pub async fn stamp_log(service: Service) {
     let is_connected =
         async || matches!(service.call(Call::Ping).await, Ok(Reply::Pong { is_connected: true, .. }));

@@ -1,7 +1,8 @@
 //! What a recovery must know of the base ledger, and how it reads a ledger whose replicas are stopped.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::RangeInclusive,
     sync::mpsc,
     time::Duration,
 };
@@ -87,46 +88,54 @@ fn newest_headers(
 pub(crate) struct Memos {
     pub revocation_count: u64,
     key: MemoKey,
-    horizons: Vec<(Seq, Timestamp)>,
+}
+
+/// What they say of some stretches of transactions, and of some near those.
+#[derive(Default)]
+pub(crate) struct References {
+    /// By which transaction some ids were used, and when the oldest and the newest of them were made.
+    ids: BTreeSet<(Seq, Timestamp, Timestamp)>,
+    /// The short hashes of the streams that they opened.
+    pub opened: Vec<i64>,
+}
+
+impl References {
+    /// When their ids were made, in the order of their use.
+    pub fn id_times(&self) -> impl Iterator<Item = RangeInclusive<Timestamp>> {
+        self.ids.iter().map(|&(_, oldest, newest)| oldest..=newest)
+    }
 }
 
 impl Memos {
     pub fn read(ledger: &mut dyn LedgerSource, key: &MemoKey) -> Result<Self, Error> {
-        let mut memos = Self { key: *key, ..Self::default() };
-        read_memos(ledger, key, |memo| match memo {
-            Memo::Revoked(count) => memos.revocation_count = memos.revocation_count.max(count),
-            Memo::Horizon { first, time } => memos.horizons.push((first, time)),
-            Memo::Opened { .. } => {}
+        let mut revocation_count = 0;
+        read_memos(ledger, key, |memo| {
+            if let Memo::Revoked(count) = memo {
+                revocation_count = count.max(revocation_count);
+            }
         })?;
-        Ok(memos)
+        Ok(Self { revocation_count, key: *key })
     }
 
-    /// No transaction on the ledger up to this one has an id that was made later.
-    pub fn horizon(&self, last: Seq) -> Timestamp {
-        self.horizons
-            .iter()
-            .filter(|&&(first, _)| first <= last)
-            .map(|&(_, time)| time)
-            .max()
-            .unwrap_or_default()
-    }
-
-    /// The short hashes of the streams that were opened in some stretches of transactions, and of some near those. All
-    /// that a venue has ever opened might not fit in memory, so this reads the ledger again.
-    pub fn streams_opened(
+    /// Those of a venue's whole history might not fit in memory, so this reads the ledger again.
+    pub fn references(
         &self,
         ledger: &mut dyn LedgerSource,
         stretches: &[(u64, u64)],
-    ) -> Result<Vec<i64>, Error> {
-        let mut opened = Vec::new();
-        read_memos(ledger, &self.key, |memo| {
-            if let Memo::Opened { first, last, streams } = memo
-                && stretches.iter().any(|&(from, to)| first.0 <= to && from <= last.0)
-            {
-                opened.extend(streams.into_iter().map(i64::from_le_bytes));
+    ) -> Result<References, Error> {
+        let is_near =
+            |first: Seq, last: Seq| stretches.iter().any(|&(from, to)| first.0 <= to && from <= last.0);
+        let mut found = References::default();
+        read_memos(ledger, &self.key, |memo| match memo {
+            Memo::Opened { first, last, streams } if is_near(first, last) => {
+                found.opened.extend(streams.into_iter().map(i64::from_le_bytes));
             }
+            Memo::Ids { first, last, oldest, newest } if is_near(first, last) => {
+                _ = found.ids.insert((last, oldest, newest))
+            }
+            _ => {}
         })?;
-        Ok(opened)
+        Ok(found)
     }
 }
 

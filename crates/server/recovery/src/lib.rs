@@ -82,7 +82,7 @@ pub struct Recovered {
     pub generation: u32,
     /// Where its log starts.
     pub start: Position,
-    /// The log's time there, which is 0 if no source had any.
+    /// The venue's last time, which is 0 if no source had any.
     pub time: Timestamp,
     /// What its nodes must [tell their store](VenueStore::keeping).
     pub tables_kept: Vec<u64>,

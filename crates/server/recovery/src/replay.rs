@@ -24,7 +24,7 @@ pub(crate) struct Rebuilt {
     pub cut: Position,
     /// Where the new log starts, if a backup was written.
     pub start: Position,
-    /// The log's time there.
+    /// The venue's last time. The log's is later, if a jump of the clocks was taken back.
     pub time: Timestamp,
     /// The state and the registry after the last batch that had a header, if those are known exactly.
     pub checkpoint: Option<(State, Registry)>,
@@ -78,8 +78,8 @@ struct Replay<'a, 'b> {
     /// The last entry of the old log that was reached.
     reached: Position,
     bodies: Bodies,
-    /// The time before the first transaction that came without its id, and that of the first with one after the last such.
-    without_ids: Option<(Timestamp, Option<Timestamp>)>,
+    /// Whether any transaction came without its id or stream.
+    has_gap: bool,
     holes: Holes,
     checkpoint: Option<(State, Registry)>,
     kept: Kept,
@@ -101,7 +101,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let begin = |store| NewBackup::begin(store, &sealed, survey.tables.file_ends()?);
         let output = store.map(begin).transpose()?;
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
-        let (bodies, without_ids, holes) = Default::default();
+        let (bodies, has_gap, holes) = Default::default();
         Ok(Self {
             survey,
             output,
@@ -113,7 +113,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             is_exact: true,
             reached,
             bodies,
-            without_ids,
+            has_gap,
             holes,
             checkpoint: None,
             kept,
@@ -333,9 +333,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         if self.is_lost(&record) {
             self.registry.lose_streams(record.transactions_without_reference());
             self.holes.add(record.first()..=record.end.seq, record.transactions_without_reference());
-            self.without_ids = Some((self.without_ids.map_or(record.time, |(from, _)| from), None));
-        } else if let Some((_, until)) = &mut self.without_ids {
-            until.get_or_insert(record.time);
+            self.has_gap = true;
         }
         self.open.add(&record);
         self.last_seq.0 += record.outcomes.len() as u64;
@@ -393,15 +391,15 @@ impl<'a, 'b> Replay<'a, 'b> {
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"
         );
-        if let Some((from, until)) = self.without_ids {
+        if self.has_gap {
             let lost = Vec::from_iter(survey.lineage.lost.iter().copied().chain(self.kept.lost()));
-            let last_lost = lost.iter().map(|it| it.1).max();
-            registry.lose_ids(from, until, survey.memos.horizon(last_lost.map_or(last, Seq)));
-            let opened = survey.memos.streams_opened(survey.ledger, &lost);
-            registry.lose_openings(opened.context("cannot read the base ledger")?);
+            let references =
+                survey.memos.references(survey.ledger, &lost).context("cannot read the base ledger")?;
+            registry.lose_ids(references.id_times());
+            registry.lose_openings(references.opened);
         }
         registry.lose_history(self.holes);
-        let time = registry.time();
+        let time = registry.key_time();
         let start = match self.output {
             Some(output) => output.finish(serial.state(), registry).context("cannot write to the store")?,
             None => Position::default(),

@@ -100,13 +100,12 @@ fn an_id_is_replayed_from_the_tables_and_is_never_new_or_expired_if_only_the_led
     assert_eq!(bare.recover()["bridged"], json!([{"first": 1, "last": 3_001, "from_ledger": true}]));
     let cluster = bare.start();
     await_settlement(&Connection::new(&cluster.manifest()), 3_001);
-    // The second is too old to be taken, and may have been applied for all that the venue knows.
-    for id in [id, RequestId::new(Timestamp::now().0 - 900_000, 2)] {
+    // The second may have been applied for all that the venue knows.
+    for id in [id, RequestId::new(id.made_at_ms(), 2)] {
         assert_eq!(send_with_id(&cluster, id)["error"]["code"], "unavailable");
     }
 }
 
-/// After a jump of the clocks the log's time stands still in the future, and ids that seem far too old are applied.
 #[test]
 fn an_id_from_before_the_logs_time_at_a_gap_is_not_called_expired_either() {
     let venue = Venue::new();
@@ -117,7 +116,8 @@ fn an_id_from_before_the_logs_time_at_a_gap_is_not_called_expired_either() {
     drop(cluster);
     copy(&venue.path("store"), &venue.path("earlier"));
     let cluster = venue.start();
-    assert_eq!(send_with_id(&cluster, RequestId::new(Timestamp::now().0, 1))["results"][0]["seq"], "3001");
+    let id = RequestId::new(Timestamp::now().0 - 30_000, 1);
+    assert_eq!(send_with_id(&cluster, id)["results"][0]["seq"], "3001");
     await_settlement(&Connection::new(&cluster.manifest()), 3_001);
     drop(cluster);
     venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
@@ -127,8 +127,10 @@ fn an_id_from_before_the_logs_time_at_a_gap_is_not_called_expired_either() {
     assert_eq!(venue.recover()["bridged"], json!([{"first": 3_001, "last": 3_001, "from_ledger": true}]));
     let cluster = venue.start();
     await_settlement(&Connection::new(&cluster.manifest()), 3_001);
-    let answer = send_with_id(&cluster, RequestId::new(Timestamp::now().0 - 900_000, 2));
-    assert_eq!(answer["error"]["code"], "unavailable");
+    until("an id that is older than any of the gap's has expired", || {
+        send_with_id(&cluster, RequestId::new(id.made_at_ms() - 900_000, 2))["error"]["code"] == "expired"
+    });
+    assert_eq!(send_with_id(&cluster, id)["error"]["code"], "unavailable");
 }
 
 /// Leaves the base ledger as the only source.

@@ -1,6 +1,7 @@
 //! Recoveries from tables that are damaged or cut short, and what the venue stores and says afterwards.
 
 mod again;
+mod clocks;
 mod files;
 mod forgotten;
 
@@ -211,7 +212,7 @@ fn a_first_repeat_from_a_gap_is_in_doubt_when_slow_clocks_come_to_its_id_and_a_l
     run.clock_faults.end();
     run.set_time(run.cluster.world.wall_clock().0)?;
     let mut requests = Vec::new();
-    // No one horizon covers them all.
+    // No one memo covers them all.
     for number in 0..3 {
         run.pass(Duration::from_secs(4))?;
         requests.extend(run.requests(number..number + 1));

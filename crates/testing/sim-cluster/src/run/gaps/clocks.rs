@@ -1,0 +1,151 @@
+//! Gaps in a venue whose clocks are wrong, or once were.
+
+use keelhaul_protocol::{
+    Timestamp,
+    keys::KeyGrant,
+    results::{Read, ReadResult},
+};
+
+use super::*;
+
+const HOUR: u64 = 3_600_000;
+
+fn under_id(request: &Submission, id: RequestId) -> Submission {
+    Submission { reference: Some(Reference::Id(BrokerId::VENUE, id)), ..request.clone() }
+}
+
+impl Run {
+    fn with_right_clocks() -> Result<Self, Violation> {
+        let mut run = quiet_venue()?;
+        run.clock_faults.end();
+        run.set_time(run.true_time())?;
+        Ok(run)
+    }
+
+    /// A venue that has traded a month ahead, and whose time was then set back.
+    fn after_a_jump() -> Result<Self, Violation> {
+        let mut run = Self::with_right_clocks()?;
+        let false_time = run.true_time() + 720 * HOUR;
+        run.set_time(false_time)?;
+        assert_eq!(run.try_one(under_id(&run.requests(0..1)[0], RequestId::new(false_time, 0))), Ok(()));
+        run.set_time(run.true_time())?;
+        run.await_finality()?;
+        run.pass(Duration::from_secs(2))?;
+        Ok(run)
+    }
+
+    fn true_time(&self) -> u64 {
+        self.cluster.world.wall_clock().0
+    }
+
+    fn try_one(&mut self, request: Submission) -> Result<(), Code> {
+        self.send(&[request]).remove(0).map(drop)
+    }
+
+    /// Loses every disk, and all of some folders of the store but the objects that are `spared`.
+    fn lose_all_but(&mut self, spared: &[Object], folders: &[&str]) -> Result<(), Violation> {
+        self.await_finality()?;
+        self.strike(Loss::Everything)?;
+        let objects = folders.iter().flat_map(|folder| self.objects(folder));
+        self.delete(&Vec::from_iter(objects.filter(|object| !spared.contains(object))));
+        Ok(())
+    }
+}
+
+#[test]
+fn a_gaps_id_is_not_taken_for_other_transactions_when_slow_clocks_come_to_it() -> Result<(), Violation> {
+    let mut run = Run::with_right_clocks()?;
+    let (requests, id) = (run.requests(0..2), RequestId::new(run.true_time(), 7));
+    assert_eq!(run.try_one(under_id(&requests[0], id)), Ok(()));
+    run.lose_all_but(&[], &["backup", "transactions", "index"])?;
+    run.set_clocks(id.made_at_ms() - 9 * HOUR);
+    run.recover()?;
+    run.set_time(id.made_at_ms() - 9 * HOUR)?;
+    run.set_time(id.made_at_ms())?;
+    assert_eq!(run.try_one(under_id(&requests[1], id)), Err(Code::Unavailable));
+    Ok(())
+}
+
+#[test]
+fn a_gap_leaves_no_id_in_doubt_that_was_made_before_its_first_or_after_its_last() -> Result<(), Violation> {
+    let mut run = Run::with_right_clocks()?;
+    let (request, now) = (run.requests(0..1).remove(0), run.true_time());
+    assert_eq!(run.try_one(request.clone()), Ok(()));
+    run.lose_all_but(&[], &["backup", "transactions", "index"])?;
+    run.recover()?;
+    let other = run.requests(1..2).remove(0);
+    let answers = [(&request, now - HOUR), (&other, now - 1), (&other, now), (&request, now + 1)]
+        .map(|(request, made_at)| run.try_one(under_id(request, RequestId::new(made_at, 7))));
+    assert_eq!(answers, [Err(Code::Expired), Ok(()), Err(Code::Unavailable), Ok(())]);
+    Ok(())
+}
+
+/// Has a payment called `expired` in a gap, and sends it under that id again when slow clocks make it seem fresh.
+fn resend_expired(age: u64, is_made_anew: bool, lost: &[&str]) -> Result<Result<(), Code>, Violation> {
+    let mut run = Run::with_right_clocks()?;
+    let (mut requests, made_at) = (run.requests(0..2), run.true_time() - age);
+    let late = under_id(&requests[0], RequestId::new(made_at, 7));
+    assert_eq!(run.try_one(late.clone()), Err(Code::Expired));
+    assert_eq!(run.try_one(requests.remove(usize::from(!is_made_anew))), Ok(()));
+    run.lose_all_but(&[], lost)?;
+    run.set_clocks(made_at);
+    run.recover()?;
+    Ok(run.try_one(late))
+}
+
+#[test]
+fn an_id_that_expired_in_a_gap_is_not_taken_by_clocks_that_are_a_little_slow_and_never_pays_twice()
+-> Result<(), Violation> {
+    for (age, is_made_anew) in [(70_000, false), (HOUR, true)] {
+        let answer = resend_expired(age, is_made_anew, &["backup", "transactions", "index"])?;
+        assert_eq!(answer, Err(Code::Unavailable));
+    }
+    Ok(())
+}
+
+/// Only the log's entries say what was refused.
+#[test]
+#[should_panic(expected = "an expired id was applied")]
+fn known_issue_an_id_that_expired_in_a_gap_is_taken_by_slow_clocks() {
+    let answers = [(70_000, &["backup"][..]), (HOUR, &["backup", "transactions", "index"])]
+        .map(|(age, lost)| resend_expired(age, false, lost).unwrap());
+    assert!(answers.iter().any(Result::is_err), "an expired id was applied");
+}
+
+#[test]
+fn a_payment_like_a_gaps_is_taken_under_a_new_id_though_the_venue_once_traded_in_the_future()
+-> Result<(), Violation> {
+    for is_jump_in_gap in [false, true] {
+        let mut run = Run::after_a_jump()?;
+        let spared = if is_jump_in_gap { Vec::new() } else { run.objects("") };
+        let request = run.requests(1..2).remove(0);
+        assert_eq!(run.try_one(request.clone()), Ok(()));
+        run.lose_all_but(&spared, &["backup", "transactions", "index"])?;
+        run.recover()?;
+        run.set_time(run.true_time())?;
+        assert_eq!(run.try_one(request), Err(Code::Unavailable));
+        assert_eq!(run.try_one(run.requests(1..2).remove(0)), Ok(()));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_gap_does_not_end_a_key_by_the_time_of_a_jump_that_was_taken_back() -> Result<(), Violation> {
+    let mut run = Run::after_a_jump()?;
+    let (key, expires) = ([7; 32], Some(Timestamp(run.true_time() + HOUR)));
+    let grant = Some(KeyGrant { expires, ..KeyGrant::full(BrokerId(1)) });
+    run.cluster.call_and_wait(Call::SetKey { key, grant, author: crate::cluster::venue_key() })?;
+    assert_eq!(run.try_one(run.requests(1..2).remove(0)), Ok(()));
+    run.await_finality()?;
+    let spared = run.objects("");
+    assert_eq!(run.try_one(run.requests(2..3).remove(0)), Ok(()));
+    run.lose_all_but(&spared, &["backup"])?;
+    assert!(!run.recover()?.bridged.is_empty());
+    run.set_time(run.true_time())?;
+    let read = Call::Read { reader: BrokerId::VENUE, read: Read::Keys, min_seq: None };
+    let Reply::Found(_, ReadResult::Keys(_, keys)) = run.cluster.call_and_wait(read)? else {
+        panic!("the keys were asked for")
+    };
+    assert!(keys.contains(&(key, grant)), "{keys:?}");
+    Ok(())
+}
