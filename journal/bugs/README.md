@@ -132,10 +132,13 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A request that went in pieces could not be told from a shorter one with the same id](clients-split-request-refused-though-applied.md)
 - [Clients stayed with a gateway that did not know their key](clients-stick-to-gateway-that-lacks-new-key.md)
 - [`submit` named one reading of a file and sent another](clients-submit-file-changes-while-it-runs.md)
+- [`submit` paid a mended file again once the venue had forgotten its run](clients-submit-forgotten-run-pays-twice.md)
 - [A file that was mended after `submit` had stopped was paid again from its start](clients-submit-mended-file-pays-twice.md)
 - [A file that was mended after `submit` had stopped was paid again from another machine](clients-submit-mended-on-another-machine-pays-twice.md)
+- [A mended file that went on through a pipe was paid again](clients-submit-mended-pipe-pays-twice.md)
 - [`submit` paid twice where the venue's record of runs had blind spots](clients-submit-misses-earlier-runs.md)
 - [`submit` paid a file again in a shell that lacked the broker's key](clients-submit-other-key-pays-twice.md)
+- [After a gap, `submit` paid again a stopped file that got a new first line](clients-submit-run-in-a-gap-pays-twice.md)
 
 ## Found by holding a run to the promises
 

@@ -2745,7 +2745,7 @@ func (*FileRunRecorded) Descriptor() ([]byte, []int) {
 }
 
 // A run of the same file, an unfinished one with its path or its first transaction, or a finished one with its first
-// transaction and its stream's name.
+// transaction and its stream's name. Any on its own stream counts too. A broker's forgotten runs go by one name, of zeros.
 type EarlierRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whose stream it used.

@@ -6,6 +6,7 @@
 
 mod earlier_runs;
 mod input;
+mod notes;
 
 use std::{
     collections::VecDeque,
@@ -19,6 +20,7 @@ use earlier_runs::Run;
 use input::{Line, Snapshot, Survey};
 use keelhaul_clearing::{BrokerId, Operation, Packed, Packer, Status, Transaction, files};
 use keelhaul_client::{Client, Code, Stream};
+use keelhaul_protocol::file_runs::parse_name;
 
 use crate::{
     cluster::ClusterArgs,
@@ -54,8 +56,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     ensure_apart([&*args.file, args.cluster.path()], args.results.as_deref())?;
-    if let Some(name) = args.stream.as_ref().filter(|_| !args.file.is_file()) {
-        // A pipe that has a name is sent as it comes.
+    if let Some(name) = args.stream.as_ref().filter(|name| !args.file.is_file() && parse_name(name).is_none())
+    {
+        // A pipe that has a name of the user's is sent as it comes. A mended file must be known by all its contents.
         let pipe = input::open(&args.file)?;
         return args.cluster.run(async |client, status| {
             let broker = BrokerId(status.broker.try_into()?);

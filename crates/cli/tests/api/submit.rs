@@ -3,6 +3,7 @@
 use std::{fs, io::Write, process::Stdio};
 
 use keelhaul_client::{Client, OnRefusal, Options, rpc};
+use keelhaul_sequencing::FILE_RUNS_MAX;
 use serde_json::{Value, json};
 
 use crate::{Venue, assert_refused, transfer, until};
@@ -343,6 +344,58 @@ async fn a_pipe_that_has_a_name_is_a_run_like_any_other() {
     assert!(pipe(2, "--stream tuesday"));
     assert_eq!(venue.paid().await, 3);
     venue.run(&submit("file"));
+}
+
+#[tokio::test]
+async fn a_mended_file_that_went_on_through_a_pipe_is_not_paid_again() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    let name = venue.submit_unfinished("file");
+    venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
+    let mut command = venue.command(&submit(&format!("/dev/stdin --stream {name}")));
+    let mut running = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    running.stdin.take().unwrap().write_all(&venue.read("file")).unwrap();
+    assert!(running.wait().unwrap().success());
+    venue.run(&submit("file"));
+    assert_eq!(venue.paid().await, 3);
+}
+
+#[tokio::test]
+async fn files_whose_runs_had_to_make_room_are_not_paid_again() {
+    let venue = Venue::funded().await;
+    let [one, two, four, eight] = [1, 2, 4, 8].map(|amount| payment(1, amount));
+    venue.write("mended", &[&one]);
+    let name = venue.submit_unfinished("mended");
+    venue.write("mended", &[&one, &two]);
+    venue.run(&submit(&format!("mended --stream {name}")));
+    venue.write("stopped", &[&four]);
+    venue.submit_unfinished("stopped");
+
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    for day in 1..=FILE_RUNS_MAX as u128 {
+        let (stream, digest) = (format!("file-of-broker-1-{day:032x}"), day.to_be_bytes().to_vec());
+        let run = rpc::FileRun {
+            stream,
+            contents: digest.clone().into(),
+            first: digest.into(),
+            first_by: 1,
+            ..Default::default()
+        };
+        client.record_run(rpc::file_run_change::Change::Begin(run)).await.unwrap();
+    }
+    assert!(venue.refusal(&submit("mended")).contains("long ago"));
+    venue.write("grown", &[&four, &eight]);
+    let said = venue.refusal(&submit("grown --as 1"));
+    assert_eq!(venue.paid().await, 7);
+
+    // Other files are served, and so are these once their sender has said what they are.
+    venue.write("other", &[&eight]);
+    let (_, all) = said.trim_end().split_once("--abandon ").unwrap();
+    for run in ["other".to_owned(), format!("mended --stream {name}"), format!("grown --abandon {all}")] {
+        venue.run(&submit(&run));
+    }
+    assert_eq!(venue.paid().await, 27);
 }
 
 #[tokio::test]

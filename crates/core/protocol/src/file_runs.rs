@@ -30,6 +30,11 @@ pub fn stream_name(owner: BrokerId, contents: &Digest) -> String {
     format!("{NAME_PREFIX}{owner}-{:032x}", u128::from_be_bytes(*contents))
 }
 
+/// The name that stands for all the runs on a broker's streams that the venue has had to forget.
+pub fn name_of_forgotten(owner: BrokerId) -> String {
+    stream_name(owner, &[0; 16])
+}
+
 /// The stream that a name means to a broker. To the venue, the name of a broker's file means that broker's stream, so
 /// that the file is applied once whichever of the two submits it. A broker can name only its own.
 pub fn stream_of(caller: BrokerId, name: String) -> StreamId {

@@ -4,10 +4,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use keelhaul_clearing::{BrokerId, Transaction};
 use keelhaul_protocol::{
-    file_runs::{EarlierRun, FileRun, NAME_PREFIX, RunChange, digest_of_first, parse_name, stream_name},
+    file_runs::{
+        EarlierRun, FileRun, NAME_PREFIX, RunChange, digest_of_first, name_of_forgotten, parse_name,
+        stream_name,
+    },
     log::StreamId,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::forgotten_runs::{Filter, ForgottenRuns};
 
 /// The most runs that are remembered of one broker's streams.
 pub const FILE_RUNS_MAX: usize = 1_024;
@@ -18,13 +23,16 @@ pub(crate) struct Remembered {
     is_finished: bool,
 }
 
-/// Each broker's, from the oldest. No broker's can push out another's.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct FileRuns(pub BTreeMap<BrokerId, Arc<Vec<Remembered>>>);
+pub(crate) struct FileRuns {
+    /// Each broker's, from the oldest. No broker's can push out another's.
+    pub lists: BTreeMap<BrokerId, Arc<Vec<Remembered>>>,
+    pub forgotten: ForgottenRuns,
+}
 
 impl FileRuns {
     pub fn change(&mut self, change: &RunChange) {
-        let runs = Arc::make_mut(self.0.entry(change.stream().broker).or_default());
+        let runs = Arc::make_mut(self.lists.entry(change.stream().broker).or_default());
         match change {
             RunChange::Begin(run) => {
                 runs.retain(|it| (&it.run.stream, it.run.contents) != (&run.stream, run.contents));
@@ -33,11 +41,15 @@ impl FileRuns {
                     let worth =
                         |it: &Remembered| (!it.is_finished, it.run.stream.name.starts_with(NAME_PREFIX));
                     let least = (0..runs.len()).min_by_key(|&place| worth(&runs[place]));
-                    runs.remove(least.expect("it is full"));
+                    let Remembered { run, is_finished } = runs.remove(least.expect("it is full"));
+                    self.forgotten.add(&run, is_finished);
                 }
                 runs.push(Remembered { run: run.clone(), is_finished: false });
             }
             RunChange::End(stream, contents) => {
+                if contents.is_none() && stream.name == name_of_forgotten(stream.broker) {
+                    self.forgotten.abandon(stream.broker);
+                }
                 let is_other_version =
                     |it: &&mut Remembered| contents.is_some_and(|own| it.run.contents != own);
                 let versions = runs.iter_mut().rev().filter(|it| it.run.stream == *stream);
@@ -55,7 +67,7 @@ impl FileRuns {
     pub fn presume(&mut self, stream: &StreamId, transaction: &Transaction) {
         let Some((_, contents)) = parse_name(&stream.name) else { return };
         let first = digest_of_first(Some(transaction));
-        let runs = Arc::make_mut(self.0.entry(stream.broker).or_default());
+        let runs = Arc::make_mut(self.lists.entry(stream.broker).or_default());
         if runs.iter().any(|it| it.run.stream == *stream) {
             return;
         }
@@ -72,7 +84,8 @@ impl FileRuns {
     /// with another's.
     pub fn earlier(&self, reader: BrokerId, file: &FileRun) -> Vec<EarlierRun> {
         let is_venue = reader == BrokerId::VENUE;
-        let lists = self.0.iter().filter(|(owner, _)| is_venue || [reader, BrokerId::VENUE].contains(owner));
+        let lists =
+            self.lists.iter().filter(|(owner, _)| is_venue || [reader, BrokerId::VENUE].contains(owner));
         let earlier = |Remembered { run, is_finished }: &Remembered| {
             let is_own = is_venue || run.stream.broker == reader;
             let may_have_first = !is_venue || [file.first_by, BrokerId::VENUE].contains(&run.stream.broker);
@@ -85,13 +98,30 @@ impl FileRuns {
             } else {
                 is_same_file || is_same_first || (file.path.is_some() && run.path == file.path)
             };
-            ((is_own || run.first_by == reader) && is_alike).then(|| {
+            ((is_own || run.first_by == reader) && (is_alike || run.stream == file.stream)).then(|| {
                 let mut stream = run.stream.clone();
                 stream.name.retain(|_| is_own || is_same_name);
                 EarlierRun { stream, is_same_file, is_finished: *is_finished }
             })
         };
-        lists.flat_map(|(_, runs)| runs.iter().filter_map(earlier)).collect()
+        let forgotten = lists.clone().filter_map(|(&owner, _)| self.among_forgotten(owner, reader, file));
+        lists.flat_map(|(_, runs)| runs.iter().filter_map(earlier)).chain(forgotten).collect()
+    }
+
+    /// The same of one broker's forgotten runs, which all go by one name.
+    fn among_forgotten(&self, owner: BrokerId, reader: BrokerId, file: &FileRun) -> Option<EarlierRun> {
+        let is_own = [owner, BrokerId::VENUE].contains(&reader);
+        let (first_by, path_by) = if is_own { (file.first_by, owner) } else { (reader, reader) };
+        let may_have = |filter, broker, digest| self.forgotten.may_have(owner, filter, broker, digest);
+        // So a broker that fills this filter holds up only files that are all its own.
+        let may_be_owners = |stream: &StreamId| [stream.broker, BrokerId::VENUE].contains(&owner);
+        let is_same_file = may_be_owners(&file.stream) && may_have(Filter::Mended, first_by, &file.contents);
+        let is_unfinished = may_have(Filter::Unfinished, first_by, &file.first)
+            || file.path.as_ref().is_some_and(|path| may_have(Filter::Unfinished, path_by, path));
+        (is_same_file || is_unfinished).then(|| {
+            let name = if is_own { name_of_forgotten(owner) } else { String::new() };
+            EarlierRun { stream: StreamId { broker: owner, name }, is_same_file, is_finished: !is_unfinished }
+        })
     }
 }
 
@@ -167,21 +197,59 @@ mod tests {
         assert_eq!(loaded.earlier_runs(ONE, &alike(3)), [unfinished]);
     }
 
+    fn through_a_checkpoint(file_runs: FileRuns) -> FileRuns {
+        let mut loaded = Registry::default();
+        Registry { file_runs, ..Registry::default() }
+            .into_pages()
+            .for_each(|page| loaded.load_page(&page).unwrap());
+        loaded.file_runs
+    }
+
     #[test]
-    #[should_panic(expected = "would be paid again")]
-    fn known_issue_a_mended_file_is_known_however_many_were_mended_since() {
-        let mut runs = FileRuns::default();
-        for day in 0..=FILE_RUNS_MAX as u128 {
+    fn a_mended_file_is_known_however_many_were_mended_since() {
+        let (mut runs, days) = (FileRuns::default(), 1..=10_000);
+        for day in days.clone() {
             let mended = FileRun { stream: file(ONE, day, 2 * day).stream, ..file(ONE, day, 2 * day + 1) };
             runs.change(&RunChange::Begin(mended.clone()));
             runs.change(&end(&mended));
         }
-        assert!(!runs.earlier(ONE, &file(ONE, 0, 1)).is_empty(), "the oldest would be paid again");
+        runs.change(&RunChange::End(StreamId { broker: ONE, name: name_of_forgotten(ONE) }, None));
+        let runs = through_a_checkpoint(runs);
+        for (day, reader) in days.zip([ONE, BrokerId::VENUE].into_iter().cycle()) {
+            let earlier = runs.earlier(reader, &file(ONE, day, 2 * day + 1));
+            assert!(earlier.iter().any(|run| run.is_same_file), "that of day {day} would be paid again");
+            assert_eq!(runs.earlier(reader, &file(ONE, day, u128::MAX - day)), []);
+        }
+    }
+
+    #[test]
+    fn an_unfinished_run_holds_up_its_file_until_it_is_given_up_however_many_began_since() {
+        let (venue, two) = (BrokerId::VENUE, BrokerId(2));
+        for owner in [ONE, venue] {
+            let mut runs = FileRuns::default();
+            let at_path = |run| FileRun { path: Some([9; 16]), ..run };
+            runs.change(&RunChange::Begin(at_path(file(owner, 7, 1))));
+            (0..FILE_RUNS_MAX as u128)
+                .for_each(|day| runs.change(&RunChange::Begin(file(owner, 100 + day, 100 + day))));
+            let mut runs = through_a_checkpoint(runs);
+            let (stream, mended) = (
+                StreamId { broker: owner, name: name_of_forgotten(owner) },
+                [file(ONE, 7, 2), at_path(file(ONE, 8, 2))],
+            );
+            let forgotten = [EarlierRun { stream: stream.clone(), is_same_file: false, is_finished: false }];
+            for mended in &mended {
+                assert_eq!(runs.earlier(venue, mended), forgotten);
+                assert_eq!([ONE, two].map(|reader| runs.earlier(reader, mended).len()), [1, 0]);
+            }
+            assert_eq!(runs.earlier(ONE, &file(ONE, 8, 2)), []);
+            runs.change(&RunChange::End(stream, None));
+            assert!(mended.iter().all(|mended| runs.earlier(ONE, mended).is_empty()));
+        }
     }
 
     #[test]
     #[should_panic(expected = "would be paid again")]
-    fn known_issue_after_a_gap_a_file_that_gets_another_first_line_is_known_by_its_path() {
+    fn known_issue_after_a_gap_the_venue_alone_knows_a_file_that_gets_another_first_line() {
         let mut runs = FileRuns::default();
         runs.presume(
             &file(ONE, 7, 1).stream,
@@ -189,6 +257,19 @@ mod tests {
         );
         let mended = FileRun { path: Some([9; 16]), ..file(ONE, 8, 2) };
         assert!(!runs.earlier(ONE, &mended).is_empty(), "its old lines would be paid again");
+    }
+
+    #[test]
+    #[should_panic(expected = "would be paid again")]
+    fn known_issue_a_file_that_was_mended_in_a_gap_is_known_though_the_next_began_alike() {
+        let (mut runs, stream) = (FileRuns::default(), file(ONE, 7, 1).stream);
+        let line = Transaction { by: ONE, operation: Operation::SetDate { date: Date(2) } };
+        runs.presume(&stream, &line);
+        let next = file(ONE, 7, 3);
+        runs.presume(&next.stream, &line);
+        runs.change(&end(&next));
+        let mended = FileRun { first: digest_of_first(Some(&line)), ..file(ONE, 7, 2) };
+        assert!(!runs.earlier(ONE, &mended).is_empty(), "it would be paid again");
     }
 
     #[test]
@@ -201,7 +282,7 @@ mod tests {
             runs.change(&RunChange::Begin(named.clone()));
             runs.change(&end(&named));
         }
-        assert_eq!(runs.0[&ONE].len(), FILE_RUNS_MAX);
+        assert_eq!(runs.lists[&ONE].len(), FILE_RUNS_MAX);
         assert_eq!(runs.earlier(ONE, &file(ONE, 0, 1)).len(), 1);
     }
 }

@@ -8,6 +8,7 @@ mod authorization;
 mod channels;
 mod closed;
 mod file_runs;
+mod forgotten_runs;
 mod gaps;
 mod holes;
 mod ids;
@@ -269,9 +270,14 @@ impl Registry {
         self.streams.orphans.is_in_doubt(StreamKey::of(stream))
     }
 
-    /// The runs of `keelhaul submit` that may have sent some of a file's lines, as far as `reader` may know of them.
+    /// The runs of `keelhaul submit` that may have sent some of a file's lines, as far as `reader` may know of them. If
+    /// its stream may have been used in a gap, that counts as an unfinished one.
     pub fn earlier_runs(&self, reader: BrokerId, file: &FileRun) -> Vec<EarlierRun> {
-        self.file_runs.earlier(reader, file)
+        let mut runs = self.file_runs.earlier(reader, file);
+        if self.is_stream_in_doubt(&file.stream) && self.stream_next(&file.stream) > 1 {
+            runs.push(EarlierRun { stream: file.stream.clone(), is_same_file: false, is_finished: false });
+        }
+        runs
     }
 
     /// The batch whose challenge was upheld.

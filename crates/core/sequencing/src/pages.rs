@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Registry, StreamKey,
     file_runs::Remembered,
+    forgotten_runs::Place,
     ids::{Bucket, BucketKey, Suffix},
     orphans::Use,
     streams::Kept,
@@ -33,13 +34,15 @@ enum Page {
     Orphans(Vec<(u32, u32)>),
     UsesAfterOrphans(Vec<(StreamKey, Use)>),
     OpenedByOrphans(Vec<(u64, ())>),
+    ForgottenRuns(Vec<(Place, u64)>),
 }
 
 impl Registry {
     /// Encodes it, a page at a time.
     pub fn into_pages(mut self) -> impl Iterator<Item = Bytes> + Send {
         let keys = in_pages(std::mem::take(&mut self.keys).into_iter());
-        let runs = std::mem::take(&mut self.file_runs.0).into_iter();
+        let runs = std::mem::take(&mut self.file_runs.lists).into_iter();
+        let forgotten = in_pages(std::mem::take(&mut self.file_runs.forgotten.0).into_entries());
         let streams = in_pages(std::mem::take(&mut self.streams.kept).into_entries());
         let ids =
             std::mem::take(&mut self.ids.buckets).into_iter().flat_map(|(key, Bucket { base, offsets })| {
@@ -55,7 +58,8 @@ impl Registry {
             .chain(ids)
             .chain(orphans.map(Page::Orphans))
             .chain(uses.map(Page::UsesAfterOrphans))
-            .chain(opened.map(Page::OpenedByOrphans));
+            .chain(opened.map(Page::OpenedByOrphans))
+            .chain(forgotten.map(Page::ForgottenRuns));
         pages.map(|page| postcard::to_stdvec(&page).expect("encoding into memory cannot fail").into())
     }
 
@@ -64,7 +68,10 @@ impl Registry {
         match postcard::from_bytes(page)? {
             Page::Head(head) => *self = *head,
             Page::Keys(keys) => self.keys.extend(keys),
-            Page::FileRuns(broker, runs) => _ = self.file_runs.0.insert(broker, runs.into()),
+            Page::FileRuns(broker, runs) => _ = self.file_runs.lists.insert(broker, runs.into()),
+            Page::ForgottenRuns(words) => {
+                words.into_iter().for_each(|(place, word)| self.file_runs.forgotten.0.insert(place, word))
+            }
             Page::Streams(streams) => {
                 streams.into_iter().for_each(|(key, kept)| self.streams.kept.insert(key, kept))
             }

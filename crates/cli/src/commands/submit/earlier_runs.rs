@@ -3,7 +3,7 @@
 //! A file that is mended after its run has stopped has other contents, and so another stream. Each run therefore tells
 //! the venue when it begins and ends, and a file that is like an unfinished one is refused until the user says which it is.
 
-use std::os::unix::ffi::OsStrExt;
+use std::{os::unix::ffi::OsStrExt, path::Path};
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_clearing::BrokerId;
@@ -11,20 +11,25 @@ use keelhaul_client::{
     Client, Failure,
     rpc::{EarlierRun, FileRun, file_run_change::Change},
 };
-use keelhaul_protocol::file_runs::{digest, digest_of_first, stream_name, stream_of};
+use keelhaul_protocol::file_runs::{
+    digest, digest_of_first, name_of_forgotten, parse_name, stream_name, stream_of,
+};
 
-use super::{Args, input::Survey};
+use super::{Args, input::Survey, notes::Notes};
 
 /// One run of `submit`, among the others.
 pub struct Run<'a> {
     client: &'a Client,
     survey: &'a Survey,
     file: FileRun,
+    /// The broker whose stream it is.
+    holder: u32,
+    notes: Notes,
     /// How many transactions its stream has applied.
     pub applied: u64,
     has_new_lines: bool,
-    /// The broker whose stream it is, if that is unused and has a name of the user's.
-    claimant: Option<u32>,
+    /// Whether its stream is unused and has a name of the user's.
+    claims_name: bool,
     /// Whether the venue lacks or has to change its record of this file, even if no line is new.
     is_record_stale: bool,
 }
@@ -37,11 +42,14 @@ impl<'a> Run<'a> {
         client: &'a Client,
         broker: BrokerId,
     ) -> anyhow::Result<Self> {
+        let path = args.file.canonicalize().ok().filter(|path| path.is_file());
+        let notes = Notes::of(path.as_deref(), args.cluster.path());
         if let Some(name) = &args.abandon {
             client.record_run(Change::Abandon(name.clone())).await?;
+            notes.remove(name);
         }
         let own_name = stream_name(survey.owner, &survey.contents);
-        let mut file = describe(args, survey, args.stream.as_ref().unwrap_or(&own_name));
+        let mut file = describe(path.as_deref(), survey, args.stream.as_ref().unwrap_or(&own_name));
         let whose = |name: &str| u32::from(stream_of(broker, name.to_owned()).broker.0);
         let takes_all_lines = |holder: u32| holder == 0 || holder == u32::from(survey.owner.0);
         // A run that ends between the two questions is seen by the second.
@@ -56,9 +64,12 @@ impl<'a> Run<'a> {
         let nearest = earlier
             .iter()
             .filter(counts)
-            .min_by_key(|run| (!run.same_file, run.broker != whose(&run.stream)));
-        if let Some(EarlierRun { broker: holder, stream, same_file, .. }) = nearest.filter(|_| applied == 0) {
+            .min_by_key(|run| (!run.same_file, run.broker != whose(&run.stream), is_forgotten(run)));
+        if let Some(run @ EarlierRun { broker: holder, stream, same_file, .. }) =
+            nearest.filter(|_| applied == 0)
+        {
             ensure!(*holder == whose(stream), other_key(*holder));
+            ensure!(!is_forgotten(run), forgotten(run));
             ensure!(takes_all_lines(*holder), only_for(*holder, stream));
             ensure!(
                 same_file,
@@ -67,20 +78,33 @@ impl<'a> Run<'a> {
                  --stream, or give that run up with --abandon {stream}"
             );
             (file.stream, applied) = (stream.clone(), client.stream_next(stream).await? - 1);
+        } else if applied == 0 && args.stream.is_none() {
+            let is_other = |name: &String| *name != own_name && args.abandon.as_ref() != Some(name);
+            for (holder, stream) in
+                notes.read().into_iter().filter(|(it, name)| survey.concerns(*it) && is_other(name))
+            {
+                // Only its own key can ask whether it has ended.
+                ensure!(holder == whose(&stream), lost(&stream));
+                let run = FileRun { stream, ..file.clone() };
+                if ensure_ended(client, &run, holder).await? {
+                    notes.remove(&run.stream);
+                }
+            }
         }
         let holder = whose(&file.stream);
         ensure!(survey.count == 0 || takes_all_lines(holder), only_for(holder, &file.stream));
         let mut versions = earlier.iter().filter(|run| run.stream == file.stream && run.broker == holder);
         let is_record_stale = versions.clone().any(|run| !run.finished)
             || (file.stream != own_name && !versions.any(|run| run.same_file));
-        let claimant = (args.stream.is_some() && applied == 0).then_some(holder);
         Ok(Self {
             client,
             survey,
             file,
+            holder,
+            notes,
             applied,
             has_new_lines: applied < survey.count,
-            claimant,
+            claims_name: args.stream.is_some() && applied == 0,
             is_record_stale,
         })
     }
@@ -95,12 +119,13 @@ impl<'a> Run<'a> {
             return Ok(());
         }
         let failure = "cannot begin, and has sent none of the new lines";
+        self.notes.add(self.holder, self.stream());
         self.client.record_run(Change::Begin(self.file.clone())).await.context(failure)?;
         // Of two keys that begin under one name at once, at least one now sees the other.
-        if let Some(claimant) = self.claimant {
+        if self.claims_name {
             let runs = earlier_runs(self.client, &self.file, self.survey).await.context(failure)?;
             if let Some(rival) =
-                runs.iter().find(|run| run.stream == self.file.stream && run.broker != claimant)
+                runs.iter().find(|run| run.stream == self.file.stream && run.broker != self.holder)
             {
                 bail!(other_key(rival.broker));
             }
@@ -110,25 +135,39 @@ impl<'a> Run<'a> {
 
     /// Ends this run, and those of the file's earlier versions.
     pub async fn finish(&self) -> Result<(), Failure> {
-        if !self.has_new_lines {
-            if !self.is_record_stale {
-                return Ok(());
-            }
+        if !self.has_new_lines && self.is_record_stale {
             self.client.record_run(Change::Begin(self.file.clone())).await?;
         }
-        self.client.record_run(Change::Finish(self.file.clone())).await
+        if self.has_new_lines || self.is_record_stale {
+            self.client.record_run(Change::Finish(self.file.clone())).await?;
+        }
+        self.notes.remove(self.stream());
+        Ok(())
     }
 }
 
-/// A broker's stream has only its own lines, so its runs hold up no file that has none of those.
 async fn earlier_runs(client: &Client, file: &FileRun, survey: &Survey) -> Result<Vec<EarlierRun>, Failure> {
     let mut runs = client.earlier_runs(file.clone()).await?;
-    runs.retain(|run| run.broker == 0 || survey.brokers.contains(&run.broker));
+    runs.retain(|run| survey.concerns(run.broker));
     Ok(runs)
 }
 
-fn describe(args: &Args, survey: &Survey, stream: &str) -> FileRun {
-    let path = args.file.canonicalize().ok().filter(|path| path.is_file());
+/// Fails unless the venue shows that a run which left a note has ended or has had nothing applied, and says if it has ended.
+async fn ensure_ended(client: &Client, run: &FileRun, holder: u32) -> anyhow::Result<bool> {
+    let mut versions = client.earlier_runs(run.clone()).await.context("cannot ask about earlier runs")?;
+    versions.retain(|it| it.stream == run.stream && it.broker == holder);
+    ensure!(versions.iter().all(|it| it.finished), lost(&run.stream));
+    let is_used = client.stream_next(&run.stream).await? > 1;
+    // A recovery presumes no run on a stream that the user has named, but one that ends there leaves a record.
+    ensure!(!is_used || !versions.is_empty() || parse_name(&run.stream).is_some(), lost(&run.stream));
+    Ok(is_used)
+}
+
+fn is_forgotten(run: &EarlierRun) -> bool {
+    run.stream == name_of_forgotten(BrokerId(run.broker as u16))
+}
+
+fn describe(path: Option<&Path>, survey: &Survey, stream: &str) -> FileRun {
     FileRun {
         stream: stream.to_owned(),
         contents: survey.contents.to_vec().into(),
@@ -138,6 +177,29 @@ fn describe(args: &Args, survey: &Survey, stream: &str) -> FileRun {
             .map(|path| digest(blake3::hash(path.as_os_str().as_bytes())).to_vec().into())
             .unwrap_or_default(),
     }
+}
+
+fn forgotten(run: &EarlierRun) -> String {
+    let ways = "the venue no longer has that run's name. To go on with it, give --stream with the name that it printed. If \
+                this is another file, give it a new name with --stream";
+    match run.same_file {
+        true => {
+            format!("this file may have been applied as the mended version of another, long ago, and {ways}")
+        }
+        false => format!(
+            "a run that did not finish, long ago, may have sent lines of a file like this one, and {ways}, or give all such \
+             runs up with --abandon {}",
+            run.stream
+        ),
+    }
+}
+
+fn lost(stream: &str) -> String {
+    format!(
+        "a run of a file that had this path has stopped, and the venue cannot show that it has ended since. To go on where it \
+         stopped, with its key, give --stream {stream}. If that is unavailable, look for its lines in the log. If this is \
+         another file, give it a new name with --stream, or give that run up with --abandon {stream}"
+    )
 }
 
 fn other_key(broker: u32) -> String {

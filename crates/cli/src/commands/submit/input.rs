@@ -33,7 +33,7 @@ pub struct Survey {
     /// The broker whose key could submit it all, or else the venue.
     pub owner: BrokerId,
     /// Every broker that has a line in it.
-    pub brokers: BTreeSet<u32>,
+    brokers: BTreeSet<u32>,
 }
 
 impl<'a> Snapshot<'a> {
@@ -84,6 +84,11 @@ impl Survey {
             }
         }
         Ok(Self { count, contents: digest(hasher.finalize()), first, owner, brokers })
+    }
+
+    /// A broker's stream has only its own lines, so its runs hold up no file that has none of those.
+    pub fn concerns(&self, holder: u32) -> bool {
+        holder == 0 || self.brokers.contains(&holder)
     }
 
     /// For a pipe that is sent as it comes, and so is known only by its first line. No file has its digest.

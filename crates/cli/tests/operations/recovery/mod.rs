@@ -3,6 +3,7 @@
 mod answers;
 #[cfg(target_os = "linux")]
 mod clocks;
+mod files;
 mod generations;
 mod holes;
 mod losses;

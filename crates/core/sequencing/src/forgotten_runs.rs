@@ -1,0 +1,64 @@
+//! What is left of the [runs](crate::file_runs) that had to make room: enough to stop a file that may be one of theirs.
+//!
+//! Each broker has two Bloom filters, of which only the words that are not zero take room. However many runs there are, a
+//! filter stays under 1 MiB and misses none. It only takes more and more other files for theirs.
+
+use keelhaul_clearing::BrokerId;
+use keelhaul_protocol::file_runs::{Digest, FileRun, parse_name};
+use serde::{Deserialize, Serialize};
+
+use crate::paged_map::PagedMap;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Filter {
+    /// The contents of files that went on under an earlier version's name. It is never emptied.
+    #[default]
+    Mended,
+    /// The first lines and the paths of runs that had not finished.
+    Unfinished,
+}
+
+/// Whose filter a word is in, in which, and where.
+pub(crate) type Place = (BrokerId, Filter, u16);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ForgottenRuns(pub PagedMap<Place, u64>);
+
+impl ForgottenRuns {
+    /// Each mark names a broker that may learn of it: that of the first line, and for a path the stream's too.
+    pub fn add(&mut self, run: &FileRun, is_finished: bool) {
+        let owner = run.stream.broker;
+        let mut mark = |filter, broker, digest: &Digest| {
+            let (place, bits) = locate(owner, filter, broker, digest);
+            self.0.insert(place, self.0.get(place).unwrap_or(0) | bits);
+        };
+        if parse_name(&run.stream.name).is_some_and(|named| named != (owner, run.contents)) {
+            mark(Filter::Mended, run.first_by, &run.contents);
+        }
+        if !is_finished {
+            mark(Filter::Unfinished, run.first_by, &run.first);
+            for broker in [run.first_by, owner] {
+                run.path.iter().for_each(|path| mark(Filter::Unfinished, broker, path));
+            }
+        }
+    }
+
+    pub fn may_have(&self, owner: BrokerId, filter: Filter, broker: BrokerId, digest: &Digest) -> bool {
+        let (place, bits) = locate(owner, filter, broker, digest);
+        self.0.get(place).is_some_and(|word| word & bits == bits)
+    }
+
+    /// Gives up all of a broker's unfinished ones.
+    pub fn abandon(&mut self, owner: BrokerId) {
+        let words = self.0.range((owner, Filter::Unfinished, 0)..=(owner, Filter::Unfinished, u16::MAX));
+        Vec::from_iter(words).into_iter().for_each(|(place, _)| self.0.remove(place));
+    }
+}
+
+/// The place of a mark's word, and its bits in that.
+fn locate(owner: BrokerId, filter: Filter, broker: BrokerId, digest: &Digest) -> (Place, u64) {
+    let hash = blake3::Hasher::new().update(&broker.0.to_be_bytes()).update(digest).finalize();
+    let [a, b, rest @ ..] = *hash.as_bytes();
+    let bits = rest[..8].iter().fold(0, |bits, byte| bits | 1 << (byte % 64));
+    ((owner, filter, u16::from_le_bytes([a, b])), bits)
+}
