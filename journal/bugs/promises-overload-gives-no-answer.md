@@ -11,10 +11,11 @@
 
 **Fix.** `bench` counts a call that got no connection as `unsent`, and may use all its cores for plain calls. New connections get half of the time once they are 550 ms behind, if they show keys, so the kernel's queue is through in under 3 s. Brokers whose calls have waited 2.2 s get a third of the time together, and refuse 32 for each that they serve.
 
-**What remains.** Over half of what a plain call costs is the kernel's, so a refusal cannot be much cheaper than an answer, even if it skips the parser and the key. A client can always send more than a gateway can refuse, and the excess must then wait somewhere. Over HTTP/1.1 it now waits to connect, unsent. Over HTTP/2 it waits in up to 4,096 open calls for each connection, and then in the client. A `GOAWAY` would not help: the library has read those calls by then, and clients send the rest again on a new connection.
+**What remains.** The case over HTTP/1.1 is not cured. Of its 360,000 calls, 30,000 to 160,000 are `unsent`: the load had no file left for them, or could not connect in 5 s. Their callers know that nothing was taken, but no gateway told them so, and the p99 of under 4 s leaves them out.
+Over half of what a plain call costs is the kernel's, so a refusal cannot be much cheaper than an answer, even if it skips the parser and the key. A client can always send more than a gateway can refuse, and the excess must then wait somewhere. Over HTTP/1.1 it now waits to connect, unsent. Over HTTP/2 it waits in up to 4,096 open calls for each connection, and then in the client. A `GOAWAY` would not help: the library has read those calls by then, and clients send the rest again on a new connection.
 We also tried giving late newcomers half of the time at once, and shedding short backlogs. Either halved what was served, and the first made an overload out of a load that the port could carry.
 On a busy machine the case over gRPC still has a p99 of 5 to 8 s in about half of its runs. Letting a broker with 2,048 late calls borrow time at once made no difference that we could measure.
 
 **Test.** `in_an_overload_every_call_that_could_be_sent_is_answered_in_time_and_most_of_the_capacity_is_served` in [a model of the pools](../../crates/platform/http-server/src/fair_queue/tests/pools.rs), `a_large_brokers_backlog_is_answered_in_time_beside_many_small_ones` among [the queue's tests](../../crates/platform/http-server/src/fair_queue/tests.rs), and `a_call_that_gets_no_connection_is_unsent_but_one_that_breaks_is_unknown` in [plain_calls.rs](../../crates/testing/bench/src/plain_calls.rs). The two `known_issue_` tests in [overload.rs](../../crates/platform/http-server/tests/overload.rs) show what remains.
 
-**Cost.** In the model, an overloaded port serves about an eighth less. A hostile broker can take a third of a saturated port's time with a backlog, and half with new connections, until its key is revoked. The report of `bench` has a new figure.
+**Cost.** In the model, an overloaded port serves about an eighth less. What a hostile broker can borrow [had to be limited](gateway-hostile-backlog-takes-a-third.md). The report of `bench` has a new figure.

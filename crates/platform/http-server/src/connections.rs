@@ -115,7 +115,7 @@ impl Connection {
     pub fn identify(&self, owner: Owner, share: fn(Owner) -> Share) {
         if self.owner().is_none() {
             match self.0.table.promote(self, owner) {
-                Some(pool_size) => welcome_current(owner != 0 && pool_size > MODEST_POOL_MAX),
+                Some(pool_size) => welcome_current(owner, owner != 0 && pool_size > MODEST_POOL_MAX),
                 None => {
                     self.dismiss();
                     shed_current();

@@ -8,8 +8,9 @@
 //! towards it, as no client is to blame for that. Work that never ends, as a busy connection's, goes before a late
 //! request only once.
 //!
-//! Every request is owed an answer in time, and even a refusal takes half as long as serving it. So a share whose backlog
-//! is about to miss that may borrow time from the others, to refuse it.
+//! Every request is owed an answer in time, and even a refusal takes half as long as serving it. So a broker whose backlog
+//! is about to miss that may borrow time from the others, to refuse it. Anybody can make a backlog, so each has only a
+//! little [`Credit`].
 //!
 //! Two things cannot be shared by taking turns: the network, and a thread during one long step. Those are counted in a
 //! token bucket for each share, and a share that has emptied its bucket is held back.
@@ -43,7 +44,7 @@ const STALL_MIN: Duration = Duration::from_millis(50);
 const SHED_BACKLOG_MIN: usize = 64;
 /// However many requests are late, a share gets to serve one after shedding this many.
 const SHED_IN_A_ROW_MAX: u32 = 4;
-/// A share whose oldest request has waited this long is *urgent*. All such together weigh half as much as the others.
+/// An owner's calls are *urgent* once the oldest has waited this long. All such together weigh half as much as the others.
 const URGENT: Duration = GATEWAY_CALL_TIMEOUT.checked_div(2).unwrap();
 const SHED_IN_A_ROW_URGENT_MAX: u32 = 32;
 /// A new connection takes up to four steps to bring its first request, so each is late after this long.
@@ -56,6 +57,12 @@ const NEWCOMER_URGENT: Duration = URGENT.checked_div(4).unwrap();
 /// A newcomer that shows a key vouches for this many steps, of which only so many are saved up.
 const STEPS_PER_KEY: u32 = 4;
 const VOUCHED_STEPS_MAX: u32 = 256;
+/// Credit comes back as time passes, and so much can be saved up.
+const CREDIT_MAX: Duration = Duration::from_secs(4);
+/// An urgent step costs this many times as long as it takes. A sixteenth of a thread refuses a connection's calls in time.
+const URGENT_PRICE: u32 = 16;
+/// So one owner's keys vouch for 50 newcomers a second.
+const VOUCHING_PRICE: Duration = Duration::from_millis(20);
 /// A busy port may take this many times as long as a standstill lasted to catch up.
 const CATCH_UP_FACTOR: u32 = 20;
 /// The newcomers may be every broker at once, so they weigh as much as one in so many of the shares that wait.
@@ -95,6 +102,20 @@ pub(crate) struct Claim {
     is_limited: bool,
 }
 
+/// What a share may still borrow, as the time at which all of that will have come back.
+struct Credit(Instant);
+
+impl Credit {
+    /// Pays if any is left, and says whether there was.
+    fn pay(&mut self, price: Duration, now: Instant) -> bool {
+        let is_left = self.0 < now + CREDIT_MAX;
+        if is_left {
+            self.0 = self.0.max(now) + price;
+        }
+        is_left
+    }
+}
+
 struct Account<Step> {
     /// Each step with the time since which it has waited.
     under_way: VecDeque<(Instant, Step)>,
@@ -112,6 +133,8 @@ struct Account<Step> {
     /// How many of the steps under way still go before the next late request, or the newest newcomer.
     ahead: usize,
     is_urgent: bool,
+    for_backlog: Credit,
+    for_newcomers: Credit,
 }
 
 pub(crate) struct FairQueue<Step> {
@@ -193,7 +216,7 @@ impl<Step> FairQueue<Step> {
             (step, is_overdue && now > self.excused_until)
         } else {
             let step = account.pop(now);
-            let is_urgent = age(&account.new, now) > URGENT;
+            let is_urgent = matches!(claim.share, Share::Calls(_)) && age(&account.new, now) > URGENT;
             self.urgent_shares += usize::from(is_urgent);
             self.urgent_shares -= usize::from(replace(&mut account.is_urgent, is_urgent));
             step
@@ -250,9 +273,12 @@ impl<Step> FairQueue<Step> {
         }
     }
 
-    /// Notes that a newcomer has turned out to be a broker.
-    pub fn vouch_for_newcomers(&mut self) {
-        self.vouched_steps = VOUCHED_STEPS_MAX.min(self.vouched_steps + STEPS_PER_KEY);
+    /// Notes that a newcomer has turned out to be this owner's.
+    pub fn vouch_for_newcomers(&mut self, owner: Owner, now: Instant) {
+        let account = self.accounts.entry(Share::Calls(owner)).or_insert_with(|| Account::new(now));
+        if account.for_newcomers.pay(VOUCHING_PRICE, now) {
+            self.vouched_steps = VOUCHED_STEPS_MAX.min(self.vouched_steps + STEPS_PER_KEY);
+        }
     }
 
     /// Charges a step the time that it took.
@@ -267,7 +293,7 @@ impl<Step> FairQueue<Step> {
                 self.vouched_steps > 0 && age(&account.under_way, self.attended_until) > NEWCOMER_URGENT;
             self.vouched_steps = self.vouched_steps.saturating_sub(1);
             if is_urgent { shares } else { shares / NEWCOMERS_PART }
-        } else if account.is_urgent {
+        } else if account.is_urgent && account.for_backlog.pay(URGENT_PRICE * time, self.attended_until) {
             shares.saturating_sub(self.urgent_shares) / (2 * self.urgent_shares)
         } else {
             1
@@ -312,6 +338,8 @@ impl<Step> Account<Step> {
             shed_in_a_row: 0,
             ahead: 0,
             is_urgent: false,
+            for_backlog: Credit(now),
+            for_newcomers: Credit(now),
         }
     }
 

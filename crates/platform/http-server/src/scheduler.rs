@@ -31,7 +31,10 @@ use tokio::{
     time::{sleep, timeout_at},
 };
 
-use crate::fair_queue::{FairQueue, Share, Turn};
+use crate::{
+    Owner,
+    fair_queue::{FairQueue, Share, Turn},
+};
 
 /// A turn ends after this long, even if steps still wait.
 const TURN: Duration = Duration::from_micros(200);
@@ -60,8 +63,8 @@ struct Step {
     is_shed: bool,
     /// Whether it is a newcomer's first, and has waited too long. It is not yet known who is to blame for that.
     is_overdue: bool,
-    /// Whether it has made a stranger's connection an owner's.
-    has_shown_key: bool,
+    /// To whom it has given a stranger's connection.
+    welcomed: Option<Owner>,
     /// What it has received and sent, and the share that it was in when it last did.
     bytes: usize,
     payer: Share,
@@ -107,9 +110,9 @@ pub(crate) fn shed_current() {
 
 /// Notes that a connection has shown its first key. If it has waited too long, and its owner `is_to_blame`, that
 /// request is refused.
-pub(crate) fn welcome_current(is_to_blame: bool) {
+pub(crate) fn welcome_current(owner: Owner, is_to_blame: bool) {
     with_current(|step| {
-        step.has_shown_key = true;
+        step.welcomed = Some(owner);
         step.is_shed |= step.is_overdue && is_to_blame;
     });
 }
@@ -298,13 +301,13 @@ impl Scheduler {
                 since,
                 is_shed,
                 is_overdue,
-                has_shown_key: false,
+                welcomed: None,
                 bytes: 0,
                 payer: claim.share,
             }));
             // This gives the step tokio's budget, so that it ends even if its socket is always ready.
             self.runtime.handle().block_on(async { runnable.map(Runnable::run) });
-            let Step { bytes, payer, has_shown_key, .. } = CURRENT.take().expect("steps do not nest");
+            let Step { bytes, payer, welcomed, .. } = CURRENT.take().expect("steps do not nest");
             let began = replace(&mut now, Instant::now());
             let (mut time, mut spent) = (now - began, BYTE_TIME * bytes as u32);
             if time > LONG_STEP {
@@ -314,8 +317,8 @@ impl Scheduler {
             }
 
             state = lock(&self.state);
-            if has_shown_key {
-                state.queue.vouch_for_newcomers();
+            if let Some(owner) = welcomed {
+                state.queue.vouch_for_newcomers(owner, now);
             }
             state.queue.finish(claim, time);
             state.queue.spend(payer, spent, now);

@@ -14,7 +14,7 @@ use keelhaul_http_server::{Budgets, Connection, Share, is_shed, serve};
 use keelhaul_timing::REQUEST_DEADLINE;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     sync::Barrier,
 };
@@ -56,7 +56,7 @@ async fn send_on_each(pool: &mut [TcpStream], path: &str) {
 }
 
 /// No answer here has a body.
-async fn read_head(socket: &mut TcpStream) -> String {
+async fn read_head(socket: &mut (impl AsyncRead + Unpin)) -> String {
     let mut head = Vec::new();
     while !head.ends_with(b"\r\n\r\n") {
         let byte = tokio::time::timeout(Duration::from_secs(60), socket.read_u8()).await;
@@ -225,9 +225,8 @@ async fn a_backlog_of_short_steps_is_shared_with_a_helper() {
     assert_eq!(threads.lock().unwrap().len(), 2);
 }
 
-#[tokio::test]
 #[expect(deprecated, reason = "the nodes use ring too")]
-async fn first_requests_that_wait_among_handshakes_are_not_shed() {
+fn start_with_tls(routes: Router) -> (SocketAddr, TlsConnector) {
     let made = rcgen::generate_simple_self_signed(["a".to_owned()]).unwrap();
     let mut roots = RootCertStore::empty();
     roots.add(made.cert.der().clone()).unwrap();
@@ -236,12 +235,8 @@ async fn first_requests_that_wait_among_handshakes_are_not_shed() {
     ));
     let server = ServerConfig::builder().with_no_client_auth();
     let server = Arc::new(server.with_single_cert(vec![made.cert.into()], made.signing_key.into()).unwrap());
-    let slow = async || {
-        std::thread::sleep(Duration::from_millis(5));
-        if is_shed() { StatusCode::TOO_MANY_REQUESTS } else { StatusCode::OK }
-    };
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let (address, routes) = (listener.local_addr().unwrap(), Router::new().route("/", get(slow)));
+    let address = listener.local_addr().unwrap();
     tokio::spawn(serve(
         listener,
         move || Some(server.clone()),
@@ -249,6 +244,44 @@ async fn first_requests_that_wait_among_handshakes_are_not_shed() {
         Budgets::default(),
         Default::default(),
     ));
+    (address, client)
+}
+
+#[tokio::test]
+async fn under_tls_and_with_pipelining_too_the_refusal_answers_no_call_that_was_taken() {
+    let (taken, mut connections) = tokio::sync::mpsc::unbounded_channel();
+    let take = async move |Extension(connection): Extension<Connection>, Path(step): Path<String>| {
+        if step != "answer" {
+            taken.send(connection).unwrap();
+        }
+        if step == "hang" {
+            std::future::pending().await
+        }
+    };
+    let (address, client) = start_with_tls(Router::new().route("/{step}", get(take)));
+    for (last, answers, is_refused) in [("hang", 1, false), ("last", 2, true)] {
+        let socket = TcpStream::connect(address).await.unwrap();
+        let mut socket = client.connect("a".try_into().unwrap(), socket).await.unwrap();
+        let calls = ["answer", last].map(|step| format!("GET /{step} HTTP/1.1\r\nhost: a\r\n\r\n"));
+        socket.write_all(calls.concat().as_bytes()).await.unwrap();
+        socket.flush().await.unwrap();
+        for _ in 0..answers {
+            assert!(read_head(&mut socket).await.starts_with("HTTP/1.1 200"));
+        }
+        connections.recv().await.unwrap().close("the test says so");
+        let mut rest = Vec::new();
+        _ = socket.read_to_end(&mut rest).await;
+        assert_eq!(rest.get(..12), is_refused.then_some(&b"HTTP/1.1 429"[..]));
+    }
+}
+
+#[tokio::test]
+async fn first_requests_that_wait_among_handshakes_are_not_shed() {
+    let slow = async || {
+        std::thread::sleep(Duration::from_millis(5));
+        if is_shed() { StatusCode::TOO_MANY_REQUESTS } else { StatusCode::OK }
+    };
+    let (address, client) = start_with_tls(Router::new().route("/", get(slow)));
     let mut pool = Vec::new();
     for _ in 0..200 {
         pool.push(

@@ -61,7 +61,7 @@ impl Pulse {
     /// The answer to a request that is shed. The port may shed some before the gateway has had its first turn again.
     pub fn refusal(&self, now: Instant) -> Failure {
         let times = self.0.lock();
-        if times.is_silent_for(STANDSTILL_MIN, now)
+        if times.is_silent_for(PAUSE_MIN, now)
             || times.woke_at.is_some_and(|time| now < time + REQUEST_DEADLINE)
         {
             Code::Unavailable.because("this gateway has stood still: use another")
@@ -74,7 +74,9 @@ impl Pulse {
 #[test]
 fn what_is_shed_after_a_short_pause_is_not_called_overload_either() {
     let (pulse, start) = (Pulse::default(), Instant::now());
-    [0, 300, 400].into_iter().for_each(|millis| pulse.beat(start + Duration::from_millis(millis)));
+    pulse.beat(start);
+    assert_eq!(pulse.refusal(start + Duration::from_millis(300)).code, Code::Unavailable);
+    [300, 400].into_iter().for_each(|millis| pulse.beat(start + Duration::from_millis(millis)));
     assert_eq!(pulse.refusal(start + Duration::from_millis(450)).code, Code::Unavailable);
 }
 
@@ -83,7 +85,7 @@ fn only_what_is_shed_soon_after_a_standstill_is_not_called_overload() {
     let (pulse, start) = (Pulse::default(), Instant::now());
     let at = |tenths: u32| start + Duration::from_millis(100) * tenths;
     (0..=10).for_each(|tenths| pulse.beat(at(tenths)));
-    assert_eq!(pulse.refusal(at(14)).code, Code::Overloaded);
+    assert_eq!(pulse.refusal(at(12)).code, Code::Overloaded);
     assert_eq!(pulse.refusal(at(50)).code, Code::Unavailable);
     (50..100).for_each(|tenths| pulse.beat(at(tenths)));
     assert_eq!(pulse.refusal(at(99)).code, Code::Unavailable);

@@ -308,12 +308,25 @@ fn urgent_shares_together_take_no_more_than_a_third_of_the_time() {
 }
 
 #[test]
-fn late_newcomers_get_half_of_the_time_only_if_they_show_keys() {
-    for (show_keys, expected) in [(true, 9_000..10_500), (false, 1_000..1_300)] {
+fn a_backlog_that_never_ends_gains_a_broker_a_sixteenth_of_the_time_and_a_stranger_nothing() {
+    for (share, expected) in [(Share::Calls(201), 1_000..1_400), (Share::Strangers, 90..110)] {
+        let mut port = Port::new(1);
+        port.ask(share, 100_000);
+        beside_a_crowd(&mut port, 2 * URGENT, |_| {});
+        let steps = beside_a_crowd(&mut port, 20_000 * STEP, |_| {}).len();
+        assert!(expected.contains(&steps), "{share:?} had {steps} of 20,000 steps");
+    }
+}
+
+#[test]
+fn late_newcomers_get_half_of_the_time_only_if_they_show_the_keys_of_many_owners() {
+    for (owners, expected) in [(200, 9_000..10_500), (1, 1_000..2_200), (0, 1_000..1_300)] {
         let mut port = Port::new(1);
         port.ask(Share::Newcomers, 20_000);
         port.now += URGENT;
-        let vouch = |port: &mut Port| _ = show_keys.then(|| port.queue.vouch_for_newcomers());
+        let mut keys = (1..=owners).cycle();
+        let vouch =
+            |port: &mut Port| _ = keys.next().map(|key| port.queue.vouch_for_newcomers(key, port.now));
         let steps = beside_a_crowd(&mut port, 20_000 * STEP, vouch).len();
         assert!(expected.contains(&steps), "{steps}");
     }
@@ -326,4 +339,15 @@ fn newcomers_are_not_marked_while_the_port_catches_up_after_a_standstill() {
     port.ask(Share::Newcomers, 40_000);
     let unmarked = (0..40_000).take_while(|_| !port.run(STEP).is_shed).count();
     assert_eq!(unmarked as u32 / 100, 300);
+}
+
+/// The gateway calls these refusals `unavailable`, so that the broker turns to another.
+#[test]
+#[should_panic(expected = "calls are shed")]
+fn known_issue_the_calls_that_pile_up_in_a_short_pause_are_all_served() {
+    let mut port = Port::new(1);
+    port.queue.excuse_newcomers(Duration::from_millis(400), port.now);
+    port.ask(Share::Calls(201), 100);
+    let turns = beside_a_crowd(&mut port, URGENT, |_| {});
+    assert!(!turns.iter().any(|turn| turn.is_shed), "calls are shed");
 }

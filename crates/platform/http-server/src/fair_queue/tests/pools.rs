@@ -16,8 +16,11 @@ const KEPT_MAX: usize = 9_216;
 
 #[derive(Clone, Copy)]
 struct Call {
+    number: u32,
     broker: usize,
     sent_at: Instant,
+    /// When its client hangs up, and sends it again.
+    wanted_until: Instant,
     is_sequenced: bool,
     keeps_connection: bool,
 }
@@ -31,16 +34,29 @@ struct Tally {
 }
 
 fn offer(rate: u32, seconds: u32) -> Tally {
+    offer_with_patience(rate, seconds, Duration::from_secs(60))
+}
+
+fn offer_with_patience(rate: u32, seconds: u32, patience: Duration) -> Tally {
+    let (mut awaited, mut has_ended) = (VecDeque::<Call>::new(), vec![false; (rate * seconds) as usize]);
     let (mut queue, start, mut tally) = (FairQueue::new(1), Instant::now(), Tally::default());
     let (mut kernel, mut sequencing) = (VecDeque::new(), VecDeque::<(Instant, Call)>::new());
     let (mut now, mut idle, mut kept, mut unbegun) = (start, [0; BROKERS], 0, 0);
     let mut calls = (0..rate * seconds).peekable();
     let due = |number: u32| start + Duration::from_secs(1) * number / rate;
     while tally.served + tally.refused + tally.unsent < rate * seconds {
-        while let Some(number) = calls.next_if(|&number| due(number) <= now) {
+        while let Some(number) = (calls.next_if(|&number| due(number) <= now))
+            .or_else(|| awaited.pop_front_if(|call| call.wanted_until <= now).map(|call| call.number))
+        {
+            if has_ended[number as usize] {
+                continue;
+            }
             let broker =
                 (u64::from(number).wrapping_mul(2_654_435_761).wrapping_pow(3) >> 32) as usize % BROKERS;
-            let call = Call { broker, sent_at: due(number), is_sequenced: false, keeps_connection: true };
+            let (sent_at, wanted_until) = (due(number), now + patience);
+            let call =
+                Call { number, broker, sent_at, wanted_until, is_sequenced: false, keeps_connection: true };
+            awaited.push_back(call);
             if idle[broker] > 0 {
                 idle[broker] -= 1;
                 queue.push(Share::Calls(1 + broker as u16), true, now, call);
@@ -48,6 +64,7 @@ fn offer(rate: u32, seconds: u32) -> Tally {
                 kernel.push_back(call);
             } else {
                 tally.unsent += 1;
+                has_ended[number as usize] = true;
             }
         }
         while let Some((_, call)) = sequencing.pop_front_if(|&mut (at, _)| at <= now) {
@@ -65,11 +82,14 @@ fn offer(rate: u32, seconds: u32) -> Tally {
         if claim.share == Share::Newcomers {
             call.keeps_connection = kept < KEPT_MAX;
             (time, kept, unbegun) = (time + CONNECTING, kept + 1, unbegun - 1);
-            queue.vouch_for_newcomers();
+            queue.vouch_for_newcomers(1 + call.broker as u16, now);
         }
         now += time;
         queue.finish(claim, time);
-        if is_shed || call.is_sequenced {
+        if now >= call.wanted_until {
+            kept -= usize::from(call.keeps_connection);
+        } else if is_shed || call.is_sequenced {
+            has_ended[call.number as usize] = true;
             *(if is_shed { &mut tally.refused } else { &mut tally.served }) += 1;
             tally.longest_wait = tally.longest_wait.max(now - call.sent_at);
             idle[call.broker] += usize::from(call.keeps_connection);
@@ -93,4 +113,15 @@ fn in_an_overload_every_call_that_could_be_sent_is_answered_in_time_and_most_of_
         let tally = offer(rate, 10);
         assert!(tally.longest_wait < Duration::from_secs(3) && tally.served > 180_000, "{tally:?}");
     }
+}
+
+/// Patient clients get all but a few of these calls served, and wait under a second.
+#[test]
+#[should_panic(expected = "hang-ups have made an overload")]
+fn known_issue_so_is_a_step_of_clients_that_hang_up_after_250_ms() {
+    let tally = offer_with_patience(21_000, 3, Duration::from_millis(250));
+    assert!(
+        tally.longest_wait < Duration::from_secs(1) && tally.served > 60_000,
+        "hang-ups have made an overload: {tally:?}"
+    );
 }
