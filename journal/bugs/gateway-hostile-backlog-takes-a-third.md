@@ -1,6 +1,6 @@
 # One hostile key could take a third of a busy port, and get honest calls refused
 
-**How it showed.** 199 brokers kept a gateway on one core about 70% busy. Another kept tens of thousands of reads open over HTTP/2. The honest calls waited up to 2 s, and up to 15,000 of 117,000 were refused. 0.3 had served them all, within 130 ms. A flood of new connections did the like.
+**How it showed.** 199 brokers kept a gateway on one core about 70% busy. Another kept tens of thousands of reads open over HTTP/2. The honest calls waited up to 2 s, and up to 15,400 of 117,000 were refused. 0.3 had served them all, within 130 ms. A flood of new connections did the like.
 
 **Cause.** [To be refused in time](promises-overload-gives-no-answer.md), a share with an old backlog borrowed a third of the port, and late newcomers half if they showed keys. Nothing limited how long that lasted, one key was enough, and a backlog needed none.
 

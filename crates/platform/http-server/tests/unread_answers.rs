@@ -104,6 +104,13 @@ async fn a_stranger_who_reads_no_answers_is_cut_off_at_the_budget() {
     ask(&mut broker, "/", PAGE_BYTES).await;
 }
 
+/// A close that follows any other answer would have another cause.
+async fn await_eviction(mut socket: TcpStream) {
+    let mut rest = Vec::new();
+    _ = socket.read_to_end(&mut rest).await;
+    assert!(rest.is_empty() || rest.starts_with(b"HTTP/1.1 429"), "{}", rest.escape_ascii());
+}
+
 #[tokio::test]
 async fn a_crowd_of_strangers_pushes_out_its_oldest_and_no_broker() {
     let (address, _) = start();
@@ -113,7 +120,7 @@ async fn a_crowd_of_strangers_pushes_out_its_oldest_and_no_broker() {
     for _ in 0..100 {
         strangers.push(TcpStream::connect(address).await.unwrap());
     }
-    timeout(TIMEOUT, strangers[0].read_to_end(&mut Vec::new())).await.unwrap().unwrap();
+    timeout(TIMEOUT, await_eviction(strangers.remove(0))).await.unwrap();
     ask(&mut broker, "/", PAGE_BYTES).await;
 }
 
@@ -131,7 +138,7 @@ async fn assert_counted(tls: Option<Arc<ServerConfig>>, first_path: Option<&str>
             ask(&mut socket, path, 0).await;
         }
         _ = socket.write_all(opening).await;
-        closings.spawn(async move { drop(socket.read_to_end(&mut Vec::new()).await) });
+        closings.spawn(await_eviction(socket));
     }
     timeout(TIMEOUT, closings.join_next()).await.expect("all are open").unwrap().unwrap();
 }
