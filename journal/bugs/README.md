@@ -109,6 +109,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A pause of its gateway cut a busy session off](gateway-session-cut-after-pause.md)
 - [A session that outran its gateway queued with no deadline](gateway-session-queues-without-deadline.md)
 - [A request that was known to take 300 ms was taken whole](gateway-slow-request-is-taken-whole.md)
+- [Small repeats made a gateway fetch the whole of a large bundle, each for itself](gateway-small-repeats-fetch-large-bundles.md)
 - [What a client had sent, and nobody had read, was not counted](gateway-uncounted-memory.md)
 - [A listener that did not read stopped every broker's feeds](gateway-unread-feed-stops-all.md)
 - [The feeds of a machine that had vanished still counted against its broker](gateway-vanished-host-keeps-feeds.md)

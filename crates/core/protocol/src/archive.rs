@@ -120,8 +120,8 @@ pub enum Lookup {
     Roots(BatchNumber),
     /// Whole bundles from the one that holds `from` on, however old, once the archive has reached `min_seq`. They
     /// end with the first that makes up `limit` transactions, or sooner. If `from` is not executed yet, the archive
-    /// waits a little for it, and then answers with none.
-    Entries { from: Seq, limit: u32, min_seq: Seq },
+    /// waits a little for it, and then answers with none. If it `is_exact`, the bundles are cut to what was asked for.
+    Entries { from: Seq, limit: u32, min_seq: Seq, is_exact: bool },
     /// A page of an account's statement.
     Statement(StatementQuery),
     /// The first transaction that has this reference, however old, once the archive has reached `min_seq`. An archive
@@ -148,6 +148,23 @@ pub enum LookupResult {
     Pruned(Seq),
     Skip(Seq),
     Recall(Option<Recall>),
+}
+
+impl LookupResult {
+    /// Cuts entries down to the `limit` that begin with `from`, so that a few do not cost their reader a large bundle.
+    pub fn cut(self, from: Seq, limit: u32) -> Self {
+        let Self::Entries(bundles) = self else { return self };
+        let end = Seq(from.0.saturating_add(limit.into()));
+        let cut = |bundle: ExecutedBundle| {
+            if from <= bundle.first && bundle.last() < end {
+                return Some(bundle);
+            }
+            let entries = bundle.entries().skip_while(|it| it.seq < from).take_while(|it| it.seq < end);
+            let entries = Vec::from_iter(entries);
+            (!entries.is_empty()).then(|| ExecutedBundle::of(&entries))
+        };
+        Self::Entries(bundles.into_iter().filter_map(cut).collect())
+    }
 }
 
 /// How far an archive has come.

@@ -1,12 +1,12 @@
 //! The past, as brokers see it: executed transactions with their time and their references, and statements.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Operation, Outcome, Packed, Reason, Seq,
-    SettledLeg, Status, Terms, Transaction, for_each_leg,
+    AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Operation, Outcome, Packed, Packer, Reason,
+    Seq, SettledLeg, Status, Terms, Transaction, for_each_leg,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Timestamp, log::Reference};
+use crate::{RequestId, Timestamp, log::Reference};
 
 /// What a block must carry, beyond its outcomes, for its entries to be shown without executing them again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +69,11 @@ pub enum Audience {
 }
 
 impl Entry<'_> {
+    /// Its request's id, if that had one, and whose it is.
+    pub fn id(&self) -> Option<(BrokerId, RequestId)> {
+        self.reference.and_then(|reference| Some((reference.broker(), reference.id()?)))
+    }
+
     /// Who sees it.
     pub fn audience(&self) -> Audience {
         match (self.outcome.status, &self.transaction.operation) {
@@ -113,6 +118,30 @@ impl Entry<'_> {
 }
 
 impl ExecutedBundle {
+    /// Packs consecutive entries of one time. They do not say where a request ended, unless it had an id.
+    ///
+    /// The first one's date serves as the date before it, since the two differ only if it sets the date itself.
+    pub fn of(entries: &[Entry]) -> Self {
+        let (mut requests, mut details) = (Packer::default(), Packer::default());
+        for request in entries.chunk_by(|a, b| a.id().is_some() && a.id() == b.id()) {
+            requests.push_alike(&(request.len() as u32, request[0].reference));
+        }
+        for (place, entry) in (0_u32..).zip(entries) {
+            if let Some(detail) = &entry.detail {
+                details.push_alike(&(place, detail));
+            }
+        }
+        Self {
+            first: entries[0].seq,
+            time: entries[0].time,
+            requests: requests.take(),
+            transactions: entries.iter().map(|entry| &entry.transaction).collect(),
+            outcomes: entries.iter().map(|entry| entry.outcome).collect(),
+            particulars: Particulars { date: entries[0].date, details: details.take() },
+            revocation_count: 0,
+        }
+    }
+
     /// The last one's sequence number.
     pub fn last(&self) -> Seq {
         Seq(self.first.0 + self.outcomes.len() as u64 - 1)

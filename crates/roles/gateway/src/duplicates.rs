@@ -156,7 +156,7 @@ impl Search {
     /// The entry after the last that is expected shows whether the original was longer.
     fn read_from(&mut self, from: Seq, count: usize) -> Lookup {
         self.from = from;
-        Lookup::Entries { from, limit: count as u32 + 1, min_seq: from }
+        Lookup::Entries { from, limit: count as u32 + 1, min_seq: from, is_exact: true }
     }
 
     /// A request with an id must be its original, no more and no less. That one's transactions lie together.

@@ -86,9 +86,10 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
                 (read, _) => LookupResult::Entries(read?),
             }
         }
-        Lookup::Entries { .. } => LookupResult::Entries(
-            view.tail.last().map(|unstored| unstored.bundle.clone()).into_iter().collect(),
-        ),
+        Lookup::Entries { from, limit, is_exact, .. } => {
+            let found = LookupResult::Entries(Vec::from_iter(view.tail.last().map(|it| it.bundle.clone())));
+            if is_exact { found.cut(from, limit) } else { found }
+        }
         Lookup::Statement(query) => LookupResult::Statement(statement(view, query)?),
         Lookup::Reference { ref reference, .. } => {
             LookupResult::Reference(view.find_number(reference.borrowed())?)

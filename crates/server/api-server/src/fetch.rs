@@ -28,7 +28,8 @@ pub async fn bundles(
     count: u64,
     min_seq: Seq,
 ) -> Result<Vec<ExecutedBundle>, Failure> {
-    let lookup = Lookup::Entries { from, limit: count.min(STRETCH_ENTRIES_MAX) as u32, min_seq };
+    let lookup =
+        Lookup::Entries { from, limit: count.min(STRETCH_ENTRIES_MAX) as u32, min_seq, is_exact: false };
     Ok(service.look_up(lookup).await?.unwrap_entries())
 }
 

@@ -39,7 +39,12 @@ impl Cluster {
         let mut log = Vec::new();
         while (log.len() as u64) < end.0 {
             let from = Seq(log.len() as u64 + 1);
-            match self.call_and_wait(Call::Lookup(Lookup::Entries { from, limit: u32::MAX, min_seq: end }))? {
+            match self.call_and_wait(Call::Lookup(Lookup::Entries {
+                from,
+                limit: u32::MAX,
+                min_seq: end,
+                is_exact: false,
+            }))? {
                 Reply::Lookup(LookupResult::Entries(bundles)) => log.extend(log_from(from, &bundles)),
                 Reply::Lookup(LookupResult::Pruned(kept)) => {
                     let posted = self.read_ledger(kept).map_err(|error| Check::Chain.fails(error))?;

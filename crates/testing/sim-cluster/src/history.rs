@@ -69,7 +69,10 @@ pub(crate) fn check(
     let mut line_counts = BTreeMap::<AccountId, usize>::new();
     let mut next = Seq(1);
     while next <= end {
-        let bundles = match ask(cluster, Lookup::Entries { from: next, limit: u32::MAX, min_seq: end })? {
+        let bundles = match ask(
+            cluster,
+            Lookup::Entries { from: next, limit: u32::MAX, min_seq: end, is_exact: false },
+        )? {
             LookupResult::Entries(found) if found.last().is_some_and(|last| last.last() >= next) => found,
             other => return Err(Check::Durable.fails(format!("entry {next} is gone: {other:?}"))),
         };

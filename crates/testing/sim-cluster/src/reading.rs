@@ -37,9 +37,12 @@ pub(crate) fn first_call(question: &Question) -> Call {
             read: Read::Stream(stream.clone(), None),
             min_seq: None,
         },
-        Question::Log(from) => {
-            Call::Lookup(Lookup::Entries { from, limit: LOG_PAGE_TRANSACTIONS, min_seq: from })
-        }
+        Question::Log(from) => Call::Lookup(Lookup::Entries {
+            from,
+            limit: LOG_PAGE_TRANSACTIONS,
+            min_seq: from,
+            is_exact: false,
+        }),
         Question::Proof(account, asset) => Call::Prove(account, asset),
         Question::Status => Call::Overview,
     }

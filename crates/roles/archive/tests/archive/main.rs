@@ -195,3 +195,23 @@ fn history_is_pruned_only_when_every_limit_allows() {
         rig.read_history(index, Seq(floor + 1), 10).unwrap();
     }
 }
+
+#[test]
+fn an_exact_lookup_gives_the_entries_that_were_asked_for_and_none_of_their_bundles_others() {
+    let mut rig = Rig::new(5, 200, Settings::small());
+    rig.play_out();
+    let (last, mut cut_count) = (rig.position().seq.0, 0);
+    for (from, limit) in (1..=last).step_by(7).map(Seq).zip([1, 2, 5, 30].into_iter().cycle()) {
+        let [whole, exact] = [false, true].map(|is_exact| {
+            match rig.look_up(0, Lookup::Entries { from, limit, min_seq: from, is_exact }) {
+                Some(LookupResult::Entries(bundles)) => bundles,
+                other => panic!("{other:?}"),
+            }
+        });
+        let asked =
+            whole.iter().flat_map(|it| it.entries()).skip_while(|it| it.seq < from).take(limit as usize);
+        assert_eq!(Vec::from_iter(exact.iter().flat_map(|it| it.entries())), Vec::from_iter(asked));
+        cut_count += u32::from(exact != whole);
+    }
+    assert!(cut_count > 10);
+}

@@ -7,12 +7,12 @@ use std::{collections::HashMap, io};
 
 use bytes::Bytes;
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Date, Detail, Movement, Operation, Outcome, Packer, Price, Reason,
-    Seq, Status, Transaction, json,
+    AccountId, Amount, AssetId, BrokerId, Date, Detail, Movement, Operation, Outcome, Price, Reason, Seq,
+    Status, Transaction, json,
 };
 use keelhaul_protocol::{
     RequestId, Timestamp,
-    history::{Entry, ExecutedBundle, Particulars},
+    history::{Entry, ExecutedBundle},
     log::{Reference, StreamId},
 };
 use keelhaul_store::VenueStore;
@@ -84,7 +84,7 @@ impl Writer {
     /// No row group ends among the rows of one id, so that damage takes all of them or none.
     pub fn push(&mut self, entry: &Entry) -> bool {
         let last_id = self.id.as_ref().map(|&(broker, id, _)| (broker, id));
-        if self.file.rows.len() >= self.group_rows && id_of(entry).is_none_or(|id| Some(id) != last_id) {
+        if self.file.rows.len() >= self.group_rows && entry.id().is_none_or(|id| Some(id) != last_id) {
             self.file.end_group();
             self.streams.clear();
             self.id = None;
@@ -164,10 +164,6 @@ impl Writer {
     }
 }
 
-fn id_of(entry: &Entry) -> Option<(BrokerId, RequestId)> {
-    entry.reference.and_then(|reference| Some((reference.broker(), reference.id()?)))
-}
-
 fn spell_out(movement: &Movement) -> [i64; 5] {
     let (from, to, quantity, price) = match *movement {
         Movement::Transfer { from, to, amount, .. } => (Some(from), Some(to), amount, None),
@@ -244,7 +240,7 @@ pub(crate) fn read(file: &FileReader, from: Seq, limit: usize) -> io::Result<Vec
     let entries: Option<Vec<_>> = (skipped..rows.len()).take(limit).map(|row| entry_at(&rows, row)).collect();
     match entries {
         Some(entries) if entries.first().is_some_and(|entry| entry.seq == from) => {
-            Ok(entries.chunk_by(|a, b| a.time == b.time).map(bundle_of).collect())
+            Ok(entries.chunk_by(|a, b| a.time == b.time).map(ExecutedBundle::of).collect())
         }
         _ => Err(damaged(&file.key, format_args!("it does not hold transaction {from}"))),
     }
@@ -259,28 +255,4 @@ pub(crate) fn read_all(files: &ParquetFiles, first: Seq) -> io::Result<Tail> {
         }
     }
     Ok(tail)
-}
-
-/// Packs entries of one time. The rows do not say where a request ended, unless it had an id.
-///
-/// The first one's date serves as the date before it, since the two differ only if it sets the date itself.
-fn bundle_of(entries: &[Entry]) -> ExecutedBundle {
-    let (mut requests, mut details) = (Packer::default(), Packer::default());
-    for request in entries.chunk_by(|a, b| id_of(a).is_some() && id_of(a) == id_of(b)) {
-        requests.push_alike(&(request.len() as u32, request[0].reference));
-    }
-    for (place, entry) in (0_u32..).zip(entries) {
-        if let Some(detail) = &entry.detail {
-            details.push_alike(&(place, detail));
-        }
-    }
-    ExecutedBundle {
-        first: entries[0].seq,
-        time: entries[0].time,
-        requests: requests.take(),
-        transactions: entries.iter().map(|entry| &entry.transaction).collect(),
-        outcomes: entries.iter().map(|entry| entry.outcome).collect(),
-        particulars: Particulars { date: entries[0].date, details: details.take() },
-        revocation_count: 0,
-    }
 }
