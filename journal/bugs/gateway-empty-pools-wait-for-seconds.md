@@ -4,7 +4,7 @@
 
 **Cause.** Since [the fix for pauses](gateway-pause-refuses-honest.md), the first call of a new connection was never shed. The backlog that a step leaves was served in what little time the open connections left over.
 
-**Fix.** Such a call is refused once it has waited 280 ms, and its connection stays. That spares the venue, a broker with up to eight connections, and a call that follows a handshake. After a standstill it spares everybody, for twenty times as long as that lasted, and at most 5 s. What is shed from open connections after a pause of 250 ms, and not only of 500, gets `unavailable`, as no broker is to blame.
+**Fix.** Such a call is refused once it has waited 280 ms, and its connection stays. That spares the venue, a broker with up to eight connections, a call that follows a handshake, and one that waits behind [somebody else's flood](gateway-hostile-backlog-takes-a-third.md). After a standstill it spares everybody, for twenty times as long as that lasted, and at most 5 s. What is shed from open connections after a pause of 250 ms, and not only of 500, gets `unavailable`, as no broker is to blame.
 
 **What remains.** Clients that hang up after 250 ms and connect again can still drive a gateway that is near its capacity into [an overload](promises-overload-gives-no-answer.md), with waits of seconds. `known_issue_so_is_a_step_of_clients_that_hang_up_after_250_ms` shows that in the model. With a gateway on two cores, a step to 40,000 a second from pools of up to 512 had waits of 5 s, and a fifth was never sent. Pools of 24 at 80,000 a second were all served through a pause, but waited up to 4.3 s. Both loads were at or over that machine's capacity.
 

@@ -213,7 +213,9 @@ impl<Step> FairQueue<Step> {
         let account = self.accounts.get_mut(&claim.share).expect("it was just found");
         let ((since, step), is_shed) = if claim.share == Share::Newcomers {
             let (step, is_overdue) = account.pop_newcomer(now);
-            (step, is_overdue && now > self.excused_until)
+            // Otherwise they are late behind the flood of one broker, or of strangers, and are not to blame.
+            let are_many_brokers = self.vouched_steps >= VOUCHED_STEPS_MAX / 2;
+            (step, is_overdue && are_many_brokers && now > self.excused_until)
         } else {
             let step = account.pop(now);
             let is_urgent = matches!(claim.share, Share::Calls(_)) && age(&account.new, now) > URGENT;

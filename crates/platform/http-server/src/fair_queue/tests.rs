@@ -337,8 +337,21 @@ fn newcomers_are_not_marked_while_the_port_catches_up_after_a_standstill() {
     let mut port = Port::new(1);
     port.queue.excuse_newcomers(Duration::from_millis(75), port.now);
     port.ask(Share::Newcomers, 40_000);
-    let unmarked = (0..40_000).take_while(|_| !port.run(STEP).is_shed).count();
-    assert_eq!(unmarked as u32 / 100, 300);
+    let is_unmarked = |number: &u16| {
+        port.queue.vouch_for_newcomers(number % 200, port.now);
+        !port.run(STEP).is_shed
+    };
+    assert_eq!((0..40_000).take_while(is_unmarked).count() / 100, 300);
+}
+
+#[test]
+fn a_newcomer_that_is_late_behind_one_brokers_flood_is_not_marked() {
+    let mut port = Port::new(1);
+    port.ask(Share::Newcomers, 40_000);
+    for number in 0..40_000 {
+        assert!(!port.run(STEP).is_shed, "newcomer {number} is marked");
+        port.queue.vouch_for_newcomers(if number % 10 == 0 { 2 + number % 199 } else { 1 }, port.now);
+    }
 }
 
 /// The gateway calls these refusals `unavailable`, so that the broker turns to another.
