@@ -123,6 +123,8 @@ impl Storage {
             synced_at: now,
             checkpoints: Checkpoints::new(manifest),
         };
+        // What the floors do not account for was not pruned. They may be lost, or be from before a refill that was killed.
+        storage.is_short |= storage.floor().index > floors.history;
         while storage.replay(files, now)? {}
         storage.batches.recover(files)?;
         files.block_writer.catch_up(files.disk.as_mut())?;

@@ -242,6 +242,29 @@ fn an_archive_that_was_refilled_around_a_hole_gets_the_rest_when_another_returns
 }
 
 #[test]
+fn an_archive_that_lacks_the_start_of_history_knows_so_even_if_its_floors_are_lost_or_old() {
+    // A refill that is killed just after it has saved the manifest leaves those of an empty archive.
+    let mut new = Rig::new(7, 0, Settings::small());
+    new.world.run_for(Duration::from_secs(1));
+    for floors in [contents(&new, 0, "floors").pop(), None] {
+        let mut rig = refilled_around_a_hole();
+        let pieces = keys(&rig, "backup/0/pieces");
+        rig.world.kill(archive(0));
+        rig.disks[0].remove("floors").unwrap();
+        floors.inspect(|(name, bytes)| rig.disks[0].write(name, 0, bytes).unwrap());
+        rig.start(archive(0));
+        rig.world.run_for(A_WHILE);
+        assert!(keys(&rig, "backup/0/start").is_empty() && keys(&rig, "backup/0/pieces") == pieces);
+        assert!(!rig.world.report(archive(0)).unwrap().is_ready());
+
+        rig.start(archive(1));
+        rig.settle();
+        assert_eq!(rig.metric(0, "pruned_seq"), 0);
+        rig.examine(0).unwrap();
+    }
+}
+
+#[test]
 fn an_archive_that_lacks_the_start_of_history_does_not_take_it_from_the_backup() {
     let mut rig = refilled_around_a_hole();
     // The backup now ends before this archive's history begins, so it uploads all that it has.
