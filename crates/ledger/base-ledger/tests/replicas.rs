@@ -352,6 +352,21 @@ fn memos_are_kept_once_each_and_survive_a_power_cut() {
 }
 
 #[test]
+fn memos_outlive_every_disk_that_they_were_first_written_to() {
+    let mut cluster = Cluster::new(8, NO_REWRITES);
+    (0..100u8).for_each(|number| _ = cluster.ask(Request::Memo(vec![number].into())));
+    let memos = |cluster: &mut Cluster| cluster.ask(Request::Memos { from: 1, limit: 100 }).reply;
+    let before = memos(&mut cluster);
+    assert!(matches!(&before, Reply::Memos(page) if page.len() == 100));
+    for index in 0..3 {
+        cluster.post_for(20 * SLOT);
+        cluster.disks[index].wipe();
+        cluster.start(index);
+    }
+    assert_eq!(memos(&mut cluster), before);
+}
+
+#[test]
 fn damage_to_any_file_of_the_checkpoint_changes_no_answer() {
     for name in ["checkpoint", "final-entries", "notes", "memos"] {
         let mut cluster = Cluster::new(6, Settings { rewrite_one_in: 6, rewrite_seed: 6 });
