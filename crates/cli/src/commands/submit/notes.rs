@@ -10,6 +10,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+/// No note is so long.
+const BYTES_MAX: u64 = 4_096;
+
 /// The folders that may hold a path's notes: one beside the file, or failing that beside the cluster's. A pipe has none.
 pub struct Notes(Vec<PathBuf>);
 
@@ -25,6 +28,7 @@ impl Notes {
     /// Whose stream each run used, and its name.
     pub fn read(&self) -> Vec<(u32, String)> {
         let notes = self.0.iter().flat_map(fs::read_dir).flatten().flatten();
+        let notes = notes.filter(|note| note.metadata().is_ok_and(|it| it.is_file() && it.len() < BYTES_MAX));
         notes.filter_map(|note| serde_json::from_slice(&fs::read(note.path()).ok()?).ok()).collect()
     }
 
@@ -32,7 +36,10 @@ impl Notes {
     pub fn add(&self, broker: u32, stream: &str) {
         let write = |folder: &PathBuf| -> io::Result<()> {
             fs::create_dir_all(folder)?;
-            let mut note = File::create(folder.join(short_hash(stream.as_bytes())))?;
+            // Whoever sent the file may be able to write here too, so no link is followed.
+            let path = folder.join(short_hash(stream.as_bytes()));
+            _ = fs::remove_file(&path);
+            let mut note = File::create_new(path)?;
             note.write_all(&serde_json::to_vec(&(broker, stream))?)?;
             note.sync_all()
         };
@@ -49,4 +56,20 @@ impl Notes {
 
 fn short_hash(bytes: &[u8]) -> String {
     blake3::hash(bytes).to_hex()[..16].to_owned()
+}
+
+#[test]
+fn whoever_can_write_beside_a_file_cannot_have_another_one_overwritten_or_read() -> io::Result<()> {
+    let dir = tempfile::TempDir::new()?;
+    let (notes, precious) =
+        (Notes::of(Some(&dir.path().join("upload")), Path::new("cluster.json")), dir.path().join("precious"));
+    fs::write(&precious, r#"[2, "a secret"]"#)?;
+    fs::create_dir(&notes.0[0])?;
+    for name in [short_hash(b"monday"), "another".into()] {
+        std::os::unix::fs::symlink(&precious, notes.0[0].join(name))?;
+    }
+    notes.add(1, "monday");
+    assert_eq!(fs::read_to_string(precious)?, r#"[2, "a secret"]"#);
+    assert_eq!(notes.read(), [(1, "monday".into())]);
+    Ok(())
 }

@@ -1,0 +1,11 @@
+# `submit` could be made to overwrite any file of its user
+
+**How it showed.** A link was put where the [note of an unfinished run](clients-submit-run-in-a-gap-pays-twice.md) would go. The note then replaced the contents of the file that the link led to.
+
+**Cause.** A note lies beside the submitted file, under a name that follows from its path and contents. Whoever delivers files into that folder can work the name out, and `submit` opened it as it was. It also read whatever it found there, be it a pipe.
+
+**Fix.** A note is always a new file, and only short, plain files are read.
+
+**Test.** `whoever_can_write_beside_a_file_cannot_have_another_one_overwritten_or_read` in [`notes.rs`](../../crates/cli/src/commands/submit/notes.rs).
+
+**Cost.** None.
