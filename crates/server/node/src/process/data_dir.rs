@@ -24,7 +24,7 @@ const SUCCESSOR_PREFIX: &str = "superseded-by.";
 
 /// The generation that a recovery has ordered a node to give way to. A restart must not undo that.
 #[derive(Clone)]
-pub struct Successor(PathBuf);
+pub struct Successor(pub(super) PathBuf);
 
 impl Successor {
     pub fn save(&self, generation: u32) -> io::Result<()> {

@@ -27,6 +27,8 @@ const STANDSTILL: Duration = Duration::from_secs(1);
 const LOOK_PERIOD: Duration = Duration::from_millis(1);
 /// Strangers could keep the port from ever emptying. This is counted and not timed, as the process may hang again.
 const LOOKS_MAX: usize = 3_000;
+/// Linux keeps 4,096 waiting at a port, and is seldom told to keep more than this.
+const CALLERS_MAX: usize = 65_536;
 const LETTER_BYTES_MAX: usize = 256;
 
 pub struct Letterbox {
@@ -65,6 +67,7 @@ impl Letterbox {
                 thread::sleep(LOOK_PERIOD);
             }
             awake_at = Instant::now();
+            self.turn_callers_away();
             self.successor.get().copied()
         }
     }
@@ -73,8 +76,19 @@ impl Letterbox {
         self.port.try_lock().is_ok_and(|port| port.as_ref().is_some_and(|port| !has_callers(port)))
     }
 
-    fn look_at(&self, socket: TcpStream) -> io::Result<TcpStream> {
-        let (socket, mut bytes) = (socket.into_std()?, [0; LETTER_BYTES_MAX]);
+    /// Looks at those for whom the port has no room, and hangs up on them.
+    fn turn_callers_away(&self) {
+        let Some(port) = &*lock(&self.port) else { return };
+        let callers = port.incoming().take(CALLERS_MAX);
+        callers
+            .take_while(|it| !it.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock))
+            .flatten()
+            .filter(|socket| socket.set_nonblocking(true).is_ok())
+            .for_each(|socket| self.look_at(&socket));
+    }
+
+    fn look_at(&self, socket: &net::TcpStream) {
+        let mut bytes = [0; LETTER_BYTES_MAX];
         let count = socket.peek(&mut bytes).unwrap_or(0);
         if let Ok(order) = serde_json::from_slice::<Order>(&bytes[..count])
             && order.verify(&self.store).is_ok()
@@ -82,7 +96,6 @@ impl Letterbox {
         {
             tracing::error!(%error, "cannot keep the order to stop on disk");
         }
-        TcpStream::from_std(socket)
     }
 }
 
@@ -111,6 +124,26 @@ impl Routes for WithLetterbox {
             *port = Some(SockRef::from(listener).try_clone()?.into());
         }
         let (socket, address) = ready!(listener.poll_accept(context))?;
-        Poll::Ready(Ok((self.1.look_at(socket)?, address)))
+        let socket = socket.into_std()?;
+        self.1.look_at(&socket);
+        Poll::Ready(Ok((TcpStream::from_std(socket)?, address)))
     }
+}
+
+#[test]
+fn a_letter_is_read_even_if_the_port_is_too_full_to_take_connections() -> io::Result<()> {
+    use std::io::Write;
+
+    let (dir, store) = (tempfile::TempDir::new()?, VenueStore::simulated(&Default::default()));
+    let letterbox = Letterbox::open(store.clone(), Successor(dir.path().to_owned()))?;
+    let port = net::TcpListener::bind("127.0.0.1:0")?;
+    port.set_nonblocking(true)?;
+    let connect = || net::TcpStream::connect(port.local_addr()?);
+    let _stranger = connect()?;
+    connect()?.write_all(&serde_json::to_vec(&Order::new(&store, 1))?)?;
+    *lock(&letterbox.port) = Some(port);
+    let mut read = letterbox.reader();
+    thread::sleep(STANDSTILL);
+    assert_eq!(read(), Some(1));
+    Ok(())
 }
