@@ -36,11 +36,15 @@ pub enum Memo {
         /// When the newest was.
         newest: Timestamp,
     },
+    /// The log's time at a transaction. None is published that is [much later](Self::TIME_STEP_MS) than the last such.
+    Time(Seq, Timestamp),
 }
 
 impl Memo {
     /// One has room for so many streams.
     pub const STREAMS_MAX: usize = 57;
+    /// The log's time is told again when it has gone on by more than this.
+    pub const TIME_STEP_MS: u64 = 10_000;
 
     /// What the ledger is given. That is the same whoever seals it, so the ledger can tell a repeat.
     pub fn seal(&self, key: &MemoKey) -> Bytes {

@@ -19,6 +19,8 @@ pub(crate) struct Gaps {
     stretches: Vec<(Timestamp, Timestamp)>,
     /// When the id was made that was used last.
     reached: Timestamp,
+    /// The venue's time by the end of the last log that a recovery could not follow entry by entry.
+    pub ended: Timestamp,
 }
 
 impl Gaps {
@@ -51,9 +53,13 @@ impl Gaps {
     /// have been sent again under another. Else it allows only for clocks that no operator need confirm, since a gap that
     /// ended in a false future must not stop all ids until then.
     pub fn may_have_refused(&self, id: RequestId, is_orphan: impl FnOnce() -> bool) -> bool {
-        let overdue_ms = self.reached.0.saturating_sub(*id.window_ms().end());
-        id.made_at_ms() < self.reached.0
-            && ((1..=Skew::PLAUSIBLE_MAX.as_millis() as u64).contains(&overdue_ms) || is_orphan())
+        let had_just_expired = |time: Timestamp| {
+            let overdue_ms = time.0.saturating_sub(*id.window_ms().end());
+            (1..=Skew::PLAUSIBLE_MAX.as_millis() as u64).contains(&overdue_ms)
+        };
+        had_just_expired(self.ended)
+            || had_just_expired(self.reached)
+            || id.made_at_ms() < self.reached.0 && is_orphan()
     }
 }
 

@@ -89,6 +89,12 @@ impl Registry {
         self.ids.gaps.add(times);
     }
 
+    /// Notes that it may have missed entries that called ids expired, up to this time. Neither the tables nor the base
+    /// ledger have those.
+    pub fn lose_refusals(&mut self, until: Timestamp) {
+        self.ids.gaps.ended = until;
+    }
+
     /// Becomes a registry from after a gap. That one may have forgotten streams, and the store lacks their uses in the
     /// gap. So it must still be able to tell a resend by its transactions.
     pub fn adopt(&mut self, later: Self) {

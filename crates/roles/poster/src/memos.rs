@@ -33,6 +33,8 @@ pub(crate) struct MemoQueue {
     revoked: u64,
     revoked_by_fetched: u64,
     revoked_in_memo: u64,
+    /// The log's time that was last told.
+    time: Timestamp,
 }
 
 impl MemoQueue {
@@ -56,6 +58,11 @@ impl MemoQueue {
         let (Some(first), Some(last)) = (fresh.first(), fresh.last()) else { return };
         self.revoked_by_fetched = self.revoked_by_fetched.max(last.revocation_count);
         self.note_revoked(last.revocation_count);
+
+        if last.time.0.abs_diff(self.time.0) > Memo::TIME_STEP_MS {
+            self.time = last.time;
+            self.waiting.push_back(Memo::Time(last.last(), last.time));
+        }
 
         let ids =
             fresh.iter().flat_map(ExecutedBundle::requests).filter_map(|(.., reference)| reference?.id());
@@ -89,7 +96,7 @@ impl MemoQueue {
         let Some((memo, _)) = self.offers.take_if(|(_, ids)| is_posted && ids.contains(&id)) else { return };
         match memo {
             Memo::Revoked(count) => self.revoked_in_memo = count,
-            Memo::Opened { .. } | Memo::Ids { .. } => drop(self.waiting.pop_front()),
+            Memo::Opened { .. } | Memo::Ids { .. } | Memo::Time(..) => drop(self.waiting.pop_front()),
         }
         self.ledger.ask_again_at(Time::ZERO);
     }

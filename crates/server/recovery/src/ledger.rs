@@ -87,6 +87,8 @@ fn newest_headers(
 #[derive(Default)]
 pub(crate) struct Memos {
     pub revocation_count: u64,
+    /// The log's time at the last transaction for which they give it.
+    pub time: Timestamp,
     key: MemoKey,
 }
 
@@ -108,13 +110,13 @@ impl References {
 
 impl Memos {
     pub fn read(ledger: &mut dyn LedgerSource, key: &MemoKey) -> Result<Self, Error> {
-        let mut revocation_count = 0;
-        read_memos(ledger, key, |memo| {
-            if let Memo::Revoked(count) = memo {
-                revocation_count = count.max(revocation_count);
-            }
+        let (mut revocation_count, mut last) = (0, (Seq(0), Timestamp(0)));
+        read_memos(ledger, key, |memo| match memo {
+            Memo::Revoked(count) => revocation_count = count.max(revocation_count),
+            Memo::Time(seq, time) => last = last.max((seq, time)),
+            _ => {}
         })?;
-        Ok(Self { revocation_count, key: *key })
+        Ok(Self { revocation_count, time: last.1, key: *key })
     }
 
     /// Those of a venue's whole history might not fit in memory, so this reads the ledger again.

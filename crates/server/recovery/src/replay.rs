@@ -9,6 +9,7 @@
 use anyhow::{Context, ensure};
 use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
 use keelhaul_clearing::Seq;
+use keelhaul_ledger_format::Memo;
 use keelhaul_protocol::{Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber};
 use keelhaul_sequencing::{Holes, Registry, Submitter};
 use keelhaul_state::{Serial, State};
@@ -397,6 +398,13 @@ impl<'a, 'b> Replay<'a, 'b> {
                 survey.memos.references(survey.ledger, &lost).context("cannot read the base ledger")?;
             registry.lose_ids(references.id_times());
             registry.lose_openings(references.opened);
+        }
+        if !self.is_exact {
+            // The log's time stands still after a jump that was taken back, so only a later one was a stamp.
+            let told = survey.memos.time;
+            let stamp = if told > registry.time() { told } else { registry.key_time() };
+            let untold_ms = self.kept.lost().next().map_or(0, |_| Memo::TIME_STEP_MS);
+            registry.lose_refusals(Timestamp(stamp.0 + untold_ms));
         }
         registry.lose_history(self.holes);
         let time = registry.key_time();

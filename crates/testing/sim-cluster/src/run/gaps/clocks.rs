@@ -103,13 +103,57 @@ fn an_id_that_expired_in_a_gap_is_not_taken_by_clocks_that_are_a_little_slow_and
     Ok(())
 }
 
+#[test]
+fn an_id_that_expired_in_a_gap_from_the_tables_is_not_taken_by_clocks_that_are_a_little_slow()
+-> Result<(), Violation> {
+    for (age, is_made_anew) in [(70_000, false), (70_000, true), (600_000, true)] {
+        assert_eq!(resend_expired(age, is_made_anew, &["backup"])?, Err(Code::Unavailable));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_id_that_expired_after_a_gaps_last_id_is_not_taken_by_clocks_that_are_a_little_slow()
+-> Result<(), Violation> {
+    for wait in [12, 4, 0].map(Duration::from_secs) {
+        let mut run = Run::with_right_clocks()?;
+        let mut requests = run.requests(0..3);
+        assert_eq!(run.try_one(under_id(&requests[0], RequestId::new(run.true_time() - 50_000, 0))), Ok(()));
+        run.pass(wait)?;
+        let made_at = run.true_time() - 66_000;
+        let late = under_id(&requests[1], RequestId::new(made_at, 7));
+        assert_eq!(run.try_one(late.clone()), Err(Code::Expired));
+        assert_eq!(run.try_one(Submission { reference: None, ..requests.remove(1) }), Ok(()));
+        run.lose_all_but(&[], &["backup", "transactions", "index"])?;
+        run.set_clocks(made_at);
+        run.recover()?;
+        let other = Submission { reference: late.reference.clone(), ..requests.remove(1) };
+        assert_eq!([late, other].map(|request| run.try_one(request)), [Err(Code::Unavailable); 2]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_gap_from_the_tables_refuses_no_fresh_id_by_right_clocks() -> Result<(), Violation> {
+    for mut run in [Run::with_right_clocks()?, Run::after_a_jump()?] {
+        let spared = run.objects("");
+        assert_eq!(run.try_one(run.requests(1..2).remove(0)), Ok(()));
+        run.lose_all_but(&spared, &["backup"])?;
+        assert!(!run.recover()?.bridged.is_empty());
+        let (request, now) = (run.requests(1..2).remove(0), run.true_time());
+        let answers =
+            [70_000, 59_000, 0].map(|age| run.try_one(under_id(&request, RequestId::new(now - age, 7))));
+        assert_eq!(answers, [Err(Code::Expired), Ok(()), Ok(())]);
+    }
+    Ok(())
+}
+
 /// Only the log's entries say what was refused.
 #[test]
 #[should_panic(expected = "an expired id was applied")]
 fn known_issue_an_id_that_expired_in_a_gap_is_taken_by_slow_clocks() {
-    let answers = [(70_000, &["backup"][..]), (HOUR, &["backup", "transactions", "index"])]
-        .map(|(age, lost)| resend_expired(age, false, lost).unwrap());
-    assert!(answers.iter().any(Result::is_err), "an expired id was applied");
+    let answer = resend_expired(HOUR, false, &["backup", "transactions", "index"]).unwrap();
+    assert!(answer.is_err(), "an expired id was applied");
 }
 
 #[test]
