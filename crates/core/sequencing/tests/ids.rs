@@ -275,6 +275,16 @@ fn a_lookup_doubts_an_id_of_a_gap_after_clocks_that_stayed_slow_and_no_later_one
 }
 
 #[test]
+fn a_gaps_transactions_are_still_known_after_a_later_checkpoint_is_adopted() {
+    let mut registry = Registry::default();
+    registry.lose_streams([transaction(1)].into_iter());
+    registry.adopt(Registry::default());
+    registry.lose_ids([Timestamp(MADE_IN_GAP)..=Timestamp(MADE_IN_GAP)]);
+    let found = [1, 2].map(|broker| submit(&mut registry, NOW, broker, RequestId::new(NOW, 0)));
+    assert_eq!(found, [IdInDispute, sequenced(1)]);
+}
+
+#[test]
 fn a_resend_is_not_called_expired_when_a_checkpoint_from_after_its_gap_has_survived() {
     let (mut later, id) = (Registry::default(), RequestId::new(NOW + 5 * MINUTE, 0));
     assert_eq!(submit_skewed(&mut later, NOW, id.made_at_ms(), 1, id), sequenced(1));
