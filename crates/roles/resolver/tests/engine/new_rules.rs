@@ -59,6 +59,8 @@ fn executors_never_run_a_module_whose_installation_fails() {
         });
         rig.send(with_repeats, 50);
         rig.check();
+        // A wrong module changes no result, since its traces fail. So it shows only in those.
+        assert!(seed >= 4 || rig.total("reruns_arguments_total") == 0, "seed {seed}");
     }
 }
 
