@@ -5,10 +5,12 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
-    os::unix::ffi::OsStrExt,
+    io::{self, Read, Write},
+    os::{fd::OwnedFd, unix::ffi::OsStrExt},
     path::{Path, PathBuf},
 };
+
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, unlinkat};
 
 /// No note is so long.
 const BYTES_MAX: u64 = 4_096;
@@ -27,19 +29,22 @@ impl Notes {
 
     /// Whose stream each run used, and its name.
     pub fn read(&self) -> Vec<(u32, String)> {
-        let notes = self.0.iter().flat_map(fs::read_dir).flatten().flatten();
-        let notes = notes.filter(|note| note.metadata().is_ok_and(|it| it.is_file() && it.len() < BYTES_MAX));
-        notes.filter_map(|note| serde_json::from_slice(&fs::read(note.path()).ok()?).ok()).collect()
+        let mut notes = Vec::new();
+        for folder in self.0.iter().flat_map(|folder| open(folder)) {
+            let entries = Dir::read_from(&folder).into_iter().flatten().map_while(Result::ok);
+            notes.extend(entries.filter_map(|entry| read_note(&folder, entry.file_name().to_str().ok()?)));
+        }
+        notes
     }
 
     /// A run goes on without its note, as a file may lie where nothing can be written.
     pub fn add(&self, broker: u32, stream: &str) {
         let write = |folder: &PathBuf| -> io::Result<()> {
-            fs::create_dir_all(folder)?;
-            // Whoever sent the file may be able to write here too, so no link is followed.
-            let path = folder.join(short_hash(stream.as_bytes()));
-            _ = fs::remove_file(&path);
-            let mut note = File::create_new(path)?;
+            _ = fs::create_dir(folder);
+            let (folder, name) = (open(folder)?, short_hash(stream.as_bytes()));
+            _ = unlinkat(&folder, &name, AtFlags::empty());
+            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
+            let mut note = File::from(openat(&folder, &name, flags, Mode::from_raw_mode(0o666))?);
             note.write_all(&serde_json::to_vec(&(broker, stream))?)?;
             note.sync_all()
         };
@@ -48,14 +53,55 @@ impl Notes {
 
     pub fn remove(&self, stream: &str) {
         for folder in &self.0 {
-            _ = fs::remove_file(folder.join(short_hash(stream.as_bytes())));
+            _ = open(folder).map(|folder| unlinkat(folder, short_hash(stream.as_bytes()), AtFlags::empty()));
             _ = fs::remove_dir(folder);
         }
     }
 }
 
+/// Whoever sent the file may be able to write beside it, and to swap anything there for a link or a pipe at any moment.
+fn open(folder: &Path) -> io::Result<OwnedFd> {
+    Ok(rustix::fs::open(folder, OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW, Mode::empty())?)
+}
+
+/// A note counts only under the name by which it would be removed.
+fn read_note(folder: &OwnedFd, name: &str) -> Option<(u32, String)> {
+    let note =
+        openat(folder, name, OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK, Mode::empty()).ok()?;
+    let (broker, stream): (u32, String) = serde_json::from_reader(File::from(note).take(BYTES_MAX)).ok()?;
+    (short_hash(stream.as_bytes()) == name && !stream.contains(char::is_control)).then_some((broker, stream))
+}
+
 fn short_hash(bytes: &[u8]) -> String {
     blake3::hash(bytes).to_hex()[..16].to_owned()
+}
+
+#[test]
+fn a_link_in_place_of_the_folder_is_not_followed() -> io::Result<()> {
+    let dir = tempfile::TempDir::new()?;
+    let at = |name: &str| dir.path().join(name);
+    ["private", "home"].iter().try_for_each(|name| fs::create_dir(at(name)))?;
+    let notes = Notes::of(Some(&at("upload")), &at("home/cluster.json"));
+    let precious = at("private").join(short_hash(b"monday"));
+    fs::write(&precious, r#"[2, "a secret"]"#)?;
+    std::os::unix::fs::symlink(at("private"), &notes.0[0])?;
+    ["monday", "tuesday"].iter().for_each(|stream| notes.add(1, stream));
+    notes.remove("monday");
+    assert_eq!(fs::read_to_string(precious)?, r#"[2, "a secret"]"#);
+    assert_eq!(fs::read_dir(at("private"))?.count(), 1);
+    assert_eq!(notes.read(), [(1, "tuesday".into())]);
+    Ok(())
+}
+
+#[test]
+fn a_note_that_could_not_be_given_up_does_not_count() -> io::Result<()> {
+    let dir = tempfile::TempDir::new()?;
+    let notes = Notes::of(Some(&dir.path().join("upload")), Path::new("cluster.json"));
+    fs::create_dir(&notes.0[0])?;
+    fs::write(notes.0[0].join("planted"), r#"[1, "monday"]"#)?;
+    notes.remove("monday");
+    assert_eq!(notes.read(), []);
+    Ok(())
 }
 
 #[test]
