@@ -47,6 +47,7 @@ So a slow spell that puts it 300 ms behind, without ever stopping it, looks like
 
 Seed 2, which once never returned, returned in both runs, and we have not found why it did not. We later read every wait in the Rust client and in `bench`, and tried gateways that go silent at each stage. [The feed's](bugs/clients-feed-stands-still-in-silence.md) and [a session's opening](bugs/clients-rust-waits-for-ever-for-a-session.md) had no bound, but neither can hold `bench`, which gives up on answers by itself.
 With that seed and each of its four protocols, it returned within 26 s while all gateways, sequencers or resolvers stayed paused, after a pause of its own, and with as few as 8 open files.
+A second reading found no wait without a deadline either. One thing is bounded by work and not by the clock: a thread of the load that falls behind still makes and sends all of its schedule, however long a starved or swapping machine takes over that.
 
 ## The client on streams
 
