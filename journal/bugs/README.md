@@ -141,7 +141,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`submit` paid twice where the venue's record of runs had blind spots](clients-submit-misses-earlier-runs.md)
 - [`submit` could be made to overwrite any file of its user](clients-submit-note-follows-a-link.md)
 - [`submit` paid a file again in a shell that lacked the broker's key](clients-submit-other-key-pays-twice.md)
-- [After a gap, `submit` paid again a stopped file that got a new first line](clients-submit-run-in-a-gap-pays-twice.md)
+- [After a gap, `submit` paid a mended file again](clients-submit-run-in-a-gap-pays-twice.md)
 
 ## Found by holding a run to the promises
 

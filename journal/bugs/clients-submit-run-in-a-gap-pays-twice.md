@@ -1,19 +1,17 @@
-# After a gap, `submit` paid again a stopped file that got a new first line
+# After a gap, `submit` paid a mended file again
 
-**How it showed.** A run stopped, and `recover` took its transactions from the tables or the base ledger. The file got a line at its top, and its old lines were paid again.
+**How it showed.** In two ways, after `recover` had taken a stretch from the tables or the base ledger. A run had stopped there, its file got a line at its top, and the old lines were paid again. Or a file had been mended and finished there, and was paid in full when it was sent once more, after a later file with the same first line had ended.
 
-**Cause.** Only its path ties such a file to the run, and neither source has paths.
+**Cause.** Neither source has the records of runs. Only its path tied the first file to its run, and only its contents the second.
 
-**Fix.** In part. An unfinished run leaves [a note](../../crates/cli/src/commands/submit/notes.rs) of its stream beside the file, where no loss of the venue's reaches it. The next file at that path is refused unless the venue shows that the run has ended or has had nothing applied. Since the venue has the last word, a run may still be finished from another machine.
+**Fix.** Our first was [a note](../../crates/cli/src/commands/submit/notes.rs) beside the file, which helps only on that disk. Now the evidence is the lines themselves, which no gap loses:
 
-Without the note, as on another machine, the file is still paid again. The venue then has a run with no path and a file with other contents and another first line, and tomorrow's honest file looks just the same. We weighed three ways, and built none:
+- [The recovery notes](../../crates/core/sequencing/src/lost_runs.rs) between which numbers each broker has transactions without an id. `submit` [reads those](../../crates/cli/src/commands/submit/lost_runs.rs) before it begins a new file, and refuses one that has any of them. A name lets that file through, and one `--abandon` ends the comparing. To ask before every new file would be simpler, but the first honest one would use the question up.
+- The recovery hashes each file's stream that the tables have from its opening. If those are not the contents that it is named after, it leaves [the mark of a mended file](clients-submit-forgotten-run-pays-twice.md), which no `--abandon` removes.
+- A run that was under way before the stretch cannot be hashed, so a later file that begins alike no longer ends it.
 
-- To ask before any new file after a gap stops every broker's honest files, just when the venue is back.
-- To ask if any line is among the gap's does that to each file with a recurring payment. The gap's lines are in a Bloom filter, so it does it to most long files too.
-- The posters' memos could carry paths, but say nothing of what had reached the tables and not yet the ledger. They would need the runs in the history, and publishing would wait for them.
+After the `--abandon`, the user's word holds: a version that has no mark counts as new. That is one with another first line, one that was followed by a later version within the gap, and one whose own run is given up too.
 
-A file that was mended and finished within a gap loses its record too. It is refused while its stream counts as unfinished, but not once a later file that began alike has ended. `recover` could hash each stream's lines to find its contents, if the stream was opened in the tables. That has not been tried.
+**Test.** All of [`files.rs`](../../crates/cli/tests/operations/recovery/files.rs), and the three tests with `gap` in their names in [`file_runs.rs`](../../crates/core/sequencing/src/file_runs.rs).
 
-**Test.** [`files.rs`](../../crates/cli/tests/operations/recovery/files.rs), `after_a_recovery_from_the_tables_a_file_with_a_new_first_line_is_not_paid_again` and the same for the ledger. What is left has two known issues' tests in [`file_runs.rs`](../../crates/core/sequencing/src/file_runs.rs).
-
-**Cost.** A small hidden folder beside each file while its run is unfinished, and one sync. If the run was finished from elsewhere, the next file at its path costs two more reads, and is refused once if it comes with another key or after a gap.
+**Cost.** After a gap an honest file with a recurring payment is refused until it is named or the lost runs are given up, and so is every file if the stretch has over a million transactions. Until then each new file costs a reading of the stretch. A file that is just the applied part of a run that stopped in the gap needs a name. A new kind of page in the registry's checkpoints. `recover` holds 2 KB for each of a broker's last 1,024 files. The note costs a small hidden folder beside each file while its run is unfinished, and one sync.

@@ -6,6 +6,7 @@
 
 mod earlier_runs;
 mod input;
+mod lost_runs;
 mod notes;
 
 use std::{
@@ -78,6 +79,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // A line that is malformed or forbidden is best found before anything is sent.
         let survey = Survey::of(snapshot.lines(broker)?)?;
         let run = Run::choose(&args, &survey, &client, broker).await?;
+        if let Some(stretch) = &run.lost {
+            lost_runs::ensure_new(&client, stretch, snapshot.lines(broker)?).await?;
+        }
         let ensure_current = || if args.stream.is_some() { Ok(()) } else { snapshot.ensure_current(&survey) };
         ensure_current()?;
         run.begin().await?;

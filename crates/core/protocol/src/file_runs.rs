@@ -4,13 +4,16 @@
 //! whose run stopped. Nor can they show whether a run has finished, which only its sender knows. So each run says
 //! through the log when it begins and ends, and whoever submits the next file, on any machine, asks first.
 
-use keelhaul_clearing::{BrokerId, Packed, Transaction};
+use std::ops::RangeInclusive;
+
+use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use serde::{Deserialize, Serialize};
 
 use crate::log::StreamId;
 
 /// How the name of a file's stream begins.
 pub const NAME_PREFIX: &str = "file-of-broker-";
+const LOST_PREFIX: &str = "runs-lost-in-recovery-";
 
 /// Half of a BLAKE3 hash.
 pub type Digest = [u8; 16];
@@ -33,6 +36,17 @@ pub fn stream_name(owner: BrokerId, contents: &Digest) -> String {
 /// The name that stands for all the runs on a broker's streams that the venue has had to forget.
 pub fn name_of_forgotten(owner: BrokerId) -> String {
     stream_name(owner, &[0; 16])
+}
+
+/// The name that stands for all the runs whose records a recovery has lost, and whose lines are in this stretch.
+pub fn name_of_lost(stretch: &RangeInclusive<Seq>) -> String {
+    format!("{LOST_PREFIX}{}-{}", stretch.start(), stretch.end())
+}
+
+/// The stretch that a name states, if [`name_of_lost`] made it.
+pub fn parse_lost(name: &str) -> Option<RangeInclusive<Seq>> {
+    let (first, last) = name.strip_prefix(LOST_PREFIX)?.split_once('-')?;
+    Some(Seq(first.parse().ok()?)..=Seq(last.parse().ok()?))
 }
 
 /// The stream that a name means to a broker. To the venue, the name of a broker's file means that broker's stream, so
@@ -83,7 +97,7 @@ impl RunChange {
     }
 }
 
-/// A run that may have sent some of a file's lines.
+/// A run that may have sent some of a file's lines. Any that a recovery has lost come last in a list, as one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EarlierRun {
     /// Its stream. A broker learns no name of the venue's that it did not know, and gets an empty one.

@@ -2,25 +2,25 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use keelhaul_clearing::{BrokerId, Transaction};
+use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
-    file_runs::{
-        EarlierRun, FileRun, NAME_PREFIX, RunChange, digest_of_first, name_of_forgotten, parse_name,
-        stream_name,
-    },
+    file_runs::{EarlierRun, FileRun, NAME_PREFIX, RunChange, name_of_forgotten, parse_name, stream_name},
     log::StreamId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::forgotten_runs::{Filter, ForgottenRuns};
+use crate::{
+    forgotten_runs::{Filter, ForgottenRuns},
+    lost_runs::LostRuns,
+};
 
 /// The most runs that are remembered of one broker's streams.
 pub const FILE_RUNS_MAX: usize = 1_024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Remembered {
-    run: FileRun,
-    is_finished: bool,
+    pub run: FileRun,
+    pub is_finished: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -28,6 +28,7 @@ pub(crate) struct FileRuns {
     /// Each broker's, from the oldest. No broker's can push out another's.
     pub lists: BTreeMap<BrokerId, Arc<Vec<Remembered>>>,
     pub forgotten: ForgottenRuns,
+    pub lost: LostRuns,
 }
 
 impl FileRuns {
@@ -50,6 +51,9 @@ impl FileRuns {
                 if contents.is_none() && stream.name == name_of_forgotten(stream.broker) {
                     self.forgotten.abandon(stream.broker);
                 }
+                if contents.is_none() && self.lost.of(stream.broker).is_some_and(|it| it.stream == *stream) {
+                    self.lost.stretches.remove(&stream.broker);
+                }
                 let is_other_version =
                     |it: &&mut Remembered| contents.is_some_and(|own| it.run.contents != own);
                 let versions = runs.iter_mut().rev().filter(|it| it.run.stream == *stream);
@@ -61,22 +65,6 @@ impl FileRuns {
                 runs.retain(|it| !(it.is_finished && is_shown(&it.run)));
             }
         }
-    }
-
-    /// Takes a file for unfinished whose stream was opened with this transaction in a stretch that lacks the runs.
-    pub fn presume(&mut self, stream: &StreamId, transaction: &Transaction) {
-        let Some((_, contents)) = parse_name(&stream.name) else { return };
-        let first = digest_of_first(Some(transaction));
-        let runs = Arc::make_mut(self.lists.entry(stream.broker).or_default());
-        if runs.iter().any(|it| it.run.stream == *stream) {
-            return;
-        }
-        // It would have been refused, unless every file that began like it had ended.
-        let alike = runs.iter().filter(|it| it.run.first == first && !it.is_finished);
-        let ends: Vec<_> = alike.map(|it| RunChange::End(it.run.stream.clone(), None)).collect();
-        ends.iter().for_each(|end| self.change(end));
-        let run = FileRun { stream: stream.clone(), contents, first, first_by: transaction.by, path: None };
-        self.change(&RunChange::Begin(run));
     }
 
     /// Only the venue and the broker of a file's first line can have sent that line. But a file may get another first line,
@@ -105,7 +93,8 @@ impl FileRuns {
             })
         };
         let forgotten = lists.clone().filter_map(|(&owner, _)| self.among_forgotten(owner, reader, file));
-        lists.flat_map(|(_, runs)| runs.iter().filter_map(earlier)).chain(forgotten).collect()
+        let known = lists.flat_map(|(_, runs)| runs.iter().filter_map(earlier));
+        known.chain(forgotten).chain(self.lost.of(reader)).collect()
     }
 
     /// The same of one broker's forgotten runs, which all go by one name.
@@ -127,9 +116,10 @@ impl FileRuns {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_clearing::{Date, Operation, Seq};
+    use keelhaul_clearing::{Date, Operation, Packed, Seq, Transaction};
     use keelhaul_protocol::{
-        NodeId, Role,
+        NodeId, RequestId, Role,
+        file_runs::{digest, digest_of_first, name_of_lost, parse_lost},
         keys::KeyProof,
         log::{Bundle, Channel, Command, Reference, Request},
     };
@@ -194,7 +184,9 @@ mod tests {
         let mut loaded = Registry::default();
         registry.into_pages().for_each(|page| loaded.load_page(&page).unwrap());
         let unfinished = EarlierRun { stream: alike(2).stream, is_same_file: false, is_finished: false };
-        assert_eq!(loaded.earlier_runs(ONE, &alike(3)), [unfinished]);
+        let stream = StreamId { broker: ONE, name: name_of_lost(&(Seq(1)..=Seq(2))) };
+        let lost = EarlierRun { stream, ..unfinished.clone() };
+        assert_eq!(loaded.earlier_runs(ONE, &alike(3)), [unfinished, lost]);
     }
 
     fn through_a_checkpoint(file_runs: FileRuns) -> FileRuns {
@@ -247,29 +239,76 @@ mod tests {
         }
     }
 
-    #[test]
-    #[should_panic(expected = "would be paid again")]
-    fn known_issue_after_a_gap_the_venue_alone_knows_a_file_that_gets_another_first_line() {
-        let mut runs = FileRuns::default();
-        runs.presume(
-            &file(ONE, 7, 1).stream,
-            &Transaction { by: ONE, operation: Operation::SetDate { date: Date(2) } },
-        );
-        let mended = FileRun { path: Some([9; 16]), ..file(ONE, 8, 2) };
-        assert!(!runs.earlier(ONE, &mended).is_empty(), "its old lines would be paid again");
+    fn lines(days: &[u16]) -> Packed<Transaction> {
+        let line =
+            |&day: &u16| Transaction { by: ONE, operation: Operation::SetDate { date: Date(day.into()) } };
+        days.iter().map(line).collect()
+    }
+
+    /// The file that has these lines.
+    fn file_of(days: &[u16]) -> FileRun {
+        let (first, contents) = (lines(days).iter().next(), digest(blake3::hash(lines(days).bytes())));
+        file(ONE, u128::from_be_bytes(digest_of_first(first.as_ref())), u128::from_be_bytes(contents))
+    }
+
+    fn send_in_a_gap(runs: &mut FileRuns, file: &FileRun, number: u64, days: &[u16]) {
+        runs.assume(Some(&Reference::Stream(file.stream.clone(), number)), &lines(days), Seq(1));
+    }
+
+    fn give_up_the_lost(runs: &mut FileRuns) {
+        runs.change(&RunChange::End(runs.lost.of(ONE).unwrap().stream, None));
     }
 
     #[test]
-    #[should_panic(expected = "would be paid again")]
-    fn known_issue_a_file_that_was_mended_in_a_gap_is_known_though_the_next_began_alike() {
-        let (mut runs, stream) = (FileRuns::default(), file(ONE, 7, 1).stream);
-        let line = Transaction { by: ONE, operation: Operation::SetDate { date: Date(2) } };
-        runs.presume(&stream, &line);
-        let next = file(ONE, 7, 3);
-        runs.presume(&next.stream, &line);
+    fn each_key_that_may_have_had_a_run_in_a_gap_is_told_where_until_it_gives_those_up() {
+        let (mut runs, two) = (FileRuns::default(), BrokerId(2));
+        runs.assume(Some(&Reference::Id(ONE, RequestId([0; 16]))), &lines(&[1]), Seq(4));
+        runs.assume(Some(&Reference::Stream(file_of(&[2, 3]).stream, 1)), &lines(&[2, 3]), Seq(5));
+        runs.assume(None, &lines(&[4]), Seq(9));
+        runs.end_recovery();
+        let mut runs = through_a_checkpoint(runs);
+        let told = |runs: &FileRuns| {
+            [ONE, BrokerId::VENUE, two].map(|reader| {
+                runs.earlier(reader, &file_of(&[1, 2, 3])).iter().find_map(|it| parse_lost(&it.stream.name))
+            })
+        };
+        let stretch = Some(Seq(5)..=Seq(9));
+        for (broker, last) in [(two, 9), (ONE, 6)] {
+            let name = name_of_lost(&(Seq(5)..=Seq(last)));
+            runs.change(&RunChange::End(StreamId { broker, name }, None));
+        }
+        assert_eq!(told(&runs), [stretch.clone(), stretch.clone(), None]);
+        give_up_the_lost(&mut runs);
+        assert_eq!(told(&runs), [None, stretch, None]);
+    }
+
+    #[test]
+    fn a_file_that_was_mended_in_a_gap_is_known_however_many_began_alike_since() {
+        for later_count in [1, FILE_RUNS_MAX as u16] {
+            let (mut runs, stopped) = (FileRuns::default(), file_of(&[1, 2]));
+            send_in_a_gap(&mut runs, &stopped, 1, &[1]);
+            send_in_a_gap(&mut runs, &stopped, 2, &[3, 4]);
+            let later = Vec::from_iter((10..10 + later_count).map(|day| [1, day]));
+            later.iter().for_each(|days| send_in_a_gap(&mut runs, &file_of(days), 1, days));
+            runs.end_recovery();
+            let mut runs = through_a_checkpoint(runs);
+            runs.change(&end(&file_of(later.last().unwrap())));
+            give_up_the_lost(&mut runs);
+            assert!(runs.earlier(ONE, &file_of(&[1, 3, 4])).iter().any(|it| it.is_same_file));
+            assert_eq!(runs.earlier(ONE, &file_of(&[1, 3, 5])), []);
+        }
+    }
+
+    #[test]
+    fn a_run_that_was_under_way_when_a_gap_began_stays_unfinished_though_the_next_began_alike() {
+        let (mut runs, stopped, next) = (FileRuns::default(), file_of(&[1, 2]), file_of(&[1, 9]));
+        runs.change(&RunChange::Begin(stopped.clone()));
+        send_in_a_gap(&mut runs, &stopped, 2, &[3]);
+        send_in_a_gap(&mut runs, &next, 1, &[1, 9]);
+        runs.end_recovery();
         runs.change(&end(&next));
-        let mended = FileRun { first: digest_of_first(Some(&line)), ..file(ONE, 7, 2) };
-        assert!(!runs.earlier(ONE, &mended).is_empty(), "it would be paid again");
+        give_up_the_lost(&mut runs);
+        assert_eq!(runs.earlier(ONE, &file_of(&[1, 3]))[0].stream, stopped.stream);
     }
 
     #[test]

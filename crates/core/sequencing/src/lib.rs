@@ -13,6 +13,7 @@ mod gaps;
 mod holes;
 mod ids;
 mod keys;
+mod lost_runs;
 mod orphans;
 mod paged_map;
 mod pages;

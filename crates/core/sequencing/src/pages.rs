@@ -2,7 +2,7 @@
 //!
 //! Equal registries give equal pages, because every archive must write the same bytes.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use keelhaul_clearing::{BrokerId, Seq};
@@ -35,6 +35,7 @@ enum Page {
     UsesAfterOrphans(Vec<(StreamKey, Use)>),
     OpenedByOrphans(Vec<(u64, ())>),
     ForgottenRuns(Vec<(Place, u64)>),
+    LostRuns(Vec<(BrokerId, RangeInclusive<Seq>)>),
 }
 
 impl Registry {
@@ -43,6 +44,7 @@ impl Registry {
         let keys = in_pages(std::mem::take(&mut self.keys).into_iter());
         let runs = std::mem::take(&mut self.file_runs.lists).into_iter();
         let forgotten = in_pages(std::mem::take(&mut self.file_runs.forgotten.0).into_entries());
+        let lost = in_pages(std::mem::take(&mut self.file_runs.lost.stretches).into_iter());
         let streams = in_pages(std::mem::take(&mut self.streams.kept).into_entries());
         let ids =
             std::mem::take(&mut self.ids.buckets).into_iter().flat_map(|(key, Bucket { base, offsets })| {
@@ -59,7 +61,8 @@ impl Registry {
             .chain(orphans.map(Page::Orphans))
             .chain(uses.map(Page::UsesAfterOrphans))
             .chain(opened.map(Page::OpenedByOrphans))
-            .chain(forgotten.map(Page::ForgottenRuns));
+            .chain(forgotten.map(Page::ForgottenRuns))
+            .chain(lost.map(Page::LostRuns));
         pages.map(|page| postcard::to_stdvec(&page).expect("encoding into memory cannot fail").into())
     }
 
@@ -72,6 +75,7 @@ impl Registry {
             Page::ForgottenRuns(words) => {
                 words.into_iter().for_each(|(place, word)| self.file_runs.forgotten.0.insert(place, word))
             }
+            Page::LostRuns(stretches) => self.file_runs.lost.stretches.extend(stretches),
             Page::Streams(streams) => {
                 streams.into_iter().for_each(|(key, kept)| self.streams.kept.insert(key, kept))
             }

@@ -34,11 +34,7 @@ impl Registry {
                 (Request::Submit { reference, transactions, .. }, true) => {
                     let count = transactions.len() as u32;
                     reference.iter().for_each(|reference| self.assume_used(reference, first, count));
-                    if let Some(Reference::Stream(stream, 1)) = reference
-                        && let Some(transaction) = transactions.iter().next()
-                    {
-                        self.file_runs.presume(stream, &transaction);
-                    }
+                    self.file_runs.assume(reference.as_ref(), transactions, first);
                     first.0 += u64::from(count);
                 }
                 // Its sender may have been told that it has expired.
@@ -116,5 +112,6 @@ impl Registry {
     /// Makes it the registry at the start of a new log, just after a seal.
     pub fn restart_at(&mut self, position: Position) {
         (self.position, self.sealed, self.channels) = (position, position.seq, Default::default());
+        self.file_runs.end_recovery();
     }
 }

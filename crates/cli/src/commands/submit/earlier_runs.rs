@@ -3,16 +3,16 @@
 //! A file that is mended after its run has stopped has other contents, and so another stream. Each run therefore tells
 //! the venue when it begins and ends, and a file that is like an unfinished one is refused until the user says which it is.
 
-use std::{os::unix::ffi::OsStrExt, path::Path};
+use std::{ops::RangeInclusive, os::unix::ffi::OsStrExt, path::Path};
 
 use anyhow::{Context, bail, ensure};
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_client::{
     Client, Failure,
     rpc::{EarlierRun, FileRun, file_run_change::Change},
 };
 use keelhaul_protocol::file_runs::{
-    digest, digest_of_first, name_of_forgotten, parse_name, stream_name, stream_of,
+    digest, digest_of_first, name_of_forgotten, parse_lost, parse_name, stream_name, stream_of,
 };
 
 use super::{Args, input::Survey, notes::Notes};
@@ -27,6 +27,8 @@ pub struct Run<'a> {
     notes: Notes,
     /// How many transactions its stream has applied.
     pub applied: u64,
+    /// If it passes for a new file, the stretch with the lines of runs that the venue knows nothing else of.
+    pub lost: Option<RangeInclusive<Seq>>,
     has_new_lines: bool,
     /// Whether its stream is unused and has a name of the user's.
     claims_name: bool,
@@ -53,7 +55,11 @@ impl<'a> Run<'a> {
         let whose = |name: &str| u32::from(stream_of(broker, name.to_owned()).broker.0);
         let takes_all_lines = |holder: u32| holder == 0 || holder == u32::from(survey.owner.0);
         // A run that ends between the two questions is seen by the second.
-        let earlier = earlier_runs(client, &file, survey).await.context("cannot ask about earlier runs")?;
+        let mut earlier =
+            earlier_runs(client, &file, survey).await.context("cannot ask about earlier runs")?;
+        // Only the last of them can stand for the runs that a recovery has lost.
+        let all_lost =
+            earlier.pop_if(|run| run.broker == u32::from(broker.0) && parse_lost(&run.stream).is_some());
         let mut applied = client.stream_next(&file.stream).await? - 1;
         // A run counts even if its stream is unused, since what it has sent may land yet.
         let counts = |run: &&EarlierRun| match &args.stream {
@@ -103,6 +109,9 @@ impl<'a> Run<'a> {
             holder,
             notes,
             applied,
+            lost: all_lost
+                .filter(|_| applied == 0 && args.stream.is_none())
+                .and_then(|run| parse_lost(&run.stream)),
             has_new_lines: applied < survey.count,
             claims_name: args.stream.is_some() && applied == 0,
             is_record_stale,
@@ -184,7 +193,10 @@ fn forgotten(run: &EarlierRun) -> String {
                 this is another file, give it a new name with --stream";
     match run.same_file {
         true => {
-            format!("this file may have been applied as the mended version of another, long ago, and {ways}")
+            format!(
+                "this file may have been applied as the mended version of another, long ago or before a recovery, and \
+                 {ways}"
+            )
         }
         false => format!(
             "a run that did not finish, long ago, may have sent lines of a file like this one, and {ways}, or give all such \

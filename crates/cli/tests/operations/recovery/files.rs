@@ -4,19 +4,41 @@ use keelhaul_clearing::files::write_transaction;
 
 use super::*;
 
+fn submit(words: &str) -> String {
+    format!("submit {words} --cluster cluster.json")
+}
+
+impl Venue {
+    fn write(&self, name: &str, places: &[usize]) {
+        let mut file = fs::File::create(self.path(name)).unwrap();
+        places.iter().try_for_each(|&place| write_transaction(&mut file, &self.transactions[place])).unwrap();
+    }
+
+    fn refusal(&self, words: &str) -> String {
+        failure(Command::new(PROGRAM).args(submit(words).split(' ')).current_dir(&self.dir))
+    }
+
+    /// Loses these folders of the store and all the nodes' history, once there are so many transactions.
+    fn leave_a_gap(&self, cluster: LocalCluster, count: u64, folders: &[&str]) -> LocalCluster {
+        await_settlement(&Connection::new(&cluster.manifest()), count);
+        drop(cluster);
+        self.destroy(&[SEQUENCERS, ARCHIVES].concat());
+        folders.iter().try_for_each(|it| fs::remove_dir_all(self.path("store").join(it))).unwrap();
+        assert_eq!(self.recover()["bridged"][0]["last"], count);
+        self.start()
+    }
+}
+
+/// The name that an error gives after a flag.
+fn offered<'a>(said: &'a str, flag: &str) -> &'a str {
+    said.rsplit_once(flag).unwrap().1.trim_start().split([':', ')', '\n']).next().unwrap()
+}
+
 /// One run finishes and two stop. After the loss, each path gets a file with another first line.
 fn submit_again_after_losing(folders: &[&str]) {
     let venue = Venue::new();
-    let write = |name: &str, places: &[usize]| {
-        let mut file = fs::File::create(venue.path(name)).unwrap();
-        places
-            .iter()
-            .try_for_each(|&place| write_transaction(&mut file, &venue.transactions[place]))
-            .unwrap();
-    };
-    let submit = |words: &str| format!("submit {words} --cluster cluster.json");
-    let refusal =
-        |words: &str| failure(Command::new(PROGRAM).args(submit(words).split(' ')).current_dir(&venue.dir));
+    let write = |name: &str, places: &[usize]| venue.write(name, places);
+    let refusal = |words: &str| venue.refusal(words);
     let cluster = venue.start();
     for (name, places) in [("daily", [0, 1]), ("plain", [2, 3]), ("named", [4, 5])] {
         write(name, &places);
@@ -24,15 +46,15 @@ fn submit_again_after_losing(folders: &[&str]) {
     keelhaul(&venue.dir, &submit("daily"));
     refusal("plain --results /dev/full");
     refusal("named --stream monday --results /dev/full");
-    await_settlement(&Connection::new(&cluster.manifest()), 6);
-    drop(cluster);
-    venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
-    folders.iter().try_for_each(|it| fs::remove_dir_all(venue.path("store").join(it))).unwrap();
-    assert_eq!(venue.recover()["bridged"][0]["last"], 6);
 
-    let cluster = venue.start();
+    let cluster = venue.leave_a_gap(cluster, 6, folders);
     write("daily", &[6]);
     keelhaul(&venue.dir, &submit("daily"));
+    // No note ties these to their runs, as on another machine.
+    for places in [&[7, 2, 3][..], &[8, 4, 5], &[3]] {
+        write("elsewhere", places);
+        assert!(refusal("elsewhere").contains("is the same as transaction"), "{places:?}");
+    }
     for (name, places) in [("plain", [7, 2, 3]), ("named", [8, 4, 5])] {
         write(name, &places);
         let said = refusal(name);
@@ -44,6 +66,57 @@ fn submit_again_after_losing(folders: &[&str]) {
         keelhaul(&venue.dir, &submit(name));
     }
     await_settlement(&Connection::new(&cluster.manifest()), 11);
+
+    // A line may recur in a file that has a name, and in any file once the lost runs are given up.
+    write("recurring", &[11, 1]);
+    let said = refusal("recurring");
+    keelhaul(&venue.dir, &submit("recurring --stream tuesday"));
+    write("recurring", &[12, 1]);
+    keelhaul(&venue.dir, &submit(&format!("recurring --abandon {}", offered(&said, "--abandon"))));
+    write("recurring", &[13, 1]);
+    keelhaul(&venue.dir, &submit("recurring"));
+    await_settlement(&Connection::new(&cluster.manifest()), 17);
+}
+
+#[test]
+fn a_file_that_was_mended_in_a_gap_is_not_paid_again_after_later_ones_that_began_alike() {
+    let venue = Venue::new();
+    let cluster = venue.start();
+    for (name, places) in [("first", &[0][..]), ("mended", &[0, 1]), ("next", &[0, 2]), ("third", &[0, 3])] {
+        venue.write(name, places);
+    }
+    let stream = offered(&venue.refusal("first --results /dev/full"), "--stream").to_owned();
+    let go_on = submit(&format!("mended --stream {stream}"));
+    keelhaul(&venue.dir, &go_on);
+    keelhaul(&venue.dir, &submit("next"));
+
+    let cluster = venue.leave_a_gap(cluster, 4, &["backup"]);
+    keelhaul(&venue.dir, &submit("next"));
+    let said = venue.refusal("third");
+    keelhaul(&venue.dir, &submit(&format!("third --abandon {}", offered(&said, "--abandon"))));
+    assert!(venue.refusal("mended").contains("mended version"));
+    keelhaul(&venue.dir, &go_on);
+    keelhaul(&venue.dir, &submit("mended"));
+    await_settlement(&Connection::new(&cluster.manifest()), 6);
+}
+
+#[test]
+fn a_brokers_own_key_is_held_up_only_by_its_own_lines_in_a_gap() {
+    let venue = Venue::new();
+    let cluster = venue.start();
+    let of = |broker| Vec::from_iter((0..20_000).filter(|&it| venue.transactions[it].by.0 == broker));
+    let (ones, twos) = (of(1), of(2));
+    venue.write("stopped", &ones[..2]);
+    venue.refusal("stopped --as 1 --results /dev/full");
+
+    let cluster = venue.leave_a_gap(cluster, 2, &["backup", "transactions", "legs"]);
+    venue.write("mended", &[ones[2], ones[0], ones[1]]);
+    assert!(venue.refusal("mended --as 1").contains("line 2 is the same as transaction 1"));
+    for (broker, places) in [(1, &ones[3..5]), (2, &twos[..2])] {
+        venue.write("new", places);
+        keelhaul(&venue.dir, &submit(&format!("new --as {broker}")));
+    }
+    await_settlement(&Connection::new(&cluster.manifest()), 6);
 }
 
 #[test]

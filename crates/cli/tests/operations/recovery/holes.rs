@@ -181,7 +181,11 @@ fn a_file_that_only_the_ledger_remembers_is_not_applied_again_though_a_new_one_i
     for (name, kept_through) in [("second.jsonl", 3_000), ("third.jsonl", 6_000)] {
         assert_eq!(kept(&venue.recover()), kept_through);
         let cluster = venue.start();
-        keelhaul(&venue.dir, &format!("submit {name} --cluster cluster.json"));
+        // By chance it has a payment that an earlier file had, so its sender has to say that it is new.
+        let submit = format!("submit {name} --cluster cluster.json");
+        let said = failure(Command::new(PROGRAM).args(submit.split(' ')).current_dir(&venue.dir));
+        let (_, lost) = said.trim_end().split_once("--abandon ").unwrap();
+        keelhaul(&venue.dir, &format!("{submit} --abandon {lost}"));
         let mut again = Command::new(PROGRAM);
         again
             .args("submit first.jsonl --cluster cluster.json --patience 5".split(' '))
