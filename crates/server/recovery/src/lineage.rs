@@ -49,7 +49,10 @@ pub(crate) fn marked_generation(store: &VenueStore) -> anyhow::Result<Option<u32
     let store = store.of_generation(store.generation());
     Ok(match store.standing().context("cannot read the store")? {
         Standing::Ours => Some(store.generation()),
-        Standing::Outdated(generation) | Standing::Superseded(generation) => Some(generation),
+        // Only that generation is told if the venue has left the store.
+        Standing::Outdated(generation) | Standing::Superseded(generation) => {
+            marked_generation(&store.of_generation(generation))?
+        }
         Standing::Empty if Tables::open(&store.for_reading(0))?.last() > Seq(0) => None,
         other => bail!("{other}"),
     })
@@ -93,5 +96,19 @@ impl Lineage {
         self.lost.extend(kept.lost());
         let key = format!("{FOLDER}/{}", store.generation());
         store.private().put(&key, serde_json::to_vec(&self)?.into()).context("cannot write to the store")
+    }
+}
+
+#[test]
+fn a_store_that_was_left_is_refused_whichever_generation_the_plan_names() {
+    let first = VenueStore::simulated(&keelhaul_store::MemoryStore::default());
+    let second = first.of_generation(1);
+    second.take_over().unwrap();
+    let views = [0, 1, 2].map(|generation| first.of_generation(generation));
+    assert!(views.iter().all(|view| marked_generation(view).unwrap() == Some(1)));
+
+    second.leave().unwrap();
+    for view in &views {
+        assert_eq!(marked_generation(view).map_err(|it| it.to_string()), Err(Standing::Left.to_string()));
     }
 }
