@@ -11,13 +11,15 @@ use crate::{backup::Backup, files::Files, storage::Storage};
 /// transaction that is `in_tables`, and nothing after the newest snapshot. The settings keep only what the store has
 /// too, so they give way when the disk is nearly full.
 ///
+/// What the archive is short of counts as pruned once it could have been, or if it is `resigned` and nobody needs that.
+///
 /// The writes are kept from the snapshot before that, which leaves an archive that has been refilled time to catch up.
 pub(crate) fn prune(
     storage: &mut Storage,
     files: &mut Files,
     (settlement, in_tables): (&SettlementProgress, Seq),
     backup: &Backup,
-    is_disk_tight: bool,
+    (is_disk_tight, is_resigned): (bool, bool),
     now: Time,
 ) -> io::Result<()> {
     let (unneeded, checkpoint) = (settlement.released.min(in_tables), storage.checkpoints.oldest().position);
@@ -33,7 +35,8 @@ pub(crate) fn prune(
             && (is_old || is_disk_tight)
     });
     let history = prunable.last().map_or(storage.floor(), |last| last.end.position).index;
-    let is_short = storage.is_short && storage.floor().seq > unneeded;
+    let is_given_up = history > storage.floor().index || is_resigned && storage.floor().seq <= unneeded;
+    let is_short = storage.is_short && !is_given_up;
     storage.raise_floors(history, backup.previous_snapshot.min(checkpoint.index), is_short, files)
 }
 

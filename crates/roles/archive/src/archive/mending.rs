@@ -8,7 +8,7 @@
 
 use std::{io, time::Duration};
 
-use keelhaul_protocol::{Time, timing::CatchUp};
+use keelhaul_protocol::{Role, Time, timing::CatchUp};
 
 use super::Archive;
 use crate::{
@@ -47,6 +47,12 @@ impl Archive {
     /// Whether it knows of nothing that is missing or damaged.
     pub(super) fn is_whole(&self) -> bool {
         self.damaged_file.is_none() && !self.storage.is_short
+    }
+
+    /// Whether another archive, which may be down, could have what a hole in the backup has kept from this one.
+    pub(super) fn may_peers_be_whole(&self) -> bool {
+        let lacking_count = self.peers.statuses().filter(|(_, peer)| !peer.is_whole).count();
+        lacking_count + 1 < self.topology.of(Role::Archive).count()
     }
 
     /// Whether it has got no block for a while, and others may have pruned those that it needs.

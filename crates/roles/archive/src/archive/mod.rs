@@ -257,14 +257,8 @@ impl Archive {
         }
         let settlement = self.settlement.clone().unwrap_or_default();
         let needs = (&settlement, self.historian.stored());
-        retention::prune(
-            &mut self.storage,
-            &mut self.files,
-            needs,
-            &self.backup,
-            self.disk_watch.is_tight(),
-            now,
-        )?;
+        let pressure = (self.disk_watch.is_tight(), self.is_pressed(now) || !self.may_peers_be_whole());
+        retention::prune(&mut self.storage, &mut self.files, needs, &self.backup, pressure, now)?;
         if let Some(index) = retention::releasable(&self.storage, &settlement, &self.backup)
             && self.is_whole()
         {

@@ -281,6 +281,21 @@ fn an_archive_that_lacks_the_start_of_history_does_not_take_it_from_the_backup()
 }
 
 #[test]
+fn history_that_the_settings_keep_is_not_given_up_while_another_archive_may_have_it() {
+    let mut rig = refilled_around_a_hole();
+    let pieces = keys(&rig, "backup/0/pieces");
+    rig.post(&SettlementProgress { released: rig.position().seq, ..Default::default() });
+    rig.world.run_for(A_WHILE);
+    assert!(rig.metric(0, "history_stored_seq") > rig.metric(0, "pruned_seq"));
+    assert!(keys(&rig, "backup/0/start").is_empty() && keys(&rig, "backup/0/pieces") == pieces);
+
+    rig.start(archive(1));
+    rig.settle();
+    assert_eq!(rig.metric(0, "pruned_seq"), 0);
+    rig.examine(0).unwrap();
+}
+
+#[test]
 fn a_damaged_archive_keeps_what_the_store_lacks_and_works_on_while_that_is_away() {
     let mut rig = Rig::new(7, 900, Settings::small());
     rig.play(300);
