@@ -86,7 +86,8 @@ fn newest_headers(
 /// What the posters' memos say.
 #[derive(Default)]
 pub(crate) struct Memos {
-    pub revocation_count: u64,
+    /// How many revocations they tell of, by the memo's number.
+    revoked: BTreeMap<u64, u64>,
     /// The log's time at the last transaction for which they give it.
     pub time: Timestamp,
     key: MemoKey,
@@ -110,13 +111,18 @@ impl References {
 
 impl Memos {
     pub fn read(ledger: &mut dyn LedgerSource, key: &MemoKey) -> Result<Self, Error> {
-        let (mut revocation_count, mut last) = (0, (Seq(0), Timestamp(0)));
-        read_memos(ledger, key, |memo| match memo {
-            Memo::Revoked(count) => revocation_count = count.max(revocation_count),
+        let (mut revoked, mut last) = (BTreeMap::new(), (Seq(0), Timestamp(0)));
+        read_memos(ledger, key, |number, memo| match memo {
+            Memo::Revoked(count) => _ = revoked.insert(number, count),
             Memo::Time(seq, time) => last = last.max((seq, time)),
             _ => {}
         })?;
-        Ok(Self { revocation_count, time: last.1, key: *key })
+        Ok(Self { revoked, time: last.1, key: *key })
+    }
+
+    /// The number of each memo after this one that tells of revocations, and of how many.
+    pub fn revocations_after(&self, number: u64) -> impl Iterator<Item = (u64, u64)> {
+        self.revoked.range(number + 1..).map(|(&number, &count)| (number, count))
     }
 
     /// Those of a venue's whole history might not fit in memory, so this reads the ledger again.
@@ -128,7 +134,7 @@ impl Memos {
         let is_near =
             |first: Seq, last: Seq| stretches.iter().any(|&(from, to)| first.0 <= to && from <= last.0);
         let mut found = References::default();
-        read_memos(ledger, &self.key, |memo| match memo {
+        read_memos(ledger, &self.key, |_, memo| match memo {
             Memo::Opened { first, last, streams } if is_near(first, last) => {
                 found.opened.extend(streams.into_iter().map(i64::from_le_bytes));
             }
@@ -141,7 +147,11 @@ impl Memos {
     }
 }
 
-fn read_memos(ledger: &mut dyn LedgerSource, key: &MemoKey, mut read: impl FnMut(Memo)) -> Result<(), Error> {
+fn read_memos(
+    ledger: &mut dyn LedgerSource,
+    key: &MemoKey,
+    mut read: impl FnMut(u64, Memo),
+) -> Result<(), Error> {
     let mut from = 1;
     loop {
         let Reply::Memos(page) = ledger.ask(Request::Memos { from, limit: PAGE_NOTES_MAX })?.reply else {
@@ -150,7 +160,9 @@ fn read_memos(ledger: &mut dyn LedgerSource, key: &MemoKey, mut read: impl FnMut
         if page.is_empty() {
             return Ok(());
         }
-        page.iter().filter_map(|memo| Memo::unseal(&memo.body, key)).for_each(&mut read);
+        for note in &page {
+            Memo::unseal(&note.body, key).into_iter().for_each(|memo| read(note.number, memo));
+        }
         from += page.len() as u64;
     }
 }

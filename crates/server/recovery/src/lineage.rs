@@ -28,6 +28,9 @@ pub(crate) struct Lineage {
     pub lost: Vec<(u64, u64)>,
     /// How many keys had been revoked. The new backup has none of the entries that did so.
     pub revocation_count: u64,
+    /// The memos up to this number no longer count as signs of a lost revocation.
+    #[serde(default)]
+    pub memos_dismissed: u64,
     /// For each earlier generation, the last transaction of its tables that counts. The plan has this too.
     pub tables_kept: Vec<u64>,
 }

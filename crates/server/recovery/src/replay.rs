@@ -404,7 +404,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             let told = survey.memos.time;
             let stamp = if told > registry.time() { told } else { registry.key_time() };
             let untold_ms = self.kept.lost().next().map_or(0, |_| Memo::TIME_STEP_MS);
-            registry.lose_refusals(Timestamp(stamp.0 + untold_ms));
+            registry.lose_refusals(Timestamp(stamp.0.saturating_add(untold_ms)));
         }
         registry.lose_history(self.holes);
         let time = registry.key_time();

@@ -26,6 +26,9 @@ use crate::{
 };
 
 const WAY_OUT: &str = "take that source away only if you accept the loss";
+/// A thief who poses as a poster can leave any count in a memo. So a recovery that accepts the loss makes up for no more
+/// than these on the word of the memos alone, and has later ones pass over those that tell of more.
+const UNPROVEN_REVOCATIONS_MAX: u64 = 1_024;
 
 /// The sources of one generation, opened.
 pub(crate) struct Survey<'a> {
@@ -229,20 +232,19 @@ impl<'a> Survey<'a> {
             );
         }
         let counts = self.archives.iter().map(|(_, remains)| remains.revocation_count);
-        let others = [
-            keys.revocation_count,
-            self.tables.revocation_count,
-            self.lineage.revocation_count,
-            self.memos.revocation_count,
-        ];
-        let shown = counts.chain(others).fold(0, u64::max);
-        let known = registry.revocation_count();
+        let others = [keys.revocation_count, self.tables.revocation_count, self.lineage.revocation_count];
+        let (known, proven) = (registry.revocation_count(), counts.chain(others).fold(0, u64::max));
+        let told = Vec::from_iter(self.memos.revocations_after(self.lineage.memos_dismissed));
+        let shown = told.iter().map(|&(_, count)| count).fold(proven, u64::max);
         ensure!(
             known >= shown || self.accepts_lost_revocations,
             "only {known} of the {shown} keys that were revoked are known, so another would work again; bring an older copy \
              of keys/ or of the backup, or give --accept-lost-revocations and revoke it again before brokers can connect"
         );
-        registry.make_up_revocations(shown);
+        let most = known.max(proven) + UNPROVEN_REVOCATIONS_MAX;
+        registry.make_up_revocations(shown.min(most));
+        let dismissed = told.into_iter().rfind(|&(_, count)| count > most);
+        self.lineage.memos_dismissed = dismissed.map_or(self.lineage.memos_dismissed, |(number, _)| number);
         self.lineage.revocation_count = registry.revocation_count();
         Ok(())
     }

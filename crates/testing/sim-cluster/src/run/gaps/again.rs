@@ -263,6 +263,38 @@ fn whoever_has_stolen_the_key_of_the_memos_cannot_stop_a_recovery() -> Result<()
     Ok(())
 }
 
+#[test]
+fn false_memos_of_a_live_poster_cost_a_recovery_only_the_flag_and_only_once() -> Result<(), Violation> {
+    let (seq, time) = (keelhaul_clearing::Seq(u64::MAX), keelhaul_protocol::Timestamp(u64::MAX));
+    for count in [100_000, u64::MAX] {
+        let mut run = Run::stricken()?;
+        let leave = |run: &mut Run, memo: Memo| {
+            for replica in run.cluster.of(Role::Ledger) {
+                let request = ledger::Request::Memo(memo.seal(&crate::cluster::MEMO_KEY));
+                run.cluster.ask_ledger(replica, ledger::Author::Venue, request);
+            }
+            run.cluster.world.run_for(Duration::from_secs(1));
+        };
+        leave(&mut run, Memo::Revoked(count));
+        leave(&mut run, Memo::Time(seq, time));
+        run.lose(&["backup", "transactions"]);
+        assert!(run.refusal().contains(&format!("only 1 of the {count} keys")));
+        let (recovered, _) = run.with_sources(&[], |sources| {
+            sources.accepts_lost_revocations = true;
+            let rehearsal = keelhaul_recovery::rehearse(sources);
+            keelhaul_recovery::recover(sources, rehearsal).unwrap()
+        });
+        let mut backup = Remains::of_backup(&run.cluster.venue_store().of_generation(1)).unwrap();
+        let known = backup.load(recovered.start).unwrap().unwrap().1.revocation_count();
+        assert!(known < 2_000, "{known} revocations were made up");
+        assert_eq!(run.refusal(), "");
+
+        leave(&mut run, Memo::Revoked(known + 1));
+        assert!(run.refusal().contains(&format!("only {known} of the {} keys", known + 1)));
+    }
+    Ok(())
+}
+
 /// A poster, the referee and a challenger each read all of it before they can go on.
 #[test]
 fn memos_do_not_lengthen_the_notice_board() -> Result<(), Violation> {
