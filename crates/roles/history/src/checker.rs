@@ -209,7 +209,8 @@ fn check(files: &ParquetFiles, catalog: &Catalog, held: &Range<Seq>, key: &str) 
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 catalog::commit(&files.store, &[(**run).clone()]).map(|()| Finding::Mended)
             }
-            other => other.map(|_| Finding::Intact(0)),
+            // A writer that was killed may have left out the copy, so that counts as no damage.
+            other => catalog::mend_copy(&files.store, &other?).map(|()| Finding::Intact(0)),
         };
     }
     let unindexed = tables::first_of(key).filter(|&first| first > catalog.stored() && held.contains(&first));

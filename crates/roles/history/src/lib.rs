@@ -197,7 +197,10 @@ impl Historian {
                 self.checker.lost.insert(key);
                 self.writer.pass_lost_run(now);
             }
-            Some(key) => log_limited!(error, key, "{STUCK}"),
+            Some(key) => {
+                log_limited!(error, key, "{STUCK}");
+                self.writer.search_for_lost_run(now);
+            }
             None => {}
         }
         let is_confirmed = self.unconfirmed().is_none();

@@ -11,17 +11,18 @@ use keelhaul_protocol::{
     Time,
     timing::{Backoff, log_limited},
 };
-use keelhaul_store::Store;
+use keelhaul_store::{Store, if_intact};
 use tracing::{info, warn};
 
 use crate::{
     append::{Ends, append, finish, is_begun},
     index::{
         Manifest,
-        catalog::{Catalog, commit},
+        catalog::{Catalog, commit, find_copy},
     },
     parquet_file::ParquetFiles,
     settings::Sizes,
+    tables::transactions,
     tail::Tail,
 };
 
@@ -51,6 +52,11 @@ pub(crate) struct StoreWriter {
     catalog: Option<Catalog>,
     /// The one that reached furthest, while the store has less than that.
     furthest: Option<Catalog>,
+    /// The run that the backup shows to come next, if the store has lost it.
+    copy: Option<Manifest>,
+    /// It gives that, and where the catalog ended.
+    search: Task<io::Result<Option<(Seq, Manifest)>>>,
+    search_due: Time,
     pub is_active: bool,
     rival_seen_at: Time,
     refresh_due: Time,
@@ -69,11 +75,14 @@ impl StoreWriter {
     pub fn new(files: ParquetFiles, rank: u16, slot: Duration) -> Self {
         Self {
             task: Task::new("history-writer", files.store.is_simulated()),
+            search: Task::new("history-search", files.store.is_simulated()),
             files,
             slot,
             standby_delay: slot / 2 * (u32::from(rank) % RANKS + 1),
             catalog: None,
             furthest: None,
+            copy: None,
+            search_due: Time::ZERO,
             is_active: rank == 0,
             rival_seen_at: Time::ZERO,
             refresh_due: Time::ZERO,
@@ -104,7 +113,26 @@ impl StoreWriter {
 
     /// The run that held the next transaction before the store lost it.
     pub fn lost_run(&self) -> Option<&Manifest> {
-        self.furthest.as_ref()?.runs.iter().map(|run| &**run).find(|run| run.span.last > self.stored())
+        let seen = self.furthest.iter().flat_map(|furthest| &furthest.runs).map(|run| &**run);
+        seen.chain(&self.copy).find(|run| run.span.last > self.stored())
+    }
+
+    /// Looks in the backup for a lost run that this node has never seen, once in a slot.
+    pub fn search_for_lost_run(&mut self, now: Time) {
+        if let Some(found) = self.search.poll(now) {
+            self.copy = found.ok().flatten().filter(|(after, _)| *after == self.stored()).map(|(_, run)| run);
+        } else if !self.search.is_busy() && now >= self.search_due {
+            self.search_due = now + self.slot;
+            let (files, known) = (self.files.uncached(), self.catalog.clone().unwrap_or_default());
+            self.search.start(async move {
+                let next = Seq(known.stored().0 + 1);
+                let Some(copy) = find_copy(&files.store, next)? else { return Ok(None) };
+                // This node may only be behind another.
+                let is_lost = known.refreshed(&files.store)?.stored() == known.stored()
+                    && if_intact(files.check(&transactions::key(next)))?.is_none();
+                Ok(is_lost.then_some((known.stored(), copy)))
+            });
+        }
     }
 
     /// Gets past a run that cannot be made again, by storing its manifest alone. That has all that later ranges need.
@@ -219,6 +247,7 @@ impl StoreWriter {
         let begun_since = self.begun_since.filter(|_| stored == before).unwrap_or(now);
         self.begun_since = visit.is_begun.then_some(begun_since);
         self.ready_since.take_if(|_| stored != before);
+        self.copy.take_if(|_| stored != before);
         self.catalog = Some(visit.catalog);
         tail.begin_after(stored);
     }

@@ -2,11 +2,15 @@
 //!
 //! There is no object that lists them, so writers have nothing to agree on. The catalog follows from the names of
 //! the manifests: from transaction 1 on, always take the longest run that begins where the last one ended.
+//!
+//! Storing cannot go on without the assets, accounts and dates in all of them, and one that is lost with an old file of
+//! transactions cannot be made again. So the backup has a *copy* of each.
 
 use std::{io, sync::Arc};
 
+use bytes::Bytes;
 use keelhaul_clearing::{AssetId, Date, Seq, Terms};
-use keelhaul_store::{Store, VenueStore};
+use keelhaul_store::{Store, VenueStore, if_intact};
 use rustc_hash::FxHashMap;
 
 use super::{FOLDER, MANIFESTS, Manifest, Span, brokers::Carriers};
@@ -86,6 +90,7 @@ impl Catalog {
     }
 
     /// Deletes what this catalog's runs have replaced. Whoever reads the store must have had time to learn of them.
+    /// It also stores the copies that are missing, as all are after a recovery.
     pub fn sweep(&self, store: &VenueStore) -> io::Result<()> {
         // A store that has lost runs since no longer has what replaced the others.
         let fresh = self.refreshed(store)?;
@@ -94,7 +99,13 @@ impl Catalog {
                 .iter()
                 .all(|it| it.runs.iter().any(|run| run.span != span && run.span.contains(span)))
         };
-        for object in store.list(FOLDER)? {
+        let copies = store.list(&copies_folder(store))?;
+        for run in &fresh.runs {
+            if copies.iter().all(|copy| copy.key != copy_key(store, run.span)) {
+                mend_copy(store, run)?;
+            }
+        }
+        for object in store.list(FOLDER)?.into_iter().chain(copies) {
             if Span::of_key(&object.key).is_some_and(is_replaced) {
                 store.delete(&object.key)?;
             }
@@ -113,13 +124,48 @@ pub(crate) fn list_runs(store: &VenueStore) -> io::Result<Vec<Span>> {
 
 /// Reads the manifest of a run.
 pub(crate) fn read(store: &VenueStore, span: Span) -> io::Result<Manifest> {
-    let key = span.manifest_key();
-    let (generation, run) = decode(&key, &store.private().get(&key)?)?;
-    store.ensure_kept(&key, generation, span.last.0).map(|()| run)
+    read_at(store, &span.manifest_key(), span)
+}
+
+fn read_at(store: &VenueStore, key: &str, span: Span) -> io::Result<Manifest> {
+    let (generation, run) = decode(key, &store.private().get(key)?)?;
+    store.ensure_kept(key, generation, span.last.0).map(|()| run)
+}
+
+fn copies_folder(store: &VenueStore) -> String {
+    format!("backup/{}/manifests", store.generation())
+}
+
+fn copy_key(store: &VenueStore, span: Span) -> String {
+    format!("{}/{span}", copies_folder(store))
+}
+
+/// The shortest run with a transaction whose manifest has an intact copy.
+pub(crate) fn find_copy(store: &VenueStore, seq: Seq) -> io::Result<Option<Manifest>> {
+    let copies = store.list(&copies_folder(store))?;
+    let mut spans: Vec<_> = copies.iter().filter_map(|copy| Span::of_key(&copy.key)).collect();
+    spans.retain(|span| (span.first..=span.last).contains(&seq));
+    spans.sort_by_key(|span| span.last.0 - span.first.0);
+    let read = |span| if_intact(read_at(store, &copy_key(store, span), span)).transpose();
+    spans.into_iter().find_map(read).transpose()
+}
+
+/// Stores the copy of a run's manifest, unless that is intact.
+pub(crate) fn mend_copy(store: &VenueStore, run: &Manifest) -> io::Result<()> {
+    let key = copy_key(store, run.span);
+    match if_intact(read_at(store, &key, run.span))? {
+        Some(_) => Ok(()),
+        None => store.put(&key, object(store, &key, run)),
+    }
+}
+
+fn object(store: &VenueStore, key: &str, run: &Manifest) -> Bytes {
+    store.with_proof(key, &encode(&(store.generation(), run)))
 }
 
 /// Makes runs count. All their parts must be stored.
 pub(crate) fn commit(store: &VenueStore, runs: &[Manifest]) -> io::Result<()> {
-    let keyed = runs.iter().map(|run| (run.span.manifest_key(), encode(&(store.generation(), run))));
-    store.put_all(keyed.map(|(key, bytes)| (key.clone(), store.with_proof(&key, &bytes))).collect())
+    let keyed =
+        runs.iter().flat_map(|run| [(copy_key(store, run.span), run), (run.span.manifest_key(), run)]);
+    store.put_all(keyed.map(|(key, run)| (key.clone(), object(store, &key, run))).collect())
 }

@@ -23,6 +23,8 @@ const FOLDERS: [&str; 6] =
     ["transactions", "legs", "index/manifests", "index/lines", "index/references", "index/brokers"];
 /// Long enough for the checker to come round.
 const A_WHILE: Duration = Duration::from_secs(8);
+/// The second copies of the index's manifests.
+const COPIES: &str = "backup/0/manifests";
 
 /// A store that holds merged runs and others.
 fn stored_venue(seed: u64) -> Rig {
@@ -165,6 +167,31 @@ fn with_an_old_hole_and_no_index(is_deleted: bool) -> (Rig, String, Bytes) {
     (rig, key, intact)
 }
 
+fn lose_the_copies(rig: &Rig) {
+    objects(rig, COPIES).keys().for_each(|key| rig.store.delete(key).unwrap());
+}
+
+#[test]
+fn the_backup_has_a_copy_of_each_manifest_and_of_no_other() {
+    let mut rig = stored_venue(1);
+    let (names, copies) = (
+        |it: BTreeMap<String, _>| {
+            Vec::from_iter(it.keys().map(|key| key.rsplit('/').next().map(str::to_owned)))
+        },
+        objects(&rig, COPIES),
+    );
+    assert_eq!(names(copies.clone()), names(objects(&rig, "index/manifests")));
+    copies.keys().for_each(|key| rig.store.put(key, "rubbish".into()).unwrap());
+    rig.run_for(A_WHILE);
+    assert!(objects(&rig, COPIES) == copies);
+
+    // A new generation's backup has none, and cannot wait for the checker to come round.
+    lose_the_copies(&rig);
+    rig.historians[0] = rig.start(0);
+    rig.run_for(2 * SLOT);
+    assert!(objects(&rig, COPIES) == copies);
+}
+
 #[test]
 fn storing_goes_on_past_an_old_hole_though_the_index_is_lost_and_all_is_mended_when_the_file_is_back() {
     let mut unharmed = Rig::new(book(1, 6_000, &mut ChaCha8Rng::seed_from_u64(1)), 1);
@@ -172,8 +199,12 @@ fn storing_goes_on_past_an_old_hole_though_the_index_is_lost_and_all_is_mended_w
     unharmed.run_for(A_WHILE);
     let end = unharmed.book.end();
     let expected = statement(&mut unharmed, 0, whole(AccountId(1), end)).unwrap();
-    for is_deleted in [false, true] {
+    for (is_deleted, has_seen_index) in [(false, true), (true, true), (false, false), (true, false)] {
         let (mut rig, key, intact) = with_an_old_hole_and_no_index(is_deleted);
+        match has_seen_index {
+            true => lose_the_copies(&rig),
+            false => rig.historians = vec![rig.start(0), rig.start(1)],
+        }
         rig.execute(u32::MAX.into());
         rig.run_for(A_WHILE);
         rig.historians = vec![rig.start(0), rig.start(1)];
@@ -224,6 +255,7 @@ fn a_historian_that_starts_before_an_old_hole_and_has_no_index_is_not_ready_unti
     let is_ready = |rig: &Rig| rig.historians[0].report(keelhaul_protocol::Report::healthy()).is_ready();
     for is_deleted in [false, true] {
         let (mut rig, key, intact) = with_an_old_hole_and_no_index(is_deleted);
+        lose_the_copies(&rig);
         rig.historians = vec![rig.start(0)];
         rig.run_for(A_WHILE);
         assert!(!is_ready(&rig));
@@ -235,8 +267,10 @@ fn a_historian_that_starts_before_an_old_hole_and_has_no_index_is_not_ready_unti
 
 #[test]
 #[should_panic(expected = "storing waits at the hole")]
-fn known_issue_storing_goes_on_past_an_old_hole_though_no_historian_saw_the_index() {
+fn known_issue_storing_goes_on_past_an_old_hole_though_the_backup_is_lost_too_and_no_historian_saw_the_index()
+{
     let (mut rig, ..) = with_an_old_hole_and_no_index(true);
+    lose_the_copies(&rig);
     rig.historians = vec![rig.start(0), rig.start(1)];
     rig.execute(u32::MAX.into());
     rig.run_for(2 * A_WHILE);
