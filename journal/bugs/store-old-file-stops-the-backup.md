@@ -7,7 +7,7 @@
 **Fix.** `init` marks the old store as left. A node that reaches it by the old URL writes nothing there and is unhealthy, so the next archive takes over. A move back takes the mark away.
 A store that `init` cannot reach gets no mark. The backup's lag then still shows it.
 At first `recover` missed the mark if its plan was from before an earlier recovery too: a rehearsal passed on the old store, and `--confirm` failed only after it had begun. It now refuses at once.
-At first the mark came after the new plan, so an `init` that was killed in between left none, and nor did the next. Now it comes before.
+At first the mark came after the new plan, so an `init` that was killed in between left none, and nor did the next. Now [the plan remembers](ops-failed-move-shuts-the-live-store.md) that it is owed.
 
 **Test.** `a_file_from_before_a_move_of_the_store_backs_up_nothing_until_the_venue_moves_back` and `a_move_of_the_store_that_stops_once_the_plan_is_written_has_shut_out_the_old_files`, in [the plan's tests](../../crates/server/node/src/plan/tests.rs), and `a_store_that_was_left_is_refused_whichever_generation_the_plan_names` in [lineage.rs](../../crates/server/recovery/src/lineage.rs).
 

@@ -36,7 +36,7 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         options.store.is_some() || !plan.is_new(),
         "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
     );
-    let archive_before = plan.nodes(Role::Archive).next().map(|id| plan.config(id));
+    let store_before = (!plan.is_new()).then(|| plan.store());
     let executors = list.nodes.iter().filter(|(_, role)| *role == Role::Executor).count();
     let shards = options.shards.unwrap_or(plan.shards_for(executors as u16));
     let endpoints =
@@ -49,11 +49,11 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         plan.check_sites()?;
     }
     // A venue's store that seems empty is more likely to be unmounted than to be lost.
-    if archive_before.as_ref().is_none_or(|before| before.store != plan.store()) {
+    if store_before != Some(plan.store()) {
         plan.found_store()?;
-        // Once the plan is written, a second try cannot know of the old store. That may also be lost, and so the reason for the move.
-        _ = archive_before.map(|before| before.open_store().map(|store| store.leave()));
+        plan.stores_to_leave.extend(store_before);
     }
+    plan.leave_stores()?;
     plan.write()?;
     plan.write_manifest(&plan.manifest())?;
     Ok(plan)

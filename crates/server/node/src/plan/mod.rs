@@ -93,6 +93,9 @@ pub struct Plan {
     #[serde(default)]
     pub(crate) tables_kept: Vec<u64>,
     store: Option<String>,
+    /// The stores that the venue has moved from, until they are marked as left.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    stores_to_leave: Vec<String>,
     /// It outlives every rotation, as the objects that it proves are kept for ever.
     store_key: String,
     /// Whether `keelhaul up` runs the whole cluster, the base ledger too, in the plan's own folder.
@@ -222,6 +225,21 @@ impl Plan {
         keelhaul_store::make(&location)
             .and_then(|objects| VenueStore::new(objects, owner).at(&config.store).found())
             .with_context(|| format!("cannot make the venue's store at {location}"))
+    }
+
+    /// Marks the stores that the venue has moved from, once the plan on disk no longer names them. Such a store may be
+    /// lost, and so the reason for the move.
+    fn leave_stores(&mut self) -> anyhow::Result<()> {
+        if self.stores_to_leave.is_empty() {
+            return Ok(());
+        }
+        let configs = self.checked_configs()?;
+        let config = configs.iter().find(|it| it.store_key.is_some()).expect("there is an archive");
+        self.save()?;
+        for store in self.stores_to_leave.drain(..).filter(|store| *store != config.store) {
+            _ = Config { store, ..config.clone() }.open_store().map(|store| store.leave());
+        }
+        Ok(())
     }
 
     fn checked_configs(&self) -> anyhow::Result<Vec<Config>> {
