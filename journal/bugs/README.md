@@ -21,7 +21,9 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 ## The store and recovery
 
 - [A year's keys held up the copy of a revocation, and `recover`](store-copies-of-a-years-keys.md)
+- [A crowd at the port kept the order to stop from a venue that did not hang](store-crowd-delays-the-order-to-stop.md)
 - [A true repeat got `id_conflict` after a recovery](store-false-id-conflict.md)
+- [One false memo made a recovery impossible](store-false-memo-blocks-recovery.md)
 - [A folder with the name of the next table file ended storing](store-folder-at-an-objects-name.md)
 - [An empty S3 object named `owner/` aborted every sequencer and archive](store-folder-marker-kills-venue.md)
 - [A recovery kept the first part of a request](store-half-a-request-kept.md)
@@ -44,6 +46,8 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A revoked key paid again after a recovery](store-revoked-key-returns.md)
 - [A file that was made again after a recovery repeated the rows of later ones](store-rows-repeated-after-recovery.md)
 - [An archive that lacked old history had it deleted from the backup](store-short-archive-cuts-the-backup.md)
+- [An archive that was short of history had the backup pruned sooner than the settings allow](store-short-archive-overrules-the-settings.md)
+- [A plan and a store from before the last recovery took over a venue that hung](store-stale-copy-takes-over-a-hung-venue.md)
 - [An empty file with a huge number in its name aborted `recover`](store-stray-name-aborts.md)
 - [After a gap a stream said too low a number, and used its numbers again](store-stream-behind-after-a-gap.md)
 - [A stream that was opened and last used in a gap was taken for a new one](store-stream-within-a-gap.md)
@@ -55,6 +59,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An executor's certificate passed for the gateway on its machine](ops-any-certificate-poses-as-gateway.md)
 - [A resolver whose file was cut short forked the venue](ops-cut-config-forks-resolvers.md)
 - [A replica whose file listed no peers went on alone](ops-edited-file-makes-a-majority.md)
+- [A move of the store that failed left the venue shut out of its own](ops-failed-move-shuts-the-live-store.md)
 - [A first `init` that was killed left a store that the next one refused](ops-first-init-cannot-be-repeated.md)
 - [`storage_full` never ended, though all was final and stored](ops-full-disk-never-heals.md)
 - [Daily keys use up the venue's keys in eleven months](ops-keys-run-out.md)
@@ -62,6 +67,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A `rotate` that failed skipped a step when it was run again](ops-rotate-skips-a-step.md)
 - [A machine that was taken off the list could join again](ops-stolen-file-rejoins.md)
 - [A file a minute uses up a broker's streams in 46 days](ops-streams-run-out.md)
+- [An empty folder that was started with a wrong file refused the right one](ops-wrong-file-spoils-an-empty-folder.md)
 
 ## Rules and execution
 

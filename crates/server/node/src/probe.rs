@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, Write},
-    net::{TcpStream, ToSocketAddrs},
+    net::{SocketAddr, TcpStream, ToSocketAddrs},
     thread,
     time::Duration,
 };
@@ -10,6 +10,7 @@ use std::{
 use keelhaul_runtime::Tls;
 use reqwest::blocking::{Client, RequestBuilder};
 use rustls::ClientConfig;
+use socket2::{Domain, Socket, Type};
 
 use crate::Config;
 
@@ -28,8 +29,16 @@ pub fn leave(config: &Config, bytes: &[u8]) -> io::Result<()> {
 
 fn connect(config: &Config) -> io::Result<TcpStream> {
     let mut addresses = config.http_address().to_socket_addrs()?;
-    let socket = addresses.find_map(|address| TcpStream::connect_timeout(&address, ANSWER_TIME_MAX).ok());
-    socket.ok_or(io::ErrorKind::NotConnected.into())
+    addresses.find_map(|address| connect_to(address).ok()).ok_or(io::ErrorKind::NotConnected.into())
+}
+
+/// The end of TCP's handshake waits to go with the first bytes, so that no node accepts the connection without them.
+fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_quickack(false)?;
+    socket.connect_timeout(&address.into(), ANSWER_TIME_MAX)?;
+    Ok(socket.into())
 }
 
 /// The body of a successful answer to a `GET`.
@@ -58,4 +67,19 @@ pub fn ask(
     };
     // The caller may be async, and a blocking client must not run on its thread.
     thread::scope(|scope| scope.spawn(ask).join().expect("asking does not panic"))
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_connection_cannot_be_accepted_ahead_of_its_first_bytes() {
+    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    port.set_nonblocking(true).unwrap();
+    // The system waits for only 200 ms, which a busy machine may miss.
+    assert!((0..20).any(|_| {
+        let mut socket = connect_to(port.local_addr().unwrap()).unwrap();
+        thread::sleep(Duration::from_millis(5));
+        let is_held_back = port.accept().is_err();
+        socket.write_all(b"letter").unwrap();
+        is_held_back
+    }));
 }

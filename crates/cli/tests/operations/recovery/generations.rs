@@ -161,6 +161,35 @@ fn sequencers_that_hang_without_their_store_while_it_is_taken_over_stop_when_the
 }
 
 #[test]
+fn a_plan_and_a_store_from_before_the_last_recovery_do_not_take_over_a_venue_that_hangs() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let (cluster, stale_store) = (venue.start(), elsewhere.path().join("store"));
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 1_000));
+    drop(cluster);
+    copy(&venue.path("store"), &stale_store);
+    recover(&venue.dir, " --confirm --take-over");
+    let (mut cluster, spare) = (venue.start(), spare(&venue, &stale_store));
+    let mut plan: Value = serde_json::from_slice(&fs::read(spare.path().join("plan.json")).unwrap()).unwrap();
+    (plan["generation"], plan["tables_kept"]) = (0.into(), serde_json::json!([]));
+    fs::write(spare.path().join("plan.json"), plan.to_string()).unwrap();
+    SEQUENCERS.into_iter().chain(ARCHIVES).for_each(|name| cluster.pause(node(name)).unwrap());
+
+    let before = contents(&stale_store);
+    let assert_is_refused = || {
+        let reason = failure(&mut recover_command(&spare, " --confirm --take-over"));
+        assert!(reason.contains("of a later generation") && contents(&stale_store) == before, "{reason}");
+    };
+    assert_is_refused();
+    fs::create_dir(spare.path().join("data")).unwrap();
+    for name in LEDGERS {
+        cluster.kill(node(name)).unwrap();
+        copy(&venue.path(&format!("data/{name}")), &spare.path().join(format!("data/{name}")));
+    }
+    assert_is_refused();
+}
+
+#[test]
 fn sequencers_that_are_down_in_a_take_over_do_not_start_again_on_the_word_of_the_old_archives() {
     let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
     let (mut cluster, store) = (venue.start(), elsewhere.path().join("store"));

@@ -407,6 +407,86 @@ fn a_move_of_the_store_that_stops_once_the_plan_is_written_has_shut_out_the_old_
 }
 
 #[test]
+fn a_move_of_the_store_that_fails_and_is_given_up_leaves_the_old_one_in_use() {
+    for obstacle in ["plan.temporary", "config/archive-0.temporary"] {
+        let dir = TempDir::new().unwrap();
+        let old = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
+        let init = |store| {
+            init(&dir.path().join("machines.txt"), dir.path(), &Options { store, ..Options::default() })
+        };
+        let backs_up =
+            |config: &Config| config.open_store().unwrap().backup().put("piece", "".into()).is_ok();
+        fs::create_dir(dir.path().join(obstacle)).unwrap();
+        assert!(init(Some(keelhaul_store::Location::Folder(dir.path().join("other")))).is_err());
+        fs::remove_dir(dir.path().join(obstacle)).unwrap();
+
+        let fresh = read(&init(None).unwrap(), "archive-0");
+        assert!(backs_up(&fresh), "{obstacle}");
+        assert_eq!(backs_up(&old), old.store == fresh.store);
+        try_init(&dir, MACHINES, &[]).unwrap();
+        assert!(backs_up(&old), "{obstacle}");
+    }
+}
+
+#[test]
+fn a_folder_that_a_wrong_file_has_only_stamped_takes_the_right_one() {
+    use keelhaul_protocol::{Io, Message, Node, Time};
+    use keelhaul_replicated_log::StoppedLog;
+
+    struct Alone;
+    impl Io for Alone {
+        fn now(&self) -> Time {
+            Time::ZERO
+        }
+
+        fn send(&mut self, _: NodeId, _: Message) {}
+
+        fn random(&mut self) -> u64 {
+            1
+        }
+    }
+
+    let dir = TempDir::new().unwrap();
+    let plan = try_init(&dir, MACHINES, &[]).unwrap();
+    let start = |config: &Config| {
+        let data = crate::process::DataDir::claim(&dir.path().join("data"), config)?;
+        let (id, topology) = (config.name, config.topology());
+        match id.role {
+            Role::Ledger => {
+                let mut ledger =
+                    keelhaul_base_ledger::Ledger::new(id, &topology, config.settings()?, data.disk()?)?;
+                let has_noted_its_life = (0..10_000).any(|_| {
+                    ledger.advance(&mut Alone).unwrap();
+                    std::thread::sleep(std::time::Duration::from_millis(1));
+                    ["head-0", "head-1"].iter().all(|name| dir.path().join("data/disk").join(name).exists())
+                });
+                assert!(has_noted_its_life);
+            }
+            Role::Archive => {
+                let store = config.open_store()?;
+                keelhaul_archive::Archive::new(id, &topology, config.settings()?, data.disk()?, store)?;
+            }
+            _ => {}
+        }
+        anyhow::Ok(data)
+    };
+    let (right, mut edited) = (read(&plan, "ledger-0"), read(&plan, "ledger-0"));
+    edited.nodes.remove(&"archive-1".parse().unwrap());
+    for wrong in [edited, read(&plan, "archive-0"), read(&plan, "gateway-0")] {
+        start(&wrong).unwrap();
+        start(&right).unwrap();
+    }
+
+    let refusal = |config: &Config| start(config).map(drop).unwrap_err().to_string();
+    let order = dir.path().join("data/superseded-by.1");
+    fs::write(&order, "").unwrap();
+    assert!(refusal(&read(&plan, "archive-0")).contains("belongs to another node"));
+    fs::remove_file(order).unwrap();
+    StoppedLog::bootstrap(start(&right).unwrap().disk().unwrap()).unwrap();
+    assert!(refusal(&read(&plan, "archive-0")).contains("belongs to another node"));
+}
+
+#[test]
 fn a_voters_folder_refuses_a_file_from_which_another_voter_was_taken_out() {
     let dir = TempDir::new().unwrap();
     let plan = try_init(&dir, &format!("{MACHINES} fd00::8 ledger*2"), &[]).unwrap();

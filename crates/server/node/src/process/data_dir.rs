@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use keelhaul_disk::{Disk, FileDisk};
 use keelhaul_protocol::{NodeId, Role};
+use keelhaul_replicated_log::StoppedLog;
 
 use crate::{Config, files::lock_folder, plan::VOTING_ROLES};
 
@@ -21,6 +22,8 @@ const FORMAT: &str = ".format-4";
 const VOTERS_PREFIX: &str = "voters.";
 /// Another, whose name ends with a generation.
 const SUCCESSOR_PREFIX: &str = "superseded-by.";
+/// And so does this one's. A ledger's folder outlives recoveries, so its stamp cannot say which it has seen.
+const GENERATION_PREFIX: &str = "generation.";
 
 /// The generation that a recovery has ordered a node to give way to. A restart must not undo that.
 #[derive(Clone)]
@@ -46,9 +49,14 @@ impl DataDir {
     /// Takes the folder, which may be missing or empty, for this process.
     pub fn claim(path: &Path, config: &Config) -> anyhow::Result<Self> {
         let lock = lock_folder(path)?;
-        Self::check_owner(path, config)?;
-        let voters = Self::check_voters(path, config)?.map(|voters| format!("{VOTERS_PREFIX}{voters}"));
-        for name in [format!("{STAMP_PREFIX}{}", owner(config))].into_iter().chain(voters) {
+        let check = || Self::check_owner(path, config).and_then(|()| Self::check_voters(path, config));
+        if check().is_err() && is_unused(path)? {
+            clear(path).with_context(|| format!("cannot empty {}", path.display()))?;
+        }
+        let voters = check()?.map(|voters| format!("{VOTERS_PREFIX}{voters}"));
+        let generation = (config.name.role == Role::Ledger && config.generation > 0)
+            .then(|| format!("{GENERATION_PREFIX}{}", config.generation));
+        for name in [format!("{STAMP_PREFIX}{}", owner(config))].into_iter().chain(voters).chain(generation) {
             File::create(path.join(name)).with_context(|| format!("cannot write in {}", path.display()))?;
         }
         Ok(Self { path: path.to_owned(), _lock: lock })
@@ -104,6 +112,47 @@ impl DataDir {
         real_path.ancestors().for_each(|folder| _ = File::open(folder).and_then(|folder| folder.sync_all()));
         Ok(disk)
     }
+}
+
+/// Whether the node whose stamp a folder bears has done no more than start on it.
+///
+/// A voter's disk must show that by what it holds. One that holds nothing may only be unmounted.
+fn is_unused(path: &Path) -> io::Result<bool> {
+    let (stamps, disk) = (names_after(STAMP_PREFIX, path)?, path.join("disk"));
+    let [stamp] = &stamps[..] else { return Ok(false) };
+    let Some(id) = stamp.strip_suffix(FORMAT).and_then(|it| it.split('.').next()?.parse::<NodeId>().ok())
+    else {
+        return Ok(false);
+    };
+    let files = if disk.is_dir() { names_after("", &disk)? } else { Vec::new() };
+    let is_blank = match id.role {
+        Role::Archive => files == ["floors"],
+        Role::Sequencer | Role::Ledger => {
+            files == ["head-0", "head-1"] && {
+                let log = StoppedLog::open(Box::new(FileDisk::inspect(&disk)?));
+                log.is_ok_and(|log| !log.is_whole() && log.term() == 0)
+            }
+        }
+        _ => files.is_empty(),
+    };
+    Ok(is_blank && names_after(SUCCESSOR_PREFIX, path)?.is_empty())
+}
+
+/// Empties a folder that is unused. No file of its disk outlives the stamp.
+fn clear(path: &Path) -> io::Result<()> {
+    let disk = path.join("disk");
+    let all = [(&*disk, ""), (path, GENERATION_PREFIX), (path, VOTERS_PREFIX), (path, STAMP_PREFIX)];
+    for (folder, prefix) in all.into_iter().filter(|(folder, _)| folder.is_dir()) {
+        for rest in names_after(prefix, folder)? {
+            fs::remove_file(folder.join(format!("{prefix}{rest}")))?;
+        }
+    }
+    Ok(())
+}
+
+/// The latest generation that a ledger's folder has served.
+pub fn read_generation(path: &Path) -> io::Result<u32> {
+    Ok(names_after(GENERATION_PREFIX, path)?.iter().filter_map(|it| it.parse().ok()).fold(0, u32::max))
 }
 
 /// The name that a node's folder bears. A recovery gives the log another future, but not the base ledger.

@@ -1,7 +1,7 @@
 //! `POST /generation`, by which `keelhaul recover` finds a sequencer or an archive that lives without its store, and stops it.
 //!
 //! The body is an [`Order`], or `null`, and the answer is the node's [`Life`]. An order is proven with the store's
-//! key, as the marks in the store are, since it says what they would.
+//! key, as the marks in the store are, since it says what they would. A ledger answers too, and takes no orders.
 
 use std::{io, sync::Arc};
 
@@ -13,6 +13,7 @@ use keelhaul_store::{Proof, VenueStore};
 use serde::{Deserialize, Serialize};
 
 use super::letterbox::Letterbox;
+use crate::Config;
 
 pub const PATH: &str = "/generation";
 const PROOF_NAME: &str = "an order to give way";
@@ -35,7 +36,7 @@ impl Order {
 }
 
 /// Whose a node is, and whether it has stopped for good. None of it is a secret.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Life {
     pub venue: String,
     pub generation: u32,
@@ -60,4 +61,9 @@ pub fn routes<N: Node + 'static>(
         Ok::<_, StatusCode>(Json(Life { venue, generation: store.generation(), has_stopped }))
     };
     Router::new().route(PATH, post(handler))
+}
+
+pub fn ledger_routes(config: &Config) -> Router {
+    let life = Life { venue: config.venue.clone(), generation: config.generation, has_stopped: false };
+    Router::new().route(PATH, post(async move |_: Json<Option<Order>>| Json(life)))
 }

@@ -2,13 +2,17 @@
 //!
 //! A process that hangs finishes no handshake, but its kernel still takes connections, and keeps their first bytes. So
 //! `recover` leaves its order there as a *letter*. A role that finds it has stood still does nothing more until every
-//! connection that waited at the HTTP port has been looked at.
+//! connection that waited at the HTTP port has been looked at. Strangers could keep a letter waiting there for long, even
+//! at a node that does not hang. So a port that does not empty is *cleared*.
 
 use std::{
     io,
     net::{self, SocketAddr},
     os::fd::AsRawFd,
-    sync::{Arc, Mutex, OnceLock},
+    sync::{
+        Arc, Mutex, OnceLock, Weak,
+        atomic::{AtomicU64, Ordering},
+    },
     task::{Context, Poll, ready},
     thread,
     time::{Duration, Instant},
@@ -25,8 +29,9 @@ use super::{data_dir::Successor, generation_api::Order};
 /// Far less than `recover` waits for an answer after it has left a letter.
 const STANDSTILL: Duration = Duration::from_secs(1);
 const LOOK_PERIOD: Duration = Duration::from_millis(1);
-/// Strangers could keep the port from ever emptying. This is counted and not timed, as the process may hang again.
-const LOOKS_MAX: usize = 3_000;
+/// The port is cleared once callers have waited at so many looks in a row. That too takes less than `recover` waits.
+const CROWDED_LOOKS_MAX: usize = 30;
+const CROWD_LOOK_PERIOD: Duration = Duration::from_millis(50);
 /// Linux keeps 4,096 waiting at a port, and is seldom told to keep more than this.
 const CALLERS_MAX: usize = 65_536;
 const LETTER_BYTES_MAX: usize = 256;
@@ -37,12 +42,30 @@ pub struct Letterbox {
     successor: OnceLock<u32>,
     /// The HTTP port, once it is served. It is locked from when a connection is taken until that has been looked at.
     port: Mutex<Option<net::TcpListener>>,
+    clearing_count: AtomicU64,
 }
 
 impl Letterbox {
     pub fn open(store: VenueStore, on_disk: Successor) -> io::Result<Arc<Self>> {
         let successor = on_disk.load()?.map(OnceLock::from).unwrap_or_default();
-        Ok(Arc::new(Self { store, on_disk, successor, port: Mutex::default() }))
+        let (port, clearing_count) = Default::default();
+        let letterbox = Arc::new(Self { store, on_disk, successor, port, clearing_count });
+        let watched = Arc::downgrade(&letterbox);
+        thread::Builder::new().name("letterbox".into()).spawn(move || Self::watch(&watched))?;
+        Ok(letterbox)
+    }
+
+    fn watch(watched: &Weak<Self>) {
+        let mut crowded_looks = 0;
+        while let Some(letterbox) = watched.upgrade() {
+            crowded_looks = if letterbox.is_empty() { 0 } else { crowded_looks + 1 };
+            if crowded_looks == CROWDED_LOOKS_MAX {
+                letterbox.turn_callers_away();
+                letterbox.clearing_count.fetch_add(1, Ordering::SeqCst);
+                crowded_looks = 0;
+            }
+            thread::sleep(CROWD_LOOK_PERIOD);
+        }
     }
 
     /// Obeys an order that is proven. The node stops even if its disk fails, but nobody must then count on that.
@@ -58,17 +81,21 @@ impl Letterbox {
     pub fn reader(self: Arc<Self>) -> impl FnMut() -> Option<u32> + Send {
         let mut awake_at = Instant::now();
         move || {
-            for _ in 0..LOOKS_MAX {
+            let clearing_count = || self.clearing_count.load(Ordering::SeqCst);
+            let mut before = None;
+            loop {
                 let now = Instant::now();
-                if now < awake_at + STANDSTILL || self.successor.get().is_some() || self.is_empty() {
+                if now < awake_at + STANDSTILL
+                    || self.successor.get().is_some()
+                    || self.is_empty()
+                    // The first clearing that ends may have begun before the standstill.
+                    || clearing_count() >= *before.get_or_insert_with(clearing_count) + 2
+                {
                     awake_at = now;
                     return self.successor.get().copied();
                 }
                 thread::sleep(LOOK_PERIOD);
             }
-            awake_at = Instant::now();
-            self.turn_callers_away();
-            self.successor.get().copied()
         }
     }
 
@@ -145,5 +172,21 @@ fn a_letter_is_read_even_if_the_port_is_too_full_to_take_connections() -> io::Re
     let mut read = letterbox.reader();
     thread::sleep(STANDSTILL);
     assert_eq!(read(), Some(1));
+    Ok(())
+}
+
+#[test]
+fn a_letter_behind_a_crowd_is_read_even_if_the_role_never_stands_still() -> io::Result<()> {
+    use std::io::Write;
+
+    let (dir, store) = (tempfile::TempDir::new()?, VenueStore::simulated(&Default::default()));
+    let letterbox = Letterbox::open(store.clone(), Successor(dir.path().to_owned()))?;
+    let port = net::TcpListener::bind("127.0.0.1:0")?;
+    port.set_nonblocking(true)?;
+    net::TcpStream::connect(port.local_addr()?)?.write_all(&serde_json::to_vec(&Order::new(&store, 1))?)?;
+    *lock(&letterbox.port) = Some(port);
+    let mut read = letterbox.reader();
+    let mut steps = (0..1_000).map(|_| thread::sleep(Duration::from_millis(10)));
+    assert_eq!(steps.find_map(|()| read()), Some(1));
     Ok(())
 }

@@ -13,7 +13,7 @@ use keelhaul_resolver::Resolver;
 use keelhaul_runtime::Handle;
 use keelhaul_sequencer::Sequencer;
 
-use super::{Leaseholder, Process, operator_api};
+use super::{Leaseholder, Process, generation_api, operator_api};
 
 pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let Process { config, data, .. } = process;
@@ -67,6 +67,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     Ledger::answer_operator,
                 )
                 .merge(routes)
+                .merge(generation_api::ledger_routes(config))
                 .fallback_service(keelhaul_base_ledger::http::router(handle, venue))
             };
             process.host(move || Ledger::new(id, &topology, settings, disk), api)

@@ -27,6 +27,8 @@ pub struct Survivors {
     pub others: Report,
     /// The nodes that are running on their folders.
     pub running: Vec<NodeId>,
+    /// The latest generation that a ledger's folder has served.
+    pub noted_generation: u32,
 }
 
 impl Survivors {
@@ -88,6 +90,7 @@ impl Survivors {
                 }
             }
             Some((node, generation)) if ROLES.contains(&node.role) && has_disk => {
+                self.noted_generation = self.noted_generation.max(data_dir::read_generation(path)?);
                 let disk = Box::new(FileDisk::inspect(&path.join("disk"))?);
                 self.folders.push(Folder { name: name.to_owned(), node, generation, disk });
             }

@@ -5,7 +5,7 @@
 
 use std::thread;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use keelhaul_protocol::{NodeId, Role};
 use keelhaul_recovery::{Condition, Report};
 use keelhaul_store::VenueStore;
@@ -42,8 +42,10 @@ fn look_for(plan: &Plan, id: NodeId) -> Option<Living> {
             .then_some(Living { id, generation: Ok(life.generation) }),
         Err(error) => {
             // Another program may have taken the port. With TLS, that looks just like a node that this plan is too old for.
-            let is_stuck =
-                |it: &reqwest::Error| it.is_timeout() || it.status().is_some_and(|it| it.is_server_error());
+            let is_stuck = |it: &reqwest::Error| {
+                let has_hung_up = it.is_request() && !it.is_connect();
+                it.is_timeout() || has_hung_up || it.status().is_some_and(|it| it.is_server_error())
+            };
             (config.tls.is_some() || error.downcast_ref().is_some_and(is_stuck))
                 .then_some(Living { id, generation: Err(error) })
         }
@@ -61,6 +63,30 @@ pub fn ensure_none(living: &[Living]) -> anyhow::Result<()> {
     )
 }
 
+/// Fails unless they would all obey an order to give way to this generation. One that hangs cannot say which is its own.
+/// But the base ledger is given the same, as the posters could not reach it otherwise, and its stopped folders have `noted` it.
+pub fn ensure_are_older(
+    plan: &Plan,
+    living: &[Living],
+    successor: u32,
+    noted: Option<u32>,
+) -> anyhow::Result<()> {
+    let stale = "of a later generation than the store, which must be a copy from before a recovery";
+    for Living { id, generation } in living {
+        ensure!(!generation.as_ref().is_ok_and(|&it| it >= successor), "{id} is {stale}");
+    }
+    let Some(Living { id, .. }) = living.iter().find(|it| it.generation.is_err()) else { return Ok(()) };
+    let lives = at_once(plan.nodes(Role::Ledger), |id| ask(plan, id, None)).into_iter().flatten();
+    let told = lives.filter(|life| life.venue == plan.venue).map(|life| life.generation).chain(noted).max();
+    let generation =
+        told.with_context(|| format!("neither {id} nor the base ledger says which generation it is of"))?;
+    ensure!(
+        generation < successor,
+        "{id} does not answer, and the base ledger shows the venue to be {stale}"
+    );
+    Ok(())
+}
+
 /// Has them give way to a generation, and notes what became of each. Those that stop tell the sequencers.
 pub fn stop(
     plan: &Plan,
@@ -68,12 +94,6 @@ pub fn stop(
     (store, successor): (&VenueStore, u32),
     report: &mut Report,
 ) -> anyhow::Result<()> {
-    for Living { id, generation } in living {
-        ensure!(
-            !generation.as_ref().is_ok_and(|&it| it >= successor),
-            "{id} is of a later generation than the store, which must be a copy from before a recovery; nothing was changed"
-        );
-    }
     let letter = serde_json::to_vec(&Order::new(store, successor))?;
     // The letter comes first. If no answer follows, the node has hung for so long that it looks for one when it wakes.
     let answers = at_once(living.iter(), |&Living { id, .. }| {
@@ -101,4 +121,19 @@ pub fn stop(
 fn ask(plan: &Plan, id: NodeId, order: Option<Order>) -> anyhow::Result<Life> {
     let answer = probe::ask(&plan.config(id), |client, url| client.post(url + PATH).json(&order))?;
     Ok(serde_json::from_str(&answer)?)
+}
+
+#[test]
+fn a_node_that_hangs_up_on_its_callers_may_be_running() {
+    let (dir, port) =
+        (tempfile::TempDir::new().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let list = dir.path().join("machines.txt");
+    std::fs::write(&list, "127.0.0.1 gateway sequencer executor archive ledger resolver poster").unwrap();
+    let store = Some(keelhaul_store::Location::Folder(dir.path().join("store")));
+    let mut plan = crate::init(&list, dir.path(), &crate::Options { store, ..Default::default() }).unwrap();
+    let (id, mut endpoints) = ("sequencer-0".parse().unwrap(), plan.endpoints());
+    endpoints.get_mut(&id).unwrap().port = port.local_addr().unwrap().port();
+    plan.place(endpoints).unwrap();
+    thread::spawn(move || port.incoming().for_each(drop));
+    assert!(look_for(&plan, id).is_some());
 }

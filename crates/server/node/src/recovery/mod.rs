@@ -72,8 +72,10 @@ pub fn recover(
     }
     folders::ensure_homes_are_writable(&plan).context("nothing was changed")?;
     if take_over {
-        let successor = (&sources.store, keelhaul_recovery::unused_generation(&sources)?);
-        living::stop(&plan, &living::find(&plan), successor, &mut others)?;
+        let (successor, living) = (keelhaul_recovery::unused_generation(&sources)?, living::find(&plan));
+        let noted = is_ledger_stopped.then_some(survivors.noted_generation);
+        living::ensure_are_older(&plan, &living, successor, noted).context("nothing was changed")?;
+        living::stop(&plan, &living, (&sources.store, successor), &mut others)?;
     } else {
         await_expiry(&sources.store, &leases?, read_at)
             .and_then(|()| living::ensure_none(&living::find(&plan)))
