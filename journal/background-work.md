@@ -9,7 +9,7 @@ Processor times are from `/proc/PID/task/*/schedstat`, over all of a role's node
 
 ## A priority in place of pacing
 
-All background work is now a job of [one kind of task](../crates/platform/disk/src/task.rs), whose thread has a low priority. Posters and referees have that as whole processes.
+All background work is now a job of [one kind of task](../crates/platform/disk/src/task.rs), whose thread has a low priority. Posters and referees had that as whole processes, until [it starved them](bugs/ops-settlement-starves-on-full-cores.md).
 An executor's hashing could move to such a thread because its shard's base stands still at each seal anyway.
 
 We ran every role on four cores, with the load on others, at 25,000 a second of `market` for 40 s. That kept about three of the cores busy. Each row has two runs, which took turns.

@@ -65,6 +65,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Daily keys use up the venue's keys in eleven months](ops-keys-run-out.md)
 - [One broker's repeats on many streams keep another from its results](ops-repeats-crowd-out-others.md)
 - [A `rotate` that failed skipped a step when it was run again](ops-rotate-skips-a-step.md)
+- [On full cores, settlement fell ever further behind, and a restarted poster or executor never caught up](ops-settlement-starves-on-full-cores.md)
 - [A machine that was taken off the list could join again](ops-stolen-file-rejoins.md)
 - [A file a minute uses up a broker's streams in 46 days](ops-streams-run-out.md)
 - [An empty folder that was started with a wrong file refused the right one](ops-wrong-file-spoils-an-empty-folder.md)

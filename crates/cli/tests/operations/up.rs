@@ -3,12 +3,13 @@
 use std::{fs, net::TcpStream, path::Path, process::Command};
 
 use keelhaul_manifest::{Manifest, NodeEntry};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getpriority_process, kill_process};
 use tempfile::TempDir;
 
 use crate::{
     PROGRAM, SLOT_MS,
     broker::Broker,
+    deployment::get,
     process::{Running, failure},
     until,
 };
@@ -70,6 +71,20 @@ fn up_leaves_no_process_behind_however_it_ends_and_resumes_with_nothing_lost() {
         assert_eq!(running.signal(ending).success(), ending != Signal::KILL);
         until("every node is gone", || !anything_runs_in(dir.path()));
     }
+}
+
+/// At a lower one a poster or a referee would fall ever further behind on full cores, since no brake waits for them.
+#[test]
+fn every_role_runs_at_the_priority_that_it_was_started_with() {
+    let dir = TempDir::new().unwrap();
+    let (mut running, manifest) = up(dir.path());
+    let own = getpriority_process(None).unwrap();
+    for node in &manifest.nodes {
+        until("it has started", || get(node, "/health").is_ok());
+        let its = getpriority_process(Pid::from_raw(node.pid.unwrap().cast_signed())).unwrap();
+        assert_eq!(its, own, "the niceness of {}", node.name);
+    }
+    running.signal(Signal::TERM);
 }
 
 #[test]

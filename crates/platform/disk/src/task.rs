@@ -1,7 +1,8 @@
 //! Background work, which yields to the work that brokers wait for.
 //!
 //! Nothing paces it. Its thread has a low priority, so it gets the cores that the main job leaves, and a small share of
-//! those that it does not. If that is too little, the archives' brake slows the venue down.
+//! those that it does not. If that is too little, work that is promised in good time says that it is *late*, and goes on
+//! at the node's own priority. For the rest, the archives' brake slows the venue down.
 //!
 //! A job is an `async` block only so that it can be written straight through and still go in *steps*: each [`pause`]
 //! ends one. Between two steps a job can be given up, and a simulation lets the node get ahead of it, or die.
@@ -10,15 +11,16 @@ use std::{
     cell::Cell,
     future::poll_fn,
     pin::Pin,
+    sync::mpsc::Sender,
     task::{Context, Poll, Waker},
     time::Duration,
 };
 
 use keelhaul_protocol::Time;
 
-use crate::Worker;
+use crate::{Worker, worker};
 
-/// At this niceness a thread gets a tenth of a core that it must share. With less, a busy executor's hashing would starve.
+/// At this niceness a thread gets a tenth of a core that it must share.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
 /// How soon the end of a step is noticed.
@@ -42,12 +44,27 @@ pub struct Task<T> {
     worker: Worker<Step<T>>,
     /// The job between two steps, and when it goes on.
     paused: Option<(Job<T>, Time)>,
+    is_late: bool,
+    /// A thread cannot take its priority back, so late steps have another. This is the one that is not in use.
+    other_thread: Option<Sender<worker::Job>>,
 }
 
 impl<T: Send + 'static> Task<T> {
     /// An idle task. Its thread will show under this name, and in a simulation it has none.
     pub fn new(name: &'static str, is_simulated: bool) -> Self {
-        Self { worker: Worker::new(name, is_simulated), paused: None }
+        Self { worker: Worker::new(name, is_simulated), paused: None, is_late: false, other_thread: None }
+    }
+
+    /// Says whether the steps that begin from now on are late, and so yield to nothing.
+    pub fn set_late(&mut self, is_late: bool) {
+        if std::mem::replace(&mut self.is_late, is_late) != is_late {
+            std::mem::swap(&mut self.worker.thread, &mut self.other_thread);
+        }
+    }
+
+    /// What it was last [told](Self::set_late).
+    pub fn is_late(&self) -> bool {
+        self.is_late
     }
 
     /// Whether a job's result is yet to be taken.
@@ -90,9 +107,9 @@ impl<T: Send + 'static> Task<T> {
     }
 
     fn take_step(&mut self, mut job: Job<T>) {
-        let is_simulated = self.worker.is_simulated;
+        let should_yield = !self.worker.is_simulated && !self.is_late;
         self.worker.start(move || {
-            if !is_simulated && !IS_YIELDING.replace(true) {
+            if should_yield && !IS_YIELDING.replace(true) {
                 yield_to_main_job();
             }
             match job.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
@@ -118,7 +135,7 @@ pub async fn pause(rest: Duration) {
 }
 
 /// Lowers the priority of this thread, and of those that it starts from now on.
-pub fn yield_to_main_job() {
+fn yield_to_main_job() {
     // Elsewhere this would be the whole process's priority. If it is refused, the work is done at the usual one.
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(NICENESS);

@@ -9,7 +9,7 @@ use std::{
     thread,
 };
 
-type Job = Box<dyn FnOnce() + Send>;
+pub(crate) type Job = Box<dyn FnOnce() + Send>;
 
 /// For how many polls one job after another is held. Most disks are quick, and now and then one is not.
 const DELAY_POLLS: [u32; 7] = [0, 0, 3, 1, 40, 0, 8];
@@ -19,7 +19,7 @@ pub struct Worker<T> {
     name: &'static str,
     pub(crate) is_simulated: bool,
     /// The way to its thread, which is started with the first job on a real disk.
-    thread: Option<Sender<Job>>,
+    pub(crate) thread: Option<Sender<Job>>,
     pub(crate) result: Option<Receiver<T>>,
     /// A job on a simulated disk, and how many more polls it waits for.
     delayed: Option<(Job, u32)>,

@@ -22,11 +22,18 @@ fn a_task_rests_between_its_steps_and_can_be_given_up_there() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_task_runs_at_a_lower_priority_than_its_node() {
+fn a_task_runs_at_a_lower_priority_than_its_node_unless_it_is_late() {
     let niceness = || rustix::process::nice(0).unwrap();
     let (before, mut task) = (niceness(), keelhaul_disk::Task::new("test", false));
     task.start(async move { niceness() });
     assert_eq!((task.abandon(), niceness()), (Some((before + 10).min(19)), before));
+    for (is_late, expected) in
+        [(true, before), (true, before), (false, (before + 10).min(19)), (true, before)]
+    {
+        task.set_late(is_late);
+        task.start(async move { niceness() });
+        assert_eq!(task.abandon(), Some(expected));
+    }
 }
 
 #[test]

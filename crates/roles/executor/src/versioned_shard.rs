@@ -83,11 +83,14 @@ enum Phase {
 impl VersionedShard {
     /// An empty shard, to be filled from the checkpoint at `position`.
     pub fn new(shard: Shard, position: Position, is_simulated: bool) -> Self {
+        // An executor is of no use until it has hashed its checkpoint.
+        let mut hasher = Task::new("hasher", is_simulated);
+        hasher.set_late(true);
         Self {
             shard,
             base: Arc::new(State::genesis(shard)),
             commitment: Some(Commitment::new(shard)),
-            hasher: Task::new("hasher", is_simulated),
+            hasher,
             seal: position,
             loaded_at: position,
             phase: Phase::Hashing { due: Time::ZERO },
@@ -203,6 +206,7 @@ impl VersionedShard {
         }
         self.commitment = self.hasher.poll(now);
         let is_behind = self.head.batch.0 > self.seal.batch.0 + 1;
+        self.hasher.set_late(is_behind || self.is_full());
         let due = if is_behind { now + BEHIND_POLL_PERIOD } else { self.hasher.due(now) };
         self.phase = if self.hasher.is_busy() { Phase::Hashing { due } } else { Phase::Hashed };
         let (commitment, Position { batch, hash, .. }) = (self.commitment.as_ref()?, self.seal);
@@ -313,6 +317,25 @@ mod tests {
             now = now.max(versions.next_work().unwrap());
         }
         assert!(now < Duration::from_secs(3), "{now:?}");
+    }
+
+    /// At a low priority, an executor that is behind would never catch up on full cores.
+    #[test]
+    fn hashing_yields_to_other_work_only_while_it_keeps_up() {
+        assert!(VersionedShard::new(Shard::WHOLE, Position::default(), true).hasher.is_late());
+        let mut versions = shard_after(&Vec::from_iter((1..=5).map(|batch| delta(batch, batch, batch))));
+        let mut is_late_after_next_batch = |()| {
+            while versions.work(Time::ZERO).is_none() {}
+            versions.hasher.is_late()
+        };
+        assert_eq!([(); 5].map(&mut is_late_after_next_batch), [true, true, true, false, false]);
+
+        let burst =
+            (0..=QUEUE_MAX).map(|_| Write::Balance { account: KEY.0, asset: KEY.1, amount: Amount(7) });
+        versions.push(&delta(6, 6, 6), Time::ZERO);
+        versions.push(&Delta { writes: burst.collect(), ..delta(7, 6, 7) }, Time::ZERO);
+        while versions.work(Time::ZERO).is_none() {}
+        assert!(versions.hasher.is_late(), "a full queue takes no more deltas, so it never holds two seals");
     }
 
     #[test]

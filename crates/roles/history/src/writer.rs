@@ -184,6 +184,7 @@ impl StoreWriter {
         }
         self.refresh_due = now + self.slot / 4;
         let work = ends.filter(|_| now >= append_due).map(|ends| (tail.clone(), ends));
+        self.task.set_late(work.as_ref().is_some_and(|(_, ends)| ends.ranges.len() > 1));
         self.start_visit(work);
         self.task.due(now)
     }
@@ -258,5 +259,19 @@ impl StoreWriter {
         }
         self.failure_count += 1;
         self.retry_at = Some(now + self.backoff.fail());
+    }
+}
+
+#[test]
+fn storing_yields_to_other_work_only_while_it_is_less_than_a_slot_behind() {
+    use keelhaul_store::{MemoryStore, VenueStore};
+    for (ranges, is_late) in [(vec![Seq(1)], false), (vec![Seq(1), Seq(2)], true)] {
+        let files = ParquetFiles::new(VenueStore::simulated(&MemoryStore::default()));
+        let mut writer = StoreWriter {
+            begun_since: Some(Time::ZERO),
+            ..StoreWriter::new(files, 0, Duration::from_secs(12))
+        };
+        writer.advance(&Tail::default(), Some(Ends { ranges, limit: Seq(2) }), Time::ZERO);
+        assert_eq!((writer.task.is_busy(), writer.task.is_late()), (true, is_late));
     }
 }

@@ -25,10 +25,6 @@ pub fn tune_for(role: Role) {
     if matches!(role, Role::Gateway | Role::Sequencer | Role::Resolver) {
         ask_for_slice(SHORT_SLICE);
     }
-    // No transaction waits for these, which work in bursts of seconds.
-    if matches!(role, Role::Poster | Role::Referee) {
-        keelhaul_disk::yield_to_main_job();
-    }
 }
 
 /// The state is large enough, and read randomly enough, to gain from huge pages. It comes quickly, when it is loaded or
