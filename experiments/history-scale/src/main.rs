@@ -216,7 +216,7 @@ fn main() -> std::io::Result<()> {
             return 0;
         };
         usize::from(matches!(
-            driver.ask(Lookup::Entries { from, limit: 1, min_seq, is_exact: false }),
+            driver.ask(Lookup::Entries { from, limit: 1, min_seq, repeater: None }),
             LookupResult::Entries(_)
         ))
     });

@@ -120,8 +120,9 @@ pub enum Lookup {
     Roots(BatchNumber),
     /// Whole bundles from the one that holds `from` on, however old, once the archive has reached `min_seq`. They
     /// end with the first that makes up `limit` transactions, or sooner. If `from` is not executed yet, the archive
-    /// waits a little for it, and then answers with none. If it `is_exact`, the bundles are cut to what was asked for.
-    Entries { from: Seq, limit: u32, min_seq: Seq, is_exact: bool },
+    /// waits a little for it, and then answers with none. If they are to be compared with a repeat, `repeater` is
+    /// whose that is, and the bundles are cut to what was asked for.
+    Entries { from: Seq, limit: u32, min_seq: Seq, repeater: Option<BrokerId> },
     /// A page of an account's statement.
     Statement(StatementQuery),
     /// The first transaction that has this reference, however old, once the archive has reached `min_seq`. An archive

@@ -28,6 +28,8 @@ const CROWDED_WEIGHT: usize = 2 * WEIGHT_MAX;
 const CROWDED_WEIGHT_EACH: usize = 2;
 /// A request weighs 1, and 1 more for each so many bytes: what an archive reads at a time.
 const WEIGHT_BYTES: usize = 16 << 10;
+/// What it weighs to read as many ordinary transactions as a request can have.
+const WIDE_WEIGHT: usize = 8;
 
 /// The room that one lookup holds, until it is given back to [`DuplicateLookups::end`].
 pub(crate) struct Permit {
@@ -43,17 +45,30 @@ pub(crate) struct DuplicateLookups {
 }
 
 impl DuplicateLookups {
-    /// Lets a lookup begin, if there is room. The venue may speak for all brokers at once, so it may take it all.
+    /// Lets a lookup begin, if there is room.
     pub fn begin(&mut self, submission: &Submission) -> Option<Permit> {
-        let (broker, weight) = (submission.broker, 1 + submission.transactions.bytes().len() / WEIGHT_BYTES);
-        let held = self.weights.entry(broker).or_default();
-        let is_within_share = *held < WEIGHT_MAX || broker == BrokerId::VENUE;
-        (*held < CROWDED_WEIGHT_EACH || (is_within_share && self.total_weight < CROWDED_WEIGHT)).then(|| {
-            *held += weight;
-            self.total_weight += weight;
+        let mut permit = Permit { broker: submission.broker, weight: 0 };
+        self.grow(&mut permit, 1 + submission.transactions.bytes().len() / WEIGHT_BYTES).then(|| {
             self.begun += 1;
-            Permit { broker, weight }
+            permit
         })
+    }
+
+    /// Makes a permit good for a weight, if there is room. The venue may speak for all brokers at once, so it may take
+    /// it all.
+    fn grow(&mut self, permit: &mut Permit, weight: usize) -> bool {
+        let (held, more) =
+            (self.weights.entry(permit.broker).or_default(), weight.saturating_sub(permit.weight));
+        let (own_others, all_others) = (*held - permit.weight, self.total_weight - permit.weight);
+        let is_within_share = own_others < WEIGHT_MAX || permit.broker == BrokerId::VENUE;
+        let has_room =
+            more == 0 || own_others < CROWDED_WEIGHT_EACH || (is_within_share && all_others < CROWDED_WEIGHT);
+        if has_room {
+            *held += more;
+            self.total_weight += more;
+            permit.weight += more;
+        }
+        has_room
     }
 
     pub fn end(&mut self, Permit { broker, weight }: Permit) {
@@ -128,23 +143,22 @@ impl Search {
         submission: &mut Submission,
         known: &mut Found,
         found: LookupResult,
+        lookups: &mut DuplicateLookups,
     ) -> Result<Option<Lookup>, Failure> {
         match (found, self.precedent) {
             (LookupResult::Reference(Some(first)), _) => {
-                // A stream's numbers that did not lie together may be spread over many entries.
-                let count = if known.results.is_empty() {
-                    submission.transactions.len()
-                } else {
-                    REQUEST_TRANSACTIONS_MAX
-                };
-                Ok(Some(self.read_from(first, count)))
+                // A stream's numbers that did not lie together may be spread over many entries, so to read ahead saves time.
+                let count = submission.transactions.len();
+                let reads_ahead =
+                    !known.results.is_empty() && count > 1 && lookups.grow(&mut self.permit, WIDE_WEIGHT);
+                Ok(Some(self.read_from(first, if reads_ahead { REQUEST_TRANSACTIONS_MAX } else { count })))
             }
             (LookupResult::Reference(None), Precedent::OldId { may_be_lost: false }) => Err(Code::Expired
                 .because("this id is too old to be taken, and was never applied: make a new one")),
             (LookupResult::Entries(bundles), Precedent::Stream { next }) => {
                 self.compare_numbers(submission, known, &bundles, next)
             }
-            (LookupResult::Entries(bundles), _) => self.compare_whole(submission, known, &bundles),
+            (LookupResult::Entries(bundles), _) => self.compare_whole(submission, known, &bundles, lookups),
             _ => Err(self.beyond_comparison()),
         }
     }
@@ -156,7 +170,7 @@ impl Search {
     /// The entry after the last that is expected shows whether the original was longer.
     fn read_from(&mut self, from: Seq, count: usize) -> Lookup {
         self.from = from;
-        Lookup::Entries { from, limit: count as u32 + 1, min_seq: from, is_exact: true }
+        Lookup::Entries { from, limit: count as u32 + 1, min_seq: from, repeater: Some(self.permit.broker) }
     }
 
     /// A request with an id must be its original, no more and no less. That one's transactions lie together.
@@ -166,6 +180,7 @@ impl Search {
         submission: &mut Submission,
         known: &mut Found,
         bundles: &[ExecutedBundle],
+        lookups: &mut DuplicateLookups,
     ) -> Result<Option<Lookup>, Failure> {
         let (from, own, mut has_ended) = (self.from, reference(submission).clone(), false);
         for entry in bundles.iter().flat_map(ExecutedBundle::entries).skip_while(|entry| entry.seq < from) {
@@ -187,10 +202,10 @@ impl Search {
         if known.results.is_empty() || (self.from == from && !has_ended) {
             Err(self.beyond_comparison())
         } else if !has_ended && self.from <= self.through {
-            let count = if self.original.surplus > 0 {
-                REQUEST_TRANSACTIONS_MAX
-            } else {
-                submission.transactions.len()
+            let count = match self.original.surplus {
+                0 => submission.transactions.len(),
+                _ if lookups.grow(&mut self.permit, WIDE_WEIGHT) => REQUEST_TRANSACTIONS_MAX,
+                _ => return Err(too_many_duplicates()),
             };
             Ok(Some(self.read_from(self.from, count)))
         } else if self.whole
@@ -268,6 +283,10 @@ pub(crate) fn conflict(precedent: Precedent) -> Failure {
         }
         _ => Code::IdConflict.because("this id was used for other transactions: give each request its own"),
     }
+}
+
+pub(crate) fn too_many_duplicates() -> Failure {
+    Code::Overloaded.because("this broker has too many requests that may be duplicates under way")
 }
 
 #[test]

@@ -62,6 +62,7 @@ fn broker_of(lookup: &Lookup) -> Option<BrokerId> {
     match lookup {
         Lookup::Reference { reference, .. } => Some(reference.broker()),
         Lookup::Recall { stream, .. } => Some(stream.broker),
+        Lookup::Entries { repeater, .. } => *repeater,
         _ => None,
     }
 }
@@ -86,9 +87,9 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
                 (read, _) => LookupResult::Entries(read?),
             }
         }
-        Lookup::Entries { from, limit, is_exact, .. } => {
+        Lookup::Entries { from, limit, repeater, .. } => {
             let found = LookupResult::Entries(Vec::from_iter(view.tail.last().map(|it| it.bundle.clone())));
-            if is_exact { found.cut(from, limit) } else { found }
+            if repeater.is_some() { found.cut(from, limit) } else { found }
         }
         Lookup::Statement(query) => LookupResult::Statement(statement(view, query)?),
         Lookup::Reference { ref reference, .. } => {

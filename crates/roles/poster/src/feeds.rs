@@ -185,7 +185,7 @@ impl BodyFeed {
         };
         let from = self.unfetched;
         let limit = (last.last.0 + 1).saturating_sub(from.0).min(HISTORY_MAX.into()) as u32;
-        Lookup::Entries { from, limit, min_seq: from, is_exact: false }
+        Lookup::Entries { from, limit, min_seq: from, repeater: None }
     }
 
     fn restart(&mut self, segment: CodecSegment) {

@@ -29,7 +29,7 @@ pub async fn bundles(
     min_seq: Seq,
 ) -> Result<Vec<ExecutedBundle>, Failure> {
     let lookup =
-        Lookup::Entries { from, limit: count.min(STRETCH_ENTRIES_MAX) as u32, min_seq, is_exact: false };
+        Lookup::Entries { from, limit: count.min(STRETCH_ENTRIES_MAX) as u32, min_seq, repeater: None };
     Ok(service.look_up(lookup).await?.unwrap_entries())
 }
 

@@ -43,7 +43,7 @@ impl Cluster {
                 from,
                 limit: u32::MAX,
                 min_seq: end,
-                is_exact: false,
+                repeater: None,
             }))? {
                 Reply::Lookup(LookupResult::Entries(bundles)) => log.extend(log_from(from, &bundles)),
                 Reply::Lookup(LookupResult::Pruned(kept)) => {

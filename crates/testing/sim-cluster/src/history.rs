@@ -71,7 +71,7 @@ pub(crate) fn check(
     while next <= end {
         let bundles = match ask(
             cluster,
-            Lookup::Entries { from: next, limit: u32::MAX, min_seq: end, is_exact: false },
+            Lookup::Entries { from: next, limit: u32::MAX, min_seq: end, repeater: None },
         )? {
             LookupResult::Entries(found) if found.last().is_some_and(|last| last.last() >= next) => found,
             other => return Err(Check::Durable.fails(format!("entry {next} is gone: {other:?}"))),

@@ -41,7 +41,7 @@ pub(crate) fn first_call(question: &Question) -> Call {
             from,
             limit: LOG_PAGE_TRANSACTIONS,
             min_seq: from,
-            is_exact: false,
+            repeater: None,
         }),
         Question::Proof(account, asset) => Call::Prove(account, asset),
         Question::Status => Call::Overview,

@@ -65,7 +65,7 @@ impl Server {
             let Some(mut pending) = self.queues.next(priority, now) else { break };
             let Some(answer) = responder.answer(&mut pending, io)? else {
                 has_unfinished |= !pending.deltas.is_empty();
-                self.queues.requeue(pending, now);
+                self.queues.line_up(pending, now);
                 continue;
             };
             self.answered_count += 1;

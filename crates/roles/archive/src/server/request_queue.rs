@@ -5,8 +5,8 @@
 //! Nor is work spent on a lookup that is already queued, or that has waited so long that nobody may be
 //! left to hear the answer.
 //!
-//! To find a number of a stream takes as long as its broker has many streams. So those *searches* have a third queue, in
-//! which the brokers take turns.
+//! To find a number of a stream takes as long as its broker has many streams, and to cut a repeat's original out of
+//! its bundle as long as that is large. So those *searches* have a third queue, in which the brokers take turns.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -55,12 +55,13 @@ impl PendingRequest {
         (self.from.role == Role::Gateway).then_some((self.from, id))
     }
 
-    /// The broker whose stream it searches for.
+    /// The broker whose stream or original it searches for.
     fn searcher(&self) -> Option<BrokerId> {
         match &self.request {
             ArchiveMessage::Lookup { lookup: Lookup::Reference { reference, .. }, .. } => {
                 reference.stream().map(|(stream, _)| stream.broker)
             }
+            ArchiveMessage::Lookup { lookup: Lookup::Entries { repeater, .. }, .. } => *repeater,
             _ => None,
         }
     }
@@ -97,21 +98,8 @@ impl RequestQueues {
             _ => self.queues[Priority::Cluster as usize]
                 .retain(|old| (old.from, discriminant(&old.request)) != (from, kind)),
         }
-        let mut pending =
-            PendingRequest { from, request, until: now + REQUEST_TIMEOUT, turn: 0, deltas: Vec::new() };
-        if !self.admit(&pending, now) {
-            return;
-        }
-        let queue = &mut self.queues[pending.priority() as usize];
-        if let Some(broker) = pending.searcher().filter(|_| pending.priority() == Priority::Searches) {
-            if queue.is_empty() {
-                self.turns.clear();
-            }
-            let latest = self.turns.entry(broker).or_default();
-            *latest = queue.front().map_or(0, |first| first.turn).max(*latest + 1);
-            pending.turn = *latest;
-        }
-        queue.insert(queue.partition_point(|other| other.turn <= pending.turn), pending);
+        let until = now + REQUEST_TIMEOUT;
+        self.line_up(PendingRequest { from, request, until, turn: 0, deltas: Vec::new() }, now);
     }
 
     pub fn len(&self, priority: Priority) -> usize {
@@ -131,20 +119,29 @@ impl RequestQueues {
         }
     }
 
-    /// Puts a request at the back of its queue, unless its time is over.
-    pub fn requeue(&mut self, pending: PendingRequest, now: Time) {
-        if self.admit(&pending, now) {
-            let queue = &mut self.queues[pending.priority() as usize];
-            let turn = queue.back().map_or(pending.turn, |last| last.turn);
-            queue.push_back(PendingRequest { turn, ..pending });
+    /// Gives a request a turn, unless its time is over or it has one. A full queue loses whichever would come last.
+    pub fn line_up(&mut self, mut pending: PendingRequest, now: Time) {
+        if now >= pending.until || pending.lookup().is_some_and(|it| !self.lookups.insert(it)) {
+            return;
         }
-    }
-
-    /// Says whether a request is to be queued, and if so counts it as queued.
-    fn admit(&mut self, pending: &PendingRequest, now: Time) -> bool {
-        now < pending.until
-            && self.len(pending.priority()) < QUEUED_MAX
-            && pending.lookup().is_none_or(|it| self.lookups.insert(it))
+        let queue = &mut self.queues[pending.priority() as usize];
+        if let Some(broker) = pending.searcher().filter(|_| pending.priority() == Priority::Searches) {
+            if queue.is_empty() {
+                self.turns.clear();
+            }
+            let latest = self.turns.entry(broker).or_default();
+            pending.turn = queue.front().map_or(0, |first| first.turn).max(*latest + 1);
+            // One that finds no room must not put off its broker's next.
+            if queue.get(QUEUED_MAX - 1).is_none_or(|last| pending.turn < last.turn) {
+                *latest = pending.turn;
+            }
+        }
+        queue.insert(queue.partition_point(|other| other.turn <= pending.turn), pending);
+        if queue.len() > QUEUED_MAX
+            && let Some(lookup) = queue.pop_back().and_then(|last| last.lookup())
+        {
+            self.lookups.remove(&lookup);
+        }
     }
 }
 
@@ -189,6 +186,41 @@ mod tests {
         let mut next = |priority| queues.next(priority, Time::ZERO).unwrap().lookup().unwrap().1;
         assert_eq!(next(Priority::Brokers), 1_002);
         assert_eq!([Priority::Searches; 5].map(next), [0, 1_000, 1, 1_001, 2]);
+    }
+
+    fn next_search(queues: &mut RequestQueues) -> PendingRequest {
+        queues.next(Priority::Searches, Time::ZERO).unwrap()
+    }
+
+    #[test]
+    fn a_queue_that_one_broker_has_filled_has_room_for_anothers_searches() {
+        let (mut queues, flood) = (RequestQueues::default(), 2 * QUEUED_MAX as u64);
+        (0..flood).for_each(|id| queues.take(GATEWAY, search(id, 1), Time::ZERO));
+        (flood..flood + 2).for_each(|id| queues.take(GATEWAY, search(id, 2), Time::ZERO));
+        assert_eq!([queues.len(Priority::Searches), queues.lookups.len()], [QUEUED_MAX; 2]);
+        assert_eq!([(); 4].map(|()| next_search(&mut queues).lookup().unwrap().1), [0, flood, 1, flood + 1]);
+    }
+
+    #[test]
+    fn a_search_that_came_too_early_does_not_go_behind_anothers_flood() {
+        let mut queues = RequestQueues::default();
+        queues.take(GATEWAY, search(1_000, 2), Time::ZERO);
+        (0..1_000).for_each(|id| queues.take(GATEWAY, search(id, 1), Time::ZERO));
+        let early = next_search(&mut queues);
+        queues.line_up(early, Time::ZERO);
+        assert_eq!([(); 4].map(|()| next_search(&mut queues).lookup().unwrap().1), [0, 1, 1_000, 2]);
+    }
+
+    #[test]
+    fn brokers_take_turns_to_have_their_repeats_originals_read() {
+        let mut queues = RequestQueues::default();
+        for (id, broker) in (0..1_000).map(|id| (id, 1)).chain([(1_000, 2)]) {
+            let repeater = Some(BrokerId(broker));
+            let lookup = Lookup::Entries { from: Seq(8_000), limit: 2, min_seq: Seq(0), repeater };
+            queues.take(GATEWAY, ArchiveMessage::Lookup { id, lookup }, Time::ZERO);
+        }
+        assert_eq!(queues.len(Priority::Brokers), 0, "they hold up no other kind of lookup");
+        assert_eq!([(); 3].map(|()| next_search(&mut queues).lookup().unwrap().1), [0, 1_000, 1]);
     }
 
     #[test]

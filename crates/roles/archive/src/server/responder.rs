@@ -149,9 +149,9 @@ impl Responder<'_> {
             Lookup::Reference { ref reference, min_seq } => self.reference(reference, min_seq)?,
             // The historian cannot reach its index just now, so nothing can be passed over.
             Lookup::Skip { from, .. } => Some(LookupResult::Skip(from)),
-            Lookup::Entries { from, limit, min_seq, is_exact } => {
+            Lookup::Entries { from, limit, min_seq, repeater } => {
                 let found = self.entries(from.max(Seq(1)), limit, min_seq, pending.is_half_over(io.now()))?;
-                found.map(|found| if is_exact { found.cut(from, limit) } else { found })
+                found.map(|found| if repeater.is_some() { found.cut(from, limit) } else { found })
             }
             Lookup::Statement(_) | Lookup::Recall { .. } => None,
         })

@@ -15,7 +15,9 @@ mod stored;
 use std::time::Duration;
 
 use keelhaul_archive::Settings;
-use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard, Transaction, Write};
+use keelhaul_clearing::{
+    Account, AccountId, Amount, AssetId, BrokerId, Packed, Seq, Shard, Transaction, Write,
+};
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Node, Role,
@@ -202,8 +204,8 @@ fn an_exact_lookup_gives_the_entries_that_were_asked_for_and_none_of_their_bundl
     rig.play_out();
     let (last, mut cut_count) = (rig.position().seq.0, 0);
     for (from, limit) in (1..=last).step_by(7).map(Seq).zip([1, 2, 5, 30].into_iter().cycle()) {
-        let [whole, exact] = [false, true].map(|is_exact| {
-            match rig.look_up(0, Lookup::Entries { from, limit, min_seq: from, is_exact }) {
+        let [whole, exact] = [None, Some(BrokerId(1))].map(|repeater| {
+            match rig.look_up(0, Lookup::Entries { from, limit, min_seq: from, repeater }) {
                 Some(LookupResult::Entries(bundles)) => bundles,
                 other => panic!("{other:?}"),
             }

@@ -26,8 +26,7 @@ impl Rig {
 
     /// Gives how many transactions came from the archive's own files. The first must have been played.
     pub fn read_history(&mut self, archive: u16, from: Seq, limit: u32) -> Option<u64> {
-        let result =
-            self.look_up(archive, Lookup::Entries { from, limit, min_seq: from, is_exact: false })?;
+        let result = self.look_up(archive, Lookup::Entries { from, limit, min_seq: from, repeater: None })?;
         let LookupResult::Entries(bundles) = result else { panic!("{result:?}") };
         assert!(self.metric(archive, "pruned_seq") < from.0, "the answer is from the store");
         assert!(bundles[0].first <= from && bundles[bundles.len() - 1].first.0 < from.0 + u64::from(limit));

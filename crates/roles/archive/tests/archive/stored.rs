@@ -29,7 +29,7 @@ fn store_and_prune(rig: &mut Rig) {
 fn assert_remembers_everything(rig: &mut Rig, index: u16) {
     let (script, end, mut from) = (rig.script.clone(), rig.position().seq, Seq(1));
     while from <= end {
-        let found = rig.look_up(index, Lookup::Entries { from, limit: 300, min_seq: from, is_exact: false });
+        let found = rig.look_up(index, Lookup::Entries { from, limit: 300, min_seq: from, repeater: None });
         let Some(LookupResult::Entries(bundles)) = found else { panic!("from {from}: {found:?}") };
         for entry in bundles.iter().flat_map(|bundle| bundle.entries()) {
             assert_eq!((entry.transaction, entry.outcome), script.history[entry.seq.0 as usize - 1]);

@@ -14,7 +14,7 @@ use keelhaul_protocol::{
 use super::{Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
     call::{Provenance, Reply, Submission, numbered},
-    duplicates::{self, Found, Permit, Search},
+    duplicates::{self, Found, Permit, Search, too_many_duplicates},
     hedged_requests::Query,
     job::{Job, Task, outcome_unknown},
 };
@@ -121,7 +121,7 @@ impl<Ticket> Gateway<Ticket> {
         let Task::Submit { submission, original_results, .. } = &mut job.task else {
             panic!("only a submission can be a duplicate")
         };
-        match search.step(submission, original_results, found) {
+        match search.step(submission, original_results, found, &mut self.duplicate_lookups) {
             Ok(Some(lookup)) => self.ask_archive(job, search, lookup, io),
             Ok(None) => {
                 self.duplicate_lookups.end(search.permit);
@@ -135,7 +135,8 @@ impl<Ticket> Gateway<Ticket> {
     pub(super) fn end_search(&mut self, job: Job<Ticket>, search: Search, failure: Failure) {
         self.duplicate_lookups.end(search.permit);
         // The other verdicts hold for every copy of the request, even one that is still on its way.
-        let is_inconclusive = matches!(failure.code, Code::Unavailable | Code::AlreadyApplied);
+        let is_inconclusive =
+            matches!(failure.code, Code::Unavailable | Code::AlreadyApplied | Code::Overloaded);
         let failure = if is_inconclusive { job.unless_in_doubt(failure) } else { failure };
         self.fail(job.ticket, failure);
     }
@@ -166,8 +167,4 @@ pub(super) fn without_lookup(refusal: Failure) -> Failure {
     } else {
         refusal
     }
-}
-
-pub(super) fn too_many_duplicates() -> Failure {
-    Code::Overloaded.because("this broker has too many requests that may be duplicates under way")
 }

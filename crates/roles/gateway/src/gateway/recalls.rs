@@ -15,9 +15,9 @@ use keelhaul_protocol::{
     timing::GATEWAY_CALL_TIMEOUT,
 };
 
-use super::{Continuation, Gateway, ROUND_TRIP_MAX, deduplication::too_many_duplicates};
+use super::{Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
-    duplicates::Permit,
+    duplicates::{Permit, too_many_duplicates},
     hedged_requests::Query,
     job::{Job, Task},
 };

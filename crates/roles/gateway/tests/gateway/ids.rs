@@ -11,7 +11,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_sim_world::Delivery;
 
-use crate::{Scene, ms, submission};
+use crate::{Scene, marked, ms, submission};
 
 const NOW: u64 = 1_800_000_000_000;
 const ID: u128 = 1;
@@ -89,6 +89,24 @@ fn a_sender_is_told_where_its_own_request_was_cut_and_no_other() {
         (ID + 1, 3, &[20, 21, 22, 23], conflict(None)),
     ] {
         assert_eq!(send(scene, id, take, marks), told, "{take} of {marks:?}");
+    }
+}
+
+#[test]
+fn few_small_pieces_at_a_time_read_all_of_a_longer_original() {
+    let scene = &mut scene();
+    submit(scene, ID, &[10, 11, 12, 13]).unwrap();
+    let Call::Submit(mut piece) = submission(7, None, [10, 11, 12, 13]) else { unreachable!() };
+    let whole = fingerprint(&piece.transactions);
+    piece.reference = Some(Reference::Piece(BrokerId(7), RequestId::new(NOW, ID), whole));
+    piece.transactions = [marked(10)].iter().collect();
+    for (count, codes) in [(500, &[Code::IdConflict, Code::Overloaded][..]), (100, &[Code::IdConflict])] {
+        let (wide_count, replies) = scene.repeat_at_once(count, || Call::Submit(piece.clone()));
+        assert!((1..=128).contains(&wide_count), "{wide_count} read it at once");
+        for failure in replies.into_iter().map(Result::unwrap_err) {
+            assert!(codes.contains(&failure.code), "{failure:?}");
+            assert_eq!(failure.fits, (failure.code == Code::IdConflict).then_some(4));
+        }
     }
 }
 

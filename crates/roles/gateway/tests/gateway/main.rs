@@ -11,17 +11,18 @@ mod shares;
 mod stalls;
 mod streams;
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use keelhaul_clearing::{AssetId, BrokerId, Operation, Price, Transaction};
 use keelhaul_gateway::{Call, Gateway, Reply, Settings, Submission};
 use keelhaul_protocol::keys::KeyProof;
 use keelhaul_protocol::{
-    NodeId, Role, Topology,
+    Message, NodeId, Role, Topology,
     api::Failure,
+    archive::{ArchiveMessage, Lookup},
     log::{Reference, StreamId},
 };
-use keelhaul_sim_world::World;
+use keelhaul_sim_world::{Delivery, World};
 
 use crate::model::{Model, Part};
 
@@ -115,5 +116,29 @@ impl Scene {
     fn ask(&mut self, index: u16, call: Call) -> Result<Reply, Failure> {
         self.call(index, 0, call);
         (0..5_000).find_map(|_| self.step().pop()).expect("no answer within 5 s").1
+    }
+
+    /// Makes many calls, while for a second the archives leave every lookup of many entries open. Gives how many of
+    /// those there were by then, and the replies.
+    fn repeat_at_once(
+        &mut self,
+        count: u64,
+        call: impl Fn() -> Call,
+    ) -> (usize, Vec<Result<Reply, Failure>>) {
+        let wide = Rc::new(RefCell::new(BTreeSet::new()));
+        let noted = wide.clone();
+        self.world.set_filter(move |_, _, message| match *message {
+            Message::Archive(ArchiveMessage::Lookup { id, lookup: Lookup::Entries { limit: 100.., .. } }) => {
+                noted.borrow_mut().insert(id);
+                Delivery::Drop
+            }
+            _ => Delivery::Pass,
+        });
+        (0..count).for_each(|ticket| self.call(0, ticket, call()));
+        self.world.run_for(ms(1_000));
+        self.world.set_filter(|_, _, _| Delivery::Pass);
+        let replies = Vec::from_iter((0..4_000).flat_map(|_| self.step()).map(|(_, reply)| reply));
+        assert_eq!(replies.len() as u64, count);
+        (wide.take().len(), replies)
     }
 }

@@ -160,8 +160,8 @@ impl Model {
                 let place = self.references.iter().position(|known| known.as_ref() == Some(reference));
                 LookupResult::Reference(place.map(|place| Seq(place as u64 + 1)))
             }
-            Lookup::Entries { from, is_exact, .. } => {
-                assert!(is_exact, "a small repeat must not fetch the whole of a large bundle");
+            Lookup::Entries { from, repeater, .. } => {
+                assert!(repeater.is_some(), "a small repeat must not fetch the whole of a large bundle");
                 let mark = self.marks[from.0 as usize - 1];
                 LookupResult::Entries(vec![ExecutedBundle {
                     first: from,

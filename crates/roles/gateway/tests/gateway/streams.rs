@@ -208,6 +208,21 @@ fn a_flood_of_repeats_is_refused_and_leaves_room_for_another_brokers() {
 }
 
 #[test]
+fn few_repeats_at_a_time_read_ahead_for_their_other_portions_and_all_get_their_results() {
+    let scene = &mut scene();
+    for (first, mark) in (1..).zip([10, 11, 12]) {
+        submit(scene, 0, first, &[mark]).unwrap();
+        scene.ask(0, submission(8, None, [99])).unwrap();
+    }
+    let (wide_count, replies) = scene.repeat_at_once(500, || submission(7, Some(1), [10, 11, 12]));
+    assert!((1..=128).contains(&wide_count), "{wide_count} read ahead at once");
+    for reply in replies {
+        let Ok(Reply::Results(results, _)) = reply else { panic!("{reply:?}") };
+        assert!(results.iter().map(|(seq, _)| seq.0).eq([1, 3, 5]));
+    }
+}
+
+#[test]
 fn a_different_transaction_under_a_pruned_number_is_a_conflict_and_not_already_applied() {
     let scene = &mut scene();
     submit(scene, 0, 1, &[10, 11]).unwrap();

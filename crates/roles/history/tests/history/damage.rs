@@ -236,7 +236,7 @@ fn the_transactions_of_a_lost_file_are_said_to_be_pruned_until_it_is_back() {
             rig.run_for(A_WHILE);
             let from = Seq(key.rsplit(['/', '.']).nth(1).unwrap().parse().unwrap());
             let read = |rig: &mut Rig, from| {
-                rig.ask(0, &Lookup::Entries { from, limit: 1, min_seq: from, is_exact: false })
+                rig.ask(0, &Lookup::Entries { from, limit: 1, min_seq: from, repeater: None })
             };
             let found = read(&mut rig, from);
             assert!(

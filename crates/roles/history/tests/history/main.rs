@@ -174,7 +174,7 @@ fn every_entry_comes_back_from_the_store_as_it_went_in() {
             read.last().map_or(1, |last: &keelhaul_protocol::history::ExecutedBundle| last.last().0 + 1)
             && from <= rig.book.end().0
         {
-            let lookup = Lookup::Entries { from: Seq(from), limit: 150, min_seq: Seq(from), is_exact: false };
+            let lookup = Lookup::Entries { from: Seq(from), limit: 150, min_seq: Seq(from), repeater: None };
             let Some(LookupResult::Entries(bundles)) = rig.ask(0, &lookup) else {
                 panic!("no entries from {from}")
             };
