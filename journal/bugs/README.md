@@ -6,6 +6,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 
 ## The log and the clocks
 
+- [An id that was called `expired` could be applied after a recovery with slow clocks](log-expired-in-a-gap-then-applied.md)
 - [An expired key worked again when clocks were set back](log-expired-key-works.md)
 - [An id was called expired, and then applied](log-expired-then-applied.md)
 - [A passing jump of the clocks froze the log's time for a month](log-jump-freezes-time.md)

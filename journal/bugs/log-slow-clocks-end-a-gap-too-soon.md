@@ -15,11 +15,10 @@ That missed the ids that expired after the gap's last id, while only streams tra
 
 Two other designs lost. To refuse the gap's payments under every id for ever would refuse a broker's daily payment too. With a time in each entry, every auditor's reader would have to change.
 
-What is left is that a gap loses its refusals, so slower clocks can let in an id that expired in it, and any slow clocks one that expired after the last transaction.
-For the first, the new sequencers could be given the memo's time, so that they wait for an operator as they do after a stretch from the tables. Of the second, nothing survives: it would take a memo before each answer of `expired`.
+Slower clocks could still let in an id that expired in a gap, which [another memo](log-expired-in-a-gap-then-applied.md) now prevents.
 
 **Test.** In [the registry's tests](../../crates/core/sequencing/tests/ids.rs): `a_first_resend_is_not_taken_just_as_clocks_that_stayed_slow_reach_its_id`, and those around it.
-In [the simulation](../../crates/testing/sim-cluster/src/run/gaps.rs): `a_first_repeat_from_a_gap_is_in_doubt_when_slow_clocks_come_to_its_id_and_a_later_id_is_taken`, and all [its tests of clocks](../../crates/testing/sim-cluster/src/run/gaps/clocks.rs), with a `known_issue_…` for what is left.
+In [the simulation](../../crates/testing/sim-cluster/src/run/gaps.rs): `a_first_repeat_from_a_gap_is_in_doubt_when_slow_clocks_come_to_its_id_and_a_later_id_is_taken`, and all [its tests of clocks](../../crates/testing/sim-cluster/src/run/gaps/clocks.rs).
 
 **Cost.** A memo for each batch that has ids, so up to about 43,000 a day from each poster, and 8,640 for the time. The ledgers keep them on disk for ever, `recover` reads them all, and for each a poster needs one more round trip to the ledger.
 When wrong clocks pass a gap's times, or the 15 minutes before its end, every broker's new ids are refused. The formats of the registry and of the memos have changed. The ledger's entries have not.

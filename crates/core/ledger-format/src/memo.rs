@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::{Timestamp, keys::MemoKey};
+use keelhaul_protocol::{Closed, Timestamp, keys::MemoKey};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,8 @@ pub enum Memo {
     },
     /// The log's time at a transaction. None is published that is [much later](Self::TIME_STEP_MS) than the last such.
     Time(Seq, Timestamp),
+    /// Ids that were made at these times may have been called expired.
+    Closed(Closed),
 }
 
 impl Memo {

@@ -9,7 +9,7 @@ use keelhaul_clearing::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Hash, Timestamp,
+    Closed, Hash, Timestamp,
     api::REQUEST_BYTES_MAX,
     file_runs::{EarlierRun, FileRun},
     keys::KeyGrant,
@@ -275,6 +275,8 @@ pub struct Progress {
     pub keys_version: u64,
     /// How many keys were ever revoked.
     pub revocation_count: u64,
+    /// The times at which any broker's ids may have been called expired.
+    pub closed: Closed,
     /// Changes whenever the answer to [`Read::Rules`] does. It is 0 while no asset has a rule.
     pub rules_digest: u64,
     /// The batch whose challenge was upheld.

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use keelhaul_protocol::{RequestId, Timestamp, clocks::Skew};
+use keelhaul_protocol::{Closed, RequestId, Timestamp, clocks::Skew};
 use serde::{Deserialize, Serialize};
 
 /// Beyond this many stretches, the oldest become one. Those that lie in a false future stay apart from the present.
@@ -21,6 +21,8 @@ pub(crate) struct Gaps {
     reached: Timestamp,
     /// The venue's time by the end of the last log that a recovery could not follow entry by entry.
     pub ended: Timestamp,
+    /// The times that earlier logs had closed to any broker, as far as the base ledger was told.
+    pub closed: Closed,
 }
 
 impl Gaps {
@@ -49,15 +51,18 @@ impl Gaps {
         self.stretches.get(place).is_some_and(|&(first, _)| first <= made_at)
     }
 
-    /// Whether an id may have expired in a gap, and seem fresh only to slow clocks. If a gap has its transactions, they may
-    /// have been sent again under another. Else it allows only for clocks that no operator need confirm, since a gap that
-    /// ended in a false future must not stop all ids until then.
+    /// Whether an id may have expired in entries that are lost, and seem fresh only to slow clocks.
+    ///
+    /// No answer waits for the memo that says so, and it may be missing. So an id is also suspect if a gap has its
+    /// transactions, which may have been sent again under another, or if it was too old when the gap ended. That allows only
+    /// for clocks that no operator need confirm, since a gap that ended in a false future must not stop all ids until then.
     pub fn may_have_refused(&self, id: RequestId, is_orphan: impl FnOnce() -> bool) -> bool {
         let had_just_expired = |time: Timestamp| {
             let overdue_ms = time.0.saturating_sub(*id.window_ms().end());
             (1..=Skew::PLAUSIBLE_MAX.as_millis() as u64).contains(&overdue_ms)
         };
-        had_just_expired(self.ended)
+        self.closed.contains(id.made_at_ms())
+            || had_just_expired(self.ended)
             || had_just_expired(self.reached)
             || id.made_at_ms() < self.reached.0 && is_orphan()
     }

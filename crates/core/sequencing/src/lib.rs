@@ -6,7 +6,6 @@
 
 mod authorization;
 mod channels;
-mod closed;
 mod file_runs;
 mod forgotten_runs;
 mod gaps;
@@ -24,7 +23,7 @@ use std::collections::BTreeMap;
 
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Hash, Timestamp,
+    Closed, Hash, Timestamp,
     archive::Position,
     chain::{Fork, Link},
     clocks::Skew,
@@ -233,6 +232,11 @@ impl Registry {
     /// How many ids it remembers.
     pub fn id_count(&self) -> usize {
         self.ids.len()
+    }
+
+    /// The times at which any broker's ids may have been called expired.
+    pub fn closed(&self) -> &Closed {
+        &self.ids.closed_to_any
     }
 
     /// How much of the log it has taken in.

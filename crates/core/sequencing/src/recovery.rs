@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_protocol::{
-    Hash, Timestamp,
+    Closed, Hash, Timestamp,
     archive::Position,
     keys::KeyGrant,
     log::{Command, Reference, Request},
@@ -89,6 +89,11 @@ impl Registry {
     /// ledger have those.
     pub fn lose_refusals(&mut self, until: Timestamp) {
         self.ids.gaps.ended = until;
+    }
+
+    /// Notes that entries which it has missed may have called the ids of these times expired.
+    pub fn lose_closed(&mut self, closed: &Closed) {
+        self.ids.gaps.closed.include(closed);
     }
 
     /// Becomes a registry from after a gap. That one may have forgotten streams, and the store lacks their uses in the

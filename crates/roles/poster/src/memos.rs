@@ -1,11 +1,15 @@
-//! Posting the [memos](Memo) that must be on the base ledger before the transactions that were fetched are.
+//! Posting the [memos](Memo) that must be on the base ledger before the transactions that were fetched are, and
+//! those that no transaction need follow.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_ledger_format::Memo;
 use keelhaul_protocol::{
-    Io, NodeId, ReplicaClient, Role, Time, Timestamp, Topology,
+    Closed, Io, NodeId, ReplicaClient, Role, Time, Timestamp, Topology,
     history::ExecutedBundle,
     keys::MemoKey,
     ledger::{LedgerMessage, Reply, Request},
@@ -18,6 +22,8 @@ const NAMED_MAX: u32 = 65_536;
 const PERIOD_MS: u64 = 2 * 3_600_000;
 /// Ids that are further apart get a memo each, so that a jump of the clocks casts no doubt on the times that it leapt over.
 const ID_DISTANCE_MAX_MS: u64 = 60_000;
+/// Any broker can close another time with each request, so the ledger is told no more often than this.
+const CLOSED_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct MemoQueue {
@@ -35,6 +41,10 @@ pub(crate) struct MemoQueue {
     revoked_in_memo: u64,
     /// The log's time that was last told.
     time: Timestamp,
+    /// The times that the log is known to have closed, those that the ledger has been told of, and when it may be told again.
+    closed: Closed,
+    closed_in_memo: Closed,
+    closed_due: Time,
 }
 
 impl MemoQueue {
@@ -50,6 +60,11 @@ impl MemoQueue {
     /// Learns how many keys have been revoked. No transaction need follow the last.
     pub fn note_revoked(&mut self, count: u64) {
         self.revoked = self.revoked.max(count);
+    }
+
+    /// Learns which ids may have been called expired. No transaction need follow that either.
+    pub fn note_closed(&mut self, closed: &Closed) {
+        self.closed.include(closed);
     }
 
     /// Takes in what was fetched. The memos of all that is `published` are on the ledger already.
@@ -91,11 +106,12 @@ impl MemoQueue {
     }
 
     /// Looks at an answer of the ledger, which may be to one of its own requests.
-    pub fn receive(&mut self, id: u64, reply: &Reply) {
+    pub fn receive(&mut self, id: u64, reply: &Reply, now: Time) {
         let is_posted = matches!(reply, Reply::Posted(_));
         let Some((memo, _)) = self.offers.take_if(|(_, ids)| is_posted && ids.contains(&id)) else { return };
         match memo {
             Memo::Revoked(count) => self.revoked_in_memo = count,
+            Memo::Closed(closed) => (self.closed_in_memo, self.closed_due) = (closed, now + CLOSED_PERIOD),
             Memo::Opened { .. } | Memo::Ids { .. } | Memo::Time(..) => drop(self.waiting.pop_front()),
         }
         self.ledger.ask_again_at(Time::ZERO);
@@ -103,6 +119,9 @@ impl MemoQueue {
 
     /// Offers the next memo, and says when to be called again.
     pub fn advance(&mut self, io: &mut dyn Io) -> Time {
+        if self.offers.is_none() && self.closed != self.closed_in_memo && io.now() >= self.closed_due {
+            self.offers = Some((Memo::Closed(self.closed.clone()), BTreeSet::new()));
+        }
         if self.offers.is_none() {
             let revoked = (self.revoked > self.revoked_in_memo).then_some(Memo::Revoked(self.revoked));
             self.offers = self.waiting.front().cloned().or(revoked).map(|memo| (memo, BTreeSet::new()));

@@ -188,7 +188,7 @@ impl Node for Poster {
     fn receive(&mut self, _from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Ledger(LedgerMessage::Response { id, response }) => {
-                self.memos.receive(id, &response.reply);
+                self.memos.receive(id, &response.reply, io.now());
                 self.appends += u64::from(matches!(response.reply, Reply::Accepted(_)));
                 self.appends_rejected += u64::from(matches!(response.reply, Reply::Rejected(_)));
                 let has_more_to_read = self.watcher.receive(response, io.now());
@@ -218,6 +218,7 @@ impl Node for Poster {
                 progress.feature_level.ensure_supported()?;
                 self.is_halt_in_log |= progress.halted.is_some();
                 self.memos.note_revoked(progress.revocation_count);
+                self.memos.note_closed(&progress.closed);
             }
             _ => {}
         }

@@ -229,12 +229,14 @@ impl Resolver {
             key_time: self.pipeline.registry.key_time(),
             keys_version: self.pipeline.registry.keys_version(),
             revocation_count: self.pipeline.registry.revocation_count(),
+            closed: self.pipeline.registry.closed().clone(),
             rules_digest: self.pipeline.state.catalog().rules_digest(),
             halted: self.pipeline.registry.halted(),
             feature_level: self.pipeline.state.feature_level(),
             hottest: self.validator.hottest.accounts.clone(),
         };
-        let concerns_ledger = progress.halted.is_some() || progress.revocation_count > 0;
+        let concerns_ledger =
+            progress.halted.is_some() || progress.revocation_count > 0 || !progress.closed.is_empty();
         let is_raised = progress.feature_level > FeatureLevel::FIRST;
         let progress = ResultMessage::Progress(progress);
         io.send_each(self.topology.of(Role::Gateway), progress.clone());

@@ -14,7 +14,7 @@ use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_disk::{Disk, OverlayDisk};
 use keelhaul_ledger_format::{Memo, Payload};
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Time, Timestamp, Topology,
+    Closed, Fatal, Io, Message, Node, NodeId, Time, Timestamp, Topology,
     keys::MemoKey,
     ledger::{Author, Height, PAGE_NOTES_MAX, Reply, Request, Response},
     settlement::{BatchNumber, Header},
@@ -90,6 +90,8 @@ pub(crate) struct Memos {
     revoked: BTreeMap<u64, u64>,
     /// The log's time at the last transaction for which they give it.
     pub time: Timestamp,
+    /// The times at which ids may have been called expired.
+    pub closed: Closed,
     key: MemoKey,
 }
 
@@ -111,13 +113,15 @@ impl References {
 
 impl Memos {
     pub fn read(ledger: &mut dyn LedgerSource, key: &MemoKey) -> Result<Self, Error> {
-        let (mut revoked, mut last) = (BTreeMap::new(), (Seq(0), Timestamp(0)));
+        let (mut revoked, mut last, mut closed) =
+            (BTreeMap::new(), (Seq(0), Timestamp(0)), Closed::default());
         read_memos(ledger, key, |number, memo| match memo {
             Memo::Revoked(count) => _ = revoked.insert(number, count),
             Memo::Time(seq, time) => last = last.max((seq, time)),
+            Memo::Closed(times) => closed.include(&times),
             _ => {}
         })?;
-        Ok(Self { revoked, time: last.1, key: *key })
+        Ok(Self { revoked, time: last.1, closed, key: *key })
     }
 
     /// The number of each memo after this one that tells of revocations, and of how many.

@@ -406,6 +406,9 @@ impl<'a, 'b> Replay<'a, 'b> {
             let untold_ms = self.kept.lost().next().map_or(0, |_| Memo::TIME_STEP_MS);
             registry.lose_refusals(Timestamp(stamp.0.saturating_add(untold_ms)));
         }
+        if !self.is_exact || !self.kept.is_end_known {
+            registry.lose_closed(&survey.memos.closed);
+        }
         registry.lose_history(self.holes);
         let time = registry.key_time();
         let start = match self.output {

@@ -34,6 +34,18 @@ impl Run {
         Ok(run)
     }
 
+    /// One whose posters hear no resolver, and so post no memo of what has expired.
+    fn with_deaf_posters() -> Result<Self, Violation> {
+        let mut run = Self::with_right_clocks()?;
+        for resolver in run.cluster.of(Role::Resolver) {
+            run.cluster
+                .of(Role::Poster)
+                .into_iter()
+                .for_each(|poster| run.cluster.world.cut(resolver, poster));
+        }
+        Ok(run)
+    }
+
     fn true_time(&self) -> u64 {
         self.cluster.world.wall_clock().0
     }
@@ -81,8 +93,12 @@ fn a_gap_leaves_no_id_in_doubt_that_was_made_before_its_first_or_after_its_last(
 }
 
 /// Has a payment called `expired` in a gap, and sends it under that id again when slow clocks make it seem fresh.
-fn resend_expired(age: u64, is_made_anew: bool, lost: &[&str]) -> Result<Result<(), Code>, Violation> {
-    let mut run = Run::with_right_clocks()?;
+fn resend_expired(
+    mut run: Run,
+    age: u64,
+    is_made_anew: bool,
+    lost: &[&str],
+) -> Result<Result<(), Code>, Violation> {
     let (mut requests, made_at) = (run.requests(0..2), run.true_time() - age);
     let late = under_id(&requests[0], RequestId::new(made_at, 7));
     assert_eq!(run.try_one(late.clone()), Err(Code::Expired));
@@ -97,7 +113,12 @@ fn resend_expired(age: u64, is_made_anew: bool, lost: &[&str]) -> Result<Result<
 fn an_id_that_expired_in_a_gap_is_not_taken_by_clocks_that_are_a_little_slow_and_never_pays_twice()
 -> Result<(), Violation> {
     for (age, is_made_anew) in [(70_000, false), (HOUR, true)] {
-        let answer = resend_expired(age, is_made_anew, &["backup", "transactions", "index"])?;
+        let answer = resend_expired(
+            Run::with_deaf_posters()?,
+            age,
+            is_made_anew,
+            &["backup", "transactions", "index"],
+        )?;
         assert_eq!(answer, Err(Code::Unavailable));
     }
     Ok(())
@@ -107,7 +128,10 @@ fn an_id_that_expired_in_a_gap_is_not_taken_by_clocks_that_are_a_little_slow_and
 fn an_id_that_expired_in_a_gap_from_the_tables_is_not_taken_by_clocks_that_are_a_little_slow()
 -> Result<(), Violation> {
     for (age, is_made_anew) in [(70_000, false), (70_000, true), (600_000, true)] {
-        assert_eq!(resend_expired(age, is_made_anew, &["backup"])?, Err(Code::Unavailable));
+        assert_eq!(
+            resend_expired(Run::with_deaf_posters()?, age, is_made_anew, &["backup"])?,
+            Err(Code::Unavailable)
+        );
     }
     Ok(())
 }
@@ -116,7 +140,7 @@ fn an_id_that_expired_in_a_gap_from_the_tables_is_not_taken_by_clocks_that_are_a
 fn an_id_that_expired_after_a_gaps_last_id_is_not_taken_by_clocks_that_are_a_little_slow()
 -> Result<(), Violation> {
     for wait in [12, 4, 0].map(Duration::from_secs) {
-        let mut run = Run::with_right_clocks()?;
+        let mut run = Run::with_deaf_posters()?;
         let mut requests = run.requests(0..3);
         assert_eq!(run.try_one(under_id(&requests[0], RequestId::new(run.true_time() - 50_000, 0))), Ok(()));
         run.pass(wait)?;
@@ -148,11 +172,94 @@ fn a_gap_from_the_tables_refuses_no_fresh_id_by_right_clocks() -> Result<(), Vio
     Ok(())
 }
 
-/// Only the log's entries say what was refused.
+#[test]
+fn an_id_that_expired_in_a_gap_is_not_taken_by_clocks_that_are_hours_slow() -> Result<(), Violation> {
+    for age in [HOUR, 720 * HOUR] {
+        let answer =
+            resend_expired(Run::with_right_clocks()?, age, false, &["backup", "transactions", "index"])?;
+        assert_eq!(answer, Err(Code::Unavailable));
+    }
+    Ok(())
+}
+
+/// Has a payment called `expired` five minutes after the last transaction, and loses the entry that did so. Then sends it
+/// again to clocks that have gone back to its time.
+fn resend_expired_late(mut run: Run, lost: &[&str]) -> Result<Result<(), Code>, Violation> {
+    let mut requests = run.requests(1..3);
+    assert_eq!(run.try_one(Submission { reference: None, ..requests.remove(0) }), Ok(()));
+    run.await_finality()?;
+    run.pass(Duration::from_secs(2))?;
+    let (spared, made_at) = (run.objects(""), run.true_time() + 120_000);
+    run.set_time(made_at + 180_000)?;
+    let late = under_id(&requests[0], RequestId::new(made_at, 7));
+    assert_eq!(run.try_one(late.clone()), Err(Code::Expired));
+    run.lose_all_but(&spared, &["backup"])?;
+    lost.iter().for_each(|folder| run.delete(&run.objects(folder)));
+    run.set_clocks(made_at);
+    run.recover()?;
+    run.set_time(made_at)?;
+    Ok(run.try_one(late))
+}
+
+#[test]
+fn an_id_that_expired_after_the_last_transaction_is_not_taken_by_slow_clocks() -> Result<(), Violation> {
+    for lost in [&[][..], &["backup"], &["backup", "transactions", "index"]] {
+        assert_eq!(resend_expired_late(Run::with_right_clocks()?, lost)?, Err(Code::Unavailable), "{lost:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_id_that_expired_while_the_logs_time_stood_still_is_not_taken_by_slow_clocks() -> Result<(), Violation> {
+    for lost in [&[][..], &["backup", "transactions", "index"]] {
+        assert_eq!(resend_expired_late(Run::after_a_jump()?, lost)?, Err(Code::Unavailable), "{lost:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_id_that_expired_in_one_gap_is_not_taken_after_another_by_clocks_that_stayed_slow()
+-> Result<(), Violation> {
+    let mut run = Run::with_right_clocks()?;
+    let (mut requests, made_at) = (run.requests(0..3), run.true_time() - 600_000);
+    let late = under_id(&requests.remove(0), RequestId::new(made_at, 7));
+    assert_eq!(run.try_one(late.clone()), Err(Code::Expired));
+    for request in requests {
+        assert_eq!(run.try_one(Submission { reference: None, ..request }), Ok(()));
+        run.lose_all_but(&[], &["backup", "transactions", "index"])?;
+        run.set_clocks(made_at);
+        run.recover()?;
+        assert_eq!(run.try_one(late.clone()), Err(Code::Unavailable));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_log_that_ended_in_a_false_future_leaves_right_clocks_all_but_the_ids_that_expired()
+-> Result<(), Violation> {
+    let mut run = Run::with_right_clocks()?;
+    let (requests, false_time) = (run.requests(0..3), run.true_time() + 720 * HOUR);
+    run.set_time(false_time)?;
+    assert_eq!(run.try_one(requests[0].clone()), Err(Code::Expired));
+    assert_eq!(
+        run.try_one(under_id(&requests[1], RequestId::new(false_time - 70_000, 0))),
+        Err(Code::Expired)
+    );
+    assert_eq!(run.try_one(under_id(&requests[2], RequestId::new(false_time, 0))), Ok(()));
+    run.pass(Duration::from_secs(10))?;
+    run.lose_all_but(&[], &["backup", "transactions", "index"])?;
+    run.set_clocks(run.true_time());
+    run.recover()?;
+    let answers = [requests[0].clone(), run.requests(3..4).remove(0)].map(|request| run.try_one(request));
+    assert_eq!(answers, [Err(Code::Unavailable), Ok(())]);
+    Ok(())
+}
+
+/// All that survives is just what a venue that stopped before the refusal would have left.
 #[test]
 #[should_panic(expected = "an expired id was applied")]
-fn known_issue_an_id_that_expired_in_a_gap_is_taken_by_slow_clocks() {
-    let answer = resend_expired(HOUR, false, &["backup", "transactions", "index"]).unwrap();
+fn known_issue_an_id_whose_expiry_reached_no_memo_and_no_entry_that_survives_is_taken_by_slow_clocks() {
+    let answer = resend_expired_late(Run::with_deaf_posters().unwrap(), &[]).unwrap();
     assert!(answer.is_err(), "an expired id was applied");
 }
 
