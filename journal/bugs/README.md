@@ -14,6 +14,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A lost sector and then a new leader aborted a sequencer](log-overruled-after-lost-header-aborts.md)
 - [A recovery on a machine with a slow clock let an id be applied twice](log-recover-slow-clock-pays-twice.md)
 - [A replaced sequencer came back, and both voted](log-replaced-sequencer-returns.md)
+- [Sequencers that all restarted in a jump of their clocks believed it, though the resolvers knew better](log-restart-in-a-jump-ignores-resolvers.md)
 - [To resume a log without a replica also confirmed a jump of the clocks](log-resume-confirms-a-jump.md)
 - [A jump that a broker shared closed its ids for a month](log-shared-jump-closes-ids.md)
 - [A venue that came back from a gap with very slow clocks could apply an id twice](log-slow-clocks-end-a-gap-too-soon.md)

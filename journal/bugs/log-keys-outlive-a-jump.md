@@ -9,7 +9,7 @@
 A recovery undid that. The tables have only the log's `time`, so bridging from them ended every key that expires by the false time, and the new sequencers were given that time too, and waited for an operator.
 Now a time that stands still ages no key, and the sequencers are given the last stamp. If the jump itself lies in the tables, nothing says which keys were issued after it, so those are still ended.
 
-That such a jump is believed cannot be mended if every node restarts in it. If a resolver runs on, it knows the time, and the sequencers could ask it. They do not yet, which is a known issue. Take a venue that stops for nine hours, and one that restarts at once with every clock nine hours fast. The sequencers have the same disks and the same clocks in both, and an uptime says
+That such a jump is believed cannot be mended if every node restarts in it. If the resolvers run on, [the sequencers ask them](log-restart-in-a-jump-ignores-resolvers.md). Take a venue that stops for nine hours, and one that restarts at once with every clock nine hours fast. The sequencers have the same disks and the same clocks in both, and an uptime says
 nothing across a reboot. The first must go on without an operator, so the second does too. When its clocks are corrected, it looks like the first one with clocks that jump back, which must be ignored. So only an operator can tell.
 A lasting wrong step of a few minutes is likewise just what the correction of a wrong clock looks like. And with one sequencer gone after a stop, two clocks that differ do not say which is right, so they wait for a correction or for the third.
 
@@ -19,6 +19,6 @@ A key that was issued in the jump ends at the time that its holder was told. Aft
 **Test.** In [the tests of authorization](../../crates/core/sequencing/tests/authorization.rs): `a_key_that_is_made_after_a_jump_was_taken_back_lives_as_long_as_it_says`.
 In [the tests on real processes](../../crates/cli/tests/operations/clocks.rs): `after_a_jump_that_was_believed_and_taken_back_a_new_key_expires_in_time_and_no_old_one_returns`.
 In [the simulation](../../crates/testing/sim-cluster/src/run/gaps/clocks.rs): `a_gap_does_not_end_a_key_by_the_time_of_a_jump_that_was_taken_back`.
-The last three of [the sequencer's tests](../../crates/roles/sequencer/tests/sequencer.rs) show the limits.
+In [the sequencer's tests](../../crates/roles/sequencer/tests/sequencer.rs), `two_clocks_that_differ_wait_…` and the two after it show the limits.
 
 **Cost.** The registry's format has changed.

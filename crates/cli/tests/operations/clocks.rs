@@ -206,13 +206,13 @@ fn a_gateway_that_starts_without_a_majority_learns_the_time_from_a_resolver_and_
     until("the short key has expired", || read(&cluster, 1, &short).to_string().contains("expired"));
 }
 
-/// The resolvers know that no such time has passed, but the sequencers do not ask them.
 #[test]
-#[should_panic(expected = "the jump was believed")]
-fn known_issue_sequencers_that_all_restart_in_a_jump_believe_it_though_the_resolvers_ran_on() {
+fn sequencers_that_all_restart_in_a_jump_do_not_believe_it_if_the_resolvers_ran_on() {
     let (dir, clock) = (TempDir::new().unwrap(), WrongClock::new("sequencer", 0));
     let mut cluster = clock.start(dir.path());
     until("an id is taken", || send(&cluster, 0)["error"].is_null());
+    // The resolvers ask for the time five times a second.
+    thread::sleep(Duration::from_secs(2));
     clock.set(80);
     restart_all(&mut cluster, Role::Sequencer);
     until("an id is taken again", || {

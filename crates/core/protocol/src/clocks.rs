@@ -51,7 +51,7 @@ impl fmt::Display for Skew {
     }
 }
 
-/// What one sequencer tells another of the time.
+/// What a sequencer is told of the time, by another or by a resolver.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ClockReading {
     /// Its machine's time of day.

@@ -476,7 +476,7 @@ pub enum LogMessage {
     /// From a sequencer or a resolver that has kept it: that same uptime, the time, and whether a majority of the
     /// sequencers has just borne that out.
     Time(Time, Timestamp, bool),
-    /// From a sequencer to the others, regularly, with its uptime: what is the time?
+    /// From a sequencer to the others, regularly, and to the resolvers while it has not kept the time, with its uptime: what is it?
     AskClock(Time),
     /// The answer, with that same uptime.
     Clock(Time, ClockReading),

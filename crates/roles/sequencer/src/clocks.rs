@@ -6,7 +6,8 @@
 //! steer the reckonings, by a tenth of the time that passes, and not at all in a short or an implausible jump.
 //!
 //! A sequencer that starts takes its reckoning from a peer. If none has kept one, the leader sets it by the clocks, once
-//! they are plausible after the last time that was saved. An operator can set it by them at any time.
+//! they are plausible after the last time that was saved. But if resolvers ran on and agree, it goes by them, since
+//! they can tell a stop from a jump. An operator can set it by the clocks at any time.
 
 use std::{collections::BTreeMap, io, time::Duration};
 
@@ -41,6 +42,8 @@ const SHORT_STOP_MAX: Duration = Duration::from_secs(120);
 const STOP_MAX: Duration = Duration::from_secs(7 * 86_400);
 /// A jump that passes within this time leaves no trace.
 const SETTLING_TIME: Duration = Duration::from_secs(30);
+/// How long a leader that would go by the clocks waits for a resolver that is silent.
+const RESOLVER_TIMEOUT: Duration = Duration::from_secs(1);
 const SAVE_PERIOD: Duration = Duration::from_secs(10);
 const FILE: &str = "reckoning";
 
@@ -49,11 +52,17 @@ pub fn save_reckoning(disk: &mut dyn Disk, time: Timestamp) -> io::Result<()> {
     record::replace(disk, FILE, &time.0.to_le_bytes())
 }
 
-/// A peer's reading, which it took at some moment between two of this node's uptimes.
+/// Another node's reading, which it took at some moment between two of this node's uptimes.
 struct Answer {
     reading: ClockReading,
     asked_at: Time,
     heard_at: Time,
+}
+
+impl Answer {
+    fn kept_at(&self, now: Time) -> Option<Duration> {
+        Some(since_1970(self.reading.kept()?) + (now - self.heard_at))
+    }
 }
 
 /// What a majority says of the time: it has reached `earliest`, and has not passed `latest`.
@@ -80,6 +89,7 @@ impl Span {
 /// Each `Time` here is an uptime, and each `Duration` that is a time counts from 1970.
 pub struct Clocks {
     peers: Vec<NodeId>,
+    resolvers: Vec<NodeId>,
     /// The time, if it `is_kept`. Otherwise the last time that is known to have been reached, if any is.
     reckoning: Option<Duration>,
     is_kept: bool,
@@ -87,7 +97,10 @@ pub struct Clocks {
     now: Time,
     shown: Duration,
     answers: BTreeMap<NodeId, Answer>,
+    resolvers_answers: BTreeMap<NodeId, Answer>,
     asked_at: Option<Time>,
+    /// Since when it has led without a reckoning.
+    leads_since: Option<Time>,
     /// Since when most clocks have been off and have run without a step, and what they showed then.
     steady: Option<(Time, Duration)>,
     /// What came of the last turn.
@@ -103,12 +116,15 @@ impl Clocks {
         let saved = record::read(&mut *disk, FILE, 0).ok().and_then(|it| it.ok()?.try_into().ok());
         Self {
             peers: topology.of(Role::Sequencer).filter(|&peer| peer != id).collect(),
+            resolvers: topology.of(Role::Resolver).collect(),
             reckoning: saved.map(|bytes| Duration::from_millis(u64::from_le_bytes(bytes))),
             is_kept: false,
             now: Time::ZERO,
             shown: Duration::ZERO,
             answers: BTreeMap::new(),
+            resolvers_answers: BTreeMap::new(),
             asked_at: None,
+            leads_since: None,
             steady: None,
             stamp: None,
             doubt: Some(ClockDoubt::Unheard),
@@ -116,6 +132,10 @@ impl Clocks {
             saver: Worker::new("reckoning", disk.is_simulated()),
             disk,
         }
+    }
+
+    pub fn reconfigure(&mut self, topology: &Topology) {
+        self.resolvers = topology.of(Role::Resolver).collect();
     }
 
     /// The venue's time at the last turn, and how far most clocks were from it.
@@ -155,10 +175,12 @@ impl Clocks {
         );
     }
 
-    pub fn hear(&mut self, peer: NodeId, asked_at: Time, reading: ClockReading, io: &dyn Io) {
-        let is_newest = self.answers.get(&peer).is_none_or(|known| known.asked_at <= asked_at);
+    pub fn hear(&mut self, from: NodeId, asked_at: Time, reading: ClockReading, io: &dyn Io) {
+        let answers =
+            if from.role == Role::Sequencer { &mut self.answers } else { &mut self.resolvers_answers };
+        let is_newest = answers.get(&from).is_none_or(|known| known.asked_at <= asked_at);
         if is_newest && Some(asked_at) <= self.asked_at {
-            self.answers.insert(peer, Answer { reading, asked_at, heard_at: io.uptime() });
+            answers.insert(from, Answer { reading, asked_at, heard_at: io.uptime() });
         }
     }
 
@@ -181,9 +203,10 @@ impl Clocks {
             self.steady.filter(has_held).unwrap_or((self.now, earliest))
         });
         self.take_over(clocks);
+        self.leads_since = (is_leader && !self.is_kept).then(|| self.leads_since.unwrap_or(self.now));
         self.doubt = match clocks {
             _ if self.is_kept => None,
-            Some(clocks) => self.start(clocks, is_leader).err(),
+            Some(clocks) => self.start(clocks).err(),
             None => Some(ClockDoubt::Unheard),
         };
         self.stamp = clocks.and_then(|clocks| self.steer(clocks, passed));
@@ -196,7 +219,8 @@ impl Clocks {
         let period = if self.stamp.is_some() { PERIOD } else { HASTY_PERIOD };
         if self.asked_at.is_none_or(|asked_at| self.now >= asked_at + period) {
             self.asked_at = Some(self.now);
-            io.send_each(self.peers.iter().copied(), LogMessage::AskClock(self.now));
+            let resolvers = self.resolvers.iter().filter(|_| !self.is_kept);
+            io.send_each(self.peers.iter().chain(resolvers).copied(), LogMessage::AskClock(self.now));
         }
         self.save();
     }
@@ -206,7 +230,9 @@ impl Clocks {
         let (now, shown) = (io.uptime(), since_1970(io.wall_clock()));
         let passed = now - std::mem::replace(&mut self.now, now);
         let step = shown.abs_diff(std::mem::replace(&mut self.shown, shown) + passed);
-        self.answers.retain(|_, answer| now <= answer.asked_at + ANSWER_LIFE);
+        for answers in [&mut self.answers, &mut self.resolvers_answers] {
+            answers.retain(|_, answer| now <= answer.asked_at + ANSWER_LIFE);
+        }
         if passed >= PAUSE_MIN {
             self.steady = None;
             // A leap of the uptime cannot explain a step that is larger than itself.
@@ -245,9 +271,8 @@ impl Clocks {
     /// Takes a peer's reckoning if it has kept none, or if the clocks bear out the peer's and not its own.
     fn take_over(&mut self, clocks: Option<Span>) {
         let is_borne_out = |time| clocks.is_some_and(|clocks| clocks.agrees_with(time));
-        let theirs = |it: &Answer| Some(since_1970(it.reading.kept()?) + (self.now - it.heard_at));
         let better =
-            self.answers.values().filter_map(theirs).filter(|&time| {
+            self.answers.values().filter_map(|it| it.kept_at(self.now)).filter(|&time| {
                 !self.is_kept || is_borne_out(time) && !self.reckoning.is_some_and(is_borne_out)
             });
         if let Some(time) = better.min_by_key(|time| time.abs_diff(self.shown)) {
@@ -255,28 +280,47 @@ impl Clocks {
         }
     }
 
-    /// Judges how long all the sequencers seem to have been stopped, and if it may, goes on from what the clocks show.
-    fn start(&mut self, clocks: Span, is_leader: bool) -> Result<(), ClockDoubt> {
-        let time = clocks.nearest_to(self.shown);
-        if !clocks.agrees_with(time) {
+    /// Judges how long all the sequencers seem to have been stopped, and if it may, goes on from what the resolvers have
+    /// kept, or else from what the clocks show.
+    fn start(&mut self, clocks: Span) -> Result<(), ClockDoubt> {
+        let shown = clocks.nearest_to(self.shown);
+        if !clocks.agrees_with(shown) {
             return Err(ClockDoubt::Split);
         }
+        let (stop, kept) = (self.stop_until(shown)?, self.kept_by_resolvers(shown));
+        if kept.is_none() && stop.is_ahead() && stop.size() > SHORT_STOP_MAX && !self.have_settled() {
+            return Err(ClockDoubt::Settling(stop));
+        }
+        let leads_since = self.leads_since.ok_or(ClockDoubt::Unheard)?;
+        let is_one_awaited =
+            self.resolvers_answers.len() < self.resolvers.len() && self.now < leads_since + RESOLVER_TIMEOUT;
+        match kept {
+            Some(time) => self.set(time, "no sequencer has kept the time: taking it from the resolvers"),
+            None if is_one_awaited && self.resolvers.len() > 1 => return Err(ClockDoubt::Unheard),
+            None => {
+                // Clocks that are behind the saved time only steer, as they would have without the stop.
+                let time = if stop.is_ahead() { shown } else { shown + stop.size() };
+                self.set(time, "no sequencer has kept the time: going on from what most clocks show");
+            }
+        }
+        Ok(())
+    }
+
+    /// How long the sequencers were stopped if this is the time now, unless that is implausible.
+    fn stop_until(&self, time: Duration) -> Result<Skew, ClockDoubt> {
         let saved = self.answers.values().filter_map(|answer| answer.reading.reckoning);
         let stops = saved.chain(self.reckoning.map(timestamp)).map(|it| Skew::between(it, timestamp(time)));
         let is_plausible = |stop: Skew| stop.is_plausible() || stop.is_ahead() && stop.size() <= STOP_MAX;
         let stop = stops.min_by_key(|&stop| (!is_plausible(stop), stop.size())).unwrap_or_default();
-        if !is_plausible(stop) {
-            Err(ClockDoubt::Implausible(stop))
-        } else if stop.is_ahead() && stop.size() > SHORT_STOP_MAX && !self.have_settled() {
-            Err(ClockDoubt::Settling(stop))
-        } else if !is_leader {
-            Err(ClockDoubt::Unheard)
-        } else {
-            // Clocks that are behind the saved time only steer, as they would have without the stop.
-            let time = if stop.is_ahead() { time } else { time + stop.size() };
-            self.set(time, "no sequencer has kept the time: going on from what most clocks show");
-            Ok(())
-        }
+        if is_plausible(stop) { Ok(stop) } else { Err(ClockDoubt::Implausible(stop)) }
+    }
+
+    /// The time on which most of the resolvers that ran on agree. It takes two, since one machine's uptime may be wrong.
+    fn kept_by_resolvers(&self, shown: Duration) -> Option<Duration> {
+        let times = Vec::from_iter(self.resolvers_answers.values().filter_map(|it| it.kept_at(self.now)));
+        let votes = |time: Duration| times.iter().filter(|other| other.abs_diff(time) <= TOLERANCE).count();
+        let agreed = times.iter().copied().filter(|&time| votes(time) > (times.len() / 2).max(1));
+        agreed.min_by_key(|time| time.abs_diff(shown)).filter(|&time| self.stop_until(time).is_ok())
     }
 
     /// Turns the reckoning towards the clocks, and gives the stamp.

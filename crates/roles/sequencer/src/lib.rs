@@ -289,6 +289,7 @@ impl Node for Sequencer {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
+        self.clocks.reconfigure(topology);
     }
 
     fn check_invariants(&self) {

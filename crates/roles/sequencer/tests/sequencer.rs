@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
-    Message, NodeId, Role, Topology,
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology, VenueClock,
     archive::Position,
     chain::{ChainHash, ChainKey},
     keys::{HaltKey, HaltOrder, KeyProof},
@@ -753,4 +753,132 @@ fn a_wrong_step_of_some_minutes_is_followed_while_it_lasts_and_leaves_no_trace()
     assert!(matches!(scene.last_stamp(1), (-15..=-14, 0)), "right ids are taken at once");
     scene.wait(200_000);
     assert_eq!(scene.last_stamp(2), (0, 0));
+}
+
+const RESOLVERS: [NodeId; 2] = [RESOLVER, NodeId { role: Role::Resolver, index: 1 }];
+
+/// Keeps the time as a resolver does, and does nothing else.
+#[derive(Default)]
+struct Timekeeper(VenueClock);
+
+impl Node for Timekeeper {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            Message::Log(LogMessage::AskClock(at)) => {
+                io.send(from, LogMessage::Clock(at, self.0.reading(io)).into())
+            }
+            Message::Log(LogMessage::Time(at, time, is_borne_out)) => {
+                self.0.hear(at, time, is_borne_out, io.uptime())
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        self.0.ask((0..3).map(|index| NodeId { role: Role::Sequencer, index }), io);
+        Ok(io.now() + Duration::from_secs(5))
+    }
+
+    fn reconfigure(&mut self, _: &Topology) {}
+
+    fn report(&self) -> Report {
+        Report::default()
+    }
+}
+
+impl Scene {
+    fn with_resolvers() -> Self {
+        let mut scene = Self::new();
+        scene.topology.nodes.extend([RESOLVERS[1]]);
+        scene.world.reconfigure(&scene.topology);
+        scene.leader().unwrap();
+        RESOLVERS.into_iter().for_each(|id| scene.world.start(id, Timekeeper::default()));
+        scene.wait(1_000);
+        scene
+    }
+
+    fn kill_sequencers(&mut self) {
+        self.sequencers().into_iter().for_each(|id| self.world.kill(id));
+    }
+
+    /// Starts them all, and waits for less than the clocks take to settle.
+    fn start_sequencers(&mut self) {
+        self.start_cold(Position::default());
+        self.wait(2_000);
+    }
+
+    /// Puts a node's uptime an hour ahead, in steps that pass for short pauses.
+    fn hasten(&mut self, id: NodeId) {
+        for _ in 0..180 {
+            self.world.jump_clock(id, Duration::from_secs(20));
+            self.wait(5_000);
+        }
+    }
+}
+
+#[test]
+fn resolvers_that_ran_on_tell_a_jump_from_a_stop_at_once() {
+    for (stop_ms, error_ms) in
+        [(0, 80_000), (0, 9 * HOUR_MS), (60_000, -600_000), (10 * HOUR_MS, -9 * HOUR_MS), (60 * HOUR_MS, 0)]
+    {
+        let mut scene = Scene::with_resolvers();
+        scene.kill_sequencers();
+        scene.set_clock_errors(error_ms);
+        scene.wait(stop_ms as u64);
+        scene.start_sequencers();
+        assert_eq!(scene.last_stamp(0), (0, error_ms / 1_000));
+    }
+}
+
+#[test]
+fn a_leader_waits_a_moment_for_a_resolver_before_it_goes_by_the_clocks() {
+    let mut scene = Scene::with_resolvers();
+    scene.set_clock_errors(80_000);
+    scene.world.set_paused(RESOLVERS[1], true);
+    scene.start_cold(Position::default());
+    (0..10).find_map(|_| scene.leader()).unwrap();
+    scene.world.set_paused(RESOLVERS[1], false);
+    assert_eq!(scene.last_stamp(0), (0, 80));
+}
+
+#[test]
+fn one_wrong_resolver_neither_stops_nor_misleads_sequencers_whose_clocks_are_right() {
+    for is_other_dead in [false, true] {
+        let mut scene = Scene::with_resolvers();
+        scene.kill_sequencers();
+        scene.hasten(RESOLVER);
+        if is_other_dead {
+            scene.world.kill(RESOLVERS[1]);
+        }
+        scene.start_sequencers();
+        scene.wait(30_000);
+        assert_eq!(scene.last_stamp(0), (0, 0));
+    }
+}
+
+#[test]
+fn resolvers_whose_uptime_has_leapt_together_are_not_believed() {
+    let mut scene = Scene::with_resolvers();
+    scene.kill_sequencers();
+    RESOLVERS.into_iter().for_each(|id| scene.world.jump_clock(id, Duration::from_millis(HOUR_MS as u64)));
+    scene.start_sequencers();
+    assert_eq!(scene.last_stamp(0), (0, 0));
+}
+
+#[test]
+fn one_wrong_sequencers_word_does_not_come_back_from_the_resolvers() {
+    let mut scene = Scene::with_resolvers();
+    scene.sequencers()[1..].iter().for_each(|&id| scene.world.kill(id));
+    let lone = scene.sequencers()[0];
+    for _ in 0..200 {
+        scene.world.jump_clock(lone, Duration::from_millis(500));
+        scene.wait(100);
+    }
+    RESOLVERS.into_iter().for_each(|id| scene.world.start(id, Timekeeper::default()));
+    scene.wait(1_000);
+    let kept = |it: &mut Timekeeper, io: &mut dyn Io| it.0.reading(io).reckoning.unwrap().0;
+    assert!(scene.world.call(RESOLVER, kept).unwrap() > scene.world.wall_clock().0 + 60_000);
+    scene.start_sequencers();
+    assert_eq!(scene.last_stamp(0), (0, 0));
 }
