@@ -74,6 +74,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 
 ## Rules and execution
 
+- [Calls that depended on each other had an ordinary rule interpreted for good](exec-abandoned-calls-demote-a-rule.md)
 - [Requests that a gateway sized before it knew a rule escaped the bound on calls](exec-calls-escape-the-count.md)
 - [Costly groups without an authority held everybody up, and their broker was never charged](exec-failed-calls-are-not-charged.md)
 - [An executor kept the wrong module for a rule's id, and its verdicts were believed](exec-hedged-chunk-installs-wrong-module.md)

@@ -11,6 +11,9 @@ A broker whose calls turn slow still holds the others up once. We tried letting 
 But in a slow spell of the machines, up to 315 honest transactions were then late that had been in time, and over 480 with less patience, so that is done only to brokers whose calls were never measured.
 Nor can it help against one request of 2,000 slow calls. A gateway must take an honest request of that size whole, the two differ only in what the rule does with them, and what is sequenced must be executed.
 
+That is what is left of `attack chain --attackers 5`, now that it [no longer gets its rule interpreted](exec-abandoned-calls-demote-a-rule.md). In four runs no honest call was refused, and the p99 was 360 to 600 ms:
+one request of 0.3 s, or one through each of two gateways. Only splitting every large request of calls, honest baskets too, could bring that under 200.
+
 **Test.** `a_request_that_is_known_to_take_over_200_ms_is_split`, in [shares.rs](../../crates/roles/gateway/tests/gateway/shares.rs). Two tests there show what remains.
 `nor_do_they_if_the_broker_has_made_many_calls_before`, in [admission.rs](../../crates/roles/gateway/tests/gateway/admission.rs), has the honest basket.
 

@@ -196,9 +196,9 @@ impl Native {
             run
         });
         let cost = match &run {
+            // These have no cost to show for their time, and whoever can cause them could have the rule taken for too slow.
+            Ok(Run::ABANDONED) | Err(Unfinished { has_trapped: true, .. }) => arguments.cost_max,
             Ok(run) => run.cost as u32,
-            // Otherwise whoever can make a rule trap could have it taken for too slow.
-            Err(Unfinished { has_trapped: true, .. }) => arguments.cost_max,
             // The interpreter will take its own time over the call, so it earns native code nothing.
             Err(_) => 0,
         };

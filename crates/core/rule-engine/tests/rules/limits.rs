@@ -187,6 +187,16 @@ fn a_rule_whose_native_code_outruns_its_cost_gives_the_same_result_and_goes_back
     assert!(!rule.runner.compile(&rule.module), "it is still native code");
 }
 
+/// Speculation abandons the calls that read what is not yet known, and a broker can send thousands of those in a row.
+#[test]
+fn a_rule_stays_native_code_however_many_of_its_calls_are_abandoned() {
+    let mut rule = Both::new(module(DATE, &format!("(loop {AGAIN}) (call $date)")));
+    for _ in 0..300 {
+        assert_eq!(rule.runner.run(1, &rule.module, &arguments(1_000_000), &mut |_| None), Run::ABANDONED);
+    }
+    assert!(rule.runner.compile(&rule.module), "it is now interpreted");
+}
+
 /// Native code pays for a basic block at once and the interpreter step by step, yet every resolver must give one reason.
 #[test]
 fn both_engines_name_the_same_cause_when_a_trap_is_close_to_the_last_of_the_fuel() {
