@@ -46,6 +46,16 @@ async fn one_address_cannot_push_out_a_newcomer_from_another() {
     assert!(!newcomer.is_evicted());
 }
 
+/// Until one of them shows a key, nothing tells the two apart.
+#[tokio::test]
+#[should_panic(expected = "the honest newcomer was closed")]
+async fn known_issue_nor_can_a_broker_that_connects_from_the_same_address() {
+    let port = Port::new();
+    let newcomer = port.connect(1, None);
+    (0..200).for_each(|_| drop(port.connect(1, None)));
+    assert!(!newcomer.is_evicted(), "the honest newcomer was closed");
+}
+
 #[tokio::test]
 async fn a_broker_with_too_many_connections_pushes_out_only_its_own() {
     let port = Port::new();
@@ -133,6 +143,17 @@ async fn a_broker_that_fills_the_port_and_will_not_leave_keeps_no_other_out() {
         (0..LEAVING_PERIODS_MAX).for_each(|_| port.0.close_idle_excess());
     }
     assert!(others.iter().all(|it| it.owner().is_some() && !it.is_dismissed() && !it.is_evicted()));
+}
+
+/// Their pools grow while their new connections wait behind its own, and only the last eighth of the room is left.
+#[tokio::test]
+#[should_panic(expected = "a small broker was refused")]
+async fn known_issue_nor_does_it_when_the_others_need_more_connections() {
+    let port = Port::new();
+    (0..30).for_each(|_| _ = port.connect(1, Some(1)).0.open_requests.fetch_add(1, Relaxed));
+    for owner in 2..8 {
+        assert!(port.connect(2, Some(owner)).owner().is_some(), "a small broker was refused");
+    }
 }
 
 /// A pool also holds connections that it has opened for calls which then found others, and which so have shown no key.
