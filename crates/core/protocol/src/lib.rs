@@ -73,9 +73,9 @@ pub enum Message {
     /// To the sequencers, from a node that has found that a recovery gave the store to this later generation.
     #[from(skip)]
     Superseded(u32),
-    /// Between gateways: the sender is about to propose the first `set_rule` of these assets.
+    /// Between gateways: the sender is about to propose that these assets get these rules, each with its `cost_max`.
     #[from(skip)]
-    FirstRules(Vec<keelhaul_clearing::AssetId>),
+    ComingRules(Vec<(keelhaul_clearing::AssetId, keelhaul_clearing::RuleId, u32)>),
 }
 
 /// How much room a node's disk has left.

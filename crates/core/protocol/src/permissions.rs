@@ -55,7 +55,7 @@ impl Message {
             Self::Ledger(message) => permits_ledger(message, link),
             Self::Settlement(_) => link.is(&[Poster], &[Gateway, Archive]),
             Self::ForkCheck(_) => link.is(&[Poster], &[Gateway]),
-            Self::KeysVersion(_) | Self::FirstRules(_) => link.is(&[Gateway], &[Gateway]),
+            Self::KeysVersion(_) | Self::ComingRules(_) => link.is(&[Gateway], &[Gateway]),
             Self::Superseded(_) => link.is(&[Archive, Sequencer], &[Sequencer]),
             Self::Room(_) => link.is(&[Sequencer, Archive], &[Gateway]) || link.is(&[Sequencer], &[Archive]),
             Self::Report(_) => link.is(&Role::ALL, &[Gateway]),

@@ -158,7 +158,7 @@ impl<Ticket> Broker<Ticket> {
 
     /// Whether a request is no larger than a group, and it may send one while it is distrusted.
     pub fn may_send_group(&self, size: Size, now: Time) -> bool {
-        size.calls <= GROUP_CALLS_MAX && now >= self.groups_barred_until
+        size.possible_calls <= GROUP_CALLS_MAX && now >= self.groups_barred_until
     }
 
     /// Adds a request at the back. An urgent one goes to the front, unless it would pass another of its stream.

@@ -45,7 +45,7 @@ use self::{
     shares::Shares,
     window::{Place, Sample, Window},
 };
-pub(crate) use self::{broker::Reservation, shares::Backlog};
+pub(crate) use self::{broker::Reservation, price::rules_set_by, shares::Backlog};
 use crate::{call::Submission, job::Job, settings::Settings};
 
 /// However long the cluster stalls, nothing waits longer than this, so that what is sent has time to get its result.
@@ -258,8 +258,8 @@ impl<Ticket> Admission<Ticket> {
         self.resize_queued(now);
     }
 
-    /// Takes in that these assets are about to get their first rule. The resolvers tell of it only once it is in force.
-    pub fn expect_rules(&mut self, assets: &[AssetId], now: Time) {
+    /// Takes in that these assets are about to get these rules. The resolvers tell of one only once it is in force.
+    pub fn expect_rules(&mut self, assets: &[(AssetId, RuleId, u32)], now: Time) {
         self.rules.expect(assets, now);
         self.resize_queued(now);
     }
@@ -343,7 +343,7 @@ impl<Ticket> Admission<Ticket> {
             let may_call = || {
                 let is_trusted = now >= broker.distrusted_until
                     || broker.worst_in_flight + size.worst <= RISK_MAX
-                    || (broker.calls_in_flight == 0 && broker.may_send_group(size, now));
+                    || (broker.possible_calls_in_flight == 0 && broker.may_send_group(size, now));
                 let calls = broker.possible_calls_in_flight + size.possible_calls;
                 turn.broker == BrokerId::VENUE || (is_trusted && calls <= REQUEST_CALLS_MAX)
             };
@@ -560,7 +560,6 @@ impl<Ticket> Admission<Ticket> {
     pub fn review(&mut self, backlog: Backlog, now: Time) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.shares.review(self.brokers.values_mut().map(|broker| &mut broker.holding), elapsed, backlog);
-        self.rules.review(now);
         self.brake.review(backlog.limits, backlog.executed);
         let kept = self.window.fade_calm();
         self.brokers.values_mut().for_each(|broker| broker.usual = broker.usual.map(|count| count * kept));

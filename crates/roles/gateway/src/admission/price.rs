@@ -10,7 +10,7 @@ use std::{
 };
 
 use keelhaul_clearing::{AssetId, Operation, Packed, RuleId, Transaction};
-use keelhaul_protocol::{Time, timing::GATEWAY_CALL_TIMEOUT};
+use keelhaul_protocol::{Time, log::LogIndex, results::Progress, timing::GATEWAY_CALL_TIMEOUT};
 use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashMap;
 
@@ -87,8 +87,16 @@ pub(crate) struct AssetRules {
     vetted: Option<BTreeSet<u32>>,
     /// The size of one call. Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
     assets: FxHashMap<AssetId, Size>,
-    /// The assets whose first `set_rule` is on its way, and by when it has been executed if it ever will be.
-    expected: BTreeMap<AssetId, Time>,
+    expected: BTreeMap<AssetId, Expected>,
+}
+
+/// An asset's latest `set_rule`, which is on its way. Meanwhile a movement counts as the worse of its two calls, in every
+/// bound but in no price.
+struct Expected {
+    call: Size,
+    /// By then it is in the log if it ever will be, and so at or before the entry that is then the last.
+    ends_at: Time,
+    through: Option<LogIndex>,
 }
 
 impl AssetRules {
@@ -97,33 +105,33 @@ impl AssetRules {
         Self { digest: 0, is_asking: false, is_known: false, vetted, assets, expected }
     }
 
+    fn call(&self, rule: RuleId, cost_max: u32) -> Size {
+        let worst = worst_case_time(cost_max);
+        let is_vetted = self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
+        let risk = if is_vetted { Duration::ZERO } else { worst };
+        Size { movements: 0, calls: 1, possible_calls: 1, risk, worst }
+    }
+
     /// Takes in each asset that has a rule, with that rule and the asset's `cost_max`.
     pub(super) fn learn(&mut self, digest: u64, assets: &[(AssetId, RuleId, u32)]) {
-        let is_vetted = |rule: RuleId| self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
-        let call = |rule, cost_max| {
-            let worst = worst_case_time(cost_max);
-            let risk = if is_vetted(rule) { Duration::ZERO } else { worst };
-            Size { movements: 0, calls: 1, possible_calls: 1, risk, worst }
-        };
-        self.assets = assets.iter().map(|&(asset, rule, cost_max)| (asset, call(rule, cost_max))).collect();
+        self.assets =
+            assets.iter().map(|&(asset, rule, cost_max)| (asset, self.call(rule, cost_max))).collect();
         (self.digest, self.is_known) = (digest, true);
     }
 
-    /// The assets that have no rule, and that these transactions would give one.
-    pub fn first_set_by(&self, transactions: &Packed<Transaction>) -> Vec<AssetId> {
-        let gets_rule = |transaction: Transaction| match transaction.operation {
-            Operation::SetRule { asset, rule, .. } if rule != RuleId::NONE => Some(asset),
-            _ => None,
-        };
-        transactions.iter().filter_map(gets_rule).filter(|asset| !self.assets.contains_key(asset)).collect()
+    pub(super) fn expect(&mut self, assets: &[(AssetId, RuleId, u32)], now: Time) {
+        for &(asset, rule, cost_max) in assets {
+            let (call, ends_at) = (self.call(rule, cost_max), now + GATEWAY_CALL_TIMEOUT);
+            self.expected.insert(asset, Expected { call, ends_at, through: None });
+        }
     }
 
-    pub(super) fn expect(&mut self, assets: &[AssetId], now: Time) {
-        self.expected.extend(assets.iter().map(|&asset| (asset, now + GATEWAY_CALL_TIMEOUT)));
-    }
-
-    pub(super) fn review(&mut self, now: Time) {
-        self.expected.retain(|_, until| now < *until);
+    /// Forgets each `set_rule` whose effect is known by now, if it had any. In a stall that is long after its call has ended.
+    pub fn review(&mut self, committed: LogIndex, progress: &Progress, now: Time) {
+        let is_current = self.digest == progress.rules_digest;
+        self.expected.retain(|_, Expected { ends_at, through, .. }| {
+            now < *ends_at || progress.index < *through.get_or_insert(committed) || !is_current
+        });
     }
 
     /// The size of a whole request.
@@ -136,13 +144,26 @@ impl AssetRules {
         let movements = transaction.movements();
         size.movements += movements.len().max(1) as u32;
         for asset in movements.iter().map(|movement| movement.asset()) {
-            match self.assets.get(&asset) {
-                Some(&call) => size += call,
-                None => size.possible_calls += u32::from(self.expected.contains_key(&asset)),
+            let mut call = self.assets.get(&asset).copied().unwrap_or_default();
+            if let Some(Expected { call: next, .. }) = self.expected.get(&asset) {
+                let (risk, worst) = (call.risk.max(next.risk), call.worst.max(next.worst));
+                call = Size { possible_calls: 1, risk, worst, ..call };
             }
+            size += call;
         }
         size
     }
+}
+
+/// The assets that these transactions would give a rule, each with that rule and its `cost_max`.
+pub(crate) fn rules_set_by(transactions: &Packed<Transaction>) -> Vec<(AssetId, RuleId, u32)> {
+    let set_by = |transaction: Transaction| match transaction.operation {
+        Operation::SetRule { asset, rule, cost_max, .. } if rule != RuleId::NONE => {
+            Some((asset, rule, cost_max))
+        }
+        _ => None,
+    };
+    transactions.iter().filter_map(set_by).collect()
 }
 
 /// What one broker's latest calls took, as the resolvers measured it. Both sums fade as it makes more calls.

@@ -216,7 +216,11 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn review(&mut self, io: &mut dyn Io) {
-        self.admission.review(self.cluster.backlog(), io.now());
+        let now = io.now();
+        self.admission.review(self.cluster.backlog(), now);
+        if self.cluster.has_log(now) {
+            self.admission.rules.review(self.cluster.committed(), &self.cluster.progress, now);
+        }
         self.cluster.on_keys_version(self.id, self.keys.version());
         for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
             io.send(other, Message::KeysVersion(self.keys.version()));
@@ -278,7 +282,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Settlement(settled) => self.cluster.on_settled(settled),
             Message::ForkCheck(check) => self.cluster.on_posters_check(check, now),
             Message::KeysVersion(version) => self.cluster.on_keys_version(from, version),
-            Message::FirstRules(assets) => self.admission.expect_rules(&assets, now),
+            Message::ComingRules(assets) => self.admission.expect_rules(&assets, now),
             Message::Room(room) => self.cluster.disk_brake.on_warning(from, room, now),
             Message::Report(report) => self.cluster.on_report(from, report, now),
             _ => {}

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 
 use super::{Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
-    admission::{QUEUE_TIMEOUT, is_urgent},
+    admission::{QUEUE_TIMEOUT, is_urgent, rules_set_by},
     call::{Provenance, Reply, numbered},
     disk_brake::Growth,
     duplicates::Found,
@@ -59,7 +59,7 @@ impl<Ticket> Gateway<Ticket> {
             return self.refuse_unless_duplicate(job, failure, io);
         }
         if is_submission {
-            self.announce_first_rules(&job, now, io);
+            self.announce_rules(&job, now, io);
             self.admission.push(job, now);
             self.advance_admission(io);
         } else if self.proposer.unsent.len() < UNSENT_JOBS_MAX || matches!(job.task, Task::SetKey(..)) {
@@ -70,14 +70,14 @@ impl<Ticket> Gateway<Ticket> {
         }
     }
 
-    /// Has every gateway count an asset's movements as calls, from before its first rule is in the log.
-    fn announce_first_rules(&mut self, job: &Job<Ticket>, now: Time, io: &mut dyn Io) {
+    /// Has every gateway count an asset's movements as calls, from before its new rule is in the log.
+    fn announce_rules(&mut self, job: &Job<Ticket>, now: Time, io: &mut dyn Io) {
         let Some(submission) = job.submission().filter(|it| it.broker == BrokerId::VENUE) else { return };
-        let assets = self.admission.rules.first_set_by(&submission.transactions);
+        let assets = rules_set_by(&submission.transactions);
         if !assets.is_empty() {
             self.admission.expect_rules(&assets, now);
             for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
-                io.send(other, Message::FirstRules(assets.clone()));
+                io.send(other, Message::ComingRules(assets.clone()));
             }
         }
     }

@@ -3,15 +3,15 @@
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Operation, RuleId, Transaction};
 use keelhaul_gateway::{Call, Settings};
 use keelhaul_protocol::{
-    Role,
+    Message, Role,
     api::{Code, Share},
     keys::KeyProof,
-    results::Holdup,
+    results::{Holdup, Read, ResultMessage},
 };
 use keelhaul_sim_world::Delivery;
 
 use crate::{
-    GATEWAYS, Scene,
+    GATEWAYS, Scene, gateway,
     load::{CASH, submit, transfers},
     model::{BOND, CAPPED_EXOTIC},
     ms,
@@ -23,7 +23,11 @@ const PLAIN_BOND: AssetId = AssetId(5);
 
 /// Broker 1 has earned a low price at every gateway.
 fn trusting_scene(distance_ms: u64) -> Scene {
-    let mut scene = Scene::new(1, 1_500_000, Settings::default());
+    trusting_scene_with(distance_ms, Settings::default())
+}
+
+fn trusting_scene_with(distance_ms: u64, settings: Settings) -> Scene {
+    let mut scene = Scene::new(1, 1_500_000, settings);
     scene.world.set_filter(move |_, to, _| {
         if to.role == Role::Sequencer { Delivery::Delay(ms(distance_ms)) } else { Delivery::Pass }
     });
@@ -43,8 +47,12 @@ fn give_rule(scene: &mut Scene) {
 }
 
 fn set_rule(asset: AssetId) -> Call {
+    set_rule_to(asset, RuleId(1))
+}
+
+fn set_rule_to(asset: AssetId, rule: RuleId) -> Call {
     let (param, charge_max) = (Amount(0), Amount(0));
-    let operation = Operation::SetRule { asset, rule: RuleId(1), param, cost_max: 10_000_000, charge_max };
+    let operation = Operation::SetRule { asset, rule, param, cost_max: 10_000_000, charge_max };
     submit(0, [Transaction { by: BrokerId::VENUE, operation }].iter().collect())
 }
 
@@ -98,6 +106,10 @@ fn so_is_what_waits_at_a_gateway_while_its_asset_is_given_a_rule() {
 fn strike_after_first_rule(scene: &mut Scene, venues_gateway: u16) {
     scene.ask(venues_gateway, set_rule(PLAIN_BOND)).unwrap();
     give_rule(scene);
+    strike(scene);
+}
+
+fn strike(scene: &mut Scene) {
     scene.call(0, 0, submit(1, transfers(PLAIN_BOND, SLOW_US, 8_000)));
     (0..8).for_each(|_| scene.call(0, 0, submit(1, transfers(PLAIN_BOND, SLOW_US, 2_048))));
     scene.world.run_for(ms(2_000));
@@ -107,6 +119,70 @@ fn strike_after_first_rule(scene: &mut Scene, venues_gateway: u16) {
 #[test]
 fn so_is_what_comes_before_the_resolvers_tell_of_an_assets_first_rule() {
     (0..GATEWAYS).for_each(|gateway| strike_after_first_rule(&mut trusting_scene(0), gateway));
+}
+
+#[test]
+fn so_it_is_if_the_set_rule_waits_in_the_log_for_longer_than_its_call_lasts() {
+    let mut scene = trusting_scene(0);
+    scene.model.borrow_mut().pause(ms(10_000));
+    assert_eq!(scene.ask(1, set_rule(PLAIN_BOND)).unwrap_err().code, Code::OutcomeUnknown);
+    scene.world.run_for(ms(2_000));
+    strike(&mut scene);
+}
+
+#[test]
+fn or_if_a_gateway_is_slow_to_get_the_rules() {
+    let mut scene = trusting_scene(0);
+    scene.world.set_filter(|_, _, message| match message {
+        Message::Results(ResultMessage::Read { read: Read::Rules, .. }) => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    scene.ask(1, set_rule(PLAIN_BOND)).unwrap();
+    give_rule(&mut scene);
+    scene.world.run_for(ms(6_000));
+    strike(&mut scene);
+}
+
+#[test]
+fn or_if_the_gateway_starts_while_the_set_rule_waits_in_the_log() {
+    let mut scene = trusting_scene(0);
+    scene.model.borrow_mut().pause(ms(300));
+    scene.call(1, 1, set_rule(PLAIN_BOND));
+    scene.world.run_for(ms(50));
+    scene.start_gateway(0);
+    scene.world.run_for(ms(200));
+    scene.call(0, 0, submit(1, transfers(PLAIN_BOND, SLOW_US, 8_000)));
+    while !scene.step().iter().any(|(ticket, _)| *ticket == 1) {}
+    give_rule(&mut scene);
+    strike(&mut scene);
+}
+
+#[test]
+fn or_if_the_venues_gateway_has_not_heard_that_the_asset_lost_its_last_rule() {
+    let mut scene = trusting_scene(0);
+    give_rule(&mut scene);
+    scene.world.run_for(ms(100));
+    scene.world.set_filter(|_, to, message| match message {
+        Message::Results(ResultMessage::Progress(_)) if to == gateway(1) => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    scene.model.borrow_mut().new_rules.clear();
+    scene.world.run_for(ms(50));
+    strike_after_first_rule(&mut scene, 1);
+}
+
+#[test]
+fn calls_to_an_unvetted_rule_count_at_their_worst_from_before_it_is_set() {
+    for asset in [PLAIN_BOND, BOND] {
+        let mut scene =
+            trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
+        scene.ask(1, set_rule_to(asset, RuleId(2))).unwrap();
+        for size in [2_048, 2, 2] {
+            scene.call(0, 0, submit(1, transfers(asset, SLOW_US, size)));
+        }
+        scene.world.run_for(ms(10));
+        assert_eq!(slow_calls_in_log(&scene), 2);
+    }
 }
 
 #[test]
