@@ -11,7 +11,10 @@ Two more causes were left. A gateway that had no result of any call priced all c
 And while a flood was still taken for a slow spell, everybody waited behind it in the order of arrival. The others now go before a broker whose excess is three quarters of all that is offered, unless there has been a stall.
 With slow groups 1 of 64 seeds had failed, and with that flood 3 of 32. Now none does.
 
-One test still fails with about 1 seed of 12: much of an overload is late when the log is 120 ms away. To give restrained brokers less room did not help, and nor did a longer silence before a stall is assumed.
+One test still fails with about 1 seed of 20: much of an overload is late when the log is 120 ms away. To give restrained brokers less room did not help, and nor did a longer silence before a stall is assumed.
+A trace shows why it fails. A gateway's results come to arrive in bursts, and the silences between them pass for stalls, which count as no time. It then takes its rate for twice what it is, and doubles its window.
+But that error is also what gives a gateway back the ground that it has lost to another. We tried three ways to size the restrained brokers' room by the rate over a whole round trip. With the best, 4 of 200 seeds failed, and those failed worse:
+nothing was in time from then on, it seems because one gateway took the whole cluster and so saw no overload. A fix needs the gateways to share the cluster by some rule, and they have none.
 
 **Test.** `their_first_groups_stall_the_others_for_little_over_a_second`, `a_broker_that_sends_a_little_more_than_usual_is_not_blamed_with_those_who_send_far_more` and the first test, with more seeds, in [overload.rs](../../crates/roles/gateway/tests/gateway/overload.rs). Also `nobody_else_is_blamed_while_their_first_groups_run` and `nor_does_a_flood_that_is_not_yet_known_for_one`. One there shows what remains.
 
