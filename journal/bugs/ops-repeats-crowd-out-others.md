@@ -9,7 +9,7 @@ All brokers' lookups waited in one queue, where each is dropped after a second.
 A search is as slow as it was, and still runs on the archive's own thread.
 
 Three roads were left. A flood could fill that queue, which now loses whichever search would come last, so its room is shared as its turns are. A search that came before its archive had the transaction went behind the whole flood, and now gets its broker's next turn.
-And the reads that [cut an original out of its bundle](gateway-small-repeats-fetch-large-bundles.md) were in the common queue: beside one broker who kept repeating a number at the end of a request of 8,000, another's repeats took 600 to 800 ms. They now name their broker, and take turns with the searches.
+And the reads that [cut an original out of its bundle](gateway-small-repeats-fetch-large-bundles.md) were in the common queue: beside one broker who kept repeating a number at the end of a request of 8,000, another's repeats took 600 to 800 ms. They now name their broker, and take turns with the searches, and the other's repeats took 4 ms.
 
 **Test.** `a_flood_of_one_brokers_searches_delays_no_other_lookup` and the three that follow it, [beside the queues](../../crates/roles/archive/src/server/request_queue.rs).
 

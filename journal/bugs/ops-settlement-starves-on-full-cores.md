@@ -12,4 +12,5 @@ Checkpoints, snapshots, the merging of the index and the checks of the store sti
 **Test.** `every_role_runs_at_the_priority_…` in [up.rs](../../crates/cli/tests/operations/up.rs), `hashing_yields_to_other_work_…` [beside the shard](../../crates/roles/executor/src/versioned_shard.rs), `storing_yields_to_other_work_…` [beside the writer](../../crates/roles/history/src/writer.rs),
 and `a_task_runs_at_a_lower_priority_…` in [disks.rs](../../crates/platform/disk/tests/disks.rs). They show which priority is chosen, and starve nothing.
 
-**Cost.** Where these roles share busy cores with the others, brokers wait longer. With every role on four cores at 25,000 a second, the p99 was 40 and 48 ms before, and 99 and 266 ms after; the last of those runs refused 0.6%. The machine was shared, and noisy.
+**Cost.** Where these roles share busy cores with the others, brokers wait longer. With every role on four cores at 25,000 a second, the p99 was 40 to 54 ms in four runs before. In five after, it was 79 to 99 ms, and once 266, when 0.6% were refused.
+Only the posters ran at another priority there, each for most of a second in every slot. The machine was shared and noisy: with their priority lowered again by hand, two runs gave 73 and 212 ms.
