@@ -11,6 +11,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An id was called expired, and then applied](log-expired-then-applied.md)
 - [A passing jump of the clocks froze the log's time for a month](log-jump-freezes-time.md)
 - [After a jump of the clocks was taken back, no key expired until the false time had come](log-keys-outlive-a-jump.md)
+- [A leader whose disk hung said that it was healthy](log-leader-with-a-hung-disk-is-healthy.md)
 - [A lost sector and then a new leader aborted a sequencer](log-overruled-after-lost-header-aborts.md)
 - [A recovery on a machine with a slow clock let an id be applied twice](log-recover-slow-clock-pays-twice.md)
 - [A replaced sequencer came back, and both voted](log-replaced-sequencer-returns.md)

@@ -4,11 +4,11 @@
 //!
 //! A leader's appends promise nothing, so they leave at once, and its own copy is written on another thread. That copy
 //! counts towards a quorum only once it is synced, like any follower's. So a leader's disk can stall without delaying
-//! a commit or a heartbeat, and is no reason for an election.
+//! a commit or a heartbeat, and is no reason for an election. It does make the leader unhealthy, as a copy is missing.
 
 use std::collections::BTreeMap;
 
-use keelhaul_protocol::{Fatal, Histogram, Io};
+use keelhaul_protocol::{Fatal, Histogram, Io, timing::CatchUp};
 use raft::eraftpb::{Message, MessageType};
 
 use crate::{
@@ -33,6 +33,8 @@ pub struct Persistence {
     write_behind_bytes_max: usize,
     /// Messages that wait for the fsync of this turn.
     held: Vec<Message>,
+    /// How well the disk follows the entries that are written behind.
+    disk: CatchUp<u64>,
     pub sync_times: Histogram,
 }
 
@@ -41,6 +43,7 @@ impl Persistence {
         Self {
             write_behind_bytes_max: settings.write_behind_bytes_max,
             held: Vec::new(),
+            disk: CatchUp::default(),
             sync_times: Histogram::default(),
         }
     }
@@ -61,7 +64,16 @@ impl Persistence {
         assert!(!has_unsaved_state(member), "nothing is promised before it is saved");
         // The library reads whatever is not applied before it campaigns. We apply nothing.
         member.raft.commit_apply(member.raft.raft_log.committed.min(member.raft.raft_log.persisted));
+        self.disk.hear(member.log().last().index, io.now());
+        self.disk.review(io.now(), |&index| {
+            member.raft.raft_log.persisted >= index || !has_unsynced_entries(member)
+        });
         Ok(Durable(()))
+    }
+
+    /// Whether entries have waited for the disk so long that this copy cannot be counted on.
+    pub fn is_lagging(&self) -> bool {
+        self.disk.is_behind() && !self.disk.is_current()
     }
 
     /// Whether entries may be written on another thread. A leader without followers gains nothing by that. One whose

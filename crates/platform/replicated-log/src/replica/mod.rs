@@ -299,6 +299,7 @@ impl Replica {
         Report::healthy()
             .not_ready_if(outage.is_some(), outage.map(|outage| format!("it {outage}")).unwrap_or_default())
             .not_ready_if(!log.holes().is_empty(), "it has damaged entries that no peer has repaired yet")
+            .not_ready_if(self.persistence.is_lagging(), "its disk is behind its log")
             .leading(self.leading().is_some())
             .gauge("term", "The Raft term, which grows with each election.", self.term())
             .gauge("log_last_index", "The last entry in this replica's log.", log.last().index)

@@ -11,6 +11,7 @@ use std::{
 };
 
 use keelhaul_disk::{Disk, SimulatedDisk};
+use keelhaul_protocol::timing::HEALTHY_LAG_MAX;
 use keelhaul_replicated_log::Settings;
 
 use crate::cluster::{Cluster, node};
@@ -77,8 +78,8 @@ impl Disk for StallingDisk {
     }
 }
 
-#[test]
-fn a_leader_whose_disk_stalls_goes_on_committing_but_never_counts_its_own_copy() {
+/// A cluster, its leader and a follower, and the gate that stalls the leader's disk.
+fn led_from_a_stalling_disk() -> (Cluster, [usize; 2], Arc<RwLock<()>>) {
     let settings = Settings { segment_bytes: 4096, scrub_ms: 3_600_000, ..Settings::default() };
     let mut cluster = Cluster::with_settings(3, 0, settings);
     let [old, leader, follower] = cluster.ranks();
@@ -96,7 +97,12 @@ fn a_leader_whose_disk_stalls_goes_on_committing_but_never_counts_its_own_copy()
     });
     cluster.world.set_paused(node(old), false);
     cluster.settle();
+    (cluster, [leader, follower], gate)
+}
 
+#[test]
+fn a_leader_whose_disk_stalls_goes_on_committing_but_never_counts_its_own_copy() {
+    let (mut cluster, [leader, follower], gate) = led_from_a_stalling_disk();
     let stall = gate.write().unwrap();
     let before = cluster.committed();
     assert!(cluster.load_for(500) < 10);
@@ -113,6 +119,24 @@ fn a_leader_whose_disk_stalls_goes_on_committing_but_never_counts_its_own_copy()
     drop(stall);
     cluster.world.heal();
     cluster.settle();
+}
+
+/// Its followers are the only copies then, so neither may be touched.
+#[test]
+fn a_leader_whose_disk_hangs_is_not_healthy() {
+    let (mut cluster, [leader, _], gate) = led_from_a_stalling_disk();
+    let trouble = |cluster: &Cluster| cluster.host(leader).unwrap().replica.report().not_ready;
+
+    let stall = gate.write().unwrap();
+    cluster.load_for(100);
+    cluster.world.run_for(HEALTHY_LAG_MAX);
+    assert_eq!(trouble(&cluster).as_deref(), Some("its disk is behind its log"));
+    assert_eq!(cluster.elections(), 2);
+
+    drop(stall);
+    while trouble(&cluster).is_some() {
+        cluster.world.run_for(Duration::from_millis(10));
+    }
 }
 
 /// On shared machines, reading one file took long enough for the followers to replace their leader.
