@@ -882,3 +882,28 @@ fn one_wrong_sequencers_word_does_not_come_back_from_the_resolvers() {
     scene.start_sequencers();
     assert_eq!(scene.last_stamp(0), (0, 0));
 }
+
+/// The leader's own clock is outvoted by what its peers said before the correction.
+#[test]
+#[should_panic(expected = "the stamp goes by the clocks as they were")]
+fn known_issue_a_bundle_just_after_a_correction_of_the_clocks_is_stamped_as_before_it() {
+    let mut scene = Scene::new();
+    scene.leader().unwrap();
+    scene.set_clock_errors(120_000);
+    scene.wait(1_000);
+    scene.confirm_clocks();
+    assert_eq!(scene.last_stamp(0), (120, 120));
+    let leader = scene.leader().unwrap();
+    let followers: Vec<_> = scene.sequencers().into_iter().filter(|&id| id != leader).collect();
+    followers.iter().for_each(|&id| scene.world.set_paused(id, true));
+    scene.set_clock_errors(0);
+    scene.tell(GATEWAY, &proposal(1, [1]));
+    followers.iter().for_each(|&id| scene.world.set_paused(id, false));
+    scene.wait(100);
+    let skew = |command| match command {
+        Command::Bundle(bundle) if bundle.number == 1 => Some(bundle.skew),
+        _ => None,
+    };
+    let skew = entries(scene.subscribe(leader, 0, u64::MAX, true)).into_iter().find_map(skew).unwrap();
+    assert!(skew.size() > Duration::from_secs(60), "the stamp goes by the clocks as they were");
+}
