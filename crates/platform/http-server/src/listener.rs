@@ -43,7 +43,7 @@ use crate::{
 
 /// A client queues its calls beyond these where no gateway can see their age. So this is what a broker with half the peak
 /// has open at one of two gateways, when each call takes 200 ms.
-const STREAMS_PER_CONNECTION_MAX: u32 = 4096;
+pub(crate) const STREAMS_PER_CONNECTION_MAX: u32 = 4096;
 /// Bounds a request's headers, and so what a stranger can make a node hold.
 pub(crate) const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 /// The largest usual request crosses without waiting for the window to open.

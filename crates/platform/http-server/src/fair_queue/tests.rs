@@ -1,4 +1,5 @@
 mod pools;
+mod streams;
 
 use super::*;
 
