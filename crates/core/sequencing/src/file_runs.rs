@@ -94,7 +94,7 @@ impl FileRuns {
         };
         let forgotten = lists.clone().filter_map(|(&owner, _)| self.among_forgotten(owner, reader, file));
         let known = lists.flat_map(|(_, runs)| runs.iter().filter_map(earlier));
-        known.chain(forgotten).chain(self.lost.of(reader)).collect()
+        known.chain(forgotten).chain(self.lost_namesake(reader, file)).chain(self.lost.of(reader)).collect()
     }
 
     /// The same of one broker's forgotten runs, which all go by one name.
@@ -309,6 +309,30 @@ mod tests {
         runs.change(&end(&next));
         give_up_the_lost(&mut runs);
         assert_eq!(runs.earlier(ONE, &file_of(&[1, 3]))[0].stream, stopped.stream);
+    }
+
+    #[test]
+    fn only_the_other_key_is_told_of_a_name_that_was_used_in_a_gap_and_only_until_it_gives_those_runs_up() {
+        let (mut runs, venue, two) = (FileRuns::default(), BrokerId::VENUE, BrokerId(2));
+        let named = |broker, name: &str, days| FileRun {
+            stream: StreamId { broker, name: name.into() },
+            ..file_of(days)
+        };
+        send_in_a_gap(&mut runs, &named(venue, "monday", &[1]), 1, &[1]);
+        runs.lost.stretches.insert(two, Seq(1)..=Seq(1));
+        let mut runs = through_a_checkpoint(runs);
+        let told = |runs: &FileRuns, file: FileRun| {
+            let earlier = runs.earlier(file.stream.broker, &file).into_iter();
+            Vec::from_iter(earlier.filter(|it| it.is_finished).map(|it| it.stream))
+        };
+        assert_eq!(told(&runs, named(ONE, "monday", &[1, 2])), [named(venue, "monday", &[1]).stream]);
+        for (broker, name, days) in
+            [(ONE, "monday", &[2]), (ONE, "tuesday", &[1]), (venue, "monday", &[1]), (two, "monday", &[1])]
+        {
+            assert_eq!(told(&runs, named(broker, name, days)), []);
+        }
+        give_up_the_lost(&mut runs);
+        assert_eq!(told(&runs, named(ONE, "monday", &[1, 2])), []);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What is left of the [runs](crate::file_runs) that had to make room: enough to stop a file that may be one of theirs.
 //!
-//! Each broker has two Bloom filters, of which only the words that are not zero take room. However many runs there are, a
+//! Each broker has three Bloom filters, of which only the words that are not zero take room. However many runs there are, a
 //! filter stays under 1 MiB and misses none. It only takes more and more other files for theirs.
 
 use keelhaul_clearing::BrokerId;
@@ -16,6 +16,8 @@ pub(crate) enum Filter {
     Mended,
     /// The first lines and the paths of runs that had not finished.
     Unfinished,
+    /// The names that users gave to streams which were opened in a gap, each with its first line. It is never emptied.
+    Named,
 }
 
 /// Whose filter a word is in, in which, and where.
@@ -28,10 +30,7 @@ impl ForgottenRuns {
     /// Each mark names a broker that may learn of it: that of the first line, and for a path the stream's too.
     pub fn add(&mut self, run: &FileRun, is_finished: bool) {
         let owner = run.stream.broker;
-        let mut mark = |filter, broker, digest: &Digest| {
-            let (place, bits) = locate(owner, filter, broker, digest);
-            self.0.insert(place, self.0.get(place).unwrap_or(0) | bits);
-        };
+        let mut mark = |filter, broker, digest: &Digest| self.mark(owner, filter, broker, digest);
         if parse_name(&run.stream.name).is_some_and(|named| named != (owner, run.contents)) {
             mark(Filter::Mended, run.first_by, &run.contents);
         }
@@ -41,6 +40,11 @@ impl ForgottenRuns {
                 run.path.iter().for_each(|path| mark(Filter::Unfinished, broker, path));
             }
         }
+    }
+
+    pub fn mark(&mut self, owner: BrokerId, filter: Filter, broker: BrokerId, digest: &Digest) {
+        let (place, bits) = locate(owner, filter, broker, digest);
+        self.0.insert(place, self.0.get(place).unwrap_or(0) | bits);
     }
 
     pub fn may_have(&self, owner: BrokerId, filter: Filter, broker: BrokerId, digest: &Digest) -> bool {

@@ -3,15 +3,18 @@
 //! It knows where each broker's lines are that may have been a file's, and `submit` compares a new file with those. And
 //! where it has all of a file's stream, that shows the contents of the version that was applied.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    file_runs::{EarlierRun, FileRun, RunChange, digest, digest_of_first, name_of_lost, parse_name},
+    file_runs::{Digest, EarlierRun, FileRun, RunChange, digest, digest_of_first, name_of_lost, parse_name},
     log::{Reference, StreamId},
 };
 
-use crate::{FILE_RUNS_MAX, file_runs::FileRuns};
+use crate::{FILE_RUNS_MAX, file_runs::FileRuns, forgotten_runs::Filter};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct LostRuns {
@@ -64,11 +67,14 @@ impl FileRuns {
             }
         }
         let Some(&Reference::Stream(ref stream, number)) = reference else { return };
-        if let (1, Some((_, contents)), Some(line)) =
-            (number, parse_name(&stream.name), transactions.iter().next())
-        {
-            let (stream, first) = (stream.clone(), digest_of_first(Some(&line)));
-            self.presume(FileRun { stream, contents, first, first_by: line.by, path: None });
+        if let (1, Some(line)) = (number, transactions.iter().next()) {
+            let (first, first_by) = (digest_of_first(Some(&line)), line.by);
+            match parse_name(&stream.name) {
+                Some((_, contents)) => {
+                    self.presume(FileRun { stream: stream.clone(), contents, first, first_by, path: None });
+                }
+                None => self.forgotten.mark(stream.broker, Filter::Named, first_by, &opening(stream, &first)),
+            }
         }
         let Some(tallies) = self.lost.tallies.get_mut(&stream.broker) else { return };
         let Some(place) = tallies.iter().rposition(|it| it.run.stream == *stream) else { return };
@@ -80,6 +86,23 @@ impl FileRuns {
         }
     }
 
+    /// The lost run in which the other key that may send a file's first line has sent it under the same name.
+    pub fn lost_namesake(&self, reader: BrokerId, file: &FileRun) -> Option<EarlierRun> {
+        let (other, first_by) = match reader {
+            BrokerId::VENUE => (file.first_by, file.first_by),
+            _ => (BrokerId::VENUE, reader),
+        };
+        // Until the lost runs are given up, so that a broker that fills its filter cannot refuse the venue every name.
+        let is_marked = other != reader
+            && self.lost.stretches.contains_key(&reader)
+            && parse_name(&file.stream.name).is_none()
+            && self.forgotten.may_have(other, Filter::Named, first_by, &opening(&file.stream, &file.first));
+        is_marked.then(|| {
+            let stream = StreamId { broker: other, name: file.stream.name.clone() };
+            EarlierRun { stream, is_same_file: false, is_finished: true }
+        })
+    }
+
     /// Takes a file for unfinished whose stream is being opened.
     fn presume(&mut self, run: FileRun) {
         let runs = self.lists.get(&run.stream.broker).map_or(&[][..], |runs| runs);
@@ -89,8 +112,8 @@ impl FileRuns {
             // It would have been refused, unless every file that began like it had ended. But one without a tally may
             // have been mended, and only its being unfinished keeps that version from being paid again.
             let alike = runs.iter().filter(|it| it.run.first == run.first && !it.is_finished);
-            let ended =
-                alike.filter(|it| tallies.iter().rev().any(|tally| tally.run.stream == it.run.stream));
+            let alike = BTreeSet::from_iter(alike.map(|it| &it.run.stream.name));
+            let ended = tallies.iter().filter(|it| alike.contains(&it.run.stream.name));
             changes.extend(ended.map(|it| RunChange::End(it.run.stream.clone(), None)));
             changes.push(RunChange::Begin(run.clone()));
         }
@@ -107,4 +130,9 @@ impl FileRuns {
             self.forgotten.add(&tally.applied(), true);
         }
     }
+}
+
+/// Of a stream's name and its first line, whoever's stream it is.
+fn opening(stream: &StreamId, first: &Digest) -> Digest {
+    digest(blake3::Hasher::new().update(first).update(stream.name.as_bytes()).finalize())
 }

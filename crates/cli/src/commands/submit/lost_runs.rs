@@ -25,9 +25,9 @@ pub async fn ensure_new(
     compare(client, stretch, lines).await.map_err(|reason| {
         anyhow!(
             "this file may be a version of one whose run a recovery has lost, among transactions {} to {} ({reason:#}). To \
-             go on with that run, give --stream with the name that it printed. If that is unavailable, look for its lines in \
-             the log. If this is another file, give it a new name with --stream. Once no version of any file of that time \
-             will be sent again, give all those runs up with --abandon {}",
+             go on with that run, use its key, and give --stream with the name that it printed. If that is unavailable, look \
+             for its lines in the log. If this is another file, give it a new name with --stream. Once no version of any file \
+             of that time will be sent again, give all those runs up with --abandon {}",
             stretch.start(),
             stretch.end(),
             name_of_lost(stretch)

@@ -101,6 +101,30 @@ fn a_file_that_was_mended_in_a_gap_is_not_paid_again_after_later_ones_that_began
 }
 
 #[test]
+fn a_file_that_had_a_name_in_a_gap_is_not_paid_again_under_it_with_the_other_key() {
+    let venue = Venue::new();
+    let cluster = venue.start();
+    let ones = Vec::from_iter((0..20_000).filter(|&it| venue.transactions[it].by.0 == 1));
+    ["own", "venues", "new"].iter().zip(ones.chunks(2)).for_each(|(name, places)| venue.write(name, places));
+    venue.refusal("own --stream monday --as 1 --results /dev/full");
+    keelhaul(&venue.dir, &submit("venues --stream tuesday"));
+
+    let cluster = venue.leave_a_gap(cluster, 4, &["backup"]);
+    assert!(venue.refusal("own --stream monday").contains("with broker 1's key"));
+    assert!(venue.refusal("venues --stream tuesday --as 1").contains("with broker 0's key"));
+    for words in ["own --stream monday --as 1", "venues --stream tuesday", "new --stream monday"] {
+        keelhaul(&venue.dir, &submit(words));
+    }
+
+    // A second recovery, which has nothing of the first one's, knows as much.
+    let cluster = venue.leave_a_gap(cluster, 6, &["backup", "snapshots"]);
+    assert!(venue.refusal("venues --stream tuesday --as 1").contains("with broker 0's key"));
+    venue.write("reordered", &[ones[6], ones[1], ones[0]]);
+    assert!(venue.refusal("reordered").contains("line 2 is the same as transaction 2"));
+    await_settlement(&Connection::new(&cluster.manifest()), 6);
+}
+
+#[test]
 fn a_brokers_own_key_is_held_up_only_by_its_own_lines_in_a_gap() {
     let venue = Venue::new();
     let cluster = venue.start();
