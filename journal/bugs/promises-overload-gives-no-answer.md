@@ -21,7 +21,7 @@ On a busy machine the case over gRPC still has a p99 of 5 to 8 s in about half o
 - One broker's credit refuses about 3,500 calls a second. A large broker cannot be told from a hostile one.
 
 We tried lifting all three: a broker with 1,024 late calls borrowed at once, and while over six were late they got two thirds of the time, and a sixteenth of every thread each. In [a model of the connections](../../crates/platform/http-server/src/fair_queue/tests/streams.rs) the longest wait fell from 5.4 to 2.3 s.
-On processes the p99 was mostly lower, but still over 5 s whenever the machine was slow. A fifth less was served, and in 5 of 35 runs up to 80 outcomes were unknown, where 19 runs without it had none. So we left it.
+On processes the p99 was mostly lower, but still over 5 s whenever the machine was slow. A fifth less was served, and in 5 of 39 runs up to 80 outcomes were unknown, where 1 of 23 without it had 2. So we left it.
 To read and refuse a call takes 11 to 20 µs, by the machine's speed just then, and in this case the gateways have about 23 for each. No order of turns can make much of that. It would take a refusal beneath the HTTP/2 library, which we have not built.
 
 **Test.** `in_an_overload_every_call_that_could_be_sent_is_answered_in_time_and_most_of_the_capacity_is_served` in [a model of the pools](../../crates/platform/http-server/src/fair_queue/tests/pools.rs), `a_large_brokers_backlog_is_answered_in_time_beside_many_small_ones` among [the queue's tests](../../crates/platform/http-server/src/fair_queue/tests.rs), and `a_call_that_gets_no_connection_is_unsent_but_one_that_breaks_is_unknown` in [plain_calls.rs](../../crates/testing/bench/src/plain_calls.rs). The two `known_issue_` tests in [overload.rs](../../crates/platform/http-server/tests/overload.rs) show what remains, as does the one in the model of the connections.
