@@ -58,7 +58,7 @@ If you read only a few, read these, in this order:
 - [The leader's packets, and who should lead](the-leaders-packets.md)
 - [Stalls of our own](stalls-of-our-own.md)
 - [Faster failover](faster-failover.md) (partly replaced)
-- [Clocks that jump](clocks-that-jump.md)
+- [Clocks that jump](clocks-that-jump.md) (replaced)
 - [Full disks](full-disks.md)
 - [The registry is a fold over the log](the-registry.md)
 - [Thirteen million streams](thirteen-million-streams.md)

@@ -1,6 +1,7 @@
 # Auditing from snapshots
 
 The audit still works like this, but the referee [no longer uses snapshots](a-referee-that-never-stops.md), and the reader described here had a hole.
+Since 0.4, headers are found [by reading the ledger from its start](bugs/settle-forked-chain-passes-audit.md), and not by a search.
 
 ## The problem
 

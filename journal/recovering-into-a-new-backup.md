@@ -67,6 +67,8 @@ a page of headers is stored just before the piece that holds their transactions.
 
 ## What the base ledger does not know
 
+*Since 0.4, memos tell a recovery of a gap's [ids](bugs/log-slow-clocks-end-a-gap-too-soon.md) and [streams](bugs/store-stream-within-a-gap.md).*
+
 A stretch from the base ledger has no ids or streams, and the new registry notes its times, so that an id from then is never taken for new or expired. At first that note was the only one.
 A second recovery that found no snapshot read the same rows from the tables, where they look like requests that never had an id. A reader saw this, and the test then had such an id applied a second time.
 

@@ -1,5 +1,7 @@
 # What a stolen certificate is worth
 
+*Since 0.4 a node is known by [a listed key](bugs/ops-stolen-file-rejoins.md), and not by its certificate.*
+
 **The problem.** Any node could send any message. With one executor's or gateway's certificate, a test added a key of the venue's, minted
 money, and the audit passed. Another halted the venue for good.
 

@@ -13,7 +13,7 @@ A stream of the venue's with a name such as `file-of-broker-7-20270102` was also
 
 **Fix.** The venue is told of every unfinished run at a path, and heeds those of the brokers that have lines in the file. The registry decides which finished runs count. A pipe is recorded by its first line. A run under a new name asks again once it has begun. Only the names that `submit` makes are shared. The simulation now sends these records too.
 
-Two ways were left: [a run that had to make room](clients-submit-forgotten-run-pays-twice.md), and [one that began in a gap](clients-submit-run-in-a-gap-pays-twice.md).
+Two more ways were closed later: [a run that had to make room](clients-submit-forgotten-run-pays-twice.md), and [one that began in a gap](clients-submit-run-in-a-gap-pays-twice.md).
 
 **Test.** [`submit.rs`](../../crates/cli/tests/api/submit.rs), `a_file_that_is_mended_with_a_first_line_of_the_venues_is_not_paid_twice` and the tests after it.
 

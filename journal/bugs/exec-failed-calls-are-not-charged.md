@@ -6,7 +6,7 @@
 
 **Fix.** [A transaction that fails is charged](../../crates/roles/resolver/src/usage_meter.rs) at least what the executors ran for it, whatever it failed of. The p99 was then 168 and 124 ms, and the longest wait 244.
 
-`chain` and `costly-groups` make their calls, and [still hold the others up](gateway-slow-request-is-taken-whole.md). Their p99 was 750 and 1,237 ms, against 786 and 1,012 before, and 557 and 721, against 496 and 1,073.
+`chain` and `costly-groups` make their calls, and [still hold the others up](gateway-slow-request-is-taken-whole.md). Their p99 was 750 and 1,237 ms, against 786 and 1,012 before, and 557 and 721, against 496 and 1,073. `chain` [has since become milder](exec-abandoned-calls-demote-a-rule.md).
 
 **Test.** `a_transaction_that_fails_is_charged_once_for_all_that_was_run_for_it`, in [that file](../../crates/roles/resolver/src/usage_meter.rs).
 

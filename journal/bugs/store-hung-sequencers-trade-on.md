@@ -7,7 +7,7 @@ Sequencers that were killed before or after the recovery, and then started again
 
 **Fix.** `recover` looks for the archives too, and stops them likewise. Before it asks a node to stop, it sends the proven order as the first bytes of a plain connection, which the kernel keeps for a process that hangs.
 The node looks at the first bytes of each connection that it accepts. A role that finds it has stood still for a second takes no step until no connection waits at its port. So it reads the order before any request that came during the pause.
-At first it went on unread after 3 s. With 1,024 open files and 1,500 silent strangers ahead of the order, the old venue then acknowledged 1,119 payments. Now [a thread](store-crowd-delays-the-order-to-stop.md) takes the remaining connections, looks at each, and hangs up.
+At first it went on unread after 3 s. With 1,024 open files and 1,500 silent strangers ahead of the order, the old venue then acknowledged 1,119 payments. Now [a thread](store-crowd-delays-the-order-to-stop.md) takes the remaining connections, looks at each, and hangs up. It [does so at a node that does not hang](store-crowd-delays-the-order-to-stop.md) too.
 
 **What cannot be mended.** Take a majority of the sequencers whose machines take no connection from `recover`, being cut off or suspended, and which later hear neither the store nor a node that was told. All that they receive
 is just what they would in an outage of the store with no recovery, in which they must go on. The same holds if they restart beside half of the archives that were out of reach too. A port at which the kernel already holds

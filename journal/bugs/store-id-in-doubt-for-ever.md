@@ -4,8 +4,8 @@
 
 **Cause.** The log's time may have stood in the future when the gap began, so every earlier id was doubted.
 
-**Fix.** A gap begins at the log's time before it. Only a request that begins with one of the gap's transactions is still doubted at any earlier time, since only that one could pay twice.
+**Fix.** At first a gap began at the log's time before it. Now [memos say when its ids were made](log-slow-clocks-end-a-gap-too-soon.md), and only ids of those times are in doubt for ever.
 
-**Test.** In [the registry's tests](../../crates/core/sequencing/tests/ids.rs): `a_gap_ends_with_the_next_bundle_and_ids_that_cannot_be_in_it_get_their_answers`. The test of [a slow clock](log-recover-slow-clock-pays-twice.md) shows it on real processes.
+**Test.** In [the registry's tests](../../crates/core/sequencing/tests/ids.rs): `ids_that_cannot_be_in_a_gap_get_their_answers_at_once_whatever_their_transactions`. The test of [a slow clock](log-recover-slow-clock-pays-twice.md) shows it on real processes.
 
 **Cost.** The registry's format has changed.
