@@ -7,6 +7,6 @@ and such a call has a cost of 0, whatever it did before that read. So 6 ms of th
 
 **Fix.** An abandoned call may take as long as its `cost_max` allows, like one that traps. Native code that outruns that is still stopped.
 
-**Test.** `a_rule_stays_native_code_however_many_of_its_calls_are_abandoned`, in [limits.rs](../../crates/core/rule-engine/tests/rules/limits.rs).
+**Test.** `a_rule_stays_native_code_however_many_of_its_calls_are_abandoned`, in [limits.rs](../../crates/core/rule-engine/tests/rules/limits.rs). `so_it_does_in_a_call_that_would_be_abandoned` has the rule that is still stopped.
 
-**Cost.** None.
+**Cost.** Native code that outruns its cost but not its `cost_max` is noticed only in a call that ends.

@@ -172,8 +172,7 @@ fn a_module_too_heavy_to_compile_still_runs() {
 }
 
 /// The compiler hoists the 10,000 instructions out of the inner loop, and so runs them on every turn of the outer one.
-#[test]
-fn a_rule_whose_native_code_outruns_its_cost_gives_the_same_result_and_goes_back_to_the_interpreter() {
+fn outruns_its_cost() -> Both {
     let body = format!(
         "(loop (loop (if (i64.eqz (local.get 0)) (then (global.set 0 (local.get $n) {})))
                      (br_if 0 (i64.eqz (local.get 1))))
@@ -182,8 +181,20 @@ fn a_rule_whose_native_code_outruns_its_cost_gives_the_same_result_and_goes_back
         "(i64.popcnt (i64.mul (local.get $n)))".repeat(5000)
     );
     let fields = format!("{DATE} (global (mut i64) (i64.const 0))");
-    let mut rule = Both::new(module(&fields, &format!("(drop (call $date)) {body}")));
+    Both::new(module(&fields, &format!("(drop (call $date)) {body}")))
+}
+
+#[test]
+fn a_rule_whose_native_code_outruns_its_cost_gives_the_same_result_and_goes_back_to_the_interpreter() {
+    let mut rule = outruns_its_cost();
     assert_eq!(rule.call(700_000), charge(2, 13 * 700_000 + 3));
+    assert!(!rule.runner.compile(&rule.module), "it is still native code");
+}
+
+#[test]
+fn so_it_does_in_a_call_that_would_be_abandoned() {
+    let mut rule = outruns_its_cost();
+    assert_eq!(rule.call_answering(&arguments(700_000), 1).0, Run::ABANDONED);
     assert!(!rule.runner.compile(&rule.module), "it is still native code");
 }
 
