@@ -36,7 +36,7 @@ pub(super) struct Size {
     pub movements: u32,
     /// Calls to rules.
     pub calls: u32,
-    /// Those, and the movements of assets that are about to get their first rule.
+    /// Those, and the movements of assets that are about to get a rule.
     pub possible_calls: u32,
     /// The longest that those of the calls can take whose rules the venue has not vetted.
     pub risk: Duration,
@@ -87,13 +87,13 @@ pub(crate) struct AssetRules {
     vetted: Option<BTreeSet<u32>>,
     /// The size of one call. Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
     assets: FxHashMap<AssetId, Size>,
-    expected: BTreeMap<AssetId, Expected>,
+    /// By the asset, and the `risk` and `worst` of a call. Any of an asset's may be the one that stays, so the greatest counts.
+    expected: BTreeMap<(AssetId, Duration, Duration), Expected>,
 }
 
-/// An asset's latest `set_rule`, which is on its way. Meanwhile a movement counts as the worse of its two calls, in every
+/// A `set_rule` that is on its way. Meanwhile a movement counts as the worse of its two calls, in every
 /// bound but in no price.
 struct Expected {
-    call: Size,
     /// By then it is in the log if it ever will be, and so at or before the entry that is then the last.
     ends_at: Time,
     through: Option<LogIndex>,
@@ -122,14 +122,14 @@ impl AssetRules {
     pub(super) fn expect(&mut self, assets: &[(AssetId, RuleId, u32)], now: Time) {
         for &(asset, rule, cost_max) in assets {
             let (call, ends_at) = (self.call(rule, cost_max), now + GATEWAY_CALL_TIMEOUT);
-            self.expected.insert(asset, Expected { call, ends_at, through: None });
+            self.expected.insert((asset, call.risk, call.worst), Expected { ends_at, through: None });
         }
     }
 
     /// Forgets each `set_rule` whose effect is known by now, if it had any. In a stall that is long after its call has ended.
     pub fn review(&mut self, committed: LogIndex, progress: &Progress, now: Time) {
         let is_current = self.digest == progress.rules_digest;
-        self.expected.retain(|_, Expected { ends_at, through, .. }| {
+        self.expected.retain(|_, Expected { ends_at, through }| {
             now < *ends_at || progress.index < *through.get_or_insert(committed) || !is_current
         });
     }
@@ -145,8 +145,9 @@ impl AssetRules {
         size.movements += movements.len().max(1) as u32;
         for asset in movements.iter().map(|movement| movement.asset()) {
             let mut call = self.assets.get(&asset).copied().unwrap_or_default();
-            if let Some(Expected { call: next, .. }) = self.expected.get(&asset) {
-                let (risk, worst) = (call.risk.max(next.risk), call.worst.max(next.worst));
+            let greatest = self.expected.range(..=(asset, Duration::MAX, Duration::MAX)).next_back();
+            if let Some((&(_, risk, worst), _)) = greatest.filter(|(key, _)| key.0 == asset) {
+                let (risk, worst) = (call.risk.max(risk), call.worst.max(worst));
                 call = Size { possible_calls: 1, risk, worst, ..call };
             }
             size += call;

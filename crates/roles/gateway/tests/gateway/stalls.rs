@@ -185,6 +185,39 @@ fn calls_to_an_unvetted_rule_count_at_their_worst_from_before_it_is_set() {
     }
 }
 
+/// The later one may fail, be a repeat of an old one, or reach the log first.
+#[test]
+fn so_they_do_if_a_set_rule_with_a_vetted_one_follows() {
+    let mut scene =
+        trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
+    for rule in [RuleId(2), RuleId(1)] {
+        scene.ask(1, set_rule_to(BOND, rule)).unwrap();
+    }
+    for size in [2_048, 2, 2] {
+        scene.call(0, 0, submit(1, transfers(BOND, SLOW_US, size)));
+    }
+    scene.world.run_for(ms(10));
+    assert_eq!(slow_calls_in_log(&scene), 2);
+}
+
+#[test]
+fn a_set_rule_without_effect_limits_its_asset_only_for_a_time_and_only_if_it_is_the_venues() {
+    let mut scene =
+        trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
+    let is_limited = |scene: &mut Scene| scene.ask(0, submit(1, transfers(BOND, 1, 100))).is_err();
+    let Call::Submit(venues) = set_rule_to(BOND, RuleId(2)) else { unreachable!() };
+    scene.ask(0, submit(2, venues.transactions.clone())).unwrap();
+    assert!(!is_limited(&mut scene));
+    scene.ask(1, Call::Submit(venues)).unwrap();
+    assert!(is_limited(&mut scene));
+    // Nor do others keep it up, as when the venue changes a rule's parameter every second.
+    for _ in 0..5 {
+        scene.ask(1, set_rule(BOND)).unwrap();
+        scene.world.run_for(ms(1_000));
+    }
+    assert!(!is_limited(&mut scene));
+}
+
 #[test]
 #[should_panic(expected = "calls were not counted")]
 fn known_issue_so_it_is_at_a_gateway_that_does_not_hear_the_others() {
