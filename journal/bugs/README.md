@@ -104,6 +104,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 
 - [A session that worked through a long message kept its connection from being read](gateway-busy-session-holds-its-connection.md)
 - [A call beyond a broker's 32,768 seemed not to be refused](gateway-call-over-the-limit-seems-taken.md)
+- [A broker near its bound on calls fell behind by chance, and stayed behind](gateway-calls-travel-in-one-bundle.md)
 - [The demo's address paid twice for one `Idempotency-Key`](gateway-demo-drops-idempotency-key.md)
 - [The demo's address refused a body of over 2 MB, and gave no code](gateway-demo-refuses-long-bodies.md)
 - [One key's dry runs stopped all reads at a gateway, and the key could not be revoked there](gateway-dry-runs-block-reads.md)

@@ -53,6 +53,11 @@ impl Reservation {
         }
     }
 
+    /// How much it takes of its broker's bound on calls in flight.
+    pub fn possible_calls(&self) -> u32 {
+        self.size.possible_calls
+    }
+
     pub(super) fn memory_bytes(&self) -> u64 {
         REQUEST_BYTES + self.bytes
     }

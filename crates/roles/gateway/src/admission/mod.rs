@@ -62,7 +62,7 @@ const RESTRAINED_REQUEST_DIVISOR: u32 = 16;
 /// No restraint outlasts a day.
 const PENALTY_MAX: Duration = Duration::from_secs(24 * 3_600);
 /// A price is only an average, so this bounds the calls of one request, and of all that a broker has in flight.
-const REQUEST_CALLS_MAX: u32 = 2_048;
+pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
 const GROUP_CALLS_MAX: u32 = 16;
 /// The longest that the calls to unvetted rules can take which one gateway has in flight. A broker that has stalled the
 /// log is held to this for all of its calls.

@@ -40,6 +40,12 @@ fn a_step_from_idle_to_four_fifths_of_the_capacity_is_served_whatever_the_rules_
     step_from_idle(1, 10, |large| Load { brokers: 1..3, is_spread: true, ..large });
 }
 
+/// That broker's calls then take nearly all of its bound, so they must not travel in one bundle.
+#[test]
+fn so_is_one_broker_with_266_000_calls_a_second_at_a_gateway_3_ms_from_the_log() {
+    step_from_idle(1, 3, |large| large);
+}
+
 #[test]
 #[should_panic(expected = "not all were served")]
 fn known_issue_so_is_one_broker_with_266_000_calls_a_second_at_a_gateway_10_ms_from_the_log() {
