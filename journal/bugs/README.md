@@ -30,6 +30,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A folder with the name of the next table file ended storing](store-folder-at-an-objects-name.md)
 - [An empty S3 object named `owner/` aborted every sequencer and archive](store-folder-marker-kills-venue.md)
 - [A recovery kept the first part of a request](store-half-a-request-kept.md)
+- [A recovery left files missing if their hole reached into a second run of the index](store-hole-across-two-runs.md)
 - [Sequencers that hung or were down in a recovery traded on without their store](store-hung-sequencers-trade-on.md)
 - [After a gap, ids that could not be in it were in doubt for ever](store-id-in-doubt-for-ever.md)
 - [After a recovery every archive took the venue's own index for another history](store-index-ends-in-a-gap.md)

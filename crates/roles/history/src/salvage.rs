@@ -1,6 +1,6 @@
 //! The table of transactions as a source for a recovery.
 
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeSet, io, ops::Range};
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::history::ExecutedBundle;
@@ -121,22 +121,28 @@ impl Tables {
         Ok((indexed, missing))
     }
 
-    /// Sets aside the manifest of each run in which a hole begins, after one transaction and up to another.
+    /// What is lost of the transactions after this one. A hole lasts until the next file, however many it has swallowed.
+    fn lost_after(&self, after: Seq) -> impl Iterator<Item = Range<Seq>> {
+        let end = |hole| self.firsts.get(self.firsts.partition_point(|&first| first <= hole));
+        let stretch = move |&hole: &Seq| hole.max(Seq(after.0 + 1))..*end(hole).unwrap_or(&Seq(u64::MAX));
+        self.holes.iter().map(stretch).filter(|lost| !lost.is_empty())
+    }
+
+    /// Sets aside the manifest of each run that holds a part of a hole, of those that begin by `last`. A run stays if it
+    /// could not be made again from the transactions after `after`.
     pub fn unindex_holes(&self, after: Seq, last: Seq, store: &VenueStore) -> io::Result<()> {
         let has_hole = |run: &Span| {
-            self.holes.iter().any(|&hole| after < hole && (run.first..=run.last.min(last)).contains(&hole))
+            let from = if run.first > after { after } else { Seq(0) };
+            self.lost_after(from)
+                .any(|lost| after < lost.start && lost.start <= run.last.min(last) && run.first < lost.end)
         };
         let runs = catalog::list_runs(store)?;
         runs.into_iter().filter(has_hole).try_for_each(|run| store.set_aside(&run.manifest_key()))
     }
 
-    /// The transaction up to which no hole was found after `after`.
+    /// The transaction up to which nothing was found to be lost after `after`.
     pub fn whole_through(&self, after: Seq) -> Seq {
-        self.holes
-            .iter()
-            .filter(|&&hole| hole > after)
-            .map(|hole| Seq(hole.0 - 1))
-            .fold(self.last_intact, Seq::min)
+        self.lost_after(after).map(|lost| Seq(lost.start.0 - 1)).fold(self.last_intact, Seq::min)
     }
 
     /// Sets aside all that was made from transactions after the last intact file, so that the archives store those again.

@@ -3,6 +3,7 @@
 mod book;
 mod damage;
 mod rig;
+mod salvage;
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,0 +1,62 @@
+//! What a recovery makes of tables that have lost several files in a row.
+
+use keelhaul_clearing::Seq;
+use keelhaul_history::Tables;
+use keelhaul_store::{Store, VenueStore};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    book,
+    rig::{Rig, SLOT},
+};
+
+/// The first transaction of each object in a folder, by its name.
+fn firsts(rig: &Rig, folder: &str) -> Vec<Seq> {
+    let first = |key: &str| Seq(key.rsplit('/').next().unwrap()[..16].parse().unwrap());
+    rig.store.list(folder).unwrap().iter().map(|object| first(&object.key)).collect()
+}
+
+/// The last file of the index's first run is lost, and the first of its second. The runs begin as is returned.
+fn venue_with_a_hole_across_two_runs() -> (Rig, Seq, Vec<Seq>) {
+    let mut rig = Rig::new(book(1, 1_900, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    for _ in 0..17 {
+        rig.execute(100);
+        rig.run_for(2 * SLOT);
+    }
+    let (runs, files) = (firsts(&rig, "index/manifests"), firsts(&rig, "transactions"));
+    let place = files.binary_search(&runs[1]).unwrap();
+    assert!(place > 1 && runs.len() > 2, "{runs:?} {files:?}");
+    for object in &rig.store.list("transactions").unwrap()[place - 1..=place] {
+        rig.store.delete(&object.key).unwrap();
+    }
+    (rig, files[place - 1], runs)
+}
+
+/// Does what a recovery does that mends nothing up to `after`. It returns after which transaction that needs the history.
+fn unindex(rig: &Rig, after: Seq) -> Seq {
+    let store = VenueStore::simulated(&rig.store);
+    let mut tables = Tables::open(&store).unwrap();
+    tables.check(after).unwrap();
+    let needed_after = tables.whole_through(after);
+    tables.unindex_holes(needed_after, tables.last(), &store).unwrap();
+    needed_after
+}
+
+#[test]
+fn a_hole_takes_every_run_that_it_reaches_out_of_the_index() {
+    let (rig, hole, runs) = venue_with_a_hole_across_two_runs();
+    assert_eq!(unindex(&rig, Seq(0)), Seq(hole.0 - 1));
+    assert_eq!(firsts(&rig, "index/manifests"), runs[2..]);
+}
+
+#[test]
+fn a_hole_that_begins_too_early_to_be_mended_is_mended_from_where_it_can_be() {
+    let (rig, hole, mut runs) = venue_with_a_hole_across_two_runs();
+    let second = runs.remove(1);
+    for after in [hole, Seq(second.0 - 1)] {
+        assert_eq!(unindex(&rig, after), after);
+        // The first run could not be made again, and most of it still serves.
+        assert_eq!(firsts(&rig, "index/manifests"), runs);
+    }
+}
