@@ -35,8 +35,9 @@ fn connect(config: &Config) -> io::Result<TcpStream> {
 /// The end of TCP's handshake waits to go with the first bytes, so that no node accepts the connection without them.
 fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    // Not every kernel has the option, and no node must seem to be out of reach for that.
     #[cfg(target_os = "linux")]
-    socket.set_tcp_quickack(false)?;
+    let _ = socket.set_tcp_quickack(false);
     socket.connect_timeout(&address.into(), ANSWER_TIME_MAX)?;
     Ok(socket.into())
 }
@@ -72,14 +73,23 @@ pub fn ask(
 #[test]
 #[cfg(target_os = "linux")]
 fn a_connection_cannot_be_accepted_ahead_of_its_first_bytes() {
-    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    port.set_nonblocking(true).unwrap();
-    // The system waits for only 200 ms, which a busy machine may miss.
-    assert!((0..20).any(|_| {
-        let mut socket = connect_to(port.local_addr().unwrap()).unwrap();
-        thread::sleep(Duration::from_millis(5));
-        let is_held_back = port.accept().is_err();
-        socket.write_all(b"letter").unwrap();
-        is_held_back
-    }));
+    let is_held_back = |connect: fn(SocketAddr) -> io::Result<TcpStream>| {
+        let attempts = std::iter::repeat_with(|| {
+            let (port, began) =
+                (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), std::time::Instant::now());
+            port.set_nonblocking(true).unwrap();
+            let _socket = connect(port.local_addr().unwrap()).unwrap();
+            thread::sleep(Duration::from_millis(5));
+            (port.accept().is_err(), began.elapsed())
+        });
+        // The kernel waits for only 200 ms, so an attempt that a busy machine has held up shows nothing.
+        let mut prompt = attempts.filter(|&(_, time)| time < Duration::from_millis(100)).take(20);
+        prompt.any(|(is_held_back, _)| is_held_back)
+    };
+    let control = |address: SocketAddr| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        _ = socket.set_tcp_quickack(false);
+        socket.connect(&address.into()).map(|()| socket.into())
+    };
+    assert!(is_held_back(connect_to) || !is_held_back(control), "this kernel could have held it back");
 }

@@ -73,6 +73,8 @@ pub struct Sources<'a> {
     pub memo_key: MemoKey,
     /// Whether to go on even if some key that was revoked may work again.
     pub accepts_lost_revocations: bool,
+    /// The latest generation that the base ledger has served. An old copy of the store knows nothing of it.
+    pub ledger_generation: u32,
 }
 
 /// The generation that a recovery has made.

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Kept, Leases, Sources};
 
 const FOLDER: &str = "generations";
+/// A stolen ledger could name any generation, and each that is skipped costs every later recovery some work.
+const SKIPPED_MAX: u32 = 100;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Lineage {
@@ -43,7 +45,8 @@ fn newest_known(sources: &Sources) -> u32 {
 /// A number that no recovery has used, finished or not.
 pub fn unused_generation(sources: &Sources) -> anyhow::Result<u32> {
     let marked = marked_generation(&sources.store)?.unwrap_or(0);
-    Ok(Lineage::read(sources)?.generation.max(marked) + 1)
+    let known = Lineage::read(sources)?.generation.max(marked);
+    Ok(sources.ledger_generation.clamp(known, known + SKIPPED_MAX) + 1)
 }
 
 /// The generation that the store is marked for. It has none if the marks are lost, but its tables prove whose it is.

@@ -160,19 +160,27 @@ fn sequencers_that_hang_without_their_store_while_it_is_taken_over_stop_when_the
     }
 }
 
-#[test]
-fn a_plan_and_a_store_from_before_the_last_recovery_do_not_take_over_a_venue_that_hangs() {
-    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
-    let (cluster, stale_store) = (venue.start(), elsewhere.path().join("store"));
+/// A venue that runs again after a recovery, and spare machines with its plan and a `store` from before that.
+fn recovered_beside_a_stale_copy(store: &Path) -> (Venue, LocalCluster, TempDir) {
+    let venue = Venue::new();
+    let cluster = venue.start();
     let connection = Connection::new(&cluster.manifest());
     await_settlement(&connection, venue.submit(&connection, 1_000));
     drop(cluster);
-    copy(&venue.path("store"), &stale_store);
+    copy(&venue.path("store"), store);
     recover(&venue.dir, " --confirm --take-over");
-    let (mut cluster, spare) = (venue.start(), spare(&venue, &stale_store));
+    let (cluster, spare) = (venue.start(), spare(&venue, store));
     let mut plan: Value = serde_json::from_slice(&fs::read(spare.path().join("plan.json")).unwrap()).unwrap();
     (plan["generation"], plan["tables_kept"]) = (0.into(), serde_json::json!([]));
     fs::write(spare.path().join("plan.json"), plan.to_string()).unwrap();
+    (venue, cluster, spare)
+}
+
+#[test]
+fn a_plan_and_a_store_from_before_the_last_recovery_do_not_take_over_a_venue_that_hangs() {
+    let elsewhere = TempDir::new().unwrap();
+    let stale_store = elsewhere.path().join("store");
+    let (venue, mut cluster, spare) = recovered_beside_a_stale_copy(&stale_store);
     SEQUENCERS.into_iter().chain(ARCHIVES).for_each(|name| cluster.pause(node(name)).unwrap());
 
     let before = contents(&stale_store);
@@ -187,6 +195,44 @@ fn a_plan_and_a_store_from_before_the_last_recovery_do_not_take_over_a_venue_tha
         copy(&venue.path(&format!("data/{name}")), &spare.path().join(format!("data/{name}")));
     }
     assert_is_refused();
+}
+
+#[test]
+fn a_plan_and_a_store_from_before_the_last_recovery_shut_out_a_venue_that_is_down() {
+    let elsewhere = TempDir::new().unwrap();
+    let stale_store = elsewhere.path().join("store");
+    let (venue, mut cluster, spare) = recovered_beside_a_stale_copy(&stale_store);
+    let nodes = || SEQUENCERS.into_iter().chain(ARCHIVES).map(node);
+    nodes().for_each(|id| cluster.kill(id).unwrap());
+    assert_eq!(kept(&recover(&spare, " --confirm --take-over")), 1_000);
+    assert_eq!(kept(&recover(&spare, "")), 1_000);
+
+    fs::remove_dir_all(venue.path("store")).unwrap();
+    fs::rename(stale_store, venue.path("store")).unwrap();
+    nodes().for_each(|id| cluster.restart(id).unwrap());
+    assert_stops_acknowledging(&venue, &cluster);
+}
+
+#[test]
+#[should_panic(expected = "the order is one that the venue ignores")]
+fn known_issue_a_stale_copy_does_not_take_over_a_venue_that_hangs_and_whose_ledgers_kept_their_old_files() {
+    let elsewhere = TempDir::new().unwrap();
+    let (venue, mut cluster, spare) = recovered_beside_a_stale_copy(&elsewhere.path().join("store"));
+    for name in LEDGERS {
+        let config = venue.path(&format!("config/{name}.toml"));
+        let old = fs::read_to_string(&config).unwrap().replace("generation = 1", "generation = 0");
+        cluster.kill(node(name)).unwrap();
+        fs::write(&config, old).unwrap();
+    }
+    LEDGERS.into_iter().for_each(|name| cluster.restart(node(name)).unwrap());
+    cluster.wait_until_ready(&LEDGERS.map(node)).unwrap();
+    SEQUENCERS.into_iter().chain(ARCHIVES).for_each(|name| cluster.pause(node(name)).unwrap());
+    // The ledgers may be too busy to answer at first.
+    until("it has an opinion", || {
+        let output = recover_command(&spare, " --confirm --take-over").output().unwrap();
+        assert!(!spare.path().join("recovery-1").exists(), "the order is one that the venue ignores");
+        output.status.success() || String::from_utf8_lossy(&output.stderr).contains("of a later generation")
+    });
 }
 
 #[test]

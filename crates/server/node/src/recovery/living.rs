@@ -63,21 +63,20 @@ pub fn ensure_none(living: &[Living]) -> anyhow::Result<()> {
     )
 }
 
-/// Fails unless they would all obey an order to give way to this generation. One that hangs cannot say which is its own.
-/// But the base ledger is given the same, as the posters could not reach it otherwise, and its stopped folders have `noted` it.
-pub fn ensure_are_older(
-    plan: &Plan,
-    living: &[Living],
-    successor: u32,
-    noted: Option<u32>,
-) -> anyhow::Result<()> {
+/// The base ledger is given the venue's generation too, as the posters could not reach it otherwise.
+pub fn ledger_generation(plan: &Plan) -> Option<u32> {
+    let lives = at_once(plan.nodes(Role::Ledger), |id| ask(plan, id, None)).into_iter().flatten();
+    lives.filter(|life| life.venue == plan.venue).map(|life| life.generation).max()
+}
+
+/// Fails unless they would all obey an order to give way to this generation. One that hangs cannot say which is its own,
+/// so it goes by what the base ledger has `told`.
+pub fn ensure_are_older(living: &[Living], successor: u32, told: Option<u32>) -> anyhow::Result<()> {
     let stale = "of a later generation than the store, which must be a copy from before a recovery";
     for Living { id, generation } in living {
         ensure!(!generation.as_ref().is_ok_and(|&it| it >= successor), "{id} is {stale}");
     }
     let Some(Living { id, .. }) = living.iter().find(|it| it.generation.is_err()) else { return Ok(()) };
-    let lives = at_once(plan.nodes(Role::Ledger), |id| ask(plan, id, None)).into_iter().flatten();
-    let told = lives.filter(|life| life.venue == plan.venue).map(|life| life.generation).chain(noted).max();
     let generation =
         told.with_context(|| format!("neither {id} nor the base ledger says which generation it is of"))?;
     ensure!(

@@ -71,10 +71,12 @@ pub fn recover(
         return Ok((with_others(rehearsal.report, &others), dir));
     }
     folders::ensure_homes_are_writable(&plan).context("nothing was changed")?;
+    let successor = keelhaul_recovery::unused_generation(&sources)?;
+    let told = living::ledger_generation(&plan).max(is_ledger_stopped.then_some(survivors.noted_generation));
+    sources.ledger_generation = told.unwrap_or(0);
     if take_over {
-        let (successor, living) = (keelhaul_recovery::unused_generation(&sources)?, living::find(&plan));
-        let noted = is_ledger_stopped.then_some(survivors.noted_generation);
-        living::ensure_are_older(&plan, &living, successor, noted).context("nothing was changed")?;
+        let living = living::find(&plan);
+        living::ensure_are_older(&living, successor, told).context("nothing was changed")?;
         living::stop(&plan, &living, (&sources.store, successor), &mut others)?;
     } else {
         await_expiry(&sources.store, &leases?, read_at)
@@ -133,6 +135,7 @@ fn gather<'a>(
         initial_keys: plan.config(resolver).keys()?,
         memo_key: plan.config(poster).memo_key()?,
         accepts_lost_revocations,
+        ledger_generation: 0,
     })
 }
 

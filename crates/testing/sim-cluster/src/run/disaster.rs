@@ -145,6 +145,7 @@ impl Run {
             initial_keys: cluster::initial_keys(),
             memo_key: cluster::MEMO_KEY,
             accepts_lost_revocations: false,
+            ledger_generation: 0,
             ledger: cluster,
         })
     }

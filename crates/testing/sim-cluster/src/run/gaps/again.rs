@@ -94,6 +94,15 @@ impl Run {
         self.objects("keys").into_iter().find(|it| it.key.ends_with(".revoked")).unwrap().key
     }
 
+    /// Does so as a poster would.
+    fn leave_memo(&mut self, memo: Memo) {
+        for replica in self.cluster.of(Role::Ledger) {
+            let request = ledger::Request::Memo(memo.seal(&crate::cluster::MEMO_KEY));
+            self.cluster.ask_ledger(replica, ledger::Author::Venue, request);
+        }
+        self.cluster.world.run_for(Duration::from_secs(1));
+    }
+
     fn refusal(&mut self) -> String {
         self.with_sources(&[], |sources| {
             keelhaul_recovery::rehearse(sources).report.refusal.unwrap_or_default()
@@ -268,15 +277,8 @@ fn false_memos_of_a_live_poster_cost_a_recovery_only_the_flag_and_only_once() ->
     let (seq, time) = (keelhaul_clearing::Seq(u64::MAX), keelhaul_protocol::Timestamp(u64::MAX));
     for count in [100_000, u64::MAX] {
         let mut run = Run::stricken()?;
-        let leave = |run: &mut Run, memo: Memo| {
-            for replica in run.cluster.of(Role::Ledger) {
-                let request = ledger::Request::Memo(memo.seal(&crate::cluster::MEMO_KEY));
-                run.cluster.ask_ledger(replica, ledger::Author::Venue, request);
-            }
-            run.cluster.world.run_for(Duration::from_secs(1));
-        };
-        leave(&mut run, Memo::Revoked(count));
-        leave(&mut run, Memo::Time(seq, time));
+        run.leave_memo(Memo::Revoked(count));
+        run.leave_memo(Memo::Time(seq, time));
         run.lose(&["backup", "transactions"]);
         assert!(run.refusal().contains(&format!("only 1 of the {count} keys")));
         let (recovered, _) = run.with_sources(&[], |sources| {
@@ -289,10 +291,18 @@ fn false_memos_of_a_live_poster_cost_a_recovery_only_the_flag_and_only_once() ->
         assert!(known < 2_000, "{known} revocations were made up");
         assert_eq!(run.refusal(), "");
 
-        leave(&mut run, Memo::Revoked(known + 1));
+        run.leave_memo(Memo::Revoked(known + 1));
         assert!(run.refusal().contains(&format!("only {known} of the {} keys", known + 1)));
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "only 1 of the 2 keys")]
+fn known_issue_a_false_memo_of_a_live_poster_does_not_make_a_recovery_refuse() {
+    let mut run = Run::stricken().unwrap();
+    run.leave_memo(Memo::Revoked(2));
+    assert_eq!(run.refusal(), "");
 }
 
 /// A poster, the referee and a challenger each read all of it before they can go on.
