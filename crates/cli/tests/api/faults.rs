@@ -1,11 +1,15 @@
 //! What clients are told while gateways and sequencers fail.
 
-use std::{fs, process::Command, time::Duration};
+use std::{
+    fs,
+    process::Command,
+    time::{Duration, Instant},
+};
 
 use futures_util::future::join_all;
-use keelhaul_client::rpc::{StateRequest, keelhaul_client::KeelhaulClient};
+use keelhaul_client::rpc::{QueryRequest, StateRequest, keelhaul_client::KeelhaulClient};
 use keelhaul_node::{Cut, Faults};
-use keelhaul_protocol::{NodeId, Role};
+use keelhaul_protocol::{NodeId, Role, timing::GATEWAY_CALL_TIMEOUT};
 use reqwest::Method;
 use serde_json::json;
 use tokio::time::sleep;
@@ -224,4 +228,27 @@ async fn a_key_is_revoked_while_execution_stands_still() {
     assert_refused(operator.call_once(Method::DELETE, &path, String::new()).await, 504, "outcome_unknown");
     resolvers.iter().for_each(|&resolver| venue.cluster.resume(resolver).unwrap());
     until(async || broker.get("/v1/status").await.err().filter(|refused| refused.0 == 401)).await;
+}
+
+/// Each step of a read has as long as a gateway's whole call. If only that ended it, no time would be left for the
+/// waits before and after, which on full cores come to half a second. A try that this machine delays shows nothing.
+#[tokio::test]
+async fn a_read_that_no_node_can_serve_is_refused_with_time_to_spare() {
+    let venue = Venue::funded().await;
+    let broker = venue.broker(1, 0);
+    let client = KeelhaulClient::connect(broker.url.clone()).await.unwrap();
+    let by_http = async || {
+        let query = json!({"accounts": [10], "min_seq": "99"}).to_string();
+        assert_refused(broker.call_once(Method::POST, "/v1/query", query).await, 503, "unavailable");
+    };
+    let by_grpc = async || {
+        let query = broker.grpc(QueryRequest { accounts: vec![10], min_seq: Some(99) });
+        assert_eq!(client.clone().query(query).await.unwrap_err().code(), tonic::Code::Unavailable);
+    };
+    until(async || {
+        let began = Instant::now();
+        tokio::join!(by_http(), by_grpc());
+        (began.elapsed() < GATEWAY_CALL_TIMEOUT).then_some(())
+    })
+    .await;
 }

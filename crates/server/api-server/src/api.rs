@@ -1,5 +1,5 @@
 //! What every call passes on its way to a transport: whose key it shows, whether it has waited too long already,
-//! whether that broker has too many calls open, and the timeout that ends it within 5 s.
+//! whether that broker has too many calls open, and the deadline that ends it within 5 s.
 
 use std::{
     sync::{Arc, Mutex},
@@ -16,19 +16,17 @@ use futures_util::{FutureExt, future::BoxFuture};
 use hyper::body::Incoming;
 use keelhaul_api_types::status_of;
 use keelhaul_gateway::Gateway;
-use keelhaul_http_server::{Connection, Owner, Routes, Share, Stopping, Unsent, is_shed, lock};
+use keelhaul_http_server::{
+    Connection, Owner, Routes, Share, Stopping, Unsent, is_shed, lock, waiting_since,
+};
 use keelhaul_protocol::{
     Fatal,
     api::{Code, Failure},
     keys::KeyProof,
-    timing::API_RESPONSE_TIMEOUT,
 };
 use keelhaul_runtime::Runtime;
 use keelhaul_store::SharedStore;
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::timeout,
-};
+use tokio::sync::{mpsc, oneshot};
 use tower_service::Service as _;
 
 use crate::{
@@ -36,6 +34,7 @@ use crate::{
     body::discard,
     caller::{Caller, Form},
     console,
+    deadline::Deadline,
     error_response::ErrorResponse,
     follower,
     gateway_node::Ticket,
@@ -99,6 +98,7 @@ impl Api {
         request: &Request<Incoming>,
         connection: &Connection,
         form: Form,
+        deadline: Deadline,
     ) -> Result<Caller, Failure> {
         let key = bearer(request).map(KeyProof::of);
         let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
@@ -106,7 +106,7 @@ impl Api {
         self.service.ensure_running()?;
         let grant = self.service.admit(&key)?;
         connection.identify(grant.broker.0, share_of(request.uri().path()));
-        if is_shed() {
+        if is_shed() || deadline.has_passed() {
             return Err(self.pulse.refusal(Instant::now()));
         }
         let quota = self.service.quota(grant.broker);
@@ -120,8 +120,9 @@ impl Api {
         mut request: Request<Incoming>,
         connection: &Connection,
         form: Form,
+        deadline: Deadline,
     ) -> Result<(Response, Unsent), Failure> {
-        let caller = match self.identify(&request, connection, form).await {
+        let caller = match self.identify(&request, connection, form, deadline).await {
             Ok(caller) => Arc::new(caller),
             Err(failure) if form == Form::Typed => return Err(failure),
             Err(failure) => {
@@ -154,9 +155,8 @@ impl Routes for Api {
         } else {
             return self.router.answer(request, connection).boxed().await;
         };
-        let late = if writes { Code::OutcomeUnknown } else { Code::Unavailable };
-        let answer = timeout(API_RESPONSE_TIMEOUT, self.call(request, connection, form)).await;
-        match answer.unwrap_or_else(|_| Err(late.because("no answer in time"))) {
+        let deadline = if writes { Deadline::of_write } else { Deadline::of_read }(waiting_since());
+        match deadline.keep(self.call(request, connection, form, deadline)).await {
             Ok(answer) => answer,
             Err(failure) if form == Form::Typed => (status_of(failure).into_http(), None),
             Err(failure) => (ErrorResponse(failure).into_response(), None),

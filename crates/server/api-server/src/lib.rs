@@ -1,6 +1,6 @@
 //! A gateway's API: HTTP and gRPC on one port.
 //!
-//! A request passes `api`, which finds its `caller`; a transport (`http` or `grpc`), which only translates; and one
+//! A request passes `api`, which finds its `caller` and sets its `deadline`; a transport (`http` or `grpc`), which only translates; and one
 //! of the `handlers`, which decides what that broker may do. All this runs on the port's threads. Only a checked and
 //! packed call goes on to the gateway, in [`GatewayNode`]. Costly work first waits for a permit from the
 //! `broker_quota`. All that a broker's calls hold counts against its `memory`.
@@ -13,6 +13,7 @@ mod body;
 mod broker_quota;
 mod caller;
 mod console;
+mod deadline;
 mod directory;
 mod entries;
 mod error_response;

@@ -135,7 +135,9 @@ impl Session {
                 refused_in_a_row = if refusal.is_some() { refused_in_a_row + 1 } else { 0 };
                 match refusal {
                     Some(refusal) => self.ticket(submission.id)?.finish(Err(refusal)),
-                    None => messages.read_during(&self.caller.memory, self.take(submission)).await?,
+                    None => {
+                        messages.read_during(&self.caller.memory, self.take(submission, arrived_at)).await?
+                    }
                 }
             }
         }
@@ -153,7 +155,11 @@ impl Session {
         }
     }
 
-    async fn take(&self, Submission { id, key, request }: Submission) -> Result<(), Failure> {
+    async fn take(
+        &self,
+        Submission { id, key, request }: Submission,
+        arrived_at: Instant,
+    ) -> Result<(), Failure> {
         let (place, mut ticket) = (self.caller.quota.place_in_queue().await, self.ticket(id)?);
         // The key is checked every time, as it may be revoked while the session lasts.
         let key = if key.is_empty() { self.caller.key } else { KeyProof::of(&key) };
@@ -171,10 +177,13 @@ impl Session {
                     Some(place),
                 );
             }
+            Ok(request) if request.deadline(arrived_at).has_passed() => {
+                ticket.finish(Err(self.pulse.refusal(Instant::now())));
+            }
             Ok(request) => {
-                let service = self.caller.service.clone();
+                let (service, deadline) = (self.caller.service.clone(), request.deadline(arrived_at));
                 let mut answering = async move {
-                    let answer = submit::answer(&service, &ticket.memory, request).await;
+                    let answer = deadline.keep(submit::answer(&service, &ticket.memory, request)).await;
                     ticket.finish(answer.map(|(reply, _)| Outcome::Made(reply.into())));
                 }
                 .boxed();

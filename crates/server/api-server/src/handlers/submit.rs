@@ -1,6 +1,9 @@
 //! From a request in any of its three forms to a checked, packed submission; and from results back.
 
-use std::{fmt::Write, time::Duration};
+use std::{
+    fmt::Write,
+    time::{Duration, Instant},
+};
 
 use axum::http::HeaderMap;
 use keelhaul_api_types::{
@@ -20,6 +23,7 @@ use keelhaul_protocol::{
 use super::{dry_run::dry_run, legs::LegsWanted};
 use crate::{
     caller::{Caller, WriteAccess},
+    deadline::Deadline,
     memory::{ITEM_BYTES, Reservation},
     service::{Service, stream_id},
 };
@@ -51,6 +55,11 @@ impl CheckedRequest {
     /// Whether the gateway's reply is all that its answer needs.
     pub fn is_plain(&self) -> bool {
         !self.is_dry_run && !self.submission.wants_legs && self.warning.is_none()
+    }
+
+    /// By when it must be answered.
+    pub fn deadline(&self, arrived_at: Instant) -> Deadline {
+        if self.is_dry_run { Deadline::of_read(arrived_at) } else { Deadline::of_write(arrived_at) }
     }
 
     /// What it takes while it waits, and then its results.

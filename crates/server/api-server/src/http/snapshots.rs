@@ -8,10 +8,10 @@ use std::{io, sync::Arc, time::Duration};
 
 use axum::{Json, Router, extract::State, routing::get};
 use bytes::Bytes;
+use keelhaul_http_server::waiting_since;
 use keelhaul_protocol::{
     api::{Code, Failure},
     settlement::BatchNumber,
-    timing::GATEWAY_CALL_TIMEOUT,
 };
 use keelhaul_snapshot::{Manifest, SnapshotSource};
 use keelhaul_store::SharedStore;
@@ -20,7 +20,7 @@ use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 use utoipa::IntoParams;
 
 use super::input::{Name, Parameters};
-use crate::{error_response::ErrorResponse, service::Service};
+use crate::{deadline::Deadline, error_response::ErrorResponse, service::Service};
 
 /// Each holds a thread while it reads the store. An answer that waits to be sent holds none, or a stranger could keep
 /// them all by not reading. The port's budget for strangers bounds those answers.
@@ -49,7 +49,7 @@ impl Snapshots {
         through: BatchNumber,
         read: impl FnOnce(&SharedStore, Option<Manifest>) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
-        let store = self.store.clone();
+        let (store, deadline) = (self.store.clone(), Deadline::of_read(waiting_since()));
         let Ok(Ok(permit)) = timeout(QUEUE_TIMEOUT, self.downloads.clone().acquire_owned()).await else {
             return Err(Code::Overloaded.because("too many snapshots are being downloaded"));
         };
@@ -66,7 +66,7 @@ impl Snapshots {
             }
             read(&store, found)
         });
-        match timeout(GATEWAY_CALL_TIMEOUT - QUEUE_TIMEOUT, work).await {
+        match deadline.keep(async { Ok(work.await) }).await {
             Ok(Ok(Ok(done))) => Ok(done),
             // The store's own error may name its place, which is not for strangers.
             _ => Err(Code::Unavailable.because("the store gave no readable snapshot in time")),
