@@ -67,6 +67,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A first `init` that was killed left a store that the next one refused](ops-first-init-cannot-be-repeated.md)
 - [`storage_full` never ended, though all was final and stored](ops-full-disk-never-heals.md)
 - [Daily keys use up the venue's keys in eleven months](ops-keys-run-out.md)
+- [At the usual priority, posters made trading late on full cores](ops-posters-make-trading-late.md)
 - [One broker's repeats on many streams keep another from its results](ops-repeats-crowd-out-others.md)
 - [A `rotate` that failed skipped a step when it was run again](ops-rotate-skips-a-step.md)
 - [On full cores, settlement fell ever further behind, and a restarted poster or executor never caught up](ops-settlement-starves-on-full-cores.md)
@@ -123,6 +124,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A session that outran its gateway queued with no deadline](gateway-session-queues-without-deadline.md)
 - [A request that was known to take 300 ms was taken whole](gateway-slow-request-is-taken-whole.md)
 - [Small repeats made a gateway fetch the whole of a large bundle, each for itself](gateway-small-repeats-fetch-large-bundles.md)
+- [On full cores, a statement was refused after more than 5 s](gateway-statement-refused-late.md)
 - [What a client had sent, and nobody had read, was not counted](gateway-uncounted-memory.md)
 - [A listener that did not read stopped every broker's feeds](gateway-unread-feed-stops-all.md)
 - [The feeds of a machine that had vanished still counted against its broker](gateway-vanished-host-keeps-feeds.md)

@@ -14,6 +14,8 @@ use keelhaul_protocol::{
 
 use keelhaul_ledger_format::{BodyEncoder, BodyMismatch, CodecSegment, Watermarks};
 
+use crate::pace::{self, Pace};
+
 /// The most headers in one entry, or in one answer. They fill two fifths of an entry.
 const HEADERS_MAX: usize = 1024;
 /// The most transactions that are asked for at once.
@@ -101,6 +103,7 @@ pub(crate) struct BodyFeed {
     transactions: VecDeque<Transaction>,
     /// The first transaction that has not been fetched.
     unfetched: Seq,
+    pub pace: Pace,
     pub mismatches: u64,
 }
 
@@ -149,7 +152,7 @@ impl BodyFeed {
             && !self.transactions.is_empty()
             && let Some(&header) = self.queue.headers.front()
         {
-            if let Err(mismatch) = self.feed(&header) {
+            if let Err(mismatch) = self.feed(&header, tip, io) {
                 tracing::error!(%mismatch, "reading the segment again from another archive");
                 self.mismatches += 1;
                 self.archives.avoid_current(now);
@@ -170,13 +173,16 @@ impl BodyFeed {
         assert!(self.queue.headers.front().is_none_or(|first| first.number.0 == self.queue.first));
     }
 
-    fn feed(&mut self, header: &Header) -> Result<(), BodyMismatch> {
-        while let Some(transaction) = self.transactions.pop_front() {
-            if self.encoder.push(header, transaction)? {
-                break;
+    fn feed(&mut self, header: &Header, tip: &Watermarks, io: &dyn Io) -> Result<(), BodyMismatch> {
+        let (is_late, mut has_frame) = (pace::is_late(&self.encoder, tip), Ok(false));
+        self.pace.step(is_late, || io.now(), &mut || {
+            while matches!(has_frame, Ok(false))
+                && let Some(transaction) = self.transactions.pop_front()
+            {
+                has_frame = self.encoder.push(header, transaction);
             }
-        }
-        Ok(())
+        });
+        has_frame.map(drop)
     }
 
     fn next_request(&self) -> Lookup {

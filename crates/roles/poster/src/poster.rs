@@ -23,6 +23,7 @@ use crate::{
     fork_check::ForkChecker,
     ledger_watcher::{LedgerView, LedgerWatcher},
     memos::MemoQueue,
+    pace::{Background, Pace},
     schedule::{Action, SlotState, next_action},
 };
 
@@ -76,6 +77,13 @@ impl Poster {
     #[must_use]
     pub fn with_segment_bytes(mut self, bytes: u64) -> Self {
         self.bodies.encoder = BodyEncoder::new(CodecSegment::default()).with_segment_bytes(bytes);
+        self
+    }
+
+    /// Compresses in the background while it keeps up.
+    #[must_use]
+    pub fn with_background(mut self, background: Background) -> Self {
+        self.bodies.pace = Pace::new(background, self.topology.slot);
         self
     }
 

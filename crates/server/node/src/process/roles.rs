@@ -74,7 +74,13 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Poster => {
             let memo_key = config.memo_key()?;
-            process.host(move || Ok(Poster::new(id, &topology, memo_key)), no_api)
+            let start = move || {
+                let poster = Poster::new(id, &topology, memo_key);
+                #[cfg(target_os = "linux")]
+                let poster = poster.with_background(super::kernel::at_low_priority);
+                Ok(poster)
+            };
+            process.host(start, no_api)
         }
         Role::Referee => {
             let (halt_keys, disk) = (process.watcher.halt_keys.clone(), data.disk()?);
