@@ -1,6 +1,7 @@
 # A recovery left files missing if their hole reached into a second run of the index
 
 **How it showed.** Five files of `transactions/` in a row were lost, and `recover` took their transactions from the base ledger. The archives made only the first three again, and then pruned the rest. The log answered `pruned` from then on.
+In a long history that had lost the second run's manifest too, the archives stored nothing more after the recovery, and were unhealthy.
 
 **Cause.** `recover` sets aside the runs of the index that hold a hole, so that the archives store that stretch again before they prune it. It knew only where each hole began. A later run within the same hole stayed, and vouched for files that were not there.
 For the same reason, in [a long history](../../docs/recovery.md#old-files-of-the-tables), it passed over all of a hole that began earlier than it mends, even the part that the backup still had or the index needed.
