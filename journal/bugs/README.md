@@ -114,6 +114,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [The venue's freeze was refused as `overloaded`](gateway-freeze-refused-with-the-queue.md)
 - [On loopback, a stranger could pass one node's handshake on to another](gateway-handshake-relay.md)
 - [One hostile key could take a third of a busy port, and get honest calls refused](gateway-hostile-backlog-takes-a-third.md)
+- [Brokers that connected at once with many calls each were cut off as strangers](gateway-new-connections-closed-as-strangers.md)
 - [A stranger's idle connections used up a node's open files](gateway-out-of-files.md)
 - [The gateway met its limits under overload only with the tests' own seed](gateway-overload-depends-on-chance.md)
 - [Under overload, calls over HTTP/1.1 were reset and got no answer](gateway-overload-resets-http1.md)

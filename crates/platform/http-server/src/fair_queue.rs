@@ -192,6 +192,11 @@ impl<Step> FairQueue<Step> {
         self.waiting.insert((account.rank(), share));
     }
 
+    pub fn put_newest_newcomer_first(&mut self) {
+        let account = self.accounts.get_mut(&Share::Newcomers).expect("a share with a step has an account");
+        account.under_way.rotate_right(1);
+    }
+
     /// The next step. If none may run, the error says when the first share that is held back may go on.
     pub fn next(&mut self, now: Instant) -> Result<Turn<Step>, Option<Instant>> {
         self.discount_stall(now);

@@ -7,7 +7,7 @@ use std::{
     mem::replace,
     net::SocketAddr,
     pin::pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll},
     time::{Duration, Instant},
 };
@@ -261,7 +261,12 @@ struct StreamTasks(Connection);
 
 impl<Stream: Future<Output = ()> + Send + 'static> Executor<Stream> for StreamTasks {
     fn execute(&self, stream: Stream) {
+        let task = self.0.0.task.child();
+        // Until a call has shown its key, all that were read with it are held against the strangers' budget.
+        if self.0.0.open_requests.load(Relaxed) == 1 {
+            task.may_show_key();
+        }
         // It has waited since the socket that brought it was ready.
-        self.0.0.task.child().start(waiting_since(), stream);
+        task.start(waiting_since(), stream);
     }
 }

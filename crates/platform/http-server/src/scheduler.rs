@@ -135,6 +135,8 @@ pub(crate) struct Task {
     is_cancelled: Arc<AtomicBool>,
     /// Whether its next step gets a head start.
     is_hurried: AtomicBool,
+    /// Whether its next step begins a connection's first request, and so may show whose the connection is.
+    shows_key: AtomicBool,
     is_queued: AtomicBool,
     /// Whether it has had a step as a newcomer.
     has_begun: AtomicBool,
@@ -162,8 +164,14 @@ impl Task {
             is_cancelled: self.is_cancelled.clone(),
             is_queued: false.into(),
             is_hurried: false.into(),
+            shows_key: false.into(),
             has_begun: false.into(),
         })
+    }
+
+    /// If its next step is a newcomer's, puts that before the others'.
+    pub fn may_show_key(&self) {
+        self.shows_key.store(true, Relaxed);
     }
 
     /// Has it dropped, in place of its next step.
@@ -193,6 +201,9 @@ impl Task {
         self.is_queued.store(true, Relaxed);
         let mut state = lock(&self.scheduler.state);
         state.queue.push(share, is_new, since, (runnable, self.clone()));
+        if self.shows_key.swap(false, Relaxed) && share == Share::Newcomers {
+            state.queue.put_newest_newcomer_first();
+        }
         if self.is_hurried.swap(false, Relaxed) {
             state.queue.hurry(share);
         }
@@ -257,6 +268,7 @@ impl Scheduler {
             is_cancelled: Arc::default(),
             is_queued: false.into(),
             is_hurried: false.into(),
+            shows_key: false.into(),
             has_begun: false.into(),
         })
     }

@@ -16,7 +16,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    sync::Barrier,
+    sync::{Barrier, mpsc},
 };
 use tokio_rustls::TlsConnector;
 
@@ -125,7 +125,7 @@ async fn a_call_that_crosses_the_close_of_its_connection_is_refused() {
 
 #[tokio::test]
 async fn a_connection_that_is_closed_refuses_the_next_call_but_never_one_that_was_taken() {
-    let (taken, mut connections) = tokio::sync::mpsc::unbounded_channel();
+    let (taken, mut connections) = mpsc::unbounded_channel();
     let take = async move |Extension(connection): Extension<Connection>, Path(is_answered): Path<bool>| {
         taken.send(connection).unwrap();
         if !is_answered {
@@ -249,7 +249,7 @@ fn start_with_tls(routes: Router) -> (SocketAddr, TlsConnector) {
 
 #[tokio::test]
 async fn under_tls_and_with_pipelining_too_the_refusal_answers_no_call_that_was_taken() {
-    let (taken, mut connections) = tokio::sync::mpsc::unbounded_channel();
+    let (taken, mut connections) = mpsc::unbounded_channel();
     let take = async move |Extension(connection): Extension<Connection>, Path(step): Path<String>| {
         if step != "answer" {
             taken.send(connection).unwrap();
@@ -302,6 +302,55 @@ async fn first_requests_that_wait_among_handshakes_are_not_shed() {
     }
 }
 
+const HEADERS: u8 = 1;
+
+/// A new connection of HTTP/2, on which so many calls have been sent at once.
+async fn call_over_http2(address: SocketAddr, count: usize) -> TcpStream {
+    /// The preface, and empty settings.
+    const OPENING: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    let get = |stream: u32| [&[0, 0, 3, HEADERS, 5][..], &stream.to_be_bytes(), &[0x82, 0x86, 0x84]].concat();
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let calls: Vec<_> = (1..).step_by(2).take(count).flat_map(get).collect();
+    socket.write_all(&[OPENING, &calls].concat()).await.unwrap();
+    socket
+}
+
+/// Reads a frame of HTTP/2, and gives its kind.
+async fn read_frame(socket: &mut TcpStream) -> u8 {
+    let mut head = [0; 9];
+    socket.read_exact(&mut head).await.expect("the connection is not closed");
+    socket.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()]).await.unwrap();
+    head[3]
+}
+
+/// As when their other gateway has died. The strangers' budget holds the calls of five connections.
+#[tokio::test]
+async fn brokers_that_connect_at_once_with_many_calls_each_are_not_closed_as_strangers() {
+    const CALLS: usize = 100;
+    let (gate, (stuck, mut is_stuck)) = (Arc::new(std::sync::Barrier::new(2)), mpsc::unbounded_channel());
+    let port_gate = gate.clone();
+    let stand_still = async move || {
+        stuck.send(()).unwrap();
+        port_gate.wait();
+    };
+    let identify = async |Extension(connection): Extension<Connection>| connection.identify(7, Share::Calls);
+    let routes = Router::new().route("/", get(identify)).route("/still", get(stand_still));
+    let address = start(routes, Budgets { stranger_bytes: 4 << 20, ..Budgets::default() });
+    let mut obstacle = connect(address, 1).await;
+    send_on_each(&mut obstacle, "/still").await;
+    is_stuck.recv().await.unwrap();
+    let mut pool = Vec::new();
+    for _ in 0..20 {
+        pool.push(call_over_http2(address, CALLS).await);
+    }
+    gate.wait();
+    for socket in &mut pool {
+        for _ in 0..CALLS {
+            while read_frame(socket).await != HEADERS {}
+        }
+    }
+}
+
 /// How many calls come at once to a port that can refuse only half as many by their deadline.
 const FLOOD: usize = 250;
 
@@ -329,21 +378,14 @@ async fn known_issue_more_new_connections_come_than_can_be_refused_one_by_one() 
 #[tokio::test]
 #[should_panic(expected = "some calls have no answer in time")]
 async fn known_issue_more_calls_come_over_http2_than_can_be_refused_one_by_one() {
-    const HEADERS: u8 = 1;
     const RST_STREAM: u8 = 3;
     const GOAWAY: u8 = 7;
-    /// The preface, and empty settings.
-    const OPENING: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
-    let get = |stream: u32| [&[0, 0, 3, HEADERS, 5][..], &stream.to_be_bytes(), &[0x82, 0x86, 0x84]].concat();
     assert_flood_is_answered_in_time(async |address| {
-        let mut socket = TcpStream::connect(address).await.unwrap();
-        let calls: Vec<_> = (1..).step_by(2).take(FLOOD).flat_map(get).collect();
-        socket.write_all(&[OPENING, &calls].concat()).await.unwrap();
-        let (mut head, mut answered) = ([0; 9], 0);
-        while answered < FLOOD && head[3] != GOAWAY {
-            socket.read_exact(&mut head).await.unwrap();
-            socket.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()]).await.unwrap();
-            answered += usize::from(matches!(head[3], HEADERS | RST_STREAM));
+        let mut socket = call_over_http2(address, FLOOD).await;
+        let (mut kind, mut answered) = (0, 0);
+        while answered < FLOOD && kind != GOAWAY {
+            kind = read_frame(&mut socket).await;
+            answered += usize::from(matches!(kind, HEADERS | RST_STREAM));
         }
     })
     .await;

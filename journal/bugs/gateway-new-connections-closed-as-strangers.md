@@ -1,0 +1,11 @@
+# Brokers that connected at once with many calls each were cut off as strangers
+
+**How it showed.** Twenty brokers each opened a connection of HTTP/2 to an idle gateway, and sent 2,000 calls at once, as they might when their other gateway has died. Nine connections were closed, and 18,000 calls got neither a result nor a refusal.
+
+**Cause.** A connection is a stranger's until a call on it shows a key. Its first call queued behind all other new connections, and behind every call that was read from those. Each call is counted as 8 KiB, so 8,192 of them passed the strangers' 64 MiB.
+
+**Fix.** A connection's first call goes before the other newcomers' steps. So it shows its key before more connections are read.
+
+**Test.** `brokers_that_connect_at_once_with_many_calls_each_are_not_closed_as_strangers` in [overload.rs](../../crates/platform/http-server/tests/overload.rs).
+
+**Cost.** None.
