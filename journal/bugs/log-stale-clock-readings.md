@@ -6,9 +6,12 @@
 
 **Fix.** A sequencer asks its peers for the time, and an answer counts for 2 s from the question, so one that waited in a queue does not count at all. [Stamps come from the reckonings](log-jump-freezes-time.md), which a slow clock does not hold back.
 
-**What remains.** For up to those 2 s after a correction, the peers' old readings outvote the leader's own clock, so a right id can be called `expired`. It is never applied.
-`known_issue_a_bundle_just_after_a_correction_of_the_clocks_is_stamped_as_before_it` shows that. No fix has been tried.
+For up to those 2 s after a correction, the peers' old readings still outvoted the leader's own clock, so a right id could be called `expired`.
+Now a leader whose clock is over 5 s from the majority's stamps a bundle only once a majority has answered a question that was asked after the bundle came. No step has to be noticed, so a clock that flaps holds nothing up.
 
-**Test.** In [the sequencer's tests](../../crates/roles/sequencer/tests/sequencer.rs): `a_leader_that_wakes_first_from_a_pause_stamps_nothing_with_a_time_from_before_it` and `one_slow_clock_holds_nothing_back_when_another_sequencer_is_dead_or_restarts`.
+**What remains.** While the leader's own clock is still wrong, it learns of the others' correction only from their next answers. To know sooner, it would have to ask them about every bundle, whatever the clocks.
 
-**Cost.** A leader that has heard from no majority for 2 s needs one round trip before it appends a bundle.
+**Test.** In [the sequencer's tests](../../crates/roles/sequencer/tests/sequencer.rs): `a_leader_that_wakes_first_from_a_pause_stamps_nothing_with_a_time_from_before_it` and `one_slow_clock_holds_nothing_back_when_another_sequencer_is_dead_or_restarts`,
+and `a_bundle_just_after_a_correction_of_the_clocks_is_not_stamped_as_before_it` with the one after it.
+
+**Cost.** A leader that has heard from no majority for 2 s needs one round trip before it appends a bundle. One whose clock is outvoted needs that, and up to 20 ms more, for every bundle.

@@ -9,7 +9,7 @@
 //! they are plausible after the last time that was saved. But if resolvers ran on and agree, it goes by them, since
 //! they can tell a stop from a jump. An operator can set it by the clocks at any time.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, io, time::Duration};
 
 use keelhaul_disk::{Disk, Worker, record};
 use keelhaul_protocol::{
@@ -19,7 +19,7 @@ use keelhaul_protocol::{
     timing::{Periodic, log_limited},
 };
 
-/// How often a sequencer asks the others for the time, and how often while it cannot tell the time itself.
+/// How often a sequencer asks the others for the time, and how often while it cannot tell the time itself or is outvoted.
 const PERIOD: Duration = Duration::from_millis(200);
 const HASTY_PERIOD: Duration = Duration::from_millis(10);
 /// An answer counts for this long after its question, so none that has waited somewhere is taken for the present.
@@ -105,6 +105,8 @@ pub struct Clocks {
     steady: Option<(Time, Duration)>,
     /// What came of the last turn.
     stamp: Option<(Timestamp, Skew)>,
+    /// Whether its own clock is not what most are said to show.
+    is_outvoted: bool,
     doubt: Option<ClockDoubt>,
     save_timer: Periodic,
     saver: Worker<io::Result<()>>,
@@ -127,6 +129,7 @@ impl Clocks {
             leads_since: None,
             steady: None,
             stamp: None,
+            is_outvoted: false,
             doubt: Some(ClockDoubt::Unheard),
             save_timer: Periodic::new(SAVE_PERIOD),
             saver: Worker::new("reckoning", disk.is_simulated()),
@@ -141,6 +144,20 @@ impl Clocks {
     /// The venue's time at the last turn, and how far most clocks were from it.
     pub fn stamp(&self) -> Option<(Timestamp, Skew)> {
         self.stamp
+    }
+
+    /// The last moment, as [`Io::now`] counts, at which a bundle may have come to get that stamp.
+    ///
+    /// If this node's clock is outvoted, the others may have been corrected since they answered, and the bundle's ids may
+    /// go by the correction. So it waits until a majority has answered a later question.
+    pub fn stamp_serves_until(&self, io: &dyn Io) -> Time {
+        if !self.is_outvoted {
+            return Time::MAX;
+        }
+        let mut asked = Vec::from_iter(self.answers.values().map(|answer| answer.asked_at));
+        asked.sort_unstable_by_key(|&asked_at| Reverse(asked_at));
+        let last = asked.into_iter().take(self.peers.len().div_ceil(2)).next_back().unwrap_or_default();
+        io.now().saturating_sub(io.uptime() - last)
     }
 
     /// Tells a gateway or a resolver the venue's time, or without a majority its own reckoning, unless the last turn was long ago.
@@ -216,7 +233,9 @@ impl Clocks {
         if let Some(doubt) = self.doubt.filter(|&doubt| doubt != ClockDoubt::Unheard) {
             log_limited!(warn, "this sequencer {doubt}");
         }
-        let period = if self.stamp.is_some() { PERIOD } else { HASTY_PERIOD };
+        self.is_outvoted = clocks.is_some_and(|clocks| !clocks.agrees_with(self.shown));
+        let period =
+            if self.stamp.is_some() && !(is_leader && self.is_outvoted) { PERIOD } else { HASTY_PERIOD };
         if self.asked_at.is_none_or(|asked_at| self.now >= asked_at + period) {
             self.asked_at = Some(self.now);
             let resolvers = self.resolvers.iter().filter(|_| !self.is_kept);
@@ -287,7 +306,8 @@ impl Clocks {
         if !clocks.agrees_with(shown) {
             return Err(ClockDoubt::Split);
         }
-        let (stop, kept) = (self.stop_until(shown)?, self.kept_by_resolvers(shown));
+        let stop = self.stop_until(shown)?;
+        let kept = self.kept_by_resolvers(shown, stop);
         if kept.is_none() && stop.is_ahead() && stop.size() > SHORT_STOP_MAX && !self.have_settled() {
             return Err(ClockDoubt::Settling(stop));
         }
@@ -316,8 +336,14 @@ impl Clocks {
     }
 
     /// The time on which most of the resolvers that ran on agree. It takes two, since one machine's uptime may be wrong.
-    fn kept_by_resolvers(&self, shown: Duration) -> Option<Duration> {
-        let times = Vec::from_iter(self.resolvers_answers.values().filter_map(|it| it.kept_at(self.now)));
+    ///
+    /// One that is far ahead of its own clock, when the saved time bears the clocks out, has missed that a jump was taken back.
+    fn kept_by_resolvers(&self, shown: Duration, stop: Skew) -> Option<Duration> {
+        let kept = |answer: &Answer| {
+            let latest = since_1970(answer.reading.shown) + Skew::PLAUSIBLE_MAX;
+            answer.kept_at(self.now).filter(|&time| time <= latest || stop.size() > SHORT_STOP_MAX)
+        };
+        let times = Vec::from_iter(self.resolvers_answers.values().filter_map(kept));
         let votes = |time: Duration| times.iter().filter(|other| other.abs_diff(time) <= TOLERANCE).count();
         let agreed = times.iter().copied().filter(|&time| votes(time) > (times.len() / 2).max(1));
         agreed.min_by_key(|time| time.abs_diff(shown)).filter(|&time| self.stop_until(time).is_ok())

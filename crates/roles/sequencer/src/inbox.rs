@@ -78,15 +78,16 @@ impl Inbox {
     }
 
     /// Takes the bundle that came first, of those that are next in their channels. `appended` says how many of a
-    /// channel's bundles this leader has dealt with.
-    pub fn take_next(&mut self, appended: impl Fn(Channel) -> u64) -> Option<Waiting> {
+    /// channel's bundles this leader has dealt with. One that came after `until` must wait.
+    pub fn take_next(&mut self, until: Time, appended: impl Fn(Channel) -> u64) -> Option<Waiting> {
         let ready = self.queues.values_mut().filter_map(|queue| {
             // An earlier leader may have committed the channel's first bundles.
             let next = appended(queue.channel).max(queue.first_uncommitted);
             queue.drop_before(next);
             Some((queue.bundles.get(&next)?.arrived_at, queue))
         });
-        ready.min_by_key(|(arrived_at, _)| *arrived_at)?.1.pop_if(|_| true)
+        let (arrived_at, queue) = ready.min_by_key(|(arrived_at, _)| *arrived_at)?;
+        queue.pop_if(|_| arrived_at <= until)
     }
 
     /// Forgets the gateways that have stopped sending. Most likely the leader has committed their bundles after all, and

@@ -120,17 +120,19 @@ impl Leadership {
         }
     }
 
-    /// Appends the bundles that come next in their channels, while the log has room, and says how many that was.
+    /// Appends the bundles that come next in their channels, while the log has room, and says how many that was. The stamp
+    /// serves only those that had come by `until`.
     pub fn append_from(
         &mut self,
         inbox: &mut Inbox,
         (time, skew): (Timestamp, Skew),
+        until: Time,
         replica: &mut Replica,
     ) -> u64 {
         let mut count = 0;
         while replica.has_room()
             && let Some(Waiting { bundle, was_relayed, .. }) =
-                inbox.take_next(|channel| self.appended(channel))
+                inbox.take_next(until, |channel| self.appended(channel))
         {
             let news = Committed { channel: bundle.channel, through: bundle.number, was_relayed };
             let index = self.chain.append(&Command::Bundle(Bundle { time, skew, ..bundle }), replica);

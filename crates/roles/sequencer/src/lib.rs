@@ -265,7 +265,9 @@ impl Node for Sequencer {
         self.clocks.advance(self.leadership.is_some(), io);
         if let Some(leadership) = &mut self.leadership {
             if let Some(stamp) = self.clocks.stamp() {
-                self.bundles_appended += leadership.append_from(&mut self.inbox, stamp, &mut self.replica);
+                let until = self.clocks.stamp_serves_until(io);
+                self.bundles_appended +=
+                    leadership.append_from(&mut self.inbox, stamp, until, &mut self.replica);
             }
             leadership.cut(&mut self.replica, io.now());
         }

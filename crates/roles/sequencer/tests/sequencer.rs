@@ -883,27 +883,76 @@ fn one_wrong_sequencers_word_does_not_come_back_from_the_resolvers() {
     assert_eq!(scene.last_stamp(0), (0, 0));
 }
 
-/// The leader's own clock is outvoted by what its peers said before the correction.
+/// The leader's own clock, whether it was wrong too or not, is outvoted by what its peers said before the correction.
 #[test]
-#[should_panic(expected = "the stamp goes by the clocks as they were")]
-fn known_issue_a_bundle_just_after_a_correction_of_the_clocks_is_stamped_as_before_it() {
+fn a_bundle_just_after_a_correction_of_the_clocks_is_not_stamped_as_before_it() {
+    for (leaders_error_ms, are_paused) in [(120_000, true), (120_000, false), (0, true), (0, false)] {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        scene.set_clock_errors(120_000);
+        scene.wait(1_000);
+        scene.confirm_clocks();
+        assert_eq!(scene.last_stamp(0), (120, 120));
+        let leader = scene.leader().unwrap();
+        scene.world.set_wall_clock_error(leader, leaders_error_ms);
+        scene.wait(1_000);
+        let followers: Vec<_> = scene.sequencers().into_iter().filter(|&id| id != leader).collect();
+        followers.iter().for_each(|&id| scene.world.set_paused(id, are_paused));
+        scene.set_clock_errors(0);
+        scene.tell(GATEWAY, &proposal(1, [1]));
+        followers.iter().for_each(|&id| scene.world.set_paused(id, false));
+        scene.wait(100);
+        let skew = |command| match command {
+            Command::Bundle(bundle) if bundle.number == 1 => Some(bundle.skew),
+            _ => None,
+        };
+        let skew = entries(scene.subscribe(leader, 0, u64::MAX, true)).into_iter().find_map(skew).unwrap();
+        assert!(skew.size() > Duration::from_secs(60), "the stamp goes by the clocks as they were");
+    }
+}
+
+#[test]
+fn a_leader_whose_own_clock_is_wrong_or_flaps_commits_within_moments() {
     let mut scene = Scene::new();
-    scene.leader().unwrap();
-    scene.set_clock_errors(120_000);
-    scene.wait(1_000);
-    scene.confirm_clocks();
-    assert_eq!(scene.last_stamp(0), (120, 120));
     let leader = scene.leader().unwrap();
-    let followers: Vec<_> = scene.sequencers().into_iter().filter(|&id| id != leader).collect();
-    followers.iter().for_each(|&id| scene.world.set_paused(id, true));
-    scene.set_clock_errors(0);
-    scene.tell(GATEWAY, &proposal(1, [1]));
-    followers.iter().for_each(|&id| scene.world.set_paused(id, false));
-    scene.wait(100);
-    let skew = |command| match command {
-        Command::Bundle(bundle) if bundle.number == 1 => Some(bundle.skew),
-        _ => None,
-    };
-    let skew = entries(scene.subscribe(leader, 0, u64::MAX, true)).into_iter().find_map(skew).unwrap();
-    assert!(skew.size() > Duration::from_secs(60), "the stamp goes by the clocks as they were");
+    for number in 0..100 {
+        scene.world.set_wall_clock_error(leader, [HOUR_MS, HOUR_MS, -MONTH_MS][number as usize % 3]);
+        assert!(scene.commit(number));
+    }
+    assert_eq!(scene.last_stamp(100), (0, 0));
+}
+
+#[test]
+fn a_weekends_stop_needs_no_operator_whether_the_resolvers_were_paused_or_restarted() {
+    for are_paused in [true, false] {
+        let mut scene = Scene::with_resolvers();
+        scene.kill_sequencers();
+        RESOLVERS.into_iter().for_each(|id| scene.world.set_paused(id, true));
+        scene.wait(60 * HOUR_MS as u64);
+        RESOLVERS.into_iter().for_each(|id| scene.world.set_paused(id, false));
+        if !are_paused {
+            RESOLVERS.into_iter().for_each(|id| scene.world.start(id, Timekeeper::default()));
+        }
+        scene.start_sequencers();
+        scene.wait(30_000);
+        assert_eq!(scene.last_stamp(0), (0, 0));
+    }
+}
+
+#[test]
+fn a_jump_that_was_taken_back_does_not_return_from_resolvers_that_missed_that() {
+    for are_paused in [false, true] {
+        let mut scene = Scene::with_resolvers();
+        for error_ms in [9 * HOUR_MS, 0] {
+            RESOLVERS.into_iter().for_each(|id| scene.world.set_paused(id, are_paused && error_ms == 0));
+            scene.set_clock_errors(error_ms);
+            scene.wait(1_000);
+            scene.confirm_clocks();
+            scene.wait(11_000);
+        }
+        scene.kill_sequencers();
+        RESOLVERS.into_iter().for_each(|id| scene.world.set_paused(id, false));
+        scene.start_sequencers();
+        assert_eq!(scene.last_stamp(0), (0, 0));
+    }
 }
