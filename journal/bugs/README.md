@@ -12,6 +12,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A passing jump of the clocks froze the log's time for a month](log-jump-freezes-time.md)
 - [After a jump of the clocks was taken back, no key expired until the false time had come](log-keys-outlive-a-jump.md)
 - [A leader whose disk hung said that it was healthy](log-leader-with-a-hung-disk-is-healthy.md)
+- [One broker's ids in a false future made a recovered venue refuse everybody's](log-one-broker-closes-everybodys-ids.md)
 - [A lost sector and then a new leader aborted a sequencer](log-overruled-after-lost-header-aborts.md)
 - [A recovery on a machine with a slow clock let an id be applied twice](log-recover-slow-clock-pays-twice.md)
 - [A replaced sequencer came back, and both voted](log-replaced-sequencer-returns.md)

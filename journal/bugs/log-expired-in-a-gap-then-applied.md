@@ -5,7 +5,7 @@ That took clocks that were over 15 minutes slow. Any slow clocks would do if the
 
 **Cause.** Only the log's entries said which ids were closed. `recover` [guessed](log-slow-clocks-end-a-gap-too-soon.md) from the time of the last transaction. The guess could not reach far back, since that time may be a false future, and must not stop all ids until then.
 
-**Fix.** The log's own answer now survives. The registry keeps the times that are closed to any broker, the resolvers tell the posters, and they put it in a [memo](../../docs/settlement.md#memos), whether or not a transaction follows.
+**Fix.** The log's own answer now survives. The registry keeps the times that are closed, the resolvers tell the posters, and they put them in a [memo](../../docs/settlement.md#memos), whether or not a transaction follows.
 Unless it has followed the old log to its known end, `recover` hands all such times to the new one, which takes no id of them. No clock is read, and a false future closes only the times of the ids that expired in it. The guess stays, for when a memo is missing.
 
 To have the new sequencers wait for an operator would not have done. `up` confirms the clocks itself, right clocks would wait after a false future, and the last transaction says nothing of what came after it.
@@ -18,6 +18,6 @@ Results do not wait for the ledger either, and such a disaster loses those of th
 **Test.** In [the simulation](../../crates/testing/sim-cluster/src/run/gaps/clocks.rs): `an_id_that_expired_in_a_gap_is_not_taken_by_clocks_that_are_hours_slow` and the four after it, with a `known_issue_…` for what is left.
 The tests of the guess now cut the posters off from the resolvers, so that they still fail without it.
 
-**Cost.** 8,640 more memos a day from each poster in steady trading, and at most one a second. The formats of the registry, the memos and a resolver's progress have changed.
-After a recovery, a time that was closed to one broker is refused to all, as `unavailable`, and so are up to 10 s after it. Right clocks meet that with ids that were over 50 s old at the disaster, and where the old log ran in a false future.
-Eight stretches are kept, and then the oldest become one. So if ids of eight times far apart expired in a jump that was believed, a later recovery refuses ids from the present to the first of them, and beyond it if there were more. Streams are not affected.
+**Cost.** 8,640 more memos a day from each poster in steady trading, and more for each broker that has ids of other times closed. The formats of the registry, the memos and a resolver's progress have changed.
+After a recovery, a time that was closed is refused as `unavailable`, [to its broker or to all](log-one-broker-closes-everybodys-ids.md), and so are up to 10 s after it. Right clocks meet that with ids that were over 50 s old at the disaster, and where the old log ran in a false future.
+Streams are not affected.

@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::{Closed, Timestamp, keys::MemoKey};
+use keelhaul_protocol::{Timestamp, keys::MemoKey, results::Closure};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
@@ -38,13 +38,15 @@ pub enum Memo {
     },
     /// The log's time at a transaction. None is published that is [much later](Self::TIME_STEP_MS) than the last such.
     Time(Seq, Timestamp),
-    /// Ids that were made at these times may have been called expired.
-    Closed(Closed),
+    /// Some ids may have been called expired.
+    Closed(Vec<Closure>),
 }
 
 impl Memo {
     /// One has room for so many streams.
     pub const STREAMS_MAX: usize = 57;
+    /// Or for so many closures.
+    pub const CLOSURES_MAX: usize = 20;
     /// The log's time is told again when it has gone on by more than this.
     pub const TIME_STEP_MS: u64 = 10_000;
 
@@ -86,6 +88,9 @@ fn the_format_is_pinned() {
 #[test]
 fn the_largest_fits_and_is_of_no_use_without_the_key() {
     let (key, last) = (MemoKey([1; 32]), Seq(u64::MAX));
+    let broker = Some(keelhaul_clearing::BrokerId(u16::MAX));
+    let closures = vec![Closure { broker, first: u64::MAX, last: u64::MAX }; Memo::CLOSURES_MAX];
+    assert!(Memo::Closed(closures).seal(&key).len() <= keelhaul_protocol::ledger::NOTE_BYTES_MAX);
     let memo = Memo::Opened { first: last, last, streams: vec![*b"a stream"; Memo::STREAMS_MAX] };
     let mut sealed = memo.seal(&key).to_vec();
     assert!(sealed.len() <= keelhaul_protocol::ledger::NOTE_BYTES_MAX);

@@ -7,7 +7,6 @@
 pub mod archive;
 pub mod chain;
 pub mod clocks;
-mod closed;
 pub mod file_runs;
 pub mod history;
 pub mod keys;
@@ -27,7 +26,6 @@ mod venue_clock;
 
 use serde::{Deserialize, Serialize};
 
-pub use closed::Closed;
 pub use keelhaul_public_types::{RequestId, api};
 pub use keelhaul_timing::{self as timing, Time};
 pub use node::{Fatal, Io, Node};

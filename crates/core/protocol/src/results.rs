@@ -9,7 +9,7 @@ use keelhaul_clearing::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Closed, Hash, Timestamp,
+    Hash, Timestamp,
     api::REQUEST_BYTES_MAX,
     file_runs::{EarlierRun, FileRun},
     keys::KeyGrant,
@@ -260,6 +260,17 @@ pub enum ReadResult {
     FileRuns(Vec<EarlierRun>),
 }
 
+/// Ids that were made at some times may have been called expired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Closure {
+    /// Whose, if not every broker's.
+    pub broker: Option<BrokerId>,
+    /// The first millisecond.
+    pub first: u64,
+    /// The last.
+    pub last: u64,
+}
+
 /// How far a resolver has come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
@@ -275,8 +286,8 @@ pub struct Progress {
     pub keys_version: u64,
     /// How many keys were ever revoked.
     pub revocation_count: u64,
-    /// The times at which any broker's ids may have been called expired.
-    pub closed: Closed,
+    /// All the ids that may have been called expired. Only posters are told, and not every time.
+    pub closures: Vec<Closure>,
     /// Changes whenever the answer to [`Read::Rules`] does. It is 0 while no asset has a rule.
     pub rules_digest: u64,
     /// The batch whose challenge was upheld.

@@ -3,9 +3,10 @@
 //! The base ledger holds no ids, but its memos say between which times they were made. That was taken from the ids
 //! themselves, so no clock can make it untrue, and none is read here.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use keelhaul_protocol::{Closed, RequestId, Timestamp, clocks::Skew};
+use keelhaul_clearing::BrokerId;
+use keelhaul_protocol::{RequestId, Timestamp, clocks::Skew, results::Closure};
 use serde::{Deserialize, Serialize};
 
 /// Beyond this many stretches, the oldest become one. Those that lie in a false future stay apart from the present.
@@ -13,42 +14,74 @@ const STRETCHES_MAX: usize = 1_024;
 /// Stretches that are no further apart become one, so that steady trading makes only one.
 const REACH_MS: u64 = 10_000;
 
+/// The first and last millisecond of each stretch, in order and apart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Gaps {
-    /// The first and last time of each stretch in which lost ids were made, in order and apart.
-    stretches: Vec<(Timestamp, Timestamp)>,
-    /// When the id was made that was used last.
-    reached: Timestamp,
-    /// The venue's time by the end of the last log that a recovery could not follow entry by entry.
-    pub ended: Timestamp,
-    /// The times that earlier logs had closed to any broker, as far as the base ledger was told.
-    pub closed: Closed,
-}
+struct Stretches(Vec<(u64, u64)>);
 
-impl Gaps {
-    pub fn add(&mut self, times: impl IntoIterator<Item = RangeInclusive<Timestamp>>) {
-        for (first, last) in times.into_iter().map(RangeInclusive::into_inner) {
-            self.stretches.push((first, last));
-            self.reached = last;
-        }
-        self.stretches.sort_unstable();
-        self.stretches.dedup_by(|next, kept| {
-            let is_near = next.0.0.saturating_sub(kept.1.0) <= REACH_MS;
+impl Stretches {
+    fn add(&mut self, more: impl IntoIterator<Item = (u64, u64)>) {
+        self.0.extend(more);
+        self.0.sort();
+        self.0.dedup_by(|next, kept| {
+            let is_near = next.0.saturating_sub(kept.1) <= REACH_MS;
             if is_near {
                 kept.1 = kept.1.max(next.1);
             }
             is_near
         });
-        let surplus = self.stretches.len().saturating_sub(STRETCHES_MAX);
-        if let Some((first, _)) = self.stretches.drain(..surplus).min() {
-            self.stretches[0].0 = first;
+        let surplus = self.0.len().saturating_sub(STRETCHES_MAX);
+        if let Some((first, _)) = self.0.drain(..surplus).min() {
+            self.0[0].0 = first;
         }
     }
 
+    fn contains(&self, time: u64) -> bool {
+        let place = self.0.partition_point(|&(_, last)| last < time);
+        self.0.get(place).is_some_and(|&(first, _)| first <= time)
+    }
+}
+
+/// The times that were closed to each broker, and to all. They are kept apart, so that no broker can close another's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closures(BTreeMap<Option<BrokerId>, Stretches>);
+
+impl Closures {
+    /// Takes in one more.
+    pub fn add(&mut self, Closure { broker, first, last }: Closure) {
+        self.0.entry(broker).or_default().add([(first, last)]);
+    }
+
+    pub(crate) fn include(&mut self, other: &Self) {
+        for (&broker, stretches) in &other.0 {
+            self.0.entry(broker).or_default().add(stretches.0.iter().copied());
+        }
+    }
+
+    fn contains(&self, broker: BrokerId, time: u64) -> bool {
+        [None, Some(broker)].iter().filter_map(|whose| self.0.get(whose)).any(|it| it.contains(time))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Gaps {
+    /// When the lost ids were made.
+    stretches: Stretches,
+    /// When the id was made that was used last.
+    reached: Timestamp,
+    /// The venue's time by the end of the last log that a recovery could not follow entry by entry.
+    pub ended: Timestamp,
+    /// What earlier logs had closed, as far as the base ledger was told.
+    pub closed: Closures,
+}
+
+impl Gaps {
+    pub fn add(&mut self, times: impl IntoIterator<Item = RangeInclusive<Timestamp>>) {
+        let times = times.into_iter().inspect(|times| self.reached = *times.end());
+        self.stretches.add(times.map(|times| (times.start().0, times.end().0)));
+    }
+
     pub fn may_hold(&self, id: RequestId) -> bool {
-        let made_at = Timestamp(id.made_at_ms());
-        let place = self.stretches.partition_point(|&(_, last)| last < made_at);
-        self.stretches.get(place).is_some_and(|&(first, _)| first <= made_at)
+        self.stretches.contains(id.made_at_ms())
     }
 
     /// Whether an id may have expired in entries that are lost, and seem fresh only to slow clocks.
@@ -56,12 +89,17 @@ impl Gaps {
     /// No answer waits for the memo that says so, and it may be missing. So an id is also suspect if a gap has its
     /// transactions, which may have been sent again under another, or if it was too old when the gap ended. That allows only
     /// for clocks that no operator need confirm, since a gap that ended in a false future must not stop all ids until then.
-    pub fn may_have_refused(&self, id: RequestId, is_orphan: impl FnOnce() -> bool) -> bool {
+    pub fn may_have_refused(
+        &self,
+        broker: BrokerId,
+        id: RequestId,
+        is_orphan: impl FnOnce() -> bool,
+    ) -> bool {
         let had_just_expired = |time: Timestamp| {
             let overdue_ms = time.0.saturating_sub(*id.window_ms().end());
             (1..=Skew::PLAUSIBLE_MAX.as_millis() as u64).contains(&overdue_ms)
         };
-        self.closed.contains(id.made_at_ms())
+        self.closed.contains(broker, id.made_at_ms())
             || had_just_expired(self.ended)
             || had_just_expired(self.reached)
             || id.made_at_ms() < self.reached.0 && is_orphan()
@@ -76,7 +114,7 @@ fn it_stays_small_loses_no_time_and_keeps_the_latest_apart() {
         gaps.add(some.iter().map(|&time| Timestamp(time)..=Timestamp(time + 10)));
         gaps.add(some.iter().map(|&time| Timestamp(time + 1)..=Timestamp(time + 2)));
     }
-    assert_eq!(gaps.stretches.len(), STRETCHES_MAX);
+    assert_eq!(gaps.stretches.0.len(), STRETCHES_MAX);
     assert!(times.iter().all(|&time| holds(&gaps, time) && holds(&gaps, time + 10)));
     let latest = 2_998 * 2 * REACH_MS;
     assert!(!holds(&gaps, latest - 1) && !holds(&gaps, latest + 11));

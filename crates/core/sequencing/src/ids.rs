@@ -13,13 +13,13 @@ use std::collections::BTreeMap;
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
-    Closed, RequestId, Timestamp,
+    RequestId, Timestamp,
     clocks::Skew,
     results::{Disposition, Precedent},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{gaps::Gaps, paged_map::PagedMap};
+use crate::{closed::Closed, gaps::Gaps, paged_map::PagedMap};
 
 /// The room that all brokers' ids share, which is about 250 MB. A broker may hold only as many as there is room left
 /// for. So one alone can use half of it, which is 100,000 requests a second, and whoever holds the most is refused first.
@@ -56,9 +56,7 @@ pub(crate) struct Ids {
     held: BTreeMap<BrokerId, usize>,
     total: usize,
     /// For each broker, the times of the ids that have been forgotten or found too old.
-    closed: BTreeMap<BrokerId, Closed>,
-    /// All of those together, which is small enough for a memo.
-    pub closed_to_any: Closed,
+    pub closed: Closed,
     pub gaps: Gaps,
 }
 
@@ -98,7 +96,7 @@ impl Ids {
         {
             return Some(Precedent::Id { first: Seq(bucket.base.0 + u64::from(offset)) });
         }
-        let is_closed = self.closed.get(&broker).is_some_and(|closed| closed.contains(id.made_at_ms()));
+        let is_closed = self.closed.contains(broker, id.made_at_ms());
         let may_be_lost = self.gaps.may_hold(id);
         (may_be_lost || is_closed).then_some(Precedent::OldId { may_be_lost })
     }
@@ -109,7 +107,7 @@ impl Ids {
         let (is_old, is_ahead) = (*window.end() < now.earliest, now.latest < *window.start());
         let is_in_dispute = (is_old || is_ahead) && window.contains(&now.shown);
         if is_old && !is_in_dispute {
-            self.close(broker, id.made_at_ms(), id.made_at_ms());
+            self.closed.add(broker, id.made_at_ms(), id.made_at_ms());
         }
         match self.precedent(broker, id) {
             Some(precedent) => Err(Disposition::Repeat(precedent)),
@@ -123,7 +121,7 @@ impl Ids {
     pub fn assume(&mut self, broker: BrokerId, id: RequestId, first: Seq) {
         let is_known = matches!(self.precedent(broker, id), Some(Precedent::Id { .. }));
         if !is_known && self.take(broker, id, first).is_err() {
-            self.close(broker, id.made_at_ms(), id.made_at_ms());
+            self.closed.add(broker, id.made_at_ms(), id.made_at_ms());
         }
     }
 
@@ -143,19 +141,13 @@ impl Ids {
         Ok(())
     }
 
-    fn close(&mut self, broker: BrokerId, first: u64, last: u64) {
-        let closed = self.closed.entry(broker).or_default();
-        closed.add(first, last);
-        self.closed_to_any.include(closed);
-    }
-
     /// Drops the buckets whose ids are all too old to be taken.
     pub fn forget_old(&mut self, now: Now) {
         while let Some(oldest) = self.buckets.first_entry()
             && (oldest.key().0 + 1) * PERIOD_MS + AGE_MAX_MS <= now.earliest
         {
             let ((period, broker), bucket) = oldest.remove_entry();
-            self.close(broker, period * PERIOD_MS, (period + 1) * PERIOD_MS - 1);
+            self.closed.forget(broker, period * PERIOD_MS, (period + 1) * PERIOD_MS - 1);
             let count = bucket.offsets.len();
             *self.held.get_mut(&broker).expect("every id is counted") -= count;
             self.total -= count;

@@ -6,6 +6,7 @@
 
 mod authorization;
 mod channels;
+mod closed;
 mod file_runs;
 mod forgotten_runs;
 mod gaps;
@@ -23,20 +24,21 @@ use std::collections::BTreeMap;
 
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Closed, Hash, Timestamp,
+    Hash, Timestamp,
     archive::Position,
     chain::{Fork, Link},
     clocks::Skew,
     file_runs::{EarlierRun, FileRun},
     keys::KeyGrant,
     log::{Bundle, Command, LogIndex, Recall, Reference, Request, StreamId},
-    results::{Disposition, Precedent, Standing},
+    results::{Closure, Disposition, Precedent, Standing},
     settlement::BatchNumber,
 };
 use serde::{Deserialize, Serialize};
 
 pub use crate::authorization::{Authorizer, Submitter};
 pub use crate::file_runs::FILE_RUNS_MAX;
+pub use crate::gaps::Closures;
 pub use crate::holes::Holes;
 pub use crate::ids::IDS_MAX;
 pub use crate::keys::{EXPIRED_KEYS_SHOWN, KEYS_MAX};
@@ -190,7 +192,7 @@ impl Registry {
                 let is_orphan = || self.streams.orphans.has_first_of(transactions);
                 match self.ids.judge(broker, id, now) {
                     repeat @ Err(Disposition::Repeat(_)) => repeat,
-                    Ok(()) if self.ids.gaps.may_have_refused(id, is_orphan) => {
+                    Ok(()) if self.ids.gaps.may_have_refused(broker, id, is_orphan) => {
                         unless_halted.and(Err(Disposition::IdInDispute))
                     }
                     verdict => unless_halted.and(verdict).and_then(|()| self.ids.take(broker, id, first)),
@@ -234,9 +236,9 @@ impl Registry {
         self.ids.len()
     }
 
-    /// The times at which any broker's ids may have been called expired.
-    pub fn closed(&self) -> &Closed {
-        &self.ids.closed_to_any
+    /// All the ids that this log may have called expired.
+    pub fn closures(&self) -> Vec<Closure> {
+        self.ids.closed.closures()
     }
 
     /// How much of the log it has taken in.

@@ -4,13 +4,13 @@ use std::ops::RangeInclusive;
 
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_protocol::{
-    Closed, Hash, Timestamp,
+    Hash, Timestamp,
     archive::Position,
     keys::KeyGrant,
     log::{Command, Reference, Request},
 };
 
-use crate::{Registry, StreamKey};
+use crate::{Closures, Registry, StreamKey};
 
 impl Registry {
     /// Takes in an entry that follows a gap, on the word of whoever executed it. `sequenced` says for each request
@@ -91,9 +91,9 @@ impl Registry {
         self.ids.gaps.ended = until;
     }
 
-    /// Notes that entries which it has missed may have called the ids of these times expired.
-    pub fn lose_closed(&mut self, closed: &Closed) {
-        self.ids.gaps.closed.include(closed);
+    /// Notes that entries which it has missed may have called these ids expired.
+    pub fn lose_closed(&mut self, closures: &Closures) {
+        self.ids.gaps.closed.include(closures);
     }
 
     /// Becomes a registry from after a gap. That one may have forgotten streams, and the store lacks their uses in the

@@ -9,11 +9,12 @@ use std::{
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_ledger_format::Memo;
 use keelhaul_protocol::{
-    Closed, Io, NodeId, ReplicaClient, Role, Time, Timestamp, Topology,
+    Io, NodeId, ReplicaClient, Role, Time, Timestamp, Topology,
     history::ExecutedBundle,
     keys::MemoKey,
     ledger::{LedgerMessage, Reply, Request},
     log::{Reference, StreamId},
+    results::Closure,
 };
 
 /// Publishing waits for each memo, and the ledger keeps it for ever. So of a broker's streams only so many are named in
@@ -22,7 +23,7 @@ const NAMED_MAX: u32 = 65_536;
 const PERIOD_MS: u64 = 2 * 3_600_000;
 /// Ids that are further apart get a memo each, so that a jump of the clocks casts no doubt on the times that it leapt over.
 const ID_DISTANCE_MAX_MS: u64 = 60_000;
-/// Any broker can close another time with each request, so the ledger is told no more often than this.
+/// Any broker can close another time with each request, so the ledger is told of more only after this pause.
 const CLOSED_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
@@ -41,9 +42,10 @@ pub(crate) struct MemoQueue {
     revoked_in_memo: u64,
     /// The log's time that was last told.
     time: Timestamp,
-    /// The times that the log is known to have closed, those that the ledger has been told of, and when it may be told again.
-    closed: Closed,
-    closed_in_memo: Closed,
+    /// What each resolver last said is closed, what of that is on the ledger or `untold`, and when to look for more.
+    closed: BTreeMap<NodeId, Vec<Closure>>,
+    closed_known: BTreeSet<Closure>,
+    closed_untold: Vec<Closure>,
     closed_due: Time,
 }
 
@@ -63,8 +65,16 @@ impl MemoQueue {
     }
 
     /// Learns which ids may have been called expired. No transaction need follow that either.
-    pub fn note_closed(&mut self, closed: &Closed) {
-        self.closed.include(closed);
+    pub fn note_closed(&mut self, resolver: NodeId, closures: Vec<Closure>, now: Time) {
+        if closures.is_empty() {
+            return;
+        }
+        self.closed.insert(resolver, closures);
+        if self.closed_untold.is_empty() && now >= self.closed_due {
+            let all = BTreeSet::from_iter(self.closed.values().flatten().copied());
+            self.closed_untold.extend(all.difference(&self.closed_known));
+            self.closed_known = all;
+        }
     }
 
     /// Takes in what was fetched. The memos of all that is `published` are on the ledger already.
@@ -111,7 +121,10 @@ impl MemoQueue {
         let Some((memo, _)) = self.offers.take_if(|(_, ids)| is_posted && ids.contains(&id)) else { return };
         match memo {
             Memo::Revoked(count) => self.revoked_in_memo = count,
-            Memo::Closed(closed) => (self.closed_in_memo, self.closed_due) = (closed, now + CLOSED_PERIOD),
+            Memo::Closed(closures) => {
+                self.closed_untold.drain(..closures.len());
+                self.closed_due = now + CLOSED_PERIOD;
+            }
             Memo::Opened { .. } | Memo::Ids { .. } | Memo::Time(..) => drop(self.waiting.pop_front()),
         }
         self.ledger.ask_again_at(Time::ZERO);
@@ -119,8 +132,10 @@ impl MemoQueue {
 
     /// Offers the next memo, and says when to be called again.
     pub fn advance(&mut self, io: &mut dyn Io) -> Time {
-        if self.offers.is_none() && self.closed != self.closed_in_memo && io.now() >= self.closed_due {
-            self.offers = Some((Memo::Closed(self.closed.clone()), BTreeSet::new()));
+        if self.offers.is_none()
+            && let Some(closures) = self.closed_untold.chunks(Memo::CLOSURES_MAX).next()
+        {
+            self.offers = Some((Memo::Closed(closures.to_vec()), BTreeSet::new()));
         }
         if self.offers.is_none() {
             let revoked = (self.revoked > self.revoked_in_memo).then_some(Memo::Revoked(self.revoked));

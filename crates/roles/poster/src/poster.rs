@@ -193,7 +193,7 @@ fn progress(view: &LedgerView, encoder: &BodyEncoder, slot: Duration) -> Settlem
 }
 
 impl Node for Poster {
-    fn receive(&mut self, _from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Ledger(LedgerMessage::Response { id, response }) => {
                 self.memos.receive(id, &response.reply, io.now());
@@ -226,7 +226,7 @@ impl Node for Poster {
                 progress.feature_level.ensure_supported()?;
                 self.is_halt_in_log |= progress.halted.is_some();
                 self.memos.note_revoked(progress.revocation_count);
-                self.memos.note_closed(&progress.closed);
+                self.memos.note_closed(from, progress.closures, io.now());
             }
             _ => {}
         }

@@ -39,6 +39,8 @@ pub(crate) struct Timers {
     heartbeat: Periodic,
     #[default(Periodic::new(timing::RESOLVER_PROGRESS_PERIOD))]
     progress: Periodic,
+    #[default(Periodic::new(timing::RESOLVER_CLOSURES_PERIOD))]
+    closures: Periodic,
     last_turn: Option<Time>,
     listening_until: Time,
 }
@@ -229,23 +231,25 @@ impl Resolver {
             key_time: self.pipeline.registry.key_time(),
             keys_version: self.pipeline.registry.keys_version(),
             revocation_count: self.pipeline.registry.revocation_count(),
-            closed: self.pipeline.registry.closed().clone(),
+            closures: Vec::new(),
             rules_digest: self.pipeline.state.catalog().rules_digest(),
             halted: self.pipeline.registry.halted(),
             feature_level: self.pipeline.state.feature_level(),
             hottest: self.validator.hottest.accounts.clone(),
         };
+        let is_due = self.timers.closures.due(io.now());
+        let closures = if is_due { self.pipeline.registry.closures() } else { Vec::new() };
         let concerns_ledger =
-            progress.halted.is_some() || progress.revocation_count > 0 || !progress.closed.is_empty();
+            progress.halted.is_some() || progress.revocation_count > 0 || !closures.is_empty();
         let is_raised = progress.feature_level > FeatureLevel::FIRST;
-        let progress = ResultMessage::Progress(progress);
-        io.send_each(self.topology.of(Role::Gateway), progress.clone());
+        io.send_each(self.topology.of(Role::Gateway), ResultMessage::Progress(progress.clone()));
         // The others need to hear of it only if they may have to stop, or to post a memo.
         if concerns_ledger || is_raised {
-            io.send_each(self.topology.of(Role::Poster), progress.clone());
+            let progress = Progress { closures, ..progress.clone() };
+            io.send_each(self.topology.of(Role::Poster), ResultMessage::Progress(progress));
         }
         if is_raised {
-            io.send_each(self.topology.of(Role::Archive), progress);
+            io.send_each(self.topology.of(Role::Archive), ResultMessage::Progress(progress));
         }
     }
 

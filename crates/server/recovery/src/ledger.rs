@@ -14,12 +14,13 @@ use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_disk::{Disk, OverlayDisk};
 use keelhaul_ledger_format::{Memo, Payload};
 use keelhaul_protocol::{
-    Closed, Fatal, Io, Message, Node, NodeId, Time, Timestamp, Topology,
+    Fatal, Io, Message, Node, NodeId, Time, Timestamp, Topology,
     keys::MemoKey,
     ledger::{Author, Height, PAGE_NOTES_MAX, Reply, Request, Response},
     settlement::{BatchNumber, Header},
 };
 use keelhaul_replicated_log::StoppedLog;
+use keelhaul_sequencing::Closures;
 
 /// The stopped replicas run on a clock of their own, in steps of this.
 const STEP: Duration = Duration::from_millis(1);
@@ -91,7 +92,7 @@ pub(crate) struct Memos {
     /// The log's time at the last transaction for which they give it.
     pub time: Timestamp,
     /// The times at which ids may have been called expired.
-    pub closed: Closed,
+    pub closed: Closures,
     key: MemoKey,
 }
 
@@ -114,11 +115,11 @@ impl References {
 impl Memos {
     pub fn read(ledger: &mut dyn LedgerSource, key: &MemoKey) -> Result<Self, Error> {
         let (mut revoked, mut last, mut closed) =
-            (BTreeMap::new(), (Seq(0), Timestamp(0)), Closed::default());
+            (BTreeMap::new(), (Seq(0), Timestamp(0)), Closures::default());
         read_memos(ledger, key, |number, memo| match memo {
             Memo::Revoked(count) => _ = revoked.insert(number, count),
             Memo::Time(seq, time) => last = last.max((seq, time)),
-            Memo::Closed(times) => closed.include(&times),
+            Memo::Closed(closures) => closures.into_iter().for_each(|it| closed.add(it)),
             _ => {}
         })?;
         Ok(Self { revoked, time: last.1, closed, key: *key })

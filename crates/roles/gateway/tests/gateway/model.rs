@@ -193,7 +193,7 @@ impl Model {
             key_time: self.registry.key_time(),
             keys_version: self.registry.keys_version(),
             revocation_count: self.registry.revocation_count(),
-            closed: Default::default(),
+            closures: Vec::new(),
             rules_digest: self.rules_digest(),
             halted: self.registry.halted(),
             feature_level: Default::default(),

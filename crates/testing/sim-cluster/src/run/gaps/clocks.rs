@@ -2,7 +2,7 @@
 
 use keelhaul_protocol::{
     Timestamp,
-    keys::KeyGrant,
+    keys::{KeyGrant, KeyProof},
     results::{Read, ReadResult},
 };
 
@@ -252,6 +252,45 @@ fn a_log_that_ended_in_a_false_future_leaves_right_clocks_all_but_the_ids_that_e
     run.recover()?;
     let answers = [requests[0].clone(), run.requests(3..4).remove(0)].map(|request| run.try_one(request));
     assert_eq!(answers, [Err(Code::Unavailable), Ok(())]);
+    Ok(())
+}
+
+/// One broker has ids of many times closed in a jump that is believed: at once, or by trading now and then.
+#[test]
+fn what_one_broker_has_closed_in_a_false_future_leaves_the_others_their_ids_after_a_recovery()
+-> Result<(), Violation> {
+    for (step, is_trading) in [(HOUR / 5, false), (HOUR, false), (HOUR, true)] {
+        let mut run = Run::with_right_clocks()?;
+        let (key, broker) = (KeyProof::of("another"), BrokerId(1));
+        let (grant, author) = (Some(KeyGrant::full(broker)), crate::cluster::venue_key());
+        run.cluster.call_and_wait(Call::SetKey { key: key.key_id(), grant, author })?;
+        let (requests, began) = (run.requests(0..20), run.true_time());
+        let false_time = began + 720 * HOUR;
+        assert_eq!(run.try_one(Submission { reference: None, ..requests[0].clone() }), Ok(()));
+        run.set_time(false_time)?;
+        for (turn, request) in (0..).zip(&requests) {
+            let (time, answer) = if is_trading && turn > 0 {
+                run.set_time(false_time + turn * step)?;
+                (false_time + turn * step, Ok(()))
+            } else {
+                (began + turn * step, Err(Code::Expired))
+            };
+            assert_eq!(run.try_one(under_id(request, RequestId::new(time, 0))), answer);
+        }
+        run.pass(Duration::from_secs(10))?;
+        run.lose_all_but(&[], &["backup", "transactions", "index"])?;
+        run.set_clocks(run.true_time());
+        run.recover()?;
+        assert_eq!(run.try_one(requests[0].clone()), Err(Code::Unavailable));
+        let text = br#"{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}"#;
+        let transactions = [json::parse(text, Some(broker)).unwrap()].into_iter().collect();
+        let reference = Some(Reference::Id(broker, RequestId::new(run.true_time(), 0)));
+        let fresh = Submission { key, broker, reference, transactions, wants_legs: false };
+        assert_eq!(run.try_one(fresh), Ok(()), "{step} {is_trading}");
+        if is_trading {
+            assert_eq!(run.try_one(run.requests(20..21).remove(0)), Ok(()));
+        }
+    }
     Ok(())
 }
 
