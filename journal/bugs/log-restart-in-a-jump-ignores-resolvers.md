@@ -9,8 +9,8 @@ A resolver counts only if a majority of the sequencers gave it the time, so that
 Nor does one count that is over 15 minutes ahead of its own clock while the sequencers' show a stop of under 2 minutes: two that had missed that a jump was taken back put the venue into it again.
 Clocks that differ, or are implausible, are not believed in any case, and the sequencers wait for them as before.
 
-If only one resolver ran on, the jump is still believed, and must be. That looks just like a true stop during which one machine's uptime went wrong, and one machine may neither stop the venue nor set its time.
-Gateways keep the time too, but are no second witness: one may share the resolver's machine, and they are the nodes that face the brokers.
+If only one resolver ran on, the jump is still believed, and must be while only resolvers are asked. That looks just like a true stop during which one machine's uptime went wrong, and one machine may neither stop the venue nor set its time.
+Gateways keep the time too, but are no second witness: one may share the resolver's machine, and they are the nodes that face the brokers. The archives could be one, but keep no time.
 
 **Test.** In [the tests on real processes](../../crates/cli/tests/operations/clocks.rs): `sequencers_that_all_restart_in_a_jump_do_not_believe_it_if_the_resolvers_ran_on`.
 In [the sequencer's tests](../../crates/roles/sequencer/tests/sequencer.rs): `resolvers_that_ran_on_tell_a_jump_from_a_stop_at_once`, the four after it, and the last two.
