@@ -7,7 +7,7 @@ use std::{
         atomic::{AtomicU32, Ordering::Relaxed},
     },
     thread::{self, ThreadId},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use keelhaul_disk::{Disk, SimulatedDisk};
@@ -134,7 +134,9 @@ fn a_leader_whose_disk_hangs_is_not_healthy() {
     assert_eq!(cluster.elections(), 2);
 
     drop(stall);
-    while trouble(&cluster).is_some() {
+    let began = Instant::now();
+    while let Some(trouble) = trouble(&cluster) {
+        assert!(began.elapsed() < Duration::from_secs(60), "{trouble}");
         cluster.world.run_for(Duration::from_millis(10));
     }
 }
