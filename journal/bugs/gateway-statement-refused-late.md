@@ -9,7 +9,8 @@ So 200 ms were left for the waits in the port's queue before and after, which ca
 A request whose deadline has passed before it begins is refused, as one that is shed is. Both scenarios were kept afterwards, in one run each.
 
 No deadline helps if the machine keeps an answer waiting for longer than the room that is left. And a session's plain submissions have only the gateway's 4.4 s, which begin when they are taken.
-By reading, one can still be late if its session is over 0.6 s behind just as the log stands still.
+So one is still late if its session is over 0.6 s behind just as the log or the resolvers stand still. That is open, and [a `known_issue_…`](../../crates/server/api-server/src/api/late_session.rs) shows it.
+On real processes, with the session about 1 s behind, the answer took 5.3 to 5.5 s when the resolvers were paused, and 4.8 to 5.0 when the sequencers were, as the gateway then gives up 0.6 s sooner.
 
 **Test.** `a_read_that_no_node_can_serve_is_refused_with_time_to_spare` in [faults.rs](../../crates/cli/tests/api/faults.rs), and `what_a_call_has_waited_counts_…` beside the deadline.
 

@@ -178,6 +178,9 @@ fn bearer(request: &Request<Incoming>) -> Option<&str> {
 }
 
 #[cfg(test)]
+mod late_session;
+
+#[cfg(test)]
 mod tests {
     use super::{Share, share_of};
 

@@ -95,7 +95,7 @@ impl Run {
     }
 
     /// Does so as a poster would.
-    fn leave_memo(&mut self, memo: Memo) {
+    pub(super) fn leave_memo(&mut self, memo: Memo) {
         for replica in self.cluster.of(Role::Ledger) {
             let request = ledger::Request::Memo(memo.seal(&crate::cluster::MEMO_KEY));
             self.cluster.ask_ledger(replica, ledger::Author::Venue, request);

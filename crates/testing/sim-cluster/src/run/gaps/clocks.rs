@@ -1,5 +1,6 @@
 //! Gaps in a venue whose clocks are wrong, or once were.
 
+use keelhaul_ledger_format::Memo;
 use keelhaul_protocol::{
     Timestamp,
     keys::{KeyGrant, KeyProof},
@@ -299,6 +300,33 @@ fn what_one_broker_has_closed_in_a_false_future_leaves_the_others_their_ids_afte
 #[should_panic(expected = "an expired id was applied")]
 fn known_issue_an_id_whose_expiry_reached_no_memo_and_no_entry_that_survives_is_taken_by_slow_clocks() {
     let answer = resend_expired_late(Run::with_deaf_posters().unwrap(), &[]).unwrap();
+    assert!(answer.is_err(), "an expired id was applied");
+}
+
+/// A thief tells of the time at a transaction that will never be. Later a payment is called `expired` in a gap, after the
+/// gap's last id, and is sent again to slow clocks.
+fn resend_expired_after_a_false_time(mut run: Run) -> Result<Result<(), Code>, Violation> {
+    run.leave_memo(Memo::Time(Seq(u64::MAX), Timestamp(0)));
+    let (mut requests, made_at) = (run.requests(0..2), run.true_time() - 70_000);
+    let late = under_id(&requests[0], RequestId::new(made_at, 7));
+    assert_eq!(run.try_one(late.clone()), Err(Code::Expired));
+    assert_eq!(run.try_one(Submission { reference: None, ..requests.remove(1) }), Ok(()));
+    run.lose_all_but(&[], &["backup", "transactions", "index"])?;
+    run.set_clocks(made_at);
+    run.recover()?;
+    Ok(run.try_one(late))
+}
+
+#[test]
+fn a_false_memo_of_the_time_revives_no_id_whose_expiry_reached_a_memo() -> Result<(), Violation> {
+    assert_eq!(resend_expired_after_a_false_time(Run::with_right_clocks()?)?, Err(Code::Unavailable));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "an expired id was applied")]
+fn known_issue_a_false_memo_of_the_time_does_not_hide_the_true_ones_that_follow_it() {
+    let answer = resend_expired_after_a_false_time(Run::with_deaf_posters().unwrap()).unwrap();
     assert!(answer.is_err(), "an expired id was applied");
 }
 
