@@ -6,6 +6,9 @@
 
 **Fix.** A connection's first call goes before the other newcomers' steps. So it shows its key before more connections are read.
 
+**What is open.** That holds only for a connection's very first call. If each had first checked the gateway's health, which needs no key, 14 or 15 of the 20 were still closed, in each of three runs.
+`known_issue_nor_are_they_if_each_connection_has_first_made_a_call_that_needs_no_key` shows it.
+
 **Test.** `brokers_that_connect_at_once_with_many_calls_each_are_not_closed_as_strangers` in [overload.rs](../../crates/platform/http-server/tests/overload.rs).
 
 **Cost.** None.

@@ -303,16 +303,20 @@ async fn first_requests_that_wait_among_handshakes_are_not_shed() {
 }
 
 const HEADERS: u8 = 1;
+/// The preface of HTTP/2, and empty settings.
+const OPENING: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 
 /// A new connection of HTTP/2, on which so many calls have been sent at once.
 async fn call_over_http2(address: SocketAddr, count: usize) -> TcpStream {
-    /// The preface, and empty settings.
-    const OPENING: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
-    let get = |stream: u32| [&[0, 0, 3, HEADERS, 5][..], &stream.to_be_bytes(), &[0x82, 0x86, 0x84]].concat();
     let mut socket = TcpStream::connect(address).await.unwrap();
-    let calls: Vec<_> = (1..).step_by(2).take(count).flat_map(get).collect();
-    socket.write_all(&[OPENING, &calls].concat()).await.unwrap();
+    socket.write_all(&[OPENING, &calls(1, count)].concat()).await.unwrap();
     socket
+}
+
+/// So many calls to `/`, from one stream on.
+fn calls(first: u32, count: usize) -> Vec<u8> {
+    let get = |stream: u32| [&[0, 0, 3, HEADERS, 5][..], &stream.to_be_bytes(), &[0x82, 0x86, 0x84]].concat();
+    (first..).step_by(2).take(count).flat_map(get).collect()
 }
 
 /// Reads a frame of HTTP/2, and gives its kind.
@@ -323,32 +327,65 @@ async fn read_frame(socket: &mut TcpStream) -> u8 {
     head[3]
 }
 
-/// As when their other gateway has died. The strangers' budget holds the calls of five connections.
-#[tokio::test]
-async fn brokers_that_connect_at_once_with_many_calls_each_are_not_closed_as_strangers() {
-    const CALLS: usize = 100;
+async fn read_answers(pool: &mut [TcpStream], count: usize) {
+    for socket in pool {
+        for _ in 0..count {
+            while read_frame(socket).await != HEADERS {}
+        }
+    }
+}
+
+/// A port whose budget for strangers holds 500 calls, and a way to make it stand still until a gate is passed.
+fn start_for_bursts() -> (SocketAddr, impl AsyncFnMut() -> Arc<std::sync::Barrier>) {
     let (gate, (stuck, mut is_stuck)) = (Arc::new(std::sync::Barrier::new(2)), mpsc::unbounded_channel());
-    let port_gate = gate.clone();
     let stand_still = async move || {
-        stuck.send(()).unwrap();
-        port_gate.wait();
+        stuck.send(gate.clone()).unwrap();
+        gate.wait();
     };
     let identify = async |Extension(connection): Extension<Connection>| connection.identify(7, Share::Calls);
     let routes = Router::new().route("/", get(identify)).route("/still", get(stand_still));
     let address = start(routes, Budgets { stranger_bytes: 4 << 20, ..Budgets::default() });
-    let mut obstacle = connect(address, 1).await;
-    send_on_each(&mut obstacle, "/still").await;
-    is_stuck.recv().await.unwrap();
-    let mut pool = Vec::new();
+    let stall = async move || {
+        let mut obstacle = connect(address, 1).await;
+        send_on_each(&mut obstacle, "/still").await;
+        is_stuck.recv().await.unwrap()
+    };
+    (address, stall)
+}
+
+/// As when their other gateway has died.
+#[tokio::test]
+async fn brokers_that_connect_at_once_with_many_calls_each_are_not_closed_as_strangers() {
+    const CALLS: usize = 100;
+    let (address, mut stall) = start_for_bursts();
+    let (gate, mut pool) = (stall().await, Vec::new());
     for _ in 0..20 {
         pool.push(call_over_http2(address, CALLS).await);
     }
     gate.wait();
+    read_answers(&mut pool, CALLS).await;
+}
+
+/// As when they have watched the health of their spare gateway, and now turn to it.
+#[tokio::test]
+#[should_panic(expected = "the connection is not closed")]
+async fn known_issue_nor_are_they_if_each_connection_has_first_made_a_call_that_needs_no_key() {
+    const CALLS: usize = 100;
+    /// A call on the first stream, to `/index.html`.
+    const KEYLESS: &[u8] = &[0, 0, 3, HEADERS, 5, 0, 0, 0, 1, 0x82, 0x86, 0x85];
+    let (address, mut stall) = start_for_bursts();
+    let mut pool = connect(address, 20).await;
     for socket in &mut pool {
-        for _ in 0..CALLS {
-            while read_frame(socket).await != HEADERS {}
-        }
+        socket.set_nodelay(true).unwrap();
+        socket.write_all(&[OPENING, KEYLESS].concat()).await.unwrap();
+        while read_frame(socket).await != HEADERS {}
     }
+    let gate = stall().await;
+    for socket in &mut pool {
+        socket.write_all(&calls(3, CALLS)).await.unwrap();
+    }
+    gate.wait();
+    read_answers(&mut pool, CALLS).await;
 }
 
 /// How many calls come at once to a port that can refuse only half as many by their deadline.
