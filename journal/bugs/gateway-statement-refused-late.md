@@ -12,6 +12,6 @@ No deadline helps if the machine keeps an answer waiting for longer than the roo
 So one is still late if its session is over 0.6 s behind just as the log or the resolvers stand still. That is open, and [a `known_issue_…`](../../crates/server/api-server/src/api/late_session.rs) shows it.
 On real processes, with the session about 1 s behind, the answer took 5.3 to 5.5 s when the resolvers were paused, and 4.8 to 5.0 when the sequencers were, as the gateway then gives up 0.6 s sooner.
 
-**Test.** `a_read_that_no_node_can_serve_is_refused_with_time_to_spare` in [faults.rs](../../crates/cli/tests/api/faults.rs), and `what_a_call_has_waited_counts_…` beside the deadline.
+**Test.** `a_read_that_no_node_can_serve_is_refused_with_time_to_spare` in [faults.rs](../../crates/cli/tests/api/faults.rs), and `what_a_call_has_waited_counts_…` in [deadline.rs](../../crates/server/api-server/src/deadline.rs).
 
 **Cost.** A read that would have been served after 4 to 4.8 s is refused.

@@ -10,6 +10,6 @@ It also hurries for a while after one frame has taken a twelfth of a slot, since
 Refusals of 0.5% to 1.1% came in one run at the low priority, three at the usual one, and two with this fix. We did not find their cause.
 Beside twelve busy loops, `final` still fell no further behind.
 
-**Test.** `compression_yields_unless_it_is_late_…` beside the pace, and `work_at_a_low_priority_…` in [kernel.rs](../../crates/server/node/src/process/kernel.rs). They show which priority is chosen, and starve nothing.
+**Test.** `compression_yields_unless_it_is_late_…` in [pace.rs](../../crates/roles/poster/src/pace.rs), and `work_at_a_low_priority_…` in [kernel.rs](../../crates/server/node/src/process/kernel.rs). They show which priority is chosen, and starve nothing.
 
 **Cost.** On full cores settlement lags more than it would at the usual priority. A thread is started for each frame that yields.
