@@ -101,6 +101,17 @@ fn a_broker_that_trades_now_and_then_in_a_false_future_keeps_the_present_open() 
     assert!(!closed.contains(broker, 2_401 * hour));
 }
 
+/// The jump is shorter than the broker's nights, so the two stretches that are joined lie on either side of the present.
+#[test]
+#[should_panic(expected = "the present is closed")]
+fn known_issue_a_broker_that_trades_now_and_then_in_a_short_jump_keeps_the_present_open() {
+    let (mut closed, broker, hour) = (Closed::default(), BrokerId(1), 4 * REACH_MS);
+    let (past, future) =
+        ((1..=100).map(|day| day * 24 * hour), (0..9).map(|turn| 2_420 * hour + turn * hour / 2));
+    past.chain(future).for_each(|time| closed.forget(broker, time, time));
+    assert!(!closed.contains(broker, 2_406 * hour), "the present is closed");
+}
+
 #[test]
 fn its_closures_have_all_its_times_and_share_only_those_that_were_traded() {
     let (mut closed, mut traded) = (Closed::default(), Vec::new());

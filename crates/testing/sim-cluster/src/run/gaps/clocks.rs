@@ -4,7 +4,7 @@ use keelhaul_ledger_format::Memo;
 use keelhaul_protocol::{
     Timestamp,
     keys::{KeyGrant, KeyProof},
-    results::{Read, ReadResult},
+    results::{Closure, Read, ReadResult},
 };
 
 use super::*;
@@ -327,6 +327,51 @@ fn a_false_memo_of_the_time_revives_no_id_whose_expiry_reached_a_memo() -> Resul
 #[should_panic(expected = "an expired id was applied")]
 fn known_issue_a_false_memo_of_the_time_does_not_hide_the_true_ones_that_follow_it() {
     let answer = resend_expired_after_a_false_time(Run::with_deaf_posters().unwrap()).unwrap();
+    assert!(answer.is_err(), "an expired id was applied");
+}
+
+#[test]
+#[should_panic(expected = "a fresh id was refused")]
+fn known_issue_a_false_memo_of_closed_times_does_not_stop_all_ids_after_a_gap() {
+    let mut run = Run::with_right_clocks().unwrap();
+    let mut requests = run.requests(0..1);
+    run.leave_memo(Memo::Closed(vec![Closure { broker: None, first: 0, last: u64::MAX }]));
+    assert_eq!(run.try_one(Submission { reference: None, ..requests.remove(0) }), Ok(()));
+    run.lose_all_but(&[], &["backup", "transactions", "index"]).unwrap();
+    run.recover().unwrap();
+    run.set_time(run.true_time() + HOUR).unwrap();
+    let fresh = under_id(&run.requests(1..2)[0], RequestId::new(run.true_time() + HOUR, 0));
+    assert_eq!(run.try_one(fresh), Ok(()), "a fresh id was refused");
+}
+
+/// Has a payment applied in a gap after a thief has left these memos, and sends it again under its id.
+fn resend_after(memos: Vec<Memo>) -> Result<Result<(), Code>, Violation> {
+    let mut run = Run::with_right_clocks()?;
+    memos.into_iter().for_each(|memo| run.leave_memo(memo));
+    let request = run.requests(0..1).remove(0);
+    assert_eq!(run.try_one(request.clone()), Ok(()));
+    run.lose_all_but(&[], &["backup", "transactions", "index"])?;
+    run.recover()?;
+    Ok(run.try_one(request))
+}
+
+#[test]
+#[should_panic(expected = "it was paid twice")]
+fn known_issue_a_false_memo_of_ids_that_ends_before_it_begins_does_not_hide_the_true_ones() {
+    assert_eq!(resend_after(Vec::new()).unwrap(), Err(Code::Unavailable));
+    let (oldest, newest) = (Timestamp(u64::MAX), Timestamp(0));
+    let answer =
+        resend_after(vec![Memo::Ids { first: Seq(0), last: Seq(u64::MAX), oldest, newest }]).unwrap();
+    assert!(answer.is_err(), "it was paid twice");
+}
+
+#[test]
+#[should_panic(expected = "an expired id was applied")]
+fn known_issue_a_false_closure_that_ends_before_it_begins_does_not_hide_the_true_ones() {
+    let mut run = Run::with_right_clocks().unwrap();
+    let closure = |first| Closure { broker: Some(BrokerId::VENUE), first, last: 0 };
+    run.leave_memo(Memo::Closed(vec![closure(u64::MAX - 1), closure(u64::MAX)]));
+    let answer = resend_expired(run, HOUR, false, &["backup", "transactions", "index"]).unwrap();
     assert!(answer.is_err(), "an expired id was applied");
 }
 
