@@ -20,7 +20,8 @@ struct Stretches(Vec<(u64, u64)>);
 
 impl Stretches {
     fn add(&mut self, more: impl IntoIterator<Item = (u64, u64)>) {
-        self.0.extend(more);
+        // Only a false memo ends before it begins, and it would hide true ones from the search.
+        self.0.extend(more.into_iter().filter(|(first, last)| first <= last));
         self.0.sort();
         self.0.dedup_by(|next, kept| {
             let is_near = next.0.saturating_sub(kept.1) <= REACH_MS;

@@ -356,8 +356,7 @@ fn resend_after(memos: Vec<Memo>) -> Result<Result<(), Code>, Violation> {
 }
 
 #[test]
-#[should_panic(expected = "it was paid twice")]
-fn known_issue_a_false_memo_of_ids_that_ends_before_it_begins_does_not_hide_the_true_ones() {
+fn a_false_memo_of_ids_that_ends_before_it_begins_does_not_hide_the_true_ones() {
     assert_eq!(resend_after(Vec::new()).unwrap(), Err(Code::Unavailable));
     let (oldest, newest) = (Timestamp(u64::MAX), Timestamp(0));
     let answer =
@@ -366,8 +365,7 @@ fn known_issue_a_false_memo_of_ids_that_ends_before_it_begins_does_not_hide_the_
 }
 
 #[test]
-#[should_panic(expected = "an expired id was applied")]
-fn known_issue_a_false_closure_that_ends_before_it_begins_does_not_hide_the_true_ones() {
+fn a_false_closure_that_ends_before_it_begins_does_not_hide_the_true_ones() {
     let mut run = Run::with_right_clocks().unwrap();
     let closure = |first| Closure { broker: Some(BrokerId::VENUE), first, last: 0 };
     run.leave_memo(Memo::Closed(vec![closure(u64::MAX - 1), closure(u64::MAX)]));
