@@ -13,7 +13,7 @@ If only one resolver ran on, the jump is still believed, and must be while only 
 Gateways keep the time too, but are no second witness: one may share the resolver's machine, and they are the nodes that face the brokers. The archives could be one, but keep no time.
 
 **Test.** In [the tests on real processes](../../crates/cli/tests/operations/clocks.rs): `sequencers_that_all_restart_in_a_jump_do_not_believe_it_if_the_resolvers_ran_on`.
-In [the sequencer's tests](../../crates/roles/sequencer/tests/sequencer.rs): `resolvers_that_ran_on_tell_a_jump_from_a_stop_at_once`, the four after it, and the last two.
+In [the sequencer's tests](../../crates/roles/sequencer/tests/sequencer.rs): `resolvers_that_ran_on_tell_a_jump_from_a_stop_at_once`, the four after it, and `a_weekends_stop_…` with the one after it.
 
 **Cost.** After all sequencers have stopped, they start up to a second later if a resolver is silent. To restart them all no longer sets the venue's time by their clocks, which `resume --confirm` does.
 Sequencers and resolvers may now exchange two messages that only sequencers did.

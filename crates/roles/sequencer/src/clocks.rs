@@ -160,6 +160,11 @@ impl Clocks {
         io.now().saturating_sub(io.uptime() - last)
     }
 
+    /// How long a bundle may have to wait for those answers.
+    pub fn stamp_wait_max(&self) -> Duration {
+        if self.is_outvoted { ANSWER_LIFE } else { Duration::ZERO }
+    }
+
     /// Tells a gateway or a resolver the venue's time, or without a majority its own reckoning, unless the last turn was long ago.
     pub fn tell(&self, node: NodeId, asked_at: Time, io: &mut dyn Io) {
         let (passed, own) = (io.uptime() - self.now, self.reckoning.filter(|_| self.is_kept));

@@ -4,7 +4,7 @@
 //! sent bundles only to relay, or when no leader answers. It keeps them, so that if it is elected it can append them without
 //! waiting for the gateways to hear of that.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_protocol::{
     NodeId, Time,
@@ -91,9 +91,9 @@ impl Inbox {
     }
 
     /// Forgets the gateways that have stopped sending. Most likely the leader has committed their bundles after all, and
-    /// if not, they send them again to whoever is elected.
-    pub fn expire(&mut self, now: Time) {
-        self.queues.retain(|_, queue| now < queue.heard_at + SEQUENCER_TIMEOUT);
+    /// if not, they send them again to whoever is elected. A leader that holds bundles back itself adds some `grace`.
+    pub fn expire(&mut self, now: Time, grace: Duration) {
+        self.queues.retain(|_, queue| now < queue.heard_at + SEQUENCER_TIMEOUT + grace);
     }
 
     pub fn check_invariants(&self) {

@@ -12,7 +12,7 @@ pub mod payload;
 mod subscribers;
 mod witnesses;
 
-use std::{collections::BTreeMap, io::ErrorKind};
+use std::{collections::BTreeMap, io::ErrorKind, time::Duration};
 
 use keelhaul_disk::{Disk, DiskWatch};
 use keelhaul_protocol::{
@@ -261,7 +261,8 @@ impl Node for Sequencer {
             return Ok(io.now() + DISK_CHECK_PERIOD);
         }
         self.track_leadership(io.now())?;
-        self.inbox.expire(io.now());
+        let grace = if self.leadership.is_some() { self.clocks.stamp_wait_max() } else { Duration::ZERO };
+        self.inbox.expire(io.now(), grace);
         self.clocks.advance(self.leadership.is_some(), io);
         if let Some(leadership) = &mut self.leadership {
             if let Some(stamp) = self.clocks.stamp() {

@@ -956,3 +956,25 @@ fn a_jump_that_was_taken_back_does_not_return_from_resolvers_that_missed_that() 
         assert_eq!(scene.last_stamp(0), (0, 0));
     }
 }
+
+/// The gateway has one bundle in flight, and repeats it after pauses that have grown.
+#[test]
+fn a_leader_whose_own_clock_is_wrong_commits_though_its_peers_are_far_away() {
+    let mut scene = Scene::new();
+    let settings = Settings { election_ms: 200, ..Settings::default() };
+    for (id, disk) in scene.sequencers().into_iter().zip(scene.disks.clone()) {
+        let sequencer = Sequencer::new(id, &scene.topology, settings, "venue", HALT_KEY, Box::new(disk));
+        scene.world.start(id, sequencer.unwrap());
+        let distance = Duration::from_millis(30);
+        scene.sequencers().into_iter().for_each(|peer| scene.world.set_distance(id, peer, distance));
+    }
+    scene.hear_witnesses(Position::default());
+    scene.wait(2_000);
+    let leader = scene.leader().unwrap();
+    let mut commits = |number, error_ms| {
+        scene.world.set_wall_clock_error(leader, error_ms);
+        (0..20).any(|_| scene.commit(number) || !acknowledgements(scene.wait(200)).is_empty())
+    };
+    assert!(commits(0, 0));
+    assert!(commits(1, 10_000), "the bundle was never committed");
+}
