@@ -9,10 +9,12 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An id that was called `expired` could be applied after a recovery with slow clocks](log-expired-in-a-gap-then-applied.md)
 - [An expired key worked again when clocks were set back](log-expired-key-works.md)
 - [An id was called expired, and then applied](log-expired-then-applied.md)
+- [A false memo that ended before it began had a gap's payment made twice](log-inverted-memo-pays-twice.md)
 - [A passing jump of the clocks froze the log's time for a month](log-jump-freezes-time.md)
 - [After a jump of the clocks was taken back, no key expired until the false time had come](log-keys-outlive-a-jump.md)
 - [A leader whose disk hung said that it was healthy](log-leader-with-a-hung-disk-is-healthy.md)
 - [One broker's ids in a false future made a recovered venue refuse everybody's](log-one-broker-closes-everybodys-ids.md)
+- [A leader with a wrong clock and distant peers dropped the bundles that it held back](log-outvoted-leader-drops-bundles.md)
 - [A lost sector and then a new leader aborted a sequencer](log-overruled-after-lost-header-aborts.md)
 - [A recovery on a machine with a slow clock let an id be applied twice](log-recover-slow-clock-pays-twice.md)
 - [A replaced sequencer came back, and both voted](log-replaced-sequencer-returns.md)
@@ -21,6 +23,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A jump that a broker shared closed its ids for a month](log-shared-jump-closes-ids.md)
 - [A venue that came back from a gap with very slow clocks could apply an id twice](log-slow-clocks-end-a-gap-too-soon.md)
 - [Old readings of the peers' clocks made right ids malformed](log-stale-clock-readings.md)
+- [A thief who publishes without memos can have a gap's payment made twice](log-thief-publishes-without-memos.md)
 
 ## The store and recovery
 

@@ -84,10 +84,11 @@ impl Closed {
 #[test]
 fn it_stays_small_and_never_opens_again() {
     let (mut closed, broker) = (Closed::default(), BrokerId(1));
-    let times: Vec<_> = (0..200).map(|turn| turn * 7_919 % 101 * REACH_MS * 2 / 3).collect();
+    let times: Vec<_> = (0..500).map(|turn| turn * 7_919 % 101 * REACH_MS * 2 / 3).collect();
     for (count, &time) in times.iter().enumerate() {
         closed.add(broker, time, time + 10);
         assert!(closed.brokers[&broker].0.len() <= STRETCHES_MAX);
+        assert!(closed.brokers[&broker].0.is_sorted_by(|one, next| one.1 < next.0));
         let is_closed = |&time| closed.contains(broker, time) && closed.contains(broker, time + 10);
         assert!(times[..=count].iter().all(is_closed));
     }

@@ -120,3 +120,19 @@ fn it_stays_small_loses_no_time_and_keeps_the_latest_apart() {
     let latest = 2_998 * 2 * REACH_MS;
     assert!(!holds(&gaps, latest - 1) && !holds(&gaps, latest + 11));
 }
+
+#[test]
+fn no_stretch_hides_another() {
+    let (mut stretches, mut added) = (Stretches::default(), Vec::new());
+    let apart = (0..1_200).map(|turn| turn * 7_919 % 1_201 * 2 * REACH_MS).map(|time| (time, time + 10));
+    let extremes = [u64::MAX, 0, u64::MAX - 1, 1, 1_000 * REACH_MS + 5];
+    let odd = extremes.into_iter().flat_map(|first| extremes.map(|last| (first, last)));
+    let (wide, narrow): (Vec<_>, Vec<_>) = odd.partition(|&(first, last)| last.saturating_sub(first) > 1);
+    for (first, last) in narrow.iter().copied().chain(apart).chain(narrow.clone()).chain(wide) {
+        stretches.add([(first, last)]);
+        if first <= last {
+            added.extend([first, first.midpoint(last), last]);
+        }
+        assert!(added.iter().all(|&time| stretches.contains(time)), "after {first} to {last}");
+    }
+}

@@ -330,6 +330,36 @@ fn known_issue_a_false_memo_of_the_time_does_not_hide_the_true_ones_that_follow_
     assert!(answer.is_err(), "an expired id was applied");
 }
 
+/// A recovery takes it to tell of the id that was used last.
+#[test]
+#[should_panic(expected = "an expired id was applied")]
+fn known_issue_a_false_memo_of_ids_does_not_hide_which_was_used_last() {
+    let mut run = Run::with_deaf_posters().unwrap();
+    let (oldest, newest) = (Timestamp(0), Timestamp(0));
+    run.leave_memo(Memo::Ids { first: Seq(0), last: Seq(u64::MAX), oldest, newest });
+    let answer = resend_expired(run, HOUR, true, &["backup", "transactions", "index"]).unwrap();
+    assert!(answer.is_err(), "an expired id was applied");
+}
+
+/// A thief publishes a true payment before the honest poster does, with memos that nobody can read.
+#[test]
+#[should_panic(expected = "it was paid twice")]
+fn known_issue_a_payment_that_a_thief_published_without_its_memo_is_not_taken_again_after_a_gap() {
+    let mut run = Run::with_right_clocks().unwrap();
+    let (posters, request) = (run.cluster.of(Role::Poster), run.requests(0..1).remove(0));
+    run.cluster.world.set_paused(posters[1], true);
+    run.cluster.kill(posters[0]);
+    let thief = keelhaul_poster::Poster::new(posters[0], &run.cluster.scenario.topology, Default::default());
+    run.cluster.world.start(posters[0], thief);
+    assert_eq!(run.try_one(request.clone()), Ok(()));
+    run.await_finality().unwrap();
+    run.cluster.world.set_paused(posters[1], false);
+    run.pass(Duration::from_secs(5)).unwrap();
+    run.lose_all_but(&[], &["backup", "transactions", "index"]).unwrap();
+    run.recover().unwrap();
+    assert!(run.try_one(request).is_err(), "it was paid twice");
+}
+
 #[test]
 #[should_panic(expected = "a fresh id was refused")]
 fn known_issue_a_false_memo_of_closed_times_does_not_stop_all_ids_after_a_gap() {
