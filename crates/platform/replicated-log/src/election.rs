@@ -31,6 +31,8 @@ use crate::{
 const HANDOVER_DELAY_MIN: Duration = Duration::from_secs(5);
 /// The delay doubles with each handover, so that a site that cannot keep the lead is seldom given it.
 const HANDOVER_DELAY_MAX: Duration = Duration::from_secs(300);
+/// Replicas that start together are cleared to join at different moments. Those of the preferred site may be this late.
+const HEAD_START: Duration = Duration::from_millis(200);
 
 /// Why a leader gives up its term.
 #[derive(Clone, Copy, Debug)]
@@ -210,8 +212,15 @@ impl Election {
         member.raft.msgs.append(&mut heartbeats);
     }
 
+    /// Plans the first campaign of a replica that has just joined.
+    pub fn on_join(&mut self, member: &Member) {
+        let is_preferred = self.sites.values().all(|&site| self.sites[&member.raft.id] <= site);
+        let head_start = if is_preferred { Duration::ZERO } else { HEAD_START };
+        self.campaign_after(member, member.timers.timeout() + head_start);
+    }
+
     /// Plans to campaign after this wait, and after those whose turn is earlier.
-    pub fn campaign_after(&mut self, member: &Member, wait: Duration) {
+    fn campaign_after(&mut self, member: &Member, wait: Duration) {
         self.planned = (member.now(), wait);
     }
 

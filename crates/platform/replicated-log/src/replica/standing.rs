@@ -108,7 +108,7 @@ impl Replica {
         // An earlier incarnation may have voted in this term, so this one counts as having done so.
         self.member.raft.vote = self.member.raft.id;
         self.had_leader_at = self.member.now();
-        self.election.campaign_after(&self.member, self.member.timers.timeout());
+        self.election.on_join(&self.member);
         self.member.log_mut().mark_whole()
     }
 
