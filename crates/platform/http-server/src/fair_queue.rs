@@ -192,8 +192,9 @@ impl<Step> FairQueue<Step> {
         self.waiting.insert((account.rank(), share));
     }
 
-    pub fn put_newest_newcomer_first(&mut self) {
-        let account = self.accounts.get_mut(&Share::Newcomers).expect("a share with a step has an account");
+    /// Puts the step that has just joined those under way before the others.
+    pub fn put_newest_first(&mut self, share: Share) {
+        let account = self.accounts.get_mut(&share).expect("a share with a step has an account");
         account.under_way.rotate_right(1);
     }
 

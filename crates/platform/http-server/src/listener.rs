@@ -7,7 +7,7 @@ use std::{
     mem::replace,
     net::SocketAddr,
     pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     task::{Context, Poll},
     time::{Duration, Instant},
 };
@@ -263,7 +263,7 @@ impl<Stream: Future<Output = ()> + Send + 'static> Executor<Stream> for StreamTa
     fn execute(&self, stream: Stream) {
         let task = self.0.0.task.child();
         // Until a call has shown its key, all that were read with it are held against the strangers' budget.
-        if self.0.0.open_requests.load(Relaxed) == 1 {
+        if self.0.owner().is_none() {
             task.may_show_key();
         }
         // It has waited since the socket that brought it was ready.

@@ -61,6 +61,8 @@ struct Step {
     task: Arc<Task>,
     since: Instant,
     is_shed: bool,
+    /// The share whose turn it has, until it has passed that on to a request that may show a key.
+    turn: Option<Share>,
     /// Whether it is a newcomer's first, and has waited too long. It is not yet known who is to blame for that.
     is_overdue: bool,
     /// To whom it has given a stranger's connection.
@@ -135,7 +137,7 @@ pub(crate) struct Task {
     is_cancelled: Arc<AtomicBool>,
     /// Whether its next step gets a head start.
     is_hurried: AtomicBool,
-    /// Whether its next step begins a connection's first request, and so may show whose the connection is.
+    /// Whether its next step goes before the others of its share, as it may show whose its connection is.
     shows_key: AtomicBool,
     is_queued: AtomicBool,
     /// Whether it has had a step as a newcomer.
@@ -169,9 +171,12 @@ impl Task {
         })
     }
 
-    /// If its next step is a newcomer's, puts that before the others'.
+    /// Has its first step follow the running one. Each step can do that for only one, so nobody jumps the queue for long.
     pub fn may_show_key(&self) {
-        self.shows_key.store(true, Relaxed);
+        if let Some(share) = with_current(|step| step.turn.take()).flatten() {
+            *self.place() = Place { share, is_new: false };
+            self.shows_key.store(true, Relaxed);
+        }
     }
 
     /// Has it dropped, in place of its next step.
@@ -201,8 +206,8 @@ impl Task {
         self.is_queued.store(true, Relaxed);
         let mut state = lock(&self.scheduler.state);
         state.queue.push(share, is_new, since, (runnable, self.clone()));
-        if self.shows_key.swap(false, Relaxed) && share == Share::Newcomers {
-            state.queue.put_newest_newcomer_first();
+        if self.shows_key.swap(false, Relaxed) {
+            state.queue.put_newest_first(share);
         }
         if self.is_hurried.swap(false, Relaxed) {
             state.queue.hurry(share);
@@ -312,6 +317,7 @@ impl Scheduler {
                 task,
                 since,
                 is_shed,
+                turn: Some(claim.share),
                 is_overdue,
                 welcomed: None,
                 bytes: 0,

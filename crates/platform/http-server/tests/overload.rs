@@ -366,26 +366,38 @@ async fn brokers_that_connect_at_once_with_many_calls_each_are_not_closed_as_str
     read_answers(&mut pool, CALLS).await;
 }
 
-/// As when they have watched the health of their spare gateway, and now turn to it.
-#[tokio::test]
-#[should_panic(expected = "the connection is not closed")]
-async fn known_issue_nor_are_they_if_each_connection_has_first_made_a_call_that_needs_no_key() {
-    const CALLS: usize = 100;
-    /// A call on the first stream, to `/index.html`.
-    const KEYLESS: &[u8] = &[0, 0, 3, HEADERS, 5, 0, 0, 0, 1, 0x82, 0x86, 0x85];
+/// A call to `/index.html`, which needs no key.
+fn keyless_call(stream: u8) -> [u8; 12] {
+    [0, 0, 3, HEADERS, 5, 0, 0, 0, stream, 0x82, 0x86, 0x85]
+}
+
+/// Twenty connections make a call without a key. Then each sends a burst at the same moment, and awaits so many answers.
+async fn burst_after_a_keyless_call(burst: &[u8], count: usize) {
     let (address, mut stall) = start_for_bursts();
     let mut pool = connect(address, 20).await;
     for socket in &mut pool {
         socket.set_nodelay(true).unwrap();
-        socket.write_all(&[OPENING, KEYLESS].concat()).await.unwrap();
+        socket.write_all(&[OPENING, &keyless_call(1)].concat()).await.unwrap();
         while read_frame(socket).await != HEADERS {}
     }
     let gate = stall().await;
     for socket in &mut pool {
-        socket.write_all(&calls(3, CALLS)).await.unwrap();
+        socket.write_all(burst).await.unwrap();
     }
     gate.wait();
-    read_answers(&mut pool, CALLS).await;
+    read_answers(&mut pool, count).await;
+}
+
+/// As when they have watched the health of their spare gateway, and now turn to it.
+#[tokio::test]
+async fn nor_are_they_if_each_connection_has_first_made_a_call_that_needs_no_key() {
+    burst_after_a_keyless_call(&calls(3, 100), 100).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the connection is not closed")]
+async fn known_issue_nor_if_such_a_call_is_read_just_ahead_of_the_others() {
+    burst_after_a_keyless_call(&[&keyless_call(3)[..], &calls(5, 100)].concat(), 101).await;
 }
 
 /// How many calls come at once to a port that can refuse only half as many by their deadline.
