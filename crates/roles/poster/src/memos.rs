@@ -1,5 +1,8 @@
 //! Posting the [memos](Memo) that must be on the base ledger before the transactions that were fetched are, and
 //! those that no transaction need follow.
+//!
+//! Whoever has published a transaction may be a thief, who has left its memos out or posted false ones. So a poster tells
+//! of all that is published while it runs, by whomever. A recovery doubts whatever any memo names, so one true one is enough.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -23,6 +26,8 @@ const NAMED_MAX: u32 = 65_536;
 const PERIOD_MS: u64 = 2 * 3_600_000;
 /// Ids that are further apart get a memo each, so that a jump of the clocks casts no doubt on the times that it leapt over.
 const ID_DISTANCE_MAX_MS: u64 = 60_000;
+/// What another has published is told of in steps of about a batch, so that a recovery doubts no more than by that one's memos.
+const BELATED_STEP_MS: u64 = 2_000;
 /// Any broker can close another time with each request, so the ledger is told of more only after this pause.
 const CLOSED_PERIOD: Duration = Duration::from_secs(1);
 
@@ -33,6 +38,10 @@ pub(crate) struct MemoQueue {
     /// The ids of the requests that have offered the memo in hand. A late answer to any of them counts.
     offers: Option<(Memo, BTreeSet<u64>)>,
     waiting: VecDeque<Memo>,
+    /// Those of what was published already. Nothing waits for them.
+    belated: VecDeque<Memo>,
+    /// The last transaction that it has fetched, or that was published before it began.
+    seen: Option<Seq>,
     /// The period, and how many streams each broker has opened in it.
     opened: (u64, BTreeMap<BrokerId, u32>),
     /// How many keys are known to be revoked, how many were by the last transaction fetched, and how many the ledger
@@ -59,6 +68,11 @@ impl MemoQueue {
         self.waiting.is_empty() && self.revoked_in_memo >= self.revoked_by_fetched
     }
 
+    /// Learns how far publishing has come. Only the first word counts, so that a restart does not repeat a whole segment's memos.
+    pub fn begin_after(&mut self, published: Seq) {
+        self.seen.get_or_insert(published);
+    }
+
     /// Learns how many keys have been revoked. No transaction need follow the last.
     pub fn note_revoked(&mut self, count: u64) {
         self.revoked = self.revoked.max(count);
@@ -77,28 +91,45 @@ impl MemoQueue {
         }
     }
 
-    /// Takes in what was fetched. The memos of all that is `published` are on the ledger already.
+    /// Takes in what was fetched.
     pub fn note_fetched(&mut self, bundles: &[ExecutedBundle], published: Seq) {
-        let fresh = &bundles[bundles.partition_point(|bundle| bundle.last() <= published)..];
-        let (Some(first), Some(last)) = (fresh.first(), fresh.last()) else { return };
+        let count_through = |seq| bundles.partition_point(|bundle| bundle.last() <= seq);
+        let (old, fresh) = bundles.split_at(count_through(published));
+        let seen = self.seen.unwrap_or_default();
+        let unseen = old.get(count_through(seen)..).unwrap_or_default();
+        for step in unseen.chunk_by(|one, next| one.time.0 / BELATED_STEP_MS == next.time.0 / BELATED_STEP_MS)
+        {
+            let memos = self.memos_of_references(step);
+            self.belated.extend(memos);
+        }
+        self.seen = self.seen.max(bundles.last().map(ExecutedBundle::last));
+
+        let Some(last) = fresh.last() else { return };
         self.revoked_by_fetched = self.revoked_by_fetched.max(last.revocation_count);
         self.note_revoked(last.revocation_count);
-
         if last.time.0.abs_diff(self.time.0) > Memo::TIME_STEP_MS {
             self.time = last.time;
             self.waiting.push_back(Memo::Time(last.last(), last.time));
         }
+        let memos = self.memos_of_references(fresh);
+        self.waiting.extend(memos);
+    }
 
+    /// When their ids were made, and which streams they opened.
+    fn memos_of_references(&mut self, bundles: &[ExecutedBundle]) -> Vec<Memo> {
+        let (first, last) = (bundles[0].first, bundles[bundles.len() - 1].last());
         let ids =
-            fresh.iter().flat_map(ExecutedBundle::requests).filter_map(|(.., reference)| reference?.id());
+            bundles.iter().flat_map(ExecutedBundle::requests).filter_map(|(.., reference)| reference?.id());
         let times = Vec::from_iter(BTreeSet::from_iter(ids.map(|id| Timestamp(id.made_at_ms()))));
-        for near in times.chunk_by(|one, next| next.0 - one.0 <= ID_DISTANCE_MAX_MS) {
-            let (oldest, newest) = (near[0], near[near.len() - 1]);
-            self.waiting.push_back(Memo::Ids { first: first.first, last: last.last(), oldest, newest });
-        }
+        let of_ids = times.chunk_by(|one, next| next.0 - one.0 <= ID_DISTANCE_MAX_MS).map(|near| Memo::Ids {
+            first,
+            last,
+            oldest: near[0],
+            newest: near[near.len() - 1],
+        });
 
         let mut streams = BTreeSet::new();
-        for bundle in fresh {
+        for bundle in bundles {
             if self.opened.0 != bundle.time.0 / PERIOD_MS {
                 self.opened = (bundle.time.0 / PERIOD_MS, BTreeMap::new());
             }
@@ -110,9 +141,8 @@ impl MemoQueue {
                 streams.insert(named.short_hash().to_le_bytes());
             }
         }
-        let memo =
-            |some: &[_]| Memo::Opened { first: first.first, last: last.last(), streams: some.to_vec() };
-        self.waiting.extend(Vec::from_iter(streams).chunks(Memo::STREAMS_MAX).map(memo));
+        let opened = |some: &[_]| Memo::Opened { first, last, streams: some.to_vec() };
+        of_ids.chain(Vec::from_iter(streams).chunks(Memo::STREAMS_MAX).map(opened)).collect()
     }
 
     /// Looks at an answer of the ledger, which may be to one of its own requests.
@@ -125,7 +155,11 @@ impl MemoQueue {
                 self.closed_untold.drain(..closures.len());
                 self.closed_due = now + CLOSED_PERIOD;
             }
-            Memo::Opened { .. } | Memo::Ids { .. } | Memo::Time(..) => drop(self.waiting.pop_front()),
+            Memo::Opened { .. } | Memo::Ids { .. } | Memo::Time(..) => {
+                for queue in [&mut self.waiting, &mut self.belated] {
+                    queue.pop_front_if(|front| *front == memo);
+                }
+            }
         }
         self.ledger.ask_again_at(Time::ZERO);
     }
@@ -139,7 +173,8 @@ impl MemoQueue {
         }
         if self.offers.is_none() {
             let revoked = (self.revoked > self.revoked_in_memo).then_some(Memo::Revoked(self.revoked));
-            self.offers = self.waiting.front().cloned().or(revoked).map(|memo| (memo, BTreeSet::new()));
+            let next = self.waiting.front().or(revoked.as_ref()).or(self.belated.front());
+            self.offers = next.map(|memo| (memo.clone(), BTreeSet::new()));
         }
         let Some((memo, ids)) = &mut self.offers else { return Time::MAX };
         self.ledger.poll(io, |id| {
@@ -147,6 +182,30 @@ impl MemoQueue {
             LedgerMessage::Request { id, request: Request::Memo(memo.seal(&self.key)) }
         })
     }
+}
+
+#[test]
+fn it_tells_once_of_what_another_has_published_since_it_began_and_nothing_waits_for_that() {
+    use keelhaul_clearing::{Outcome, Packed, Status};
+    let bundle = |seq: u64| ExecutedBundle {
+        first: Seq(seq),
+        time: Timestamp(seq * BELATED_STEP_MS),
+        outcomes: [Outcome { status: Status::Ok, amount: Default::default() }].into_iter().collect(),
+        requests: [(1, Some(Reference::Id(BrokerId(1), keelhaul_protocol::RequestId::new(seq, 0))))]
+            .into_iter()
+            .collect(),
+        transactions: Packed::default(),
+        particulars: Default::default(),
+        revocation_count: 0,
+    };
+    let mut queue = MemoQueue::default();
+    for published in [Seq(1), Seq(3)] {
+        queue.begin_after(published);
+        queue.note_fetched(&[1, 2, 3].map(bundle), Seq(3));
+    }
+    let memo = |it| Memo::Ids { first: Seq(it), last: Seq(it), oldest: Timestamp(it), newest: Timestamp(it) };
+    assert_eq!(queue.belated, [2, 3].map(memo));
+    assert!(queue.is_posted());
 }
 
 #[test]

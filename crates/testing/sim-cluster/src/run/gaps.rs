@@ -4,6 +4,7 @@ mod again;
 mod clocks;
 mod files;
 mod forgotten;
+mod thief;
 
 use keelhaul_clearing::{BrokerId, json};
 use keelhaul_gateway::{Results, Submission};

@@ -11,12 +11,12 @@ use super::*;
 
 const HOUR: u64 = 3_600_000;
 
-fn under_id(request: &Submission, id: RequestId) -> Submission {
+pub(super) fn under_id(request: &Submission, id: RequestId) -> Submission {
     Submission { reference: Some(Reference::Id(BrokerId::VENUE, id)), ..request.clone() }
 }
 
 impl Run {
-    fn with_right_clocks() -> Result<Self, Violation> {
+    pub(super) fn with_right_clocks() -> Result<Self, Violation> {
         let mut run = quiet_venue()?;
         run.clock_faults.end();
         run.set_time(run.true_time())?;
@@ -47,16 +47,16 @@ impl Run {
         Ok(run)
     }
 
-    fn true_time(&self) -> u64 {
+    pub(super) fn true_time(&self) -> u64 {
         self.cluster.world.wall_clock().0
     }
 
-    fn try_one(&mut self, request: Submission) -> Result<(), Code> {
+    pub(super) fn try_one(&mut self, request: Submission) -> Result<(), Code> {
         self.send(&[request]).remove(0).map(drop)
     }
 
     /// Loses every disk, and all of some folders of the store but the objects that are `spared`.
-    fn lose_all_but(&mut self, spared: &[Object], folders: &[&str]) -> Result<(), Violation> {
+    pub(super) fn lose_all_but(&mut self, spared: &[Object], folders: &[&str]) -> Result<(), Violation> {
         self.await_finality()?;
         self.strike(Loss::Everything)?;
         let objects = folders.iter().flat_map(|folder| self.objects(folder));
@@ -339,25 +339,6 @@ fn known_issue_a_false_memo_of_ids_does_not_hide_which_was_used_last() {
     run.leave_memo(Memo::Ids { first: Seq(0), last: Seq(u64::MAX), oldest, newest });
     let answer = resend_expired(run, HOUR, true, &["backup", "transactions", "index"]).unwrap();
     assert!(answer.is_err(), "an expired id was applied");
-}
-
-/// A thief publishes a true payment before the honest poster does, with memos that nobody can read.
-#[test]
-#[should_panic(expected = "it was paid twice")]
-fn known_issue_a_payment_that_a_thief_published_without_its_memo_is_not_taken_again_after_a_gap() {
-    let mut run = Run::with_right_clocks().unwrap();
-    let (posters, request) = (run.cluster.of(Role::Poster), run.requests(0..1).remove(0));
-    run.cluster.world.set_paused(posters[1], true);
-    run.cluster.kill(posters[0]);
-    let thief = keelhaul_poster::Poster::new(posters[0], &run.cluster.scenario.topology, Default::default());
-    run.cluster.world.start(posters[0], thief);
-    assert_eq!(run.try_one(request.clone()), Ok(()));
-    run.await_finality().unwrap();
-    run.cluster.world.set_paused(posters[1], false);
-    run.pass(Duration::from_secs(5)).unwrap();
-    run.lose_all_but(&[], &["backup", "transactions", "index"]).unwrap();
-    run.recover().unwrap();
-    assert!(run.try_one(request).is_err(), "it was paid twice");
 }
 
 #[test]
