@@ -81,6 +81,22 @@ impl Gaps {
         self.stretches.add(times.map(|times| (times.start().0, times.end().0)));
     }
 
+    /// Suspects the ids that had just expired at another time at which a gap may have ended.
+    pub fn add_end(&mut self, time: Timestamp) {
+        if let Some(last) = time.0.checked_sub(RequestId::AGE_MAX.as_millis() as u64 + 1) {
+            let first = (last + 1).saturating_sub(Skew::PLAUSIBLE_MAX.as_millis() as u64);
+            self.closed.add(Closure { broker: None, first, last });
+        }
+    }
+
+    /// Suspects all that it would if an id of this time had been used last, besides what it does.
+    pub fn add_last_id(&mut self, made_at: Timestamp) {
+        if made_at != self.reached {
+            self.add_end(made_at.min(self.reached));
+            self.reached = made_at.max(self.reached);
+        }
+    }
+
     pub fn may_hold(&self, id: RequestId) -> bool {
         self.stretches.contains(id.made_at_ms())
     }
@@ -119,6 +135,27 @@ fn it_stays_small_loses_no_time_and_keeps_the_latest_apart() {
     assert!(times.iter().all(|&time| holds(&gaps, time) && holds(&gaps, time + 10)));
     let latest = 2_998 * 2 * REACH_MS;
     assert!(!holds(&gaps, latest - 1) && !holds(&gaps, latest + 11));
+}
+
+#[test]
+fn another_end_or_last_id_casts_just_the_doubt_that_it_would_alone() {
+    let (age, span) = (RequestId::AGE_MAX.as_millis() as u64, Skew::PLAUSIBLE_MAX.as_millis() as u64);
+    let times = [0, age, age + 1, 10 * span, 20 * span].map(Timestamp);
+    let edges =
+        times.iter().flat_map(|time| [0, age, age + span].map(|before| time.0.saturating_sub(before)));
+    let ids = edges.flat_map(|edge| edge.saturating_sub(1)..=edge + 1).map(|time| RequestId::new(time, 0));
+    let ended = |ended| Gaps { ended, ..Gaps::default() };
+    let reached = |reached| Gaps { reached, ..Gaps::default() };
+    for (one, other) in times.into_iter().flat_map(|one| times.map(|other| (one, other))) {
+        let (mut ends, mut last_ids) = (ended(one), reached(one));
+        ends.add_end(other);
+        last_ids.add_last_id(other);
+        for (id, is_orphan) in ids.clone().flat_map(|id| [(id, false), (id, true)]) {
+            let doubts = |gaps: &Gaps| gaps.may_have_refused(BrokerId(1), id, || is_orphan);
+            assert_eq!(doubts(&ends), doubts(&ended(one)) || doubts(&ended(other)));
+            assert_eq!(doubts(&last_ids), doubts(&reached(one)) || doubts(&reached(other)));
+        }
+    }
 }
 
 #[test]

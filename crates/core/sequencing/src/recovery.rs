@@ -91,6 +91,16 @@ impl Registry {
         self.ids.gaps.ended = until;
     }
 
+    /// Notes that the entries which it has missed may instead have ended at this time.
+    pub fn doubt_end(&mut self, time: Timestamp) {
+        self.ids.gaps.add_end(time);
+    }
+
+    /// Notes that the last of the lost ids may instead have been made at this time.
+    pub fn doubt_last_id(&mut self, made_at: Timestamp) {
+        self.ids.gaps.add_last_id(made_at);
+    }
+
     /// Notes that entries which it has missed may have called these ids expired.
     pub fn lose_closed(&mut self, closures: &Closures) {
         self.ids.gaps.closed.include(closures);

@@ -84,13 +84,25 @@ fn newest_headers(
     Ok(headers)
 }
 
+/// What some memos say, of which any may be the latest that is true. The first tells of the latest transaction.
+///
+/// A memo gives way only to one that was also posted after it. So a thief's hides none that follow it on the ledger.
+#[derive(Default)]
+struct Latest<T>(Vec<T>);
+
+impl<T: Ord> Latest<T> {
+    fn add(&mut self, next: T) {
+        while self.0.pop_if(|earlier| *earlier <= next).is_some() {}
+        self.0.push(next);
+    }
+}
+
 /// What the posters' memos say.
 #[derive(Default)]
 pub(crate) struct Memos {
     /// How many revocations they tell of, by the memo's number.
     revoked: BTreeMap<u64, u64>,
-    /// The log's time at the last transaction for which they give it.
-    pub time: Timestamp,
+    times: Latest<(Seq, Timestamp)>,
     /// The times at which ids may have been called expired.
     pub closed: Closures,
     key: MemoKey,
@@ -101,6 +113,7 @@ pub(crate) struct Memos {
 pub(crate) struct References {
     /// By which transaction some ids were used, and when the oldest and the newest of them were made.
     ids: BTreeSet<(Seq, Timestamp, Timestamp)>,
+    last_ids: Latest<(Seq, Timestamp, Timestamp)>,
     /// The short hashes of the streams that they opened.
     pub opened: Vec<i64>,
 }
@@ -110,19 +123,28 @@ impl References {
     pub fn id_times(&self) -> impl Iterator<Item = RangeInclusive<Timestamp>> {
         self.ids.iter().map(|&(_, oldest, newest)| oldest..=newest)
     }
+
+    /// When the id was made that was used last, if the memo which claims that is false.
+    pub fn other_last_ids(&self) -> impl Iterator<Item = Timestamp> {
+        self.last_ids.0.iter().skip(1).map(|&(.., newest)| newest)
+    }
 }
 
 impl Memos {
     pub fn read(ledger: &mut dyn LedgerSource, key: &MemoKey) -> Result<Self, Error> {
-        let (mut revoked, mut last, mut closed) =
-            (BTreeMap::new(), (Seq(0), Timestamp(0)), Closures::default());
+        let (mut revoked, mut times, mut closed) = (BTreeMap::new(), Latest::default(), Closures::default());
         read_memos(ledger, key, |number, memo| match memo {
             Memo::Revoked(count) => _ = revoked.insert(number, count),
-            Memo::Time(seq, time) => last = last.max((seq, time)),
+            Memo::Time(seq, time) => times.add((seq, time)),
             Memo::Closed(closures) => closures.into_iter().for_each(|it| closed.add(it)),
             _ => {}
         })?;
-        Ok(Self { revoked, time: last.1, closed, key: *key })
+        Ok(Self { revoked, times, closed, key: *key })
+    }
+
+    /// The log's time at the last transaction for which they give it, and then what it may be if that memo is false.
+    pub fn last_times(&self) -> impl Iterator<Item = Timestamp> {
+        self.times.0.iter().map(|&(_, time)| time)
     }
 
     /// The number of each memo after this one that tells of revocations, and of how many.
@@ -144,7 +166,8 @@ impl Memos {
                 found.opened.extend(streams.into_iter().map(i64::from_le_bytes));
             }
             Memo::Ids { first, last, oldest, newest } if is_near(first, last) => {
-                _ = found.ids.insert((last, oldest, newest))
+                found.ids.insert((last, oldest, newest));
+                found.last_ids.add((last, oldest, newest));
             }
             _ => {}
         })?;

@@ -397,14 +397,18 @@ impl<'a, 'b> Replay<'a, 'b> {
             let references =
                 survey.memos.references(survey.ledger, &lost).context("cannot read the base ledger")?;
             registry.lose_ids(references.id_times());
+            references.other_last_ids().for_each(|made_at| registry.doubt_last_id(made_at));
             registry.lose_openings(references.opened);
         }
         if !self.is_exact {
             // The log's time stands still after a jump that was taken back, so only a later one was a stamp.
-            let told = survey.memos.time;
-            let stamp = if told > registry.time() { told } else { registry.key_time() };
+            let (time, key_time) = (registry.time(), registry.key_time());
+            let stamp = |told| if told > time { told } else { key_time };
             let untold_ms = self.kept.lost().next().map_or(0, |_| Memo::TIME_STEP_MS);
-            registry.lose_refusals(Timestamp(stamp.0.saturating_add(untold_ms)));
+            let end = |told| Timestamp(stamp(told).0.saturating_add(untold_ms));
+            let mut times = survey.memos.last_times();
+            registry.lose_refusals(end(times.next().unwrap_or_default()));
+            times.for_each(|told| registry.doubt_end(end(told)));
         }
         if !self.is_exact || !self.kept.is_end_known {
             registry.lose_closed(&survey.memos.closed);

@@ -303,14 +303,25 @@ fn known_issue_an_id_whose_expiry_reached_no_memo_and_no_entry_that_survives_is_
     assert!(answer.is_err(), "an expired id was applied");
 }
 
-/// A thief tells of the time at a transaction that will never be. Later a payment is called `expired` in a gap, after the
-/// gap's last id, and is sent again to slow clocks.
-fn resend_expired_after_a_false_time(mut run: Run) -> Result<Result<(), Code>, Violation> {
-    run.leave_memo(Memo::Time(Seq(u64::MAX), Timestamp(0)));
+/// A thief tells of the time at a transaction that will never be, at first or at the last moment. A payment is called
+/// `expired` in a gap, after the gap's last id, and is sent again to slow clocks.
+fn resend_expired_after_a_false_time(
+    mut run: Run,
+    time: u64,
+    is_last: bool,
+) -> Result<Result<(), Code>, Violation> {
+    let memo = Memo::Time(Seq(u64::MAX), Timestamp(time));
+    if !is_last {
+        run.leave_memo(memo.clone());
+    }
     let (mut requests, made_at) = (run.requests(0..2), run.true_time() - 70_000);
     let late = under_id(&requests[0], RequestId::new(made_at, 7));
     assert_eq!(run.try_one(late.clone()), Err(Code::Expired));
     assert_eq!(run.try_one(Submission { reference: None, ..requests.remove(1) }), Ok(()));
+    if is_last {
+        run.await_finality()?;
+        run.leave_memo(memo);
+    }
     run.lose_all_but(&[], &["backup", "transactions", "index"])?;
     run.set_clocks(made_at);
     run.recover()?;
@@ -319,26 +330,54 @@ fn resend_expired_after_a_false_time(mut run: Run) -> Result<Result<(), Code>, V
 
 #[test]
 fn a_false_memo_of_the_time_revives_no_id_whose_expiry_reached_a_memo() -> Result<(), Violation> {
-    assert_eq!(resend_expired_after_a_false_time(Run::with_right_clocks()?)?, Err(Code::Unavailable));
+    for is_last in [false, true] {
+        let answer = resend_expired_after_a_false_time(Run::with_right_clocks()?, 0, is_last)?;
+        assert_eq!(answer, Err(Code::Unavailable));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_false_memo_of_the_time_does_not_hide_the_true_ones_that_follow_it() -> Result<(), Violation> {
+    for time in [0, u64::MAX] {
+        let answer = resend_expired_after_a_false_time(Run::with_deaf_posters()?, time, false)?;
+        assert_eq!(answer, Err(Code::Unavailable));
+    }
     Ok(())
 }
 
 #[test]
 #[should_panic(expected = "an expired id was applied")]
-fn known_issue_a_false_memo_of_the_time_does_not_hide_the_true_ones_that_follow_it() {
-    let answer = resend_expired_after_a_false_time(Run::with_deaf_posters().unwrap()).unwrap();
+fn known_issue_a_false_memo_of_the_time_does_not_hide_the_true_ones_before_it() {
+    let answer = resend_expired_after_a_false_time(Run::with_deaf_posters().unwrap(), 0, true).unwrap();
     assert!(answer.is_err(), "an expired id was applied");
 }
 
-/// A recovery takes it to tell of the id that was used last.
 #[test]
-#[should_panic(expected = "an expired id was applied")]
-fn known_issue_a_false_memo_of_ids_does_not_hide_which_was_used_last() {
-    let mut run = Run::with_deaf_posters().unwrap();
+fn a_false_memo_of_ids_does_not_hide_which_was_used_last_after_it() -> Result<(), Violation> {
+    let mut run = Run::with_deaf_posters()?;
     let (oldest, newest) = (Timestamp(0), Timestamp(0));
     run.leave_memo(Memo::Ids { first: Seq(0), last: Seq(u64::MAX), oldest, newest });
-    let answer = resend_expired(run, HOUR, true, &["backup", "transactions", "index"]).unwrap();
-    assert!(answer.is_err(), "an expired id was applied");
+    let answer = resend_expired(run, HOUR, true, &["backup", "transactions", "index"])?;
+    assert_eq!(answer, Err(Code::Unavailable));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "an expired id was applied")]
+fn known_issue_a_false_memo_of_ids_does_not_hide_which_was_used_last_before_it() {
+    let mut run = Run::with_deaf_posters().unwrap();
+    let (request, made_at) = (run.requests(0..1).remove(0), run.true_time() - HOUR);
+    let late = under_id(&request, RequestId::new(made_at, 7));
+    assert_eq!(run.try_one(late.clone()), Err(Code::Expired));
+    assert_eq!(run.try_one(request), Ok(()));
+    run.await_finality().unwrap();
+    let (oldest, newest) = (Timestamp(0), Timestamp(0));
+    run.leave_memo(Memo::Ids { first: Seq(0), last: Seq(u64::MAX), oldest, newest });
+    run.lose_all_but(&[], &["backup", "transactions", "index"]).unwrap();
+    run.set_clocks(made_at);
+    run.recover().unwrap();
+    assert!(run.try_one(late).is_err(), "an expired id was applied");
 }
 
 #[test]
