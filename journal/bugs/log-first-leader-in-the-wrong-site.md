@@ -4,7 +4,7 @@
 
 **Cause.** Replicas take turns to campaign by their sites, but each counts from when it joined. At a cold start they join when their witnesses have answered, and the turns are far shorter than that varies.
 
-**Fix.** A replica outside the preferred site waits 200 ms longer for its first campaign. Once it has heard a leader, that no longer counts.
+**Fix.** A replica outside the preferred site waits 200 ms longer for its first campaign. That no longer counts once it has heard a leader, or work is waiting for one.
 
 **Test.** `the_other_sites_serve_through_the_loss_and_return_of_one_and_the_first_gets_the_lead_back` in [partial_failures.rs](../../crates/testing/sim-cluster/tests/partial_failures.rs), unchanged.
 

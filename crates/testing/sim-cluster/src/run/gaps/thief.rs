@@ -98,3 +98,21 @@ fn known_issue_a_payment_that_only_a_thief_had_read_is_not_taken_again_after_a_g
     run.recover_from_the_ledger().unwrap();
     assert!(run.try_one(request).is_err(), "it was paid twice");
 }
+
+/// The log's time stands still after the jump, so one step holds the ids of both times, and the later seems to be used last.
+#[test]
+#[should_panic(expected = "a new payment was refused")]
+fn known_issue_a_poster_that_slept_through_a_jump_does_not_have_a_gaps_payment_refused_under_a_new_id() {
+    let mut run = Run::with_one_poster(crate::cluster::MEMO_KEY).unwrap();
+    let false_time = run.true_time() + 720 * 3_600_000;
+    run.set_time(false_time).unwrap();
+    assert_eq!(run.try_one(under_id(&run.requests(0..1)[0], RequestId::new(false_time, 0))), Ok(()));
+    run.set_time(run.true_time()).unwrap();
+    run.await_finality().unwrap();
+    run.pass(Duration::from_secs(2)).unwrap();
+    assert_eq!(run.try_one(run.requests(1..2).remove(0)), Ok(()));
+    run.wake_second_poster().unwrap();
+    run.recover_from_the_ledger().unwrap();
+    run.pass(Duration::from_secs(20)).unwrap();
+    assert_eq!(run.try_one(run.requests(1..2).remove(0)), Ok(()), "a new payment was refused");
+}
