@@ -3,6 +3,7 @@ package main
 // "One broker against the rest" of docs/security.md: what one may hold at a gateway, and that the others are served meanwhile.
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -27,22 +28,28 @@ func (r *run) sessionCount() {
 	r.expectCall(claim, "ok", broker+1, "Submit", packedRequest("", 0, marker(0, broker+1)))
 }
 
-// crowd opens connections to a gateway, each of which first sends a request if it has a key. It counts those that the gateway closes.
+// crowd opens connections to a gateway, each of which first sends a request if it has a key, and then one more, on which another
+// broker pays. It counts those that the gateway closes. The payer's stays open too, as it takes one of the brokers' places.
 func (r *run) crowd(claim string, count int, key string) int {
 	var closed atomic.Int64
 	var readers sync.WaitGroup
 	var connections []net.Conn
-	for range count {
+	connect := func() net.Conn {
 		connection, err := net.Dial("tcp", strings.TrimPrefix(r.Gateways[1], "http://"))
 		must(err)
-		defer connection.Close()
-		if connections = append(connections, connection); key != "" {
+		connections = append(connections, connection)
+		return connection
+	}
+	for range count {
+		if connection := connect(); key != "" {
 			fmt.Fprintf(connection, "GET /v1/streams/none HTTP/1.1\r\nHost: venue\r\nAuthorization: Bearer %s\r\n\r\n", key)
 			connection.Read(make([]byte, 1)) // by its answer the key has been seen
 		}
 	}
-	r.expect(claim, "ok", r.ask(1, 1, "/v1/transactions", []byte(`{"txs":[`+payment+`]}`), nil))
+	err := payOn(connect(), r.Keys[1])
+	r.observe(claim, err == nil, "a payment beside the crowd failed: %v", err)
 	for _, connection := range connections {
+		defer connection.Close()
 		readers.Go(func() {
 			connection.SetDeadline(time.Now().Add(10*time.Second + 200*time.Millisecond)) // idle means five to ten seconds
 			if _, err := io.Copy(io.Discard, connection); !os.IsTimeout(err) {
@@ -54,15 +61,39 @@ func (r *run) crowd(claim string, count int, key string) int {
 	return int(closed.Load())
 }
 
+func payOn(connection net.Conn, key string) error {
+	request, _ := http.NewRequest("POST", "http://venue/v1/transactions", strings.NewReader(`{"txs":[`+payment+`]}`))
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + key}}
+	connection.SetDeadline(time.Now().Add(patience))
+	if err := request.Write(connection); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	if err != nil {
+		return err
+	}
+	text, err := io.ReadAll(response.Body)
+	if response.StatusCode != 200 {
+		return fmt.Errorf("%s: %s", response.Status, text)
+	}
+	return err
+}
+
 func (r *run) connectionCount() {
 	const claim = "a gateway closes no connection while it has room, and keeps no more than 12,288 of strangers or 9,216 of brokers"
+	const payer = 1
 	for _, trial := range []struct {
 		key                 string
 		count, fewest, most int
-	}{{"", 5000, 0, 0}, {r.Keys[80], 5000, 0, 0}, {"", 12288 + 200, 200, 12288 + 200 - 4096}, {r.Keys[80], 9216 + 200, 200, 9216 + 200 - 4096}} {
+	}{
+		{"", 5000, 0, 0},
+		{r.Keys[80], 5000, 0, 0},
+		{"", 12288 + 200, 200, 12288 + 200 - 4096},
+		{r.Keys[80], 9216 + 200, 200 + payer, 9216 + 200 + payer - 4096},
+	} {
 		r.client.CloseIdleConnections()
 		closed := r.crowd(claim, trial.count, trial.key)
-		r.observe(claim, trial.fewest <= closed && closed <= trial.most, "%d of %d were closed", closed, trial.count)
+		r.observe(claim, trial.fewest <= closed && closed <= trial.most, "%d of %d were closed", closed, trial.count+payer)
 	}
 }
 

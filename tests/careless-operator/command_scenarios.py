@@ -110,12 +110,19 @@ def commands_that_cannot_finish(venue, brokers, chance):
     prove = ["prove", "--account", 10, "--asset", 1]
     venue.client(*prove, "--out", proof)
 
+    def is_misuse(done):
+        """A command that was mistyped fails before it meets what the scenario denies it."""
+        return "For more information, try" in done.stderr or "Usage:" in done.stderr
+
+    for words in (["status", "--no-such-flag"], ["balance", "ten"], ["balance"], ["keys"]):
+        require(is_misuse(venue.run(*words)), f"{words} is not known for a mistyped command")
+
     def must_fail(*words, stdout=subprocess.DEVNULL):
         command = [venue.program, *map(str, words)]
         done = subprocess.run(command, stdout=stdout, stderr=subprocess.PIPE, text=True, timeout=120)
         said = f"{' '.join(command[1:4])}, with the output {stdout}, gave {done.returncode}: {done.stderr[-300:]}"
         venue.note(said, "failed command")
-        if done.returncode not in (1, 2) or "panicked" in done.stderr or not done.stderr.strip():
+        if done.returncode not in (1, 2) or "panicked" in done.stderr or not done.stderr.strip() or is_misuse(done):
             faults.append(said)
 
     for file in ("/dev/full", venue.work / "no/such/folder"):
@@ -146,7 +153,7 @@ def commands_that_cannot_finish(venue, brokers, chance):
     venue.stop()
     for words in [*reads, ["submit", payment], ["export", "log", venue.work / "late"]]:
         must_fail(*words, *cluster, "--timeout", 1)
-    require(not faults, f"{len(faults)} commands did not fail with a message: " + "\n".join(faults))
+    require(not faults, f"{len(faults)} commands did not fail with a message of their own: " + "\n".join(faults))
 
 
 def on_time_at_true_slots(venue, brokers, chance):
@@ -212,6 +219,9 @@ def repeats_of_ids_while_all_is_refused(venue, brokers, chance):
 def terminated_among_stubborn_clients(venue, brokers, chance):
     """No client can keep a gateway from exiting: by silence, half a request, or answers that it does not read."""
     begin(venue, brokers, count=10000)
+    venue.kill("gateway-0")  # Only its parent learns its exit code, and so far that is `up`.
+    venue.start()
+    venue.wait_healthy()
     brokers.start()
     head = f"HTTP/1.1\r\nHost: venue\r\nAuthorization: Bearer {venue.keys['1']}\r\n"
     openings = ["", "GET /v1/sta", f"POST /v1/transactions {head}Content-Length: 99\r\n\r\n{{",
@@ -223,7 +233,9 @@ def terminated_among_stubborn_clients(venue, brokers, chance):
             connection.sendall(opening.encode())
         time.sleep(1)
         venue.kill(*others)
+        gateway = next(child for child in reversed(venue.children) if child.pid == venue.pids["gateway-0"])
         terminate(venue, "gateway-0")
+        require(gateway.wait() == 0, f"the gateway exited with {gateway.returncode}")
         for connection in connections:
             connection.close()
         venue.start()

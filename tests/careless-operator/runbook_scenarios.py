@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import time
 
-from brokers import code_of, new_id
+from brokers import code_of, new_id, time_of_id
 from operator_steps import (
     contents,
     large_rule,
@@ -163,9 +163,20 @@ def added_gateway_brakes(venue, brokers, chance):
         (added,) = set(venue.gateways) - set(old_gateways)
         venue.note("the store is away", "lost store")
         venue.store.rename(venue.work / "away")
-        is_braked = any(add_a_megabyte(venue, added) == "storage_full" for _ in range(150))
+        applied = [request for request in brokers.requests if request.acknowledgements()]
+
+        def pay_and_fill():
+            if brokers.send(request := brokers.new_request(), old_gateways[0]).status == 200:
+                applied.append(request)
+            return add_a_megabyte(venue, added)
+
+        is_braked = any(pay_and_fill() == "storage_full" for _ in range(150))
         require(is_braked, f"the new gateway never said `storage_full`, and {least_free() >> 20} MiB are free")
-        require(brokers.send(brokers.requests[0], added).status == 200, "a repeat was refused")
+        require(brokers.send(applied[-1], added).status == 200, f"a fresh repeat was refused: {applied[-1]}")
+        # An id that is over a minute old may need the store, and then the venue cannot tell.
+        copy, old_id = brokers.send(applied[0], added), applied[0].reference.get("id")
+        cannot_tell = code_of(copy.body) == "unavailable" and old_id and time.time() - time_of_id(old_id) > 60
+        require(copy.status == 200 or cannot_tell, f"an old repeat was refused: {applied[0]}")
         brokers.probe(3)
         require(least_free() > 0 and all(map(venue.is_up, venue.nodes)), "a disk has filled, or a node has died")
         (venue.work / "away").rename(venue.store)
