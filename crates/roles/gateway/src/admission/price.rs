@@ -134,6 +134,13 @@ impl AssetRules {
         });
     }
 
+    /// The `risk` and `worst` of the greatest of an asset's coming rules that have no more than this risk.
+    fn greatest_expected(&self, asset: AssetId, risk_max: Duration) -> Option<(Duration, Duration)> {
+        let (&(its_asset, risk, worst), _) =
+            self.expected.range(..=(asset, risk_max, Duration::MAX)).next_back()?;
+        (its_asset == asset).then_some((risk, worst))
+    }
+
     /// The size of a whole request.
     pub(super) fn size_of(&self, transactions: &Packed<Transaction>) -> Size {
         transactions.iter().fold(Size::EMPTY_REQUEST, |size, it| self.add(size, &it))
@@ -145,8 +152,9 @@ impl AssetRules {
         size.movements += movements.len().max(1) as u32;
         for asset in movements.iter().map(|movement| movement.asset()) {
             let mut call = self.assets.get(&asset).copied().unwrap_or_default();
-            let greatest = self.expected.range(..=(asset, Duration::MAX, Duration::MAX)).next_back();
-            if let Some((&(_, risk, worst), _)) = greatest.filter(|(key, _)| key.0 == asset) {
+            if let Some((risk, worst)) = self.greatest_expected(asset, Duration::MAX) {
+                // An unvetted rule's `worst` is its `risk`, so only a vetted one can have a greater.
+                let worst = self.greatest_expected(asset, Duration::ZERO).map_or(worst, |it| worst.max(it.1));
                 let (risk, worst) = (call.risk.max(risk), call.worst.max(worst));
                 call = Size { possible_calls: 1, risk, worst, ..call };
             }

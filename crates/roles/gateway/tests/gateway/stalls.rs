@@ -51,8 +51,12 @@ fn set_rule(asset: AssetId) -> Call {
 }
 
 fn set_rule_to(asset: AssetId, rule: RuleId) -> Call {
+    set_rule_costing(asset, rule, 10_000_000)
+}
+
+fn set_rule_costing(asset: AssetId, rule: RuleId, cost_max: u32) -> Call {
     let (param, charge_max) = (Amount(0), Amount(0));
-    let operation = Operation::SetRule { asset, rule, param, cost_max: 10_000_000, charge_max };
+    let operation = Operation::SetRule { asset, rule, param, cost_max, charge_max };
     submit(0, [Transaction { by: BrokerId::VENUE, operation }].iter().collect())
 }
 
@@ -198,6 +202,18 @@ fn so_they_do_if_a_set_rule_with_a_vetted_one_follows() {
     }
     scene.world.run_for(ms(10));
     assert_eq!(slow_calls_in_log(&scene), 2);
+}
+
+#[test]
+fn a_cheap_unvetted_rule_does_not_hide_a_costly_vetted_one_from_the_bound_of_a_named_broker() {
+    let mut scene =
+        trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
+    scene.model.borrow_mut().holdups = vec![Holdup { broker: BrokerId(1), time: ms(10_000), ago: ms(0) }];
+    scene.world.run_for(ms(200));
+    scene.ask(1, set_rule(PLAIN_BOND)).unwrap();
+    scene.ask(1, set_rule_costing(PLAIN_BOND, RuleId(2), 1_000)).unwrap();
+    let refusal = scene.ask(0, submit(1, transfers(PLAIN_BOND, 1, 20))).expect_err("all were taken");
+    assert_eq!(refusal.fits, Some(2));
 }
 
 #[test]
