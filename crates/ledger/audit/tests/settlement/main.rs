@@ -2,6 +2,7 @@
 
 mod faults;
 mod forgeries;
+mod pace;
 mod reading;
 mod referee;
 mod snapshots;
