@@ -13,6 +13,7 @@ const CONNECTING: Duration = Duration::from_micros(40);
 const SEQUENCING: Duration = Duration::from_millis(10);
 const KERNEL_BACKLOG_MAX: usize = 4096;
 const KEPT_MAX: usize = 9_216;
+const PAUSE_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 struct Call {
@@ -31,13 +32,26 @@ struct Tally {
     refused: u32,
     unsent: u32,
     longest_wait: Duration,
+    /// Those refused so long after a pause that a gateway calls it `overloaded`.
+    refused_long_after: u32,
+}
+
+#[derive(Clone, Copy, smart_default::SmartDefault)]
+struct Conditions {
+    #[default(Duration::from_secs(60))]
+    patience: Duration,
+    /// A pool closes a connection that comes free while it has so many idle.
+    #[default(usize::MAX)]
+    idle_max: usize,
+    /// For how long the port stands still, at [`PAUSE_AFTER`].
+    pause: Duration,
 }
 
 fn offer(rate: u32, seconds: u32) -> Tally {
-    offer_with_patience(rate, seconds, Duration::from_secs(60))
+    offer_under(rate, seconds, Conditions::default())
 }
 
-fn offer_with_patience(rate: u32, seconds: u32, patience: Duration) -> Tally {
+fn offer_under(rate: u32, seconds: u32, Conditions { patience, idle_max, pause }: Conditions) -> Tally {
     let (mut awaited, mut has_ended) = (VecDeque::<Call>::new(), vec![false; (rate * seconds) as usize]);
     let (mut queue, start, mut tally) = (FairQueue::new(1), Instant::now(), Tally::default());
     let (mut kernel, mut sequencing) = (VecDeque::new(), VecDeque::<(Instant, Call)>::new());
@@ -45,6 +59,10 @@ fn offer_with_patience(rate: u32, seconds: u32, patience: Duration) -> Tally {
     let mut calls = (0..rate * seconds).peekable();
     let due = |number: u32| start + Duration::from_secs(1) * number / rate;
     while tally.served + tally.refused + tally.unsent < rate * seconds {
+        if (PAUSE_AFTER..PAUSE_AFTER + pause).contains(&(now - start)) {
+            now += pause;
+            queue.excuse_newcomers(pause, now);
+        }
         while let Some(number) = (calls.next_if(|&number| due(number) <= now))
             .or_else(|| awaited.pop_front_if(|call| call.wanted_until <= now).map(|call| call.number))
         {
@@ -92,7 +110,13 @@ fn offer_with_patience(rate: u32, seconds: u32, patience: Duration) -> Tally {
             has_ended[call.number as usize] = true;
             *(if is_shed { &mut tally.refused } else { &mut tally.served }) += 1;
             tally.longest_wait = tally.longest_wait.max(now - call.sent_at);
-            idle[call.broker] += usize::from(call.keeps_connection);
+            tally.refused_long_after +=
+                u32::from(is_shed && now > start + PAUSE_AFTER + pause + REQUEST_DEADLINE);
+            if idle[call.broker] < idle_max {
+                idle[call.broker] += usize::from(call.keeps_connection);
+            } else {
+                kept -= usize::from(call.keeps_connection);
+            }
         } else {
             sequencing.push_back((now + SEQUENCING, Call { is_sequenced: true, ..call }));
         }
@@ -119,9 +143,21 @@ fn in_an_overload_every_call_that_could_be_sent_is_answered_in_time_and_most_of_
 #[test]
 #[should_panic(expected = "hang-ups have made an overload")]
 fn known_issue_so_is_a_step_of_clients_that_hang_up_after_250_ms() {
-    let tally = offer_with_patience(21_000, 3, Duration::from_millis(250));
+    let tally =
+        offer_under(21_000, 3, Conditions { patience: Duration::from_millis(250), ..Conditions::default() });
     assert!(
         tally.longest_wait < Duration::from_secs(1) && tally.served > 60_000,
         "hang-ups have made an overload: {tally:?}"
     );
+}
+
+/// While answers are late, calls keep opening connections, and those take the time that would let the port catch up.
+#[test]
+#[should_panic(expected = "it has not caught up")]
+fn known_issue_a_port_that_kept_up_does_so_again_5_s_after_a_short_pause() {
+    let refused = |pause| {
+        offer_under(20_000, 12, Conditions { idle_max: 4, pause, ..Conditions::default() }).refused_long_after
+    };
+    assert_eq!(refused(Duration::ZERO), 0, "it is overloaded even without a pause");
+    assert_eq!(refused(Duration::from_millis(300)), 0, "it has not caught up");
 }
