@@ -126,7 +126,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Under overload, calls over HTTP/1.1 were reset and got no answer](gateway-overload-resets-http1.md)
 - [A gateway that could not read all its calls served none](gateway-overload-serves-nobody.md)
 - [After a short pause, a gateway refused honest calls on new connections](gateway-pause-refuses-honest.md)
-- [A busy port can refuse the venue's freeze](gateway-port-sheds-freeze.md)
+- [A busy port refused the venue's freeze](gateway-port-sheds-freeze.md)
 - [A revoked key kept its feed at a gateway that was cut off from the resolvers](gateway-revoked-key-keeps-feed.md)
 - [A pause of its gateway cut a busy session off](gateway-session-cut-after-pause.md)
 - [A session that outran its gateway queued with no deadline](gateway-session-queues-without-deadline.md)

@@ -1,13 +1,19 @@
-# A busy port can refuse the venue's freeze
+# A busy port refused the venue's freeze
 
 **How it showed.** With a whole cluster and its clients on four cores that were full, one of 858 freezes was refused after 0.9 s: `overloaded`, "this broker sends more than this gateway can read in time".
 
-**Cause.** The port sheds the oldest calls of any share that has 64 waiting, once the first has waited 140 ms. The venue's share is no exception. A call is shed before its body is read, so the port cannot tell a freeze from the venue's other calls, and admission, which would let it pass, never sees it.
+**Cause.** The port sheds the oldest calls of any share that has 64 waiting, once the first has waited 140 ms. The venue's share is no exception. A call was refused before its body was read, so admission, which would let a freeze pass, never saw it.
+A session that was 1.2 s behind refused its submissions unread too.
 
-**Fix.** None. The refusal is explicit, and the freeze can be sent again. We tried never shedding the venue's share, in a model of the queue. That serves the freeze in a short backlog. But the venue's key can flood a port too.
-At a fifth over the capacity for 30 s, the longest wait then rose from 0.14 s to the call's timeout of 4.4 s, which leaves no time to sequence it, and 9% of the calls were still refused. So a freeze would wait for seconds where it is now served or refused at once.
-A real fix needs the port to know a freeze before it queues it, by a path or a key of its own, which changes the interface.
+**Fix.** The queue is as it was, but a call that it has marked is no longer refused at once if it shows a key with which the venue may write. A change to the keys and the opening of a session are served.
+Of a submission, up to 64 KiB are read, against the venue's own memory, and it is refused unless its first transaction is of the kind that stops an abuse. A session that is behind looks at the same.
+Anybody else's call is refused unread, as before.
 
-**Test.** `known_issue_a_freeze_is_served_however_many_other_calls_the_venue_has_waiting` among [the queue's tests](../../crates/platform/http-server/src/fair_queue/tests.rs).
+We had first tried never shedding the venue's share, in a model of the queue. But the venue's key can flood a port too. At a fifth over the capacity for 30 s, the longest wait then rose from 0.14 s to 4.4 s, so a freeze had no time left to be sequenced.
 
-**Cost.** None.
+**What remains.** A freeze still waits its turn at the port. So it shares the fate of the venue's other calls if those come faster than they can even be refused, which is a [known issue](../../README.md#known-issues): it is refused after 4.8 s, or its session ends after 2.2.
+It is also refused if the venue's open calls hold all its 256 MiB at that gateway.
+
+**Test.** `a_port_that_is_behind_sheds_no_freeze_or_revocation_over_http1`, `nor_over_grpc` and `nor_does_a_session_that_is_behind`, in [urgent.rs](../../crates/server/api-server/src/api/urgent.rs).
+
+**Cost.** Refusing one of the venue's own submissions takes longer, by the time to parse it. A session that is behind checks the key of each submission that it refuses.

@@ -15,6 +15,7 @@ use axum::{
 use futures_util::{FutureExt, future::BoxFuture};
 use hyper::body::Incoming;
 use keelhaul_api_types::status_of;
+use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::Gateway;
 use keelhaul_http_server::{
     Connection, Owner, Routes, Share, Stopping, Unsent, is_shed, lock, waiting_since,
@@ -22,7 +23,7 @@ use keelhaul_http_server::{
 use keelhaul_protocol::{
     Fatal,
     api::{Code, Failure},
-    keys::KeyProof,
+    keys::{KeyGrant, KeyProof},
 };
 use keelhaul_runtime::Runtime;
 use keelhaul_store::SharedStore;
@@ -66,6 +67,18 @@ fn share_of(path: &str) -> fn(Owner) -> Share {
     }
 }
 
+/// Whether a call is the venue's, and changes the keys or may bring a freeze. Such a one is not shed unread.
+fn may_be_urgent(request: &Request<Incoming>, grant: KeyGrant) -> bool {
+    let path = request.uri().path();
+    let is_way = match path.strip_prefix(grpc::PREFIX) {
+        Some(method) => matches!(method, "Submit" | grpc::SESSION | "AddKey" | "RevokeKey"),
+        None => {
+            request.method() != Method::GET && (path == "/v1/transactions" || path.starts_with("/v1/keys"))
+        }
+    };
+    is_way && grant.broker == BrokerId::VENUE && !grant.is_read_only
+}
+
 impl Api {
     /// It serves `more_routes` too, which need no key. The caller's runtime gets the work that all brokers share.
     /// The gateway runs once this is served, and `stopped` is told if it fails.
@@ -106,13 +119,15 @@ impl Api {
         self.service.ensure_running()?;
         let grant = self.service.admit(&key)?;
         connection.identify(grant.broker.0, share_of(request.uri().path()));
-        if is_shed() || deadline.has_passed() {
-            return Err(self.pulse.refusal(Instant::now()));
-        }
+        let has_passed = deadline.has_passed();
+        let shed = match (is_shed() || has_passed).then(|| self.pulse.refusal(Instant::now())) {
+            Some(refusal) if has_passed || !may_be_urgent(request, grant) => return Err(refusal),
+            shed => shed,
+        };
         let quota = self.service.quota(grant.broker);
         let (service, connection, memory) =
             (self.service.clone(), connection.clone(), quota.memory.reserve(CALL_BYTES)?);
-        Ok(Caller { service, connection, broker: grant.broker, key, grant, form, quota, memory })
+        Ok(Caller { service, connection, broker: grant.broker, key, grant, form, quota, memory, shed })
     }
 
     async fn call(
@@ -179,6 +194,10 @@ fn bearer(request: &Request<Incoming>) -> Option<&str> {
 
 #[cfg(test)]
 mod late_session;
+#[cfg(test)]
+mod rig;
+#[cfg(test)]
+mod urgent;
 
 #[cfg(test)]
 mod tests {

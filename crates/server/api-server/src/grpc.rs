@@ -70,7 +70,7 @@ pub async fn call(
         let answers = session::open(caller, messages, pulse.clone())?;
         return Ok(respond_each(answers, caller.clone()));
     }
-    let mut bytes = body::read(&mut body, HEAD_BYTES + MESSAGE_BYTES_MAX, memory).await?;
+    let mut bytes = caller.read_body(&mut body, HEAD_BYTES + MESSAGE_BYTES_MAX).await?;
     if length(&bytes)? != Some(bytes.len()) {
         return Err(Code::Malformed.because("this call takes exactly one message"));
     }

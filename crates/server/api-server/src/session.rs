@@ -12,6 +12,7 @@ use std::{
 
 use futures_util::{FutureExt, Stream, StreamExt, poll, stream};
 use keelhaul_api_types::{self as rpc, Answer, Answers, Submission, Submissions, SubmitReply, answer};
+use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_http_server::spawn;
 use keelhaul_protocol::{
@@ -40,7 +41,7 @@ const SESSION_BYTES: usize = 2 << 20;
 const ENVELOPE_BYTES: usize = 512;
 /// The answers that are ready go in one message, which is closed at this size.
 const ANSWERS_BYTES: usize = 256 << 10;
-/// A submission that has waited this long to be taken is refused.
+/// A submission that has waited this long to be taken is refused, unless it is urgent.
 const LATE: Duration = FAILOVER_MAX;
 /// But one is taken after so many, or the refusals could take all the time that there is.
 const REFUSED_IN_A_ROW_MAX: u32 = 4;
@@ -131,7 +132,9 @@ impl Session {
                 self.caller.service.send(Ticket::Session(self.ticket(ping_id)?), Call::Ping, Some(place));
             }
             for submission in submissions {
-                let refusal = self.refusal(arrived_at)?.filter(|_| refused_in_a_row < REFUSED_IN_A_ROW_MAX);
+                let may_refuse =
+                    |_: &_| refused_in_a_row < REFUSED_IN_A_ROW_MAX && !self.is_urgent(&submission);
+                let refusal = self.refusal(arrived_at)?.filter(may_refuse);
                 refused_in_a_row = if refusal.is_some() { refused_in_a_row + 1 } else { 0 };
                 match refusal {
                     Some(refusal) => self.ticket(submission.id)?.finish(Err(refusal)),
@@ -155,17 +158,25 @@ impl Session {
         }
     }
 
+    fn is_urgent(&self, Submission { key, request, .. }: &Submission) -> bool {
+        self.access(key).is_ok_and(|access| access.broker == BrokerId::VENUE)
+            && request.as_ref().is_some_and(submit::opens_urgently)
+    }
+
+    /// The key is checked every time, as it may be revoked while the session lasts.
+    fn access(&self, key: &str) -> Result<WriteAccess, Failure> {
+        let key = if key.is_empty() { self.caller.key } else { KeyProof::of(key) };
+        WriteAccess::new(key, self.caller.service.admit(&key)?)
+    }
+
     async fn take(
         &self,
         Submission { id, key, request }: Submission,
         arrived_at: Instant,
     ) -> Result<(), Failure> {
         let (place, mut ticket) = (self.caller.quota.place_in_queue().await, self.ticket(id)?);
-        // The key is checked every time, as it may be revoked while the session lasts.
-        let key = if key.is_empty() { self.caller.key } else { KeyProof::of(&key) };
         let checked = async {
-            let access = WriteAccess::new(key, self.caller.service.admit(&key)?)?;
-            submit::check_message(&self.caller.service, access, request.unwrap_or_default()).await
+            submit::check_message(&self.caller.service, self.access(&key)?, request.unwrap_or_default()).await
         };
         match checked.await {
             Ok(request) if request.is_plain() => {

@@ -365,17 +365,3 @@ fn known_issue_the_calls_that_pile_up_in_a_short_pause_are_all_served() {
     let turns = beside_a_crowd(&mut port, URGENT, |_| {});
     assert!(!turns.iter().any(|turn| turn.is_shed), "calls are shed");
 }
-
-/// A call is shed before its body is read, so the port takes a freeze for any other call of the venue's.
-#[test]
-#[should_panic(expected = "the freeze is shed")]
-fn known_issue_a_freeze_is_served_however_many_other_calls_the_venue_has_waiting() {
-    const FREEZE: u32 = u32::MAX;
-    let (mut port, venue) = (Port::new(1), Share::Calls(0));
-    port.ask(venue, 50);
-    port.queue.push(venue, true, port.now, FREEZE);
-    port.ask(venue, 100);
-    let turns = beside_a_crowd(&mut port, URGENT, |_| {});
-    let mut freezes = turns.iter().filter(|turn| turn.step == FREEZE);
-    assert!(!freezes.next().expect("every call has had its turn").is_shed, "the freeze is shed");
-}

@@ -75,20 +75,21 @@ const MEMORY_BYTES_MAX: u64 = 256 << 20;
 /// An urgent request holds no more transactions than this, so that it cannot be a flood itself.
 const URGENT_TRANSACTIONS_MAX: usize = 256;
 
-/// Whether a request is the venue's and only does what stops an abuse: freezing accounts, changing rules and taking
-/// back authorities.
+/// Whether a request is the venue's and only does what stops an abuse.
 pub(crate) fn is_urgent(Submission { broker, transactions, .. }: &Submission) -> bool {
-    let stops_abuse = |transaction: Transaction| {
-        matches!(
-            transaction.operation,
-            Operation::SetFrozen { .. }
-                | Operation::SetRule { .. }
-                | Operation::SetAuthority { allowed: false, .. }
-        )
-    };
     *broker == BrokerId::VENUE
         && transactions.len() <= URGENT_TRANSACTIONS_MAX
-        && transactions.iter().all(stops_abuse)
+        && transactions.iter().all(|transaction| stops_abuse(&transaction))
+}
+
+/// Whether a transaction freezes an account, changes a rule or takes back an authority.
+pub fn stops_abuse(transaction: &Transaction) -> bool {
+    matches!(
+        transaction.operation,
+        Operation::SetFrozen { .. }
+            | Operation::SetRule { .. }
+            | Operation::SetAuthority { allowed: false, .. }
+    )
 }
 
 /// A job that is to be sent on, or one that is refused.

@@ -12,7 +12,7 @@ use keelhaul_api_types::{
 use keelhaul_clearing::{
     BrokerId, FeatureLevel, Malformed, Operation, Outcome, Packer, Seq, Transaction, json::Draft,
 };
-use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing};
+use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, stops_abuse};
 use keelhaul_protocol::{
     RequestId,
     api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX},
@@ -178,16 +178,27 @@ fn pack_message(access: WriteAccess, mut request: SubmitRequest) -> Result<Check
     let (txs, packed) = (std::mem::take(&mut request.txs), request.packed.clone());
     match (txs.is_empty(), packed.is_empty()) {
         (true, _) => pack(access, request, unpack(&packed)),
-        // Typed transactions go by way of their JSON, so that there is one definition of "malformed".
-        (false, true) => {
-            let read = |typed| {
-                let text = serde_json::to_vec(typed).expect("encoding into memory cannot fail");
-                serde_json::from_slice::<Draft>(&text).map_err(unreadable)?.unchecked(Some(access.broker))
-            };
-            pack(access, request, txs.iter().map(read))
-        }
+        (false, true) => pack(access, request, txs.iter().map(|typed| read_typed(typed, access.broker))),
         (false, false) => Err(Code::Malformed.because("give `txs` or `packed`, not both")),
     }
+}
+
+/// Typed transactions go by way of their JSON, so that there is one definition of "malformed".
+fn read_typed(typed: &rpc::Transaction, broker: BrokerId) -> Result<Transaction, Malformed> {
+    let text = serde_json::to_vec(typed).expect("encoding into memory cannot fail");
+    serde_json::from_slice::<Draft>(&text).map_err(unreadable)?.unchecked(Some(broker))
+}
+
+/// Whether a late request of the venue's with this first transaction is passed on. Admission looks at the rest, so
+/// that the others stay cheap to refuse.
+pub fn is_urgent_opening(first: Option<&Result<Transaction, Malformed>>) -> bool {
+    matches!(first, Some(Ok(first)) if stops_abuse(first))
+}
+
+/// The same for one that came by gRPC.
+pub fn opens_urgently(request: &SubmitRequest) -> bool {
+    let typed = request.txs.iter().map(|typed| read_typed(typed, BrokerId::VENUE));
+    is_urgent_opening(typed.chain(unpack(&request.packed)).next().as_ref())
 }
 
 fn unreadable(error: impl std::fmt::Display) -> Malformed {
@@ -304,6 +315,7 @@ pub async fn answer(
 
 /// A submission that came as one gRPC call.
 pub async fn submit_message(caller: &Caller, request: SubmitRequest) -> Result<SubmitReply, Failure> {
+    caller.ensure_time(|| opens_urgently(&request))?;
     let request = check_message(&caller.service, caller.write_access()?, request).await?;
     Ok(answer(&caller.service, &caller.memory, request).await?.0)
 }

@@ -34,7 +34,7 @@ pub async fn body<T: DeserializeOwned + Send + 'static>(
 ) -> Result<(Arc<Caller>, T), Failure> {
     let caller: Arc<Caller> =
         request.extensions_mut().remove().expect("every call with a body has been authenticated");
-    let bytes = match body::read(request.body_mut(), MESSAGE_BYTES_MAX, &caller.memory).await {
+    let bytes = match caller.read_body(request.body_mut(), MESSAGE_BYTES_MAX).await {
         Ok(bytes) => bytes,
         Err(failure) => {
             body::discard(request.body_mut()).await;

@@ -79,7 +79,9 @@ async fn submit(mut request: Request) -> Result<impl IntoResponse, ErrorResponse
         ..Default::default()
     };
     drop(request);
-    let transactions = body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
+    let mut transactions =
+        body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker))).peekable();
+    caller.ensure_time(|| submit::is_urgent_opening(transactions.peek()))?;
     let checked =
         submit::pack(caller.write_access()?, envelope, transactions)?.ensure_ready(&caller.service).await?;
     let (reply, timing) = submit::answer(&caller.service, &caller.memory, checked).await?;

@@ -1,0 +1,54 @@
+//! A gateway's API on a real port, with the test in the gateway's place.
+
+use std::net::{SocketAddr, TcpListener};
+
+use keelhaul_api_types::keelhaul_client::KeelhaulClient;
+use keelhaul_http_server::{Budgets, serve};
+use tokio::{
+    sync::{OwnedSemaphorePermit, watch},
+    task::unconstrained,
+};
+use tonic::transport::Channel;
+
+use super::*;
+use crate::gateway_node::QueuedCall;
+
+pub struct Rig {
+    pub address: SocketAddr,
+    service: Service,
+    pub pulse: Arc<Pulse>,
+    /// What the API hands to the gateway.
+    pub calls: mpsc::UnboundedReceiver<QueuedCall>,
+}
+
+impl Rig {
+    pub fn start(keys: &[(&str, BrokerId)], between_turns: BoxFuture<'static, ()>) -> Self {
+        let keys = keys.iter().map(|&(key, broker)| (KeyProof::of(key).key_id(), KeyGrant::full(broker)));
+        let (_, keys) = watch::channel(Some(Arc::new(keys.collect())));
+        let (gateway, calls) = mpsc::unbounded_channel();
+        let service = Service::new(gateway, keys, Arc::default(), Arc::default(), Stopping::new());
+        let (router, gateway) = (http::routes(service.clone()), Some(between_turns).into());
+        let pulse = Arc::new(Pulse::default());
+        let api = Api { service: service.clone(), pulse: pulse.clone(), router, gateway };
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve(listener, || None, api, Budgets::default(), Stopping::new()));
+        Self { address, service, pulse, calls }
+    }
+
+    pub async fn client(&self) -> KeelhaulClient<Channel> {
+        KeelhaulClient::connect(format!("http://{}", self.address)).await.unwrap()
+    }
+
+    /// A broker's sessions can hand nothing to the gateway until these are dropped.
+    pub fn take_places(&self, broker: BrokerId) -> Vec<OwnedSemaphorePermit> {
+        let quota = self.service.quota(broker);
+        std::iter::from_fn(|| unconstrained(quota.place_in_queue()).now_or_never()).collect()
+    }
+}
+
+pub fn with_key<T>(key: &str, message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    request.metadata_mut().insert("authorization", format!("Bearer {key}").parse().unwrap());
+    request
+}

@@ -1,0 +1,224 @@
+//! The venue's urgent calls at a port that is behind. The gateway answers whatever reaches it with `halted`.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures_util::{future::join_all, stream};
+use keelhaul_api_types::{
+    RevokeKeyRequest, SetFrozen, Submission, Submissions, SubmitRequest, Transaction, Transfer, answer,
+    failure_of, transaction::Operation,
+};
+use keelhaul_clearing::{AccountId, Packed};
+use keelhaul_protocol::timing::FAILOVER_MAX;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    task::yield_now,
+    time::sleep,
+};
+
+use super::{rig::*, *};
+
+const KEYS: &[(&str, BrokerId)] = &[("venue", BrokerId::VENUE), ("broker", BrokerId(1))];
+const CALLS: usize = 240;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Freeze,
+    Revocation,
+    /// A freeze in a session of its own, or else a plain one.
+    Opening,
+    Transfer,
+    BrokersFreeze,
+    /// So many freezes that they are not urgent.
+    Bulk,
+}
+
+impl Kind {
+    const URGENT: [Self; 3] = [Self::Freeze, Self::Revocation, Self::Opening];
+    const OTHERS: [Self; 3] = [Self::Transfer, Self::BrokersFreeze, Self::Bulk];
+
+    fn key(self) -> &'static str {
+        if self == Self::BrokersFreeze { "broker" } else { "venue" }
+    }
+
+    fn request(self) -> SubmitRequest {
+        let operation = match self {
+            Self::Transfer => Operation::Transfer(Transfer { from: 1, to: 2, asset: 1, amount: 1 }),
+            _ => Operation::SetFrozen(SetFrozen { account: u32::MAX, frozen: true }),
+        };
+        let txs = vec![Transaction { by: None, operation: Some(operation) }; self.count()];
+        SubmitRequest { txs, ..Default::default() }
+    }
+
+    fn count(self) -> usize {
+        if self == Self::Bulk { 7_000 } else { 1 }
+    }
+}
+
+fn brokers_key_id() -> String {
+    hex::encode(KeyProof::of("broker").key_id())
+}
+
+fn answer_all(rig: &mut Rig) {
+    let mut calls = std::mem::replace(&mut rig.calls, mpsc::unbounded_channel().1);
+    tokio::spawn(async move {
+        while let Some(call) = calls.recv().await {
+            let reply = Err(Code::Halted.because("it has reached the gateway"));
+            match call.ticket {
+                Ticket::Call(sender, _) => drop(sender.send(reply)),
+                Ticket::Session(ticket) => ticket.answer(reply),
+            }
+        }
+    });
+}
+
+/// A port that has next to no time for a while, whenever it is told so.
+fn starved_port() -> (Rig, mpsc::UnboundedSender<()>) {
+    let (starve, mut orders) = mpsc::unbounded_channel();
+    let between_turns = async move {
+        while orders.recv().await.is_some() {
+            for _ in 0..30 {
+                std::thread::sleep(Duration::from_millis(10));
+                yield_now().await;
+            }
+        }
+    };
+    let mut rig = Rig::start(KEYS, between_turns.boxed());
+    answer_all(&mut rig);
+    (rig, starve)
+}
+
+/// Sends bursts of calls until each of the other kinds has been shed. A busy machine may need several, as a port that
+/// stands still sheds nothing. `burst` gives the code of each call's answer.
+async fn assert_only_others_are_shed(burst: impl AsyncFn(&[Kind]) -> Vec<String>) {
+    // Few are bulky, as they take long to send.
+    let is_sent = |&(place, kind): &(usize, Kind)| kind != Kind::Bulk || place < 30;
+    let kinds = [Kind::URGENT, Kind::OTHERS].concat().into_iter().cycle().enumerate().filter(is_sent);
+    let (kinds, mut shed) = (Vec::from_iter(kinds.map(|(_, kind)| kind).take(CALLS)), BTreeSet::new());
+    for _ in 0..50 {
+        for (kind, code) in kinds.iter().zip(burst(&kinds).await) {
+            assert!(code == "halted" || !Kind::URGENT.contains(kind), "{kind:?} got `{code}`");
+            shed.extend((code == "overloaded").then_some(*kind));
+        }
+        if shed.len() == Kind::OTHERS.len() {
+            return;
+        }
+    }
+    panic!("only these were shed: {shed:?}");
+}
+
+async fn call_over_http1(socket: &mut TcpStream, kind: Kind) -> String {
+    let transaction = match kind {
+        Kind::Transfer => r#"{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}"#,
+        _ => r#"{"op":"set_frozen","account":1,"frozen":true}"#,
+    };
+    let (line, body) = match kind {
+        Kind::Revocation => (format!("DELETE /v1/keys/{}", brokers_key_id()), String::new()),
+        _ => (
+            "POST /v1/transactions".into(),
+            format!(r#"{{"txs":[{}]}}"#, vec![transaction; kind.count()].join(",")),
+        ),
+    };
+    let (key, length) = (kind.key(), body.len());
+    let call =
+        format!("{line} HTTP/1.1\r\nauthorization: Bearer {key}\r\ncontent-length: {length}\r\n\r\n{body}");
+    socket.write_all(call.as_bytes()).await.unwrap();
+    let mut answer = Vec::new();
+    while !answer.ends_with(b"}}") {
+        assert!(socket.read_buf(&mut answer).await.unwrap() > 0, "the connection was closed");
+    }
+    let answer = String::from_utf8(answer).unwrap();
+    let body: serde_json::Value = serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap();
+    body["error"]["code"].as_str().unwrap().to_owned()
+}
+
+#[tokio::test]
+async fn a_port_that_is_behind_sheds_no_freeze_or_revocation_over_http1() {
+    let (rig, starve) = starved_port();
+    let burst = async |kinds: &[Kind]| {
+        let mut pool = Vec::new();
+        for _ in kinds {
+            let mut socket = TcpStream::connect(rig.address).await.unwrap();
+            call_over_http1(&mut socket, Kind::Freeze).await;
+            pool.push(socket);
+        }
+        starve.send(()).unwrap();
+        join_all(pool.iter_mut().zip(kinds).map(|(socket, &kind)| call_over_http1(socket, kind))).await
+    };
+    assert_only_others_are_shed(burst).await;
+}
+
+fn session_of(
+    key: &str,
+    requests: Vec<SubmitRequest>,
+) -> tonic::Request<impl stream::Stream<Item = Submissions> + use<>> {
+    let number = |(id, request)| Submission { id, key: key.into(), request: Some(request) };
+    let submissions = (0..).zip(requests).map(number).collect();
+    with_key(key, stream::iter([Submissions { submissions, ..Default::default() }]))
+}
+
+/// The codes of all of a session's answers, in the order of their submissions.
+async fn codes_of(mut session: tonic::Streaming<keelhaul_api_types::Answers>) -> Vec<String> {
+    let mut codes = BTreeSet::new();
+    while let Some(message) = session.message().await.unwrap() {
+        for answer in message.answers {
+            let Some(answer::Result::Error(error)) = answer.result else { panic!("nothing is sequenced") };
+            codes.insert((answer.id, error.code));
+        }
+    }
+    codes.into_iter().map(|(_, code)| code).collect()
+}
+
+#[tokio::test]
+async fn nor_over_grpc() {
+    let (rig, starve) = starved_port();
+    let client = rig.client().await;
+    let call = async |kind: Kind| {
+        let mut client = client.clone();
+        let status = match kind {
+            Kind::Revocation => {
+                let request = with_key("venue", RevokeKeyRequest { id: brokers_key_id() });
+                client.revoke_key(request).await.unwrap_err()
+            }
+            Kind::Opening => match client.session(session_of("venue", vec![kind.request()])).await {
+                Ok(session) => return codes_of(session.into_inner()).await.remove(0),
+                Err(status) => status,
+            },
+            _ => client.submit(with_key(kind.key(), kind.request())).await.unwrap_err(),
+        };
+        failure_of(&status).unwrap().code.name().to_owned()
+    };
+    let burst = async |kinds: &[Kind]| {
+        call(Kind::Freeze).await;
+        starve.send(()).unwrap();
+        join_all(kinds.iter().copied().map(&call)).await
+    };
+    assert_only_others_are_shed(burst).await;
+}
+
+#[tokio::test]
+async fn nor_does_a_session_that_is_behind() {
+    let mut rig = Rig::start(KEYS, async {}.boxed());
+    // After a standstill no session is ended, however late a busy machine makes it.
+    rig.pulse.beat(Instant::now());
+    answer_all(&mut rig);
+    let operation = keelhaul_clearing::Operation::SetFrozen { account: AccountId(1), frozen: true };
+    let packed = Packed::<keelhaul_clearing::Transaction>::from_iter([&keelhaul_clearing::Transaction {
+        by: BrokerId::VENUE,
+        operation,
+    }]);
+    let packed = SubmitRequest { packed: packed.bytes().clone(), ..Default::default() };
+    let requests = [Kind::Transfer, Kind::Transfer, Kind::Freeze].map(Kind::request);
+
+    let (mut client, mut sessions, mut places) = (rig.client().await, Vec::new(), Vec::new());
+    for &(key, broker) in KEYS {
+        places.push(rig.take_places(broker));
+        let session = session_of(key, requests.iter().chain([&packed]).cloned().collect());
+        sessions.push(client.session(session).await.unwrap().into_inner());
+    }
+    sleep(FAILOVER_MAX + Duration::from_secs(1)).await;
+    drop(places);
+    let codes = join_all(sessions.into_iter().map(codes_of)).await;
+    assert_eq!(codes[0][1..], ["unavailable", "halted", "halted"], "the venue's");
+    assert_eq!(codes[1][1..], ["unavailable"; 3], "a broker's");
+}
