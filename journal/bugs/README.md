@@ -162,6 +162,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A file that was mended after `submit` had stopped was paid again from another machine](clients-submit-mended-on-another-machine-pays-twice.md)
 - [A mended file that went on through a pipe was paid again](clients-submit-mended-pipe-pays-twice.md)
 - [`submit` paid twice where the venue's record of runs had blind spots](clients-submit-misses-earlier-runs.md)
+- [After a gap, `submit` paid a file again under its old name with the other key](clients-submit-name-in-a-gap-pays-twice.md)
 - [`submit` could be made to overwrite any file of its user](clients-submit-note-follows-a-link.md)
 - [`submit` paid a file again in a shell that lacked the broker's key](clients-submit-other-key-pays-twice.md)
 - [After a gap, `submit` paid a mended file again](clients-submit-run-in-a-gap-pays-twice.md)

@@ -9,8 +9,8 @@
 - [The recovery notes](../../crates/core/sequencing/src/lost_runs.rs) between which numbers each broker has transactions without an id. `submit` [reads those](../../crates/cli/src/commands/submit/lost_runs.rs) before it begins a new file, and refuses one that has any of them. A name lets that file through, and one `--abandon` ends the comparing. To ask before every new file would be simpler, but the first honest one would use the question up.
 - The recovery hashes each file's stream that the tables have from its opening. If those are not the contents that it is named after, it leaves [the mark of a mended file](clients-submit-forgotten-run-pays-twice.md), which no `--abandon` removes.
 - A run that was under way before the stretch cannot be hashed, so a later file that begins alike no longer ends it.
-- There was a third way: a file that had a name of the user's there was paid again under that name with the other key. So each such stream's opening leaves a mark of its name and first line, which counts until the `--abandon`.
-  And a broker with 1,000 unfinished runs that began alike cost `recover` 2 ms for each stream that it opened in the gap. It no longer compares each of those with each tally.
+- There was a third way: a file that had a name of the user's there was paid again under that name with the other key. That has [a page of its own](clients-submit-name-in-a-gap-pays-twice.md).
+  And a broker with 1,000 unfinished runs that began alike cost `recover` 2 ms for each stream that it opened in the gap. It no longer compares each of those with each tally, and a test counts the comparisons.
 
 After the `--abandon`, the user's word holds: a version that has no mark counts as new. That is one with another first line, one that was followed by a later version within the gap, and one whose own run is given up too.
 

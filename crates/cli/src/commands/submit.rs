@@ -67,6 +67,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let first = lines.next().transpose()?;
             let survey = Survey::of_beginning(first.as_ref())?;
             let run = Run::choose(&args, &survey, &client, broker).await?;
+            if let Some(stretch) = &run.lost {
+                let reason = anyhow!("a pipe cannot be compared with those");
+                return Err(lost_runs::refusal(stretch, run.namesake, reason));
+            }
             run.begin().await?;
             apply(&args, &client, name, run.applied, first.map(Ok).into_iter().chain(lines), None).await?;
             finish(&run).await;
@@ -80,7 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let survey = Survey::of(snapshot.lines(broker)?)?;
         let run = Run::choose(&args, &survey, &client, broker).await?;
         if let Some(stretch) = &run.lost {
-            lost_runs::ensure_new(&client, stretch, snapshot.lines(broker)?).await?;
+            lost_runs::ensure_new(&client, stretch, run.namesake, snapshot.lines(broker)?).await?;
         }
         let ensure_current = || if args.stream.is_some() { Ok(()) } else { snapshot.ensure_current(&survey) };
         ensure_current()?;

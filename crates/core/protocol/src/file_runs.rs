@@ -97,7 +97,8 @@ impl RunChange {
     }
 }
 
-/// A run that may have sent some of a file's lines. Any that a recovery has lost come last in a list, as one.
+/// A run that may have sent some of a file's lines. Any that a recovery has lost come last in a list, as one. Another key's
+/// that may have had the file's name come first, under the same name as those, and count as finished.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EarlierRun {
     /// Its stream. A broker learns no name of the venue's that it did not know, and gets an empty one.

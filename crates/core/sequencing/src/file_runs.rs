@@ -94,7 +94,7 @@ impl FileRuns {
         };
         let forgotten = lists.clone().filter_map(|(&owner, _)| self.among_forgotten(owner, reader, file));
         let known = lists.flat_map(|(_, runs)| runs.iter().filter_map(earlier));
-        known.chain(forgotten).chain(self.lost_namesake(reader, file)).chain(self.lost.of(reader)).collect()
+        known.chain(forgotten).chain(self.lost.of(reader)).collect()
     }
 
     /// The same of one broker's forgotten runs, which all go by one name.
@@ -125,7 +125,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::Registry;
+    use crate::{Registry, STREAMS_KEPT, StreamKey, lost_runs::TALLY_LOOKS};
 
     const ONE: BrokerId = BrokerId(1);
 
@@ -314,25 +314,64 @@ mod tests {
     #[test]
     fn only_the_other_key_is_told_of_a_name_that_was_used_in_a_gap_and_only_until_it_gives_those_runs_up() {
         let (mut runs, venue, two) = (FileRuns::default(), BrokerId::VENUE, BrokerId(2));
-        let named = |broker, name: &str, days| FileRun {
-            stream: StreamId { broker, name: name.into() },
-            ..file_of(days)
-        };
-        send_in_a_gap(&mut runs, &named(venue, "monday", &[1]), 1, &[1]);
+        let named = |broker, name: &str| StreamId { broker, name: name.into() };
+        // The second was opened before the gap.
+        for (stream, number) in [(named(venue, "monday"), 1), (named(ONE, "friday"), 5)] {
+            send_in_a_gap(&mut runs, &FileRun { stream, ..file_of(&[1]) }, number, &[1]);
+        }
         runs.lost.stretches.insert(two, Seq(1)..=Seq(1));
-        let mut runs = through_a_checkpoint(runs);
-        let told = |runs: &FileRuns, file: FileRun| {
-            let earlier = runs.earlier(file.stream.broker, &file).into_iter();
-            Vec::from_iter(earlier.filter(|it| it.is_finished).map(|it| it.stream))
+        let told = |runs: &FileRuns, reader, name| {
+            let runs = through_a_checkpoint(runs.clone());
+            let lost = runs.lost_namesakes(reader, &named(reader, name), |_| false);
+            Vec::from_iter(lost.into_iter().map(|it| it.stream.broker))
         };
-        assert_eq!(told(&runs, named(ONE, "monday", &[1, 2])), [named(venue, "monday", &[1]).stream]);
-        for (broker, name, days) in
-            [(ONE, "monday", &[2]), (ONE, "tuesday", &[1]), (venue, "monday", &[1]), (two, "monday", &[1])]
+        assert_eq!(told(&runs, ONE, "monday"), [venue]);
+        for (reader, name) in
+            [(ONE, "tuesday"), (ONE, "friday"), (venue, "monday"), (two, "monday"), (two, "friday")]
         {
-            assert_eq!(told(&runs, named(broker, name, days)), []);
+            assert_eq!(told(&runs, reader, name), []);
         }
         give_up_the_lost(&mut runs);
-        assert_eq!(told(&runs, named(ONE, "monday", &[1, 2])), []);
+        assert_eq!(told(&runs, ONE, "monday"), []);
+        assert_eq!(told(&runs, venue, "friday"), [ONE]);
+    }
+
+    #[test]
+    fn the_base_ledger_may_have_had_any_name_that_the_other_key_used_before_even_one_that_is_forgotten() {
+        for (stream_count, expected) in [(1, [true, false]), (STREAMS_KEPT + 1, [true, true])] {
+            let mut registry = Registry::default();
+            let named = |broker, number: u32| StreamId { broker, name: number.to_string() };
+            for number in 1..=stream_count {
+                registry.streams.advance(StreamKey::of(&named(ONE, number)), 1, 1, Seq(number.into()));
+            }
+            registry.file_runs.assume(None, &lines(&[1]), Seq(100_000));
+            registry.lose_streams(lines(&[1]).iter());
+            let is_told = |number| {
+                let file = FileRun { stream: named(BrokerId::VENUE, number), ..file_of(&[2, 1]) };
+                registry.earlier_runs(BrokerId::VENUE, &file).iter().any(|it| it.stream.broker == ONE)
+            };
+            assert_eq!([1, 0].map(is_told), expected);
+        }
+    }
+
+    #[test]
+    fn a_file_in_a_gap_costs_one_pass_over_the_tallies_however_many_unfinished_runs_began_alike() {
+        let (mut runs, most) = (FileRuns::default(), FILE_RUNS_MAX as u16);
+        (1..most).for_each(|day| runs.change(&RunChange::Begin(file_of(&[1, day]))));
+        for (tally_count, day) in (most..2 * most).enumerate() {
+            TALLY_LOOKS.set(0);
+            send_in_a_gap(&mut runs, &file_of(&[1, day]), 1, &[1, day]);
+            let looks = TALLY_LOOKS.get();
+            assert!(
+                (tally_count..=2 * tally_count + 2).contains(&looks),
+                "{looks} looks at {tally_count} tallies"
+            );
+        }
+        assert_eq!(
+            runs.earlier(ONE, &file_of(&[1])).len(),
+            FILE_RUNS_MAX + 1,
+            "all of them, and the lost ones"
+        );
     }
 
     #[test]

@@ -16,7 +16,7 @@ pub(crate) enum Filter {
     Mended,
     /// The first lines and the paths of runs that had not finished.
     Unfinished,
-    /// The names that users gave to streams which were opened in a gap, each with its first line. It is never emptied.
+    /// The names of the streams that were used in a gap, for each broker that had lines on them. It is never emptied.
     Named,
 }
 

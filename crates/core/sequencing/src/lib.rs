@@ -280,8 +280,15 @@ impl Registry {
     /// The runs of `keelhaul submit` that may have sent some of a file's lines, as far as `reader` may know of them. If
     /// its stream may have been used in a gap, that counts as an unfinished one.
     pub fn earlier_runs(&self, reader: BrokerId, file: &FileRun) -> Vec<EarlierRun> {
-        let mut runs = self.file_runs.earlier(reader, file);
-        if self.is_stream_in_doubt(&file.stream) && self.stream_next(&file.stream) > 1 {
+        let is_doubted = |stream: &StreamId| self.is_stream_in_doubt(stream) && self.stream_next(stream) > 1;
+        // Any name may be that of a stream which was forgotten before the gap.
+        let may_be_forgotten = |stream: &StreamId| {
+            self.is_stream_in_doubt(stream) && self.streams.next(StreamKey::of(stream)).is_err()
+        };
+        let mut runs =
+            self.file_runs.lost_namesakes(reader, &file.stream, |it| is_doubted(it) || may_be_forgotten(it));
+        runs.extend(self.file_runs.earlier(reader, file));
+        if is_doubted(&file.stream) {
             runs.push(EarlierRun { stream: file.stream.clone(), is_same_file: false, is_finished: false });
         }
         runs

@@ -32,7 +32,16 @@ struct Tally {
     lines: Box<blake3::Hasher>,
 }
 
+#[cfg(test)]
+thread_local!(pub(crate) static TALLY_LOOKS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+
 impl Tally {
+    fn stream(&self) -> &StreamId {
+        #[cfg(test)]
+        TALLY_LOOKS.set(TALLY_LOOKS.get() + 1);
+        &self.run.stream
+    }
+
     fn applied(&self) -> FileRun {
         FileRun { contents: digest(self.lines.finalize()), ..self.run.clone() }
     }
@@ -67,17 +76,17 @@ impl FileRuns {
             }
         }
         let Some(&Reference::Stream(ref stream, number)) = reference else { return };
-        if let (1, Some(line)) = (number, transactions.iter().next()) {
-            let (first, first_by) = (digest_of_first(Some(&line)), line.by);
-            match parse_name(&stream.name) {
-                Some((_, contents)) => {
-                    self.presume(FileRun { stream: stream.clone(), contents, first, first_by, path: None });
-                }
-                None => self.forgotten.mark(stream.broker, Filter::Named, first_by, &opening(stream, &first)),
-            }
+        for broker in BTreeSet::from_iter(transactions.iter().map(|line| line.by)) {
+            self.forgotten.mark(stream.broker, Filter::Named, broker, &digest_of_name(stream));
+        }
+        if let (1, Some((_, contents)), Some(line)) =
+            (number, parse_name(&stream.name), transactions.iter().next())
+        {
+            let (stream, first) = (stream.clone(), digest_of_first(Some(&line)));
+            self.presume(FileRun { stream, contents, first, first_by: line.by, path: None });
         }
         let Some(tallies) = self.lost.tallies.get_mut(&stream.broker) else { return };
-        let Some(place) = tallies.iter().rposition(|it| it.run.stream == *stream) else { return };
+        let Some(place) = tallies.iter().rposition(|it| it.stream() == stream) else { return };
         let mut tally = tallies.remove(place);
         if tally.next == number {
             tally.next += transactions.len() as u64;
@@ -86,21 +95,32 @@ impl FileRuns {
         }
     }
 
-    /// The lost run in which the other key that may send a file's first line has sent it under the same name.
-    pub fn lost_namesake(&self, reader: BrokerId, file: &FileRun) -> Option<EarlierRun> {
-        let (other, first_by) = match reader {
-            BrokerId::VENUE => (file.first_by, file.first_by),
-            _ => (BrokerId::VENUE, reader),
-        };
+    /// The lost runs of each other key that may have sent, under a stream's name, lines that `reader` may send too. What the
+    /// base ledger had leaves no mark, so there it goes by whether that key's stream `is_doubted`.
+    pub fn lost_namesakes(
+        &self,
+        reader: BrokerId,
+        stream: &StreamId,
+        is_doubted: impl Fn(&StreamId) -> bool,
+    ) -> Vec<EarlierRun> {
         // Until the lost runs are given up, so that a broker that fills its filter cannot refuse the venue every name.
-        let is_marked = other != reader
-            && self.lost.stretches.contains_key(&reader)
-            && parse_name(&file.stream.name).is_none()
-            && self.forgotten.may_have(other, Filter::Named, first_by, &opening(&file.stream, &file.first));
-        is_marked.then(|| {
-            let stream = StreamId { broker: other, name: file.stream.name.clone() };
+        let Some(stretch) = self.lost.stretches.get(&reader) else { return Vec::new() };
+        let others = match reader {
+            // A broker that has given its own up has a list.
+            BrokerId::VENUE => self.lost.stretches.keys().chain(self.lists.keys()).copied().collect(),
+            _ => BTreeSet::from([BrokerId::VENUE]),
+        };
+        let name = digest_of_name(stream);
+        let may_have_used = |&other: &BrokerId| {
+            let by = if other == BrokerId::VENUE { reader } else { other };
+            self.forgotten.may_have(other, Filter::Named, by, &name)
+                || is_doubted(&StreamId { broker: other, name: stream.name.clone() })
+        };
+        let lost = |broker| {
+            let stream = StreamId { broker, name: name_of_lost(stretch) };
             EarlierRun { stream, is_same_file: false, is_finished: true }
-        })
+        };
+        others.into_iter().filter(|&other| other != stream.broker).filter(may_have_used).map(lost).collect()
     }
 
     /// Takes a file for unfinished whose stream is being opened.
@@ -113,8 +133,8 @@ impl FileRuns {
             // have been mended, and only its being unfinished keeps that version from being paid again.
             let alike = runs.iter().filter(|it| it.run.first == run.first && !it.is_finished);
             let alike = BTreeSet::from_iter(alike.map(|it| &it.run.stream.name));
-            let ended = tallies.iter().filter(|it| alike.contains(&it.run.stream.name));
-            changes.extend(ended.map(|it| RunChange::End(it.run.stream.clone(), None)));
+            let ended = tallies.iter().filter(|it| alike.contains(&it.stream().name));
+            changes.extend(ended.map(|it| RunChange::End(it.stream().clone(), None)));
             changes.push(RunChange::Begin(run.clone()));
         }
         if tallies.len() == FILE_RUNS_MAX {
@@ -132,7 +152,7 @@ impl FileRuns {
     }
 }
 
-/// Of a stream's name and its first line, whoever's stream it is.
-fn opening(stream: &StreamId, first: &Digest) -> Digest {
-    digest(blake3::Hasher::new().update(first).update(stream.name.as_bytes()).finalize())
+/// It is the same whoever's stream it is.
+fn digest_of_name(stream: &StreamId) -> Digest {
+    digest(blake3::hash(stream.name.as_bytes()))
 }

@@ -29,6 +29,8 @@ pub struct Run<'a> {
     pub applied: u64,
     /// If it passes for a new file, the stretch with the lines of runs that the venue knows nothing else of.
     pub lost: Option<RangeInclusive<Seq>>,
+    /// The broker whose key may have used its name in that stretch.
+    pub namesake: Option<u32>,
     has_new_lines: bool,
     /// Whether its stream is unused and has a name of the user's.
     claims_name: bool,
@@ -60,6 +62,8 @@ impl<'a> Run<'a> {
         // Only the last of them can stand for the runs that a recovery has lost.
         let all_lost =
             earlier.pop_if(|run| run.broker == u32::from(broker.0) && parse_lost(&run.stream).is_some());
+        let is_lost = |run: &&EarlierRun| run.finished && parse_lost(&run.stream).is_some();
+        let namesake = earlier.iter().find(is_lost).map(|run| run.broker).filter(|_| args.stream.is_some());
         let mut applied = client.stream_next(&file.stream).await? - 1;
         // A run counts even if its stream is unused, since what it has sent may land yet.
         let counts = |run: &&EarlierRun| match &args.stream {
@@ -110,8 +114,9 @@ impl<'a> Run<'a> {
             notes,
             applied,
             lost: all_lost
-                .filter(|_| applied == 0 && args.stream.is_none())
+                .filter(|_| applied == 0 && (args.stream.is_none() || namesake.is_some()))
                 .and_then(|run| parse_lost(&run.stream)),
+            namesake,
             has_new_lines: applied < survey.count,
             claims_name: args.stream.is_some() && applied == 0,
             is_record_stale,

@@ -1,7 +1,7 @@
 //! The runs in a stretch that a recovery took from the tables or the base ledger.
 //!
 //! The venue has their lines, but not their paths, nor which of them stopped or were mended. So a new file that has any of
-//! those lines is refused until the user says which it is.
+//! those lines is refused until the user says which it is. A name says so, unless another key may have used it there.
 
 use std::{collections::HashMap, ops::RangeInclusive};
 
@@ -20,19 +20,25 @@ const PAGE_ENTRIES: u64 = 32_768;
 pub async fn ensure_new(
     client: &Client,
     stretch: &RangeInclusive<Seq>,
+    namesake: Option<u32>,
     lines: impl Iterator<Item = Line>,
 ) -> anyhow::Result<()> {
-    compare(client, stretch, lines).await.map_err(|reason| {
-        anyhow!(
-            "this file may be a version of one whose run a recovery has lost, among transactions {} to {} ({reason:#}). To \
-             go on with that run, use its key, and give --stream with the name that it printed. If that is unavailable, look \
-             for its lines in the log. If this is another file, give it a new name with --stream. Once no version of any file \
-             of that time will be sent again, give all those runs up with --abandon {}",
-            stretch.start(),
-            stretch.end(),
-            name_of_lost(stretch)
-        )
-    })
+    compare(client, stretch, lines).await.map_err(|reason| refusal(stretch, namesake, reason))
+}
+
+pub fn refusal(stretch: &RangeInclusive<Seq>, namesake: Option<u32>, reason: anyhow::Error) -> anyhow::Error {
+    let used =
+        namesake.map(|broker| format!(", where its name may have been used with broker {broker}'s key"));
+    anyhow!(
+        "this file may be a version of one whose run a recovery has lost, among transactions {} to {}{} ({reason:#}). To \
+         go on with that run, use its key, and give --stream with the name that it printed. If that is unavailable, look \
+         for its lines in the log. If this is another file, give it a new name with --stream. Once no version of any file \
+         of that time will be sent again, give all those runs up with --abandon {}",
+        stretch.start(),
+        stretch.end(),
+        used.unwrap_or_default(),
+        name_of_lost(stretch)
+    )
 }
 
 async fn compare(
@@ -75,7 +81,7 @@ async fn a_file_is_refused_if_the_stretch_is_too_long_or_cannot_be_read() {
         [(STRETCH_TRANSACTIONS_MAX, "cannot read"), (STRETCH_TRANSACTIONS_MAX + 1, "too many")]
     {
         let stretch = Seq(1)..=Seq(last);
-        let said = ensure_new(&client, &stretch, std::iter::empty()).await.unwrap_err().to_string();
+        let said = ensure_new(&client, &stretch, None, std::iter::empty()).await.unwrap_err().to_string();
         assert!(said.contains(reason) && said.ends_with(&name_of_lost(&stretch)), "{said}");
     }
 }

@@ -94,6 +94,28 @@ fn a_link_in_place_of_the_folder_is_not_followed() -> io::Result<()> {
 }
 
 #[test]
+fn a_pipe_that_is_swapped_in_for_a_note_holds_up_no_reading() -> io::Result<()> {
+    use std::{thread, time::Instant};
+    let dir = tempfile::TempDir::new()?;
+    let at = |name: &str| dir.path().join(name);
+    let notes = Notes::of(Some(&at("upload")), &at("home/cluster.json"));
+    notes.add(1, "monday");
+    let note = notes.0[0].join(short_hash(b"monday"));
+    fs::hard_link(&note, at("plain"))?;
+    assert!(std::process::Command::new("mkfifo").arg(at("pipe")).status()?.success());
+
+    // So many readings that a look before the opening would be overtaken. They take a fraction of a second.
+    let (reader, began) = (thread::spawn(move || (0..20_000).for_each(|_| _ = notes.read())), Instant::now());
+    for name in ["pipe", "plain"].iter().cycle().take_while(|_| !reader.is_finished()) {
+        fs::hard_link(at(name), at("swap"))?;
+        fs::rename(at("swap"), &note)?;
+        assert!(began.elapsed().as_secs() < 120, "a reading waits for the pipe");
+    }
+    reader.join().unwrap();
+    Ok(())
+}
+
+#[test]
 fn a_note_that_could_not_be_given_up_does_not_count() -> io::Result<()> {
     let dir = tempfile::TempDir::new()?;
     let notes = Notes::of(Some(&dir.path().join("upload")), Path::new("cluster.json"));

@@ -124,6 +124,62 @@ fn a_file_that_had_a_name_in_a_gap_is_not_paid_again_under_it_with_the_other_key
     await_settlement(&Connection::new(&cluster.manifest()), 6);
 }
 
+/// Four runs stop in a gap. Each file gets another first line, and is sent under its run's name with the other key.
+fn change_key_and_first_line_after_losing(folders: &[&str]) {
+    let venue = Venue::new();
+    let cluster = venue.start();
+    let of = |broker| Vec::from_iter((0..20_000).filter(|&it| venue.transactions[it].by.0 == broker));
+    let (ones, twos) = (of(1), of(2));
+    let stop = |name: &str, places: &[usize], words: &str| {
+        venue.write(name, places);
+        venue.refusal(&format!("{name} {words}--results /dev/full"))
+    };
+    stop("own", &ones[..1], "--stream monday --as 1 ");
+    stop("venues", &ones[1..2], "--stream tuesday ");
+    stop("joined", &ones[2..3], "--stream wednesday --as 1 ");
+    let mixed = offered(&stop("mixed", &[ones[3], twos[0]], ""), "--stream").to_owned();
+
+    let cluster = venue.leave_a_gap(cluster, 5, folders);
+    for (name, places, words, key) in [
+        ("own", [ones[4], ones[0]], "monday", 1),
+        ("venues", [ones[5], ones[1]], "tuesday --as 1", 0),
+        ("joined", [twos[1], ones[2]], "wednesday", 1),
+        ("mixed", [ones[6], ones[3]], &format!("{mixed} --as 1"), 0),
+    ] {
+        venue.write(name, &places);
+        let said = venue.refusal(&format!("{name} --stream {words}"));
+        assert!(said.contains(&format!("with broker {key}'s key")), "{said}");
+        assert!(said.contains("line 2 is the same as transaction"), "{said}");
+    }
+    let mut pipe = Command::new("sh");
+    pipe.arg("-c").arg(format!("cat own | {PROGRAM} {}", submit("/dev/stdin --stream monday")));
+    assert!(failure(pipe.current_dir(&venue.dir)).contains("with broker 1's key"));
+
+    // A new name lets any lines through, and an old one lines that are new.
+    keelhaul(&venue.dir, &submit("own --stream thursday"));
+    keelhaul(&venue.dir, &submit("venues --stream friday --as 1"));
+    venue.write("new", &ones[7..8]);
+    keelhaul(&venue.dir, &submit("new --stream tuesday --as 1"));
+    // A broker's word does not stand for the venue's.
+    venue.write("recurring", &[ones[8], ones[0]]);
+    let said = venue.refusal("recurring --as 1");
+    keelhaul(&venue.dir, &submit(&format!("recurring --as 1 --abandon {}", offered(&said, "--abandon"))));
+    assert!(venue.refusal("joined --stream wednesday").contains("with broker 1's key"));
+    await_settlement(&Connection::new(&cluster.manifest()), 12);
+}
+
+#[test]
+fn after_a_recovery_from_the_tables_a_named_file_with_a_new_first_line_is_not_paid_again_with_the_other_key()
+{
+    change_key_and_first_line_after_losing(&["backup"]);
+}
+
+#[test]
+fn after_a_recovery_from_the_ledger_a_named_file_with_a_new_first_line_is_not_paid_again_with_the_other_key()
+{
+    change_key_and_first_line_after_losing(&["backup", "transactions", "legs"]);
+}
+
 #[test]
 fn a_brokers_own_key_is_held_up_only_by_its_own_lines_in_a_gap() {
     let venue = Venue::new();
