@@ -31,6 +31,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 
 - [A year's keys held up the copy of a revocation, and `recover`](store-copies-of-a-years-keys.md)
 - [A crowd at the port kept the order to stop from a venue that did not hang](store-crowd-delays-the-order-to-stop.md)
+- [A false memo that a recovery had dismissed hid a later revocation](store-dismissed-memo-hides-a-revocation.md)
 - [A true repeat got `id_conflict` after a recovery](store-false-id-conflict.md)
 - [One false memo made a recovery impossible](store-false-memo-blocks-recovery.md)
 - [A folder with the name of the next table file ended storing](store-folder-at-an-objects-name.md)

@@ -52,8 +52,14 @@ impl Memo {
 
     /// What the ledger is given. That is the same whoever seals it, so the ledger can tell a repeat.
     pub fn seal(&self, key: &MemoKey) -> Bytes {
+        self.seal_salted(key, &[])
+    }
+
+    /// The same, but the ledger takes it for a repeat only of one that has this salt too.
+    pub fn seal_salted(&self, key: &MemoKey, salt: &[u8]) -> Bytes {
         let mut bytes = postcard::to_stdvec(self).expect("encoding into memory cannot fail");
-        let hash = blake3::keyed_hash(&blake3::derive_key("keelhaul memo nonce", &key.0), &bytes);
+        let nonce_key = blake3::derive_key("keelhaul memo nonce", &key.0);
+        let hash = blake3::keyed_hash(&nonce_key, &[&bytes, salt].concat());
         let nonce: [u8; NONCE_LEN] = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
         let sealed = cipher(key).seal_in_place_append_tag(
             Nonce::assume_unique_for_key(nonce),

@@ -49,6 +49,8 @@ pub(crate) struct MemoQueue {
     revoked: u64,
     revoked_by_fetched: u64,
     revoked_in_memo: u64,
+    /// Keeps that memo from passing for a repeat of a thief's, which a recovery may have dismissed.
+    salt: Option<u64>,
     /// The log's time that was last told.
     time: Timestamp,
     /// What each resolver last said is closed, what of that is on the ledger or `untold`, and when to look for more.
@@ -177,9 +179,12 @@ impl MemoQueue {
             self.offers = next.map(|memo| (memo.clone(), BTreeSet::new()));
         }
         let Some((memo, ids)) = &mut self.offers else { return Time::MAX };
+        let salt = matches!(memo, Memo::Revoked(_))
+            .then(|| self.salt.get_or_insert_with(|| io.random()).to_le_bytes());
         self.ledger.poll(io, |id| {
             ids.insert(id);
-            LedgerMessage::Request { id, request: Request::Memo(memo.seal(&self.key)) }
+            let body = memo.seal_salted(&self.key, salt.as_slice().as_flattened());
+            LedgerMessage::Request { id, request: Request::Memo(body) }
         })
     }
 }

@@ -297,6 +297,32 @@ fn false_memos_of_a_live_poster_cost_a_recovery_only_the_flag_and_only_once() ->
     Ok(())
 }
 
+/// The ledger takes a memo that is like a recent one for a repeat.
+#[test]
+fn a_false_memo_that_was_dismissed_does_not_stand_in_for_a_later_true_one() -> Result<(), Violation> {
+    let mut run = quiet_venue()?;
+    run.set_key(Some(KeyGrant::full(BrokerId(1))))?;
+    assert!(run.send(&run.requests(0..1))[0].is_ok());
+    run.leave_memo(Memo::Revoked(1_025));
+    run.lose_all_but(&[], &[])?;
+    let (recovered, _) = run.with_sources(&[], |sources| {
+        sources.accepts_lost_revocations = true;
+        let rehearsal = keelhaul_recovery::rehearse(sources);
+        keelhaul_recovery::recover(sources, rehearsal).unwrap()
+    });
+    run.cluster.generation = recovered.generation;
+    run.start_anew(recovered);
+    run.await_health()?;
+    run.pass(Duration::from_secs(2))?;
+
+    let before = run.objects("");
+    run.set_key(None)?;
+    assert!(run.send(&run.requests(1..2))[0].is_ok());
+    run.lose_all_but(&before, &[""])?;
+    assert!(run.refusal().contains("only 1024 of the 1025 keys"), "the key would work again");
+    Ok(())
+}
+
 #[test]
 #[should_panic(expected = "only 1 of the 2 keys")]
 fn known_issue_a_false_memo_of_a_live_poster_does_not_make_a_recovery_refuse() {
