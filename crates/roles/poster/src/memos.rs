@@ -40,8 +40,9 @@ pub(crate) struct MemoQueue {
     waiting: VecDeque<Memo>,
     /// Those of what was published already. Nothing waits for them.
     belated: VecDeque<Memo>,
-    /// The last transaction that it has fetched, or that was published before it began.
-    seen: Option<Seq>,
+    /// The last transaction that was final before it began, and the last that it has fetched.
+    began_after: Option<Seq>,
+    fetched: Seq,
     /// The period, and how many streams each broker has opened in it.
     opened: (u64, BTreeMap<BrokerId, u32>),
     /// How many keys are known to be revoked, how many were by the last transaction fetched, and how many the ledger
@@ -70,9 +71,10 @@ impl MemoQueue {
         self.waiting.is_empty() && self.revoked_in_memo >= self.revoked_by_fetched
     }
 
-    /// Learns how far publishing has come. Only the first word counts, so that a restart does not repeat a whole segment's memos.
-    pub fn begin_after(&mut self, published: Seq) {
-        self.seen.get_or_insert(published);
+    /// Learns how far publishing is final. It goes by the least, so that a restart does not repeat a whole segment's memos,
+    /// and a false mark is not believed for good.
+    pub fn begin_after(&mut self, finalized: Seq) {
+        self.began_after = Some(self.began_after.map_or(finalized, |earlier| earlier.min(finalized)));
     }
 
     /// Learns how many keys have been revoked. No transaction need follow the last.
@@ -97,14 +99,14 @@ impl MemoQueue {
     pub fn note_fetched(&mut self, bundles: &[ExecutedBundle], published: Seq) {
         let count_through = |seq| bundles.partition_point(|bundle| bundle.last() <= seq);
         let (old, fresh) = bundles.split_at(count_through(published));
-        let seen = self.seen.unwrap_or_default();
+        let seen = self.fetched.max(self.began_after.unwrap_or_default());
         let unseen = old.get(count_through(seen)..).unwrap_or_default();
         for step in unseen.chunk_by(|one, next| one.time.0 / BELATED_STEP_MS == next.time.0 / BELATED_STEP_MS)
         {
             let memos = self.memos_of_references(step);
             self.belated.extend(memos);
         }
-        self.seen = self.seen.max(bundles.last().map(ExecutedBundle::last));
+        self.fetched = bundles.iter().map(ExecutedBundle::last).fold(self.fetched, Seq::max);
 
         let Some(last) = fresh.last() else { return };
         self.revoked_by_fetched = self.revoked_by_fetched.max(last.revocation_count);
@@ -204,6 +206,7 @@ fn it_tells_once_of_what_another_has_published_since_it_began_and_nothing_waits_
         revocation_count: 0,
     };
     let mut queue = MemoQueue::default();
+    queue.begin_after(Seq(u64::MAX));
     for published in [Seq(1), Seq(3)] {
         queue.begin_after(published);
         queue.note_fetched(&[1, 2, 3].map(bundle), Seq(3));

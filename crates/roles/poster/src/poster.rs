@@ -202,7 +202,7 @@ impl Node for Poster {
                 let has_more_to_read = self.watcher.receive(response, io.now());
                 if let Some(view) = &self.watcher.view {
                     self.catch_up.hear(view.tip.cursor.offset, io.now());
-                    self.memos.begin_after(view.tip.published.seq);
+                    self.memos.begin_after(view.finalized.published.seq);
                 }
                 // A late answer, as after a pause, tells of any time since it was asked for.
                 let is_late = self.ledger.is_overdue(io.now());
