@@ -9,6 +9,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An id that was called `expired` could be applied after a recovery with slow clocks](log-expired-in-a-gap-then-applied.md)
 - [An expired key worked again when clocks were set back](log-expired-key-works.md)
 - [An id was called expired, and then applied](log-expired-then-applied.md)
+- [A poster that started at a false entry never made up for a thief's memos](log-false-entry-silences-a-poster.md)
 - [A false memo hid the last time or id from every later recovery](log-false-memo-hides-later-ones.md)
 - [A venue could begin with its leader in the second site](log-first-leader-in-the-wrong-site.md)
 - [A false memo that ended before it began had a gap's payment made twice](log-inverted-memo-pays-twice.md)

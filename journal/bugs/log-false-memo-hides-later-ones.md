@@ -4,9 +4,12 @@
 
 **Cause.** To [guess](log-slow-clocks-end-a-gap-too-soon.md) which ids had just expired, `recover` believed only the memo with the highest sequence number.
 
-**Fix.** A memo gives way only to one that tells of a later transaction and was also posted after it. `recover` doubts what it would for each that is left.
-A thief whose memo is the last of its kind still hides the true ones, since it looks just like the last true one of a venue that went on. To doubt by every memo would refuse a gap's payments under new ids for as long as any jump of the clocks had once led.
+**Fix.** Every memo of a time that is later than the log's own now adds its doubt, and none takes any away.
 
-**Test.** In [the simulation](../../crates/testing/sim-cluster/src/run/gaps/clocks.rs): `a_false_memo_of_the_time_does_not_hide_the_true_ones_that_follow_it` and `a_false_memo_of_ids_does_not_hide_which_was_used_last_after_it`. The `known_issue_` test after each shows what is left.
+So does every memo of a gap's ids, with one exception. To doubt by a memo from a false future would refuse the gap's payments under new ids until then. So one gives way if its ids lie ahead of the clock where `recover` runs, and another tells of a later transaction and was also posted after it.
+A thief can use that only if that clock is slow, as well as the sequencers'. Ledger and clocks are then just those of an honest venue whose gap began in a jump that was taken back. That one must take a payment like the gap's under a fresh id, so this one does. To tell them apart takes [memos that no poster can forge](log-thief-publishes-without-memos.md).
+A thief can also leave these memos out, as that page tells.
 
-**Cost.** If a poster that lagged had the last word, the 15 minutes before the time that it told are doubted too. Only slow clocks come to those, or right ones if that time was a false future.
+**Test.** In [the simulation](../../crates/testing/sim-cluster/src/run/gaps/clocks.rs): `a_false_memo_of_the_time_does_not_hide_the_true_ones_that_follow_it` and the three after it. The `known_issue_` test after those shows what is left.
+
+**Cost.** The 15 minutes before each of those times are doubted for good, and not only before the last. Only slow clocks come to those, or right ones if that time was a false future. `recover` keeps 8 bytes for each memo of the time. The registry's format has changed.

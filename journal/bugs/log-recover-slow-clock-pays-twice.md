@@ -4,7 +4,7 @@
 
 **Cause.** The ids in doubt ended at that machine's time.
 
-**Fix.** `recover` reads no clock. The new sequencers are given the venue's last time, and judge their clocks by it.
+**Fix.** `recover` relies on no clock, and its own can only [add some doubt](log-thief-publishes-without-memos.md). The new sequencers are given the venue's last time, and judge their clocks by it.
 Most of them may be slow too, so the ids in doubt are those of [the times that the ledger's memos give](log-slow-clocks-end-a-gap-too-soon.md).
 
 **Test.** In [the tests of `recover`](../../crates/cli/tests/operations/recovery/clocks.rs): `a_gap_keeps_its_ids_and_no_others_whatever_the_clock_of_the_machine_that_recovers`.

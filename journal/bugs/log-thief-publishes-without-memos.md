@@ -4,17 +4,27 @@
 
 **Cause.** Posters took all that is published to have its memos, and `recover` takes transactions that no memo covers to have had no ids.
 
-**Fix.** In part. A poster reads all that is published anyway, to compress it again. It now posts the memos of whatever another has published since it started. `recover` doubts what any memo names, so a false one beside the true one changes nothing.
+**Fix.** There are two guards now, and a resend must pass both.
 
+A poster reads all that is published anyway, to compress it again. It now posts the memos of whatever another has published, unless that was [final when it started](log-false-entry-silences-a-poster.md). `recover` doubts what any memo names, so a false one beside the true one changes nothing.
 That leaves the transactions for which no true poster has done so by the disaster:
 
 - those of the last moment, or since all true posters lost touch with the archives or the ledger
-- those that were published before each true poster started, unless an earlier one had told of them. To repeat a segment's memos at each start could take millions.
+- those that were final before each true poster started, unless an earlier one had told of them. To repeat a segment's memos at each start could take millions.
 - those of a segment that was final before any true poster read it, since they skip that.
 
-It would not help if `recover` doubted widely wherever a memo is missing, since the thief can post a false one. The ledger is then, byte for byte, that of an honest venue whose transactions had other ids. So whatever `recover` refuses there, it must refuse after every honest gap: all ids up to the recovery, for which it would need a right clock.
-Only a proof that no poster can make would tell the two apart. The archives hold the store's key, and could vouch with it for each memo, also for transactions that have no ids. `recover` would then doubt widely only where none is vouched for. That changes the archives' answers, the memos and the registry, and has not been tried.
+With a false memo for those, the ledger is, byte for byte, that of an honest venue whose transactions had other ids. So whatever `recover` refuses there, it must refuse after every honest gap, and it now does.
+An id can only have been applied near its own time. So each gap has a *span*, from 65 s before the log's last time before it, to 10 s after the first time after it, or else to the time at which `recover` runs. No memo has a say in that.
+An id of a span is in doubt if its request begins with one of the gap's transactions, and in a lookup, which names none.
 
-**Test.** [In the simulation](../../crates/testing/sim-cluster/src/run/gaps/thief.rs): `a_payment_that_a_thief_published_without_its_true_memo_is_not_taken_again_after_a_gap`, and the two after it. `known_issue_a_payment_that_only_a_thief_had_read_…` shows what is left.
+Clocks [once bounded a gap alone](log-recover-slow-clock-pays-twice.md), and memos replaced them because a slow one paid twice and a fast one stopped all ids. Here a slow one loses only this guard. A fast one does little harm, since every stamp of the new log cuts the spans short at its own time.
+The base ledger's time would not do, as it counts slots and stops with the ledger. Nor would the leases, as the store may be an older copy.
 
-**Cost.** A poster that has fallen behind the other posts memos again, about one for each 2 s that it missed in the current segment. Publishing does not wait for those. They can widen the doubt at a gap's edge by the ids of 2 s.
+What is left needs the thief and wrong clocks together: a slow one where `recover` runs, sequencers that are later set back to before the id's time, or wrong times around the gap. The ledger and the clock are then those of an honest venue that is sent its daily payment under a new id, and must take it.
+A hidden id can also be used again for *other* transactions, and a hidden stream opened again with others. Neither repeats a payment.
+Only a proof that no poster can make would close those. The archives hold the store's key, and could vouch with it for each memo, also for transactions that have no ids. That changes the archives' answers, the memos and the registry, and has not been tried.
+
+**Test.** [In the simulation](../../crates/testing/sim-cluster/src/run/gaps/thief.rs): `a_payment_that_a_thief_published_without_its_true_memo_is_not_taken_again_after_a_gap` and the two after it, which recover by a useless clock. For the spans, `a_payment_that_only_a_thief_had_read_is_not_taken_again_after_a_gap` and the three after it. The `known_issue_…` after those shows what is left.
+
+**Cost.** A poster that has fallen behind the other posts memos again: at least one for each 2 s that it missed in the current segment, and one for each 16,384 transactions, so some 5 to 10 for each 2 s at the full rate. Publishing does not wait for those. They can widen the doubt at a gap's edge by the ids of 2 s, or of 16,384 transactions while the log's time stands still.
+After any gap from the base ledger, an id of its span that was never applied gets `unavailable` for ever in a lookup, or with a payment like one of the gap's. That includes the ids of the outage, and all earlier ones if no time from before the gap survives. Ids that are made after `recover` are not affected. The registry's format has changed.

@@ -1,7 +1,8 @@
 //! Which ids may have been applied in a *gap*: a stretch of the log that was recovered without its ids.
 //!
 //! The base ledger holds no ids, but its memos say between which times they were made. That was taken from the ids
-//! themselves, so no clock can make it untrue, and none is read here.
+//! themselves, so no clock can make it untrue. But a thief with a poster's file can publish without the true memo. So
+//! the times around a gap are suspect too, which no memo can make untrue. An id escapes only if both are wrong.
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
@@ -33,6 +34,13 @@ impl Stretches {
         let surplus = self.0.len().saturating_sub(STRETCHES_MAX);
         if let Some((first, _)) = self.0.drain(..surplus).min() {
             self.0[0].0 = first;
+        }
+    }
+
+    fn end_by(&mut self, time: u64) {
+        while self.0.pop_if(|(first, _)| *first > time).is_some() {}
+        if let Some((_, last)) = self.0.last_mut() {
+            *last = time.min(*last);
         }
     }
 
@@ -69,8 +77,8 @@ pub(crate) struct Gaps {
     stretches: Stretches,
     /// When the id was made that was used last.
     reached: Timestamp,
-    /// The venue's time by the end of the last log that a recovery could not follow entry by entry.
-    pub ended: Timestamp,
+    /// When they may have been made, by the clocks before and after each gap.
+    spans: Stretches,
     /// What earlier logs had closed, as far as the base ledger was told.
     pub closed: Closures,
 }
@@ -81,7 +89,16 @@ impl Gaps {
         self.stretches.add(times.map(|times| (times.start().0, times.end().0)));
     }
 
-    /// Suspects the ids that had just expired at another time at which a gap may have ended.
+    pub fn add_spans(&mut self, spans: impl IntoIterator<Item = RangeInclusive<Timestamp>>) {
+        self.spans.add(spans.into_iter().map(|span| (span.start().0, span.end().0)));
+    }
+
+    /// Notes a time after all gaps. A span that ends later went by a fast clock, and must not stop payments until then.
+    pub fn pass(&mut self, time: u64) {
+        self.spans.end_by(time);
+    }
+
+    /// Suspects the ids that had just expired at a time at which a gap may have ended.
     pub fn add_end(&mut self, time: Timestamp) {
         if let Some(last) = time.0.checked_sub(RequestId::AGE_MAX.as_millis() as u64 + 1) {
             let first = (last + 1).saturating_sub(Skew::PLAUSIBLE_MAX.as_millis() as u64);
@@ -101,6 +118,11 @@ impl Gaps {
         self.stretches.contains(id.made_at_ms())
     }
 
+    /// Whether it may hold an id of which no memo has told.
+    pub fn may_hide(&self, id: RequestId) -> bool {
+        self.spans.contains(id.made_at_ms())
+    }
+
     /// Whether an id may have expired in entries that are lost, and seem fresh only to slow clocks.
     ///
     /// No answer waits for the memo that says so, and it may be missing. So an id is also suspect if a gap has its
@@ -112,13 +134,9 @@ impl Gaps {
         id: RequestId,
         is_orphan: impl FnOnce() -> bool,
     ) -> bool {
-        let had_just_expired = |time: Timestamp| {
-            let overdue_ms = time.0.saturating_sub(*id.window_ms().end());
-            (1..=Skew::PLAUSIBLE_MAX.as_millis() as u64).contains(&overdue_ms)
-        };
+        let overdue_ms = self.reached.0.saturating_sub(*id.window_ms().end());
         self.closed.contains(broker, id.made_at_ms())
-            || had_just_expired(self.ended)
-            || had_just_expired(self.reached)
+            || (1..=Skew::PLAUSIBLE_MAX.as_millis() as u64).contains(&overdue_ms)
             || id.made_at_ms() < self.reached.0 && is_orphan()
     }
 }
@@ -138,21 +156,18 @@ fn it_stays_small_loses_no_time_and_keeps_the_latest_apart() {
 }
 
 #[test]
-fn another_end_or_last_id_casts_just_the_doubt_that_it_would_alone() {
+fn another_last_id_casts_just_the_doubt_that_it_would_alone() {
     let (age, span) = (RequestId::AGE_MAX.as_millis() as u64, Skew::PLAUSIBLE_MAX.as_millis() as u64);
     let times = [0, age, age + 1, 10 * span, 20 * span].map(Timestamp);
     let edges =
         times.iter().flat_map(|time| [0, age, age + span].map(|before| time.0.saturating_sub(before)));
     let ids = edges.flat_map(|edge| edge.saturating_sub(1)..=edge + 1).map(|time| RequestId::new(time, 0));
-    let ended = |ended| Gaps { ended, ..Gaps::default() };
     let reached = |reached| Gaps { reached, ..Gaps::default() };
     for (one, other) in times.into_iter().flat_map(|one| times.map(|other| (one, other))) {
-        let (mut ends, mut last_ids) = (ended(one), reached(one));
-        ends.add_end(other);
+        let mut last_ids = reached(one);
         last_ids.add_last_id(other);
         for (id, is_orphan) in ids.clone().flat_map(|id| [(id, false), (id, true)]) {
             let doubts = |gaps: &Gaps| gaps.may_have_refused(BrokerId(1), id, || is_orphan);
-            assert_eq!(doubts(&ends), doubts(&ended(one)) || doubts(&ended(other)));
             assert_eq!(doubts(&last_ids), doubts(&reached(one)) || doubts(&reached(other)));
         }
     }

@@ -76,6 +76,11 @@ impl Now {
         let other = if skew.is_plausible() { shown } else { time.0 };
         Self { earliest: time.0.min(other), latest: time.0.max(other), shown }
     }
+
+    /// By the venue's time or by most clocks, however far apart they are.
+    pub fn at_most(self) -> u64 {
+        self.latest.max(self.shown)
+    }
 }
 
 fn locate(broker: BrokerId, id: RequestId) -> (BucketKey, Suffix) {

@@ -50,6 +50,8 @@ use crate::{
     streams::Streams,
 };
 
+const LOST: Precedent = Precedent::OldId { may_be_lost: true };
+
 /// What one entry of the log amounts to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Admitted {
@@ -144,6 +146,7 @@ impl Registry {
         }
         let now = self.take_stamp(bundle.time, bundle.skew);
         self.age_keys(bundle.time);
+        self.ids.gaps.pass(now.at_most());
         Admitted::Bundle(bundle.requests.iter().map(|request| self.admit_request(request, now)).collect())
     }
 
@@ -191,6 +194,8 @@ impl Registry {
             Some(&(Reference::Id(broker, id) | Reference::Piece(broker, id, _))) => {
                 let is_orphan = || self.streams.orphans.has_first_of(transactions);
                 match self.ids.judge(broker, id, now) {
+                    known @ Err(Disposition::Repeat(Precedent::Id { .. })) => known,
+                    _ if self.ids.gaps.may_hide(id) && is_orphan() => Err(Disposition::Repeat(LOST)),
                     repeat @ Err(Disposition::Repeat(_)) => repeat,
                     Ok(()) if self.ids.gaps.may_have_refused(broker, id, is_orphan) => {
                         unless_halted.and(Err(Disposition::IdInDispute))
@@ -220,10 +225,16 @@ impl Registry {
         }
     }
 
-    /// Why a request with this reference would not be taken for a new one, if it came next.
+    /// Why a request with this reference would not be taken for a new one, if it came next. It allows for the request's
+    /// transactions being a gap's.
     pub fn precedent(&self, reference: &Reference) -> Option<Precedent> {
         match *reference {
-            Reference::Id(broker, id) | Reference::Piece(broker, id, _) => self.ids.precedent(broker, id),
+            Reference::Id(broker, id) | Reference::Piece(broker, id, _) => {
+                match self.ids.precedent(broker, id) {
+                    None | Some(Precedent::OldId { .. }) if self.ids.gaps.may_hide(id) => Some(LOST),
+                    precedent => precedent,
+                }
+            }
             Reference::Stream(ref stream, number) => match self.stream(stream, None) {
                 Standing::Known { next, .. } => (number < next).then_some(Precedent::Stream { next }),
                 Standing::Forgotten { through } => Some(Precedent::Forgotten { through }),

@@ -85,15 +85,16 @@ impl Registry {
         self.ids.gaps.add(times);
     }
 
+    /// Notes that the lost ids may have been made at these times too. Such an id is in doubt only for a gap's transactions,
+    /// and in a lookup.
+    pub fn doubt_ids(&mut self, spans: impl IntoIterator<Item = RangeInclusive<Timestamp>>) {
+        self.ids.gaps.add_spans(spans);
+    }
+
     /// Notes that it may have missed entries that called ids expired, up to this time. Neither the tables nor the base
     /// ledger have those.
     pub fn lose_refusals(&mut self, until: Timestamp) {
-        self.ids.gaps.ended = until;
-    }
-
-    /// Notes that the entries which it has missed may instead have ended at this time.
-    pub fn doubt_end(&mut self, time: Timestamp) {
-        self.ids.gaps.add_end(time);
+        self.ids.gaps.add_end(until);
     }
 
     /// Notes that the last of the lost ids may instead have been made at this time.

@@ -102,7 +102,8 @@ impl<T: Ord> Latest<T> {
 pub(crate) struct Memos {
     /// How many revocations they tell of, by the memo's number.
     revoked: BTreeMap<u64, u64>,
-    times: Latest<(Seq, Timestamp)>,
+    /// The times that they give the log. Any may be the last that is true.
+    pub times: Vec<Timestamp>,
     /// The times at which ids may have been called expired.
     pub closed: Closures,
     key: MemoKey,
@@ -124,27 +125,24 @@ impl References {
         self.ids.iter().map(|&(_, oldest, newest)| oldest..=newest)
     }
 
-    /// When the id was made that was used last, if the memo which claims that is false.
-    pub fn other_last_ids(&self) -> impl Iterator<Item = Timestamp> {
-        self.last_ids.0.iter().skip(1).map(|&(.., newest)| newest)
+    /// When the id was made that was used last, if the memo which claims that is false. Any other may be the last that is
+    /// true. But one that was superseded and lies after `now` is taken for a false future, which must not stop payments.
+    pub fn other_last_ids(&self, now: Timestamp) -> impl Iterator<Item = Timestamp> {
+        let past = self.ids.iter().filter(move |&&(.., newest)| newest <= now);
+        self.last_ids.0.iter().skip(1).chain(past).map(|&(.., newest)| newest)
     }
 }
 
 impl Memos {
     pub fn read(ledger: &mut dyn LedgerSource, key: &MemoKey) -> Result<Self, Error> {
-        let (mut revoked, mut times, mut closed) = (BTreeMap::new(), Latest::default(), Closures::default());
+        let (mut revoked, mut times, mut closed) = (BTreeMap::new(), Vec::new(), Closures::default());
         read_memos(ledger, key, |number, memo| match memo {
             Memo::Revoked(count) => _ = revoked.insert(number, count),
-            Memo::Time(seq, time) => times.add((seq, time)),
+            Memo::Time(_, time) => times.push(time),
             Memo::Closed(closures) => closures.into_iter().for_each(|it| closed.add(it)),
             _ => {}
         })?;
         Ok(Self { revoked, times, closed, key: *key })
-    }
-
-    /// The log's time at the last transaction for which they give it, and then what it may be if that memo is false.
-    pub fn last_times(&self) -> impl Iterator<Item = Timestamp> {
-        self.times.0.iter().map(|&(_, time)| time)
     }
 
     /// The number of each memo after this one that tells of revocations, and of how many.

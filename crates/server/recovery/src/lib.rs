@@ -75,6 +75,8 @@ pub struct Sources<'a> {
     pub accepts_lost_revocations: bool,
     /// The latest generation that the base ledger has served. An old copy of the store knows nothing of it.
     pub ledger_generation: u32,
+    /// The time by the clock of the machine that recovers. If that is wrong, the memos' word stands alone.
+    pub now: Timestamp,
 }
 
 /// The generation that a recovery has made.

@@ -6,11 +6,15 @@
 //! After that the registry is only a good guess, so a sequencer's raw entries cannot be interpreted, until a later
 //! checkpoint makes it exact again.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Context, ensure};
 use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
 use keelhaul_clearing::Seq;
 use keelhaul_ledger_format::Memo;
-use keelhaul_protocol::{Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber};
+use keelhaul_protocol::{
+    RequestId, Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber,
+};
 use keelhaul_sequencing::{Holes, Registry, Submitter};
 use keelhaul_state::{Serial, State};
 use keelhaul_store::VenueStore;
@@ -79,8 +83,10 @@ struct Replay<'a, 'b> {
     /// The last entry of the old log that was reached.
     reached: Position,
     bodies: Bodies,
-    /// Whether any transaction came without its id or stream.
-    has_gap: bool,
+    /// For each stretch that came without its ids and streams, when those ids can have been made by the log's times.
+    gaps: Vec<RangeInclusive<Timestamp>>,
+    /// The first such time, while the last transaction is in such a stretch.
+    open_gap: Option<Timestamp>,
     holes: Holes,
     checkpoint: Option<(State, Registry)>,
     kept: Kept,
@@ -102,7 +108,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let begin = |store| NewBackup::begin(store, &sealed, survey.tables.file_ends()?);
         let output = store.map(begin).transpose()?;
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
-        let (bodies, has_gap, holes) = Default::default();
+        let (bodies, gaps, holes) = Default::default();
         Ok(Self {
             survey,
             output,
@@ -114,7 +120,8 @@ impl<'a, 'b> Replay<'a, 'b> {
             is_exact: true,
             reached,
             bodies,
-            has_gap,
+            gaps,
+            open_gap: None,
             holes,
             checkpoint: None,
             kept,
@@ -334,7 +341,11 @@ impl<'a, 'b> Replay<'a, 'b> {
         if self.is_lost(&record) {
             self.registry.lose_streams(record.transactions_without_reference());
             self.holes.add(record.first()..=record.end.seq, record.transactions_without_reference());
-            self.has_gap = true;
+            let oldest = self.registry.key_time().0.saturating_sub(RequestId::AGE_MAX.as_millis() as u64);
+            self.open_gap.get_or_insert(Timestamp(oldest));
+        } else if let Some(oldest) = self.open_gap.take() {
+            let newest = record.time.0.saturating_add(RequestId::LEAD_MAX.as_millis() as u64);
+            self.gaps.push(oldest..=Timestamp(newest));
         }
         self.open.add(&record);
         self.last_seq.0 += record.outcomes.len() as u64;
@@ -392,23 +403,22 @@ impl<'a, 'b> Replay<'a, 'b> {
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"
         );
-        if self.has_gap {
+        self.gaps.extend(self.open_gap.map(|oldest| oldest..=survey.now));
+        if !self.gaps.is_empty() {
+            registry.doubt_ids(self.gaps);
             let lost = Vec::from_iter(survey.lineage.lost.iter().copied().chain(self.kept.lost()));
             let references =
                 survey.memos.references(survey.ledger, &lost).context("cannot read the base ledger")?;
             registry.lose_ids(references.id_times());
-            references.other_last_ids().for_each(|made_at| registry.doubt_last_id(made_at));
+            references.other_last_ids(survey.now).for_each(|made_at| registry.doubt_last_id(made_at));
             registry.lose_openings(references.opened);
         }
         if !self.is_exact {
             // The log's time stands still after a jump that was taken back, so only a later one was a stamp.
             let (time, key_time) = (registry.time(), registry.key_time());
-            let stamp = |told| if told > time { told } else { key_time };
+            let stamps = survey.memos.times.iter().filter(|&&told| told > time).chain([&key_time]);
             let untold_ms = self.kept.lost().next().map_or(0, |_| Memo::TIME_STEP_MS);
-            let end = |told| Timestamp(stamp(told).0.saturating_add(untold_ms));
-            let mut times = survey.memos.last_times();
-            registry.lose_refusals(end(times.next().unwrap_or_default()));
-            times.for_each(|told| registry.doubt_end(end(told)));
+            stamps.for_each(|stamp| registry.lose_refusals(Timestamp(stamp.0.saturating_add(untold_ms))));
         }
         if !self.is_exact || !self.kept.is_end_known {
             registry.lose_closed(&survey.memos.closed);

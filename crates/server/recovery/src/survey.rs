@@ -8,7 +8,7 @@ use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
 use keelhaul_protocol::{
-    Role,
+    Role, Timestamp,
     archive::Position,
     chain::Link,
     keys::Keyring,
@@ -37,6 +37,7 @@ pub(crate) struct Survey<'a> {
     pub ledger: &'a mut dyn LedgerSource,
     pub anchors: Anchors,
     pub memos: Memos,
+    pub now: Timestamp,
     pub tables: Tables,
     /// The backup, and then each archive's folder, with their names.
     pub archives: Vec<(String, Remains)>,
@@ -122,6 +123,7 @@ impl<'a> Survey<'a> {
             ledger: &mut *sources.ledger,
             anchors,
             memos,
+            now: sources.now,
             tables,
             archives,
             logs: Logs::new(logs, sources.sequencer_count),

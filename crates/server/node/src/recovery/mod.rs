@@ -19,7 +19,7 @@ use keelhaul_audit::LedgerSource;
 use keelhaul_base_ledger::http::Client;
 use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_protocol::{
-    Role,
+    Role, Timestamp,
     timing::{LEASE_RENEWAL_PERIOD, LEASE_TERM},
 };
 use keelhaul_recovery::{Condition, Folder, Leases, Recovered, Report, Sources, StoppedLedger};
@@ -84,6 +84,8 @@ pub fn recover(
             .context("nothing was changed")?;
     }
 
+    // The old venue may have traded until now.
+    sources.now = Timestamp::now();
     let unfinished = "the recovery is unfinished: run it again";
     let (recovered, report) = keelhaul_recovery::recover(&mut sources, rehearsal).context(unfinished)?;
     let (report, records) =
@@ -136,6 +138,7 @@ fn gather<'a>(
         memo_key: plan.config(poster).memo_key()?,
         accepts_lost_revocations,
         ledger_generation: 0,
+        now: Timestamp::now(),
     })
 }
 

@@ -146,6 +146,7 @@ impl Run {
             memo_key: cluster::MEMO_KEY,
             accepts_lost_revocations: false,
             ledger_generation: 0,
+            now: cluster.world.wall_clock(),
             ledger: cluster,
         })
     }

@@ -8,7 +8,7 @@ mod thief;
 
 use keelhaul_clearing::{BrokerId, json};
 use keelhaul_gateway::{Results, Submission};
-use keelhaul_protocol::{RequestId, api::Code, log::Reference};
+use keelhaul_protocol::{RequestId, Timestamp, api::Code, log::Reference};
 use keelhaul_recovery::Kept;
 use keelhaul_replicated_log::operator;
 use keelhaul_sequencer::Sequencer;
@@ -104,7 +104,17 @@ impl Run {
 
     /// Recovers the venue from the store and the base ledger, and waits until it has stored all that was kept.
     fn recover(&mut self) -> Result<Kept, Violation> {
+        self.recover_at(self.cluster.world.wall_clock().0)
+    }
+
+    /// On a machine whose clock is too slow to be of any use.
+    fn recover_by_memos(&mut self) -> Result<Kept, Violation> {
+        self.recover_at(0)
+    }
+
+    fn recover_at(&mut self, time: u64) -> Result<Kept, Violation> {
         let (recovered, report) = self.with_sources(&[], |sources| {
+            sources.now = Timestamp(time);
             let rehearsal = keelhaul_recovery::rehearse(sources);
             keelhaul_recovery::recover(sources, rehearsal).unwrap()
         });

@@ -274,7 +274,7 @@ fn whoever_has_stolen_the_key_of_the_memos_cannot_stop_a_recovery() -> Result<()
 
 #[test]
 fn false_memos_of_a_live_poster_cost_a_recovery_only_the_flag_and_only_once() -> Result<(), Violation> {
-    let (seq, time) = (keelhaul_clearing::Seq(u64::MAX), keelhaul_protocol::Timestamp(u64::MAX));
+    let (seq, time) = (keelhaul_clearing::Seq(u64::MAX), Timestamp(u64::MAX));
     for count in [100_000, u64::MAX] {
         let mut run = Run::stricken()?;
         run.leave_memo(Memo::Revoked(count));

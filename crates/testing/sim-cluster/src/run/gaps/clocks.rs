@@ -2,7 +2,6 @@
 
 use keelhaul_ledger_format::Memo;
 use keelhaul_protocol::{
-    Timestamp,
     keys::{KeyGrant, KeyProof},
     results::{Closure, Read, ReadResult},
 };
@@ -85,7 +84,7 @@ fn a_gap_leaves_no_id_in_doubt_that_was_made_before_its_first_or_after_its_last(
     let (request, now) = (run.requests(0..1).remove(0), run.true_time());
     assert_eq!(run.try_one(request.clone()), Ok(()));
     run.lose_all_but(&[], &["backup", "transactions", "index"])?;
-    run.recover()?;
+    run.recover_by_memos()?;
     let other = run.requests(1..2).remove(0);
     let answers = [(&request, now - HOUR), (&other, now - 1), (&other, now), (&request, now + 1)]
         .map(|(request, made_at)| run.try_one(under_id(request, RequestId::new(made_at, 7))));
@@ -106,7 +105,7 @@ fn resend_expired(
     assert_eq!(run.try_one(requests.remove(usize::from(!is_made_anew))), Ok(()));
     run.lose_all_but(&[], lost)?;
     run.set_clocks(made_at);
-    run.recover()?;
+    run.recover_by_memos()?;
     Ok(run.try_one(late))
 }
 
@@ -151,7 +150,7 @@ fn an_id_that_expired_after_a_gaps_last_id_is_not_taken_by_clocks_that_are_a_lit
         assert_eq!(run.try_one(Submission { reference: None, ..requests.remove(1) }), Ok(()));
         run.lose_all_but(&[], &["backup", "transactions", "index"])?;
         run.set_clocks(made_at);
-        run.recover()?;
+        run.recover_by_memos()?;
         let other = Submission { reference: late.reference.clone(), ..requests.remove(1) };
         assert_eq!([late, other].map(|request| run.try_one(request)), [Err(Code::Unavailable); 2]);
     }
@@ -197,7 +196,7 @@ fn resend_expired_late(mut run: Run, lost: &[&str]) -> Result<Result<(), Code>, 
     run.lose_all_but(&spared, &["backup"])?;
     lost.iter().for_each(|folder| run.delete(&run.objects(folder)));
     run.set_clocks(made_at);
-    run.recover()?;
+    run.recover_by_memos()?;
     run.set_time(made_at)?;
     Ok(run.try_one(late))
 }
@@ -229,7 +228,7 @@ fn an_id_that_expired_in_one_gap_is_not_taken_after_another_by_clocks_that_staye
         assert_eq!(run.try_one(Submission { reference: None, ..request }), Ok(()));
         run.lose_all_but(&[], &["backup", "transactions", "index"])?;
         run.set_clocks(made_at);
-        run.recover()?;
+        run.recover_by_memos()?;
         assert_eq!(run.try_one(late.clone()), Err(Code::Unavailable));
     }
     Ok(())
@@ -324,7 +323,7 @@ fn resend_expired_after_a_false_time(
     }
     run.lose_all_but(&[], &["backup", "transactions", "index"])?;
     run.set_clocks(made_at);
-    run.recover()?;
+    run.recover_by_memos()?;
     Ok(run.try_one(late))
 }
 
@@ -347,10 +346,12 @@ fn a_false_memo_of_the_time_does_not_hide_the_true_ones_that_follow_it() -> Resu
 }
 
 #[test]
-#[should_panic(expected = "an expired id was applied")]
-fn known_issue_a_false_memo_of_the_time_does_not_hide_the_true_ones_before_it() {
-    let answer = resend_expired_after_a_false_time(Run::with_deaf_posters().unwrap(), 0, true).unwrap();
-    assert!(answer.is_err(), "an expired id was applied");
+fn a_false_memo_of_the_time_does_not_hide_the_true_ones_before_it() -> Result<(), Violation> {
+    for time in [0, u64::MAX] {
+        let answer = resend_expired_after_a_false_time(Run::with_deaf_posters()?, time, true)?;
+        assert_eq!(answer, Err(Code::Unavailable));
+    }
+    Ok(())
 }
 
 #[test]
@@ -363,21 +364,36 @@ fn a_false_memo_of_ids_does_not_hide_which_was_used_last_after_it() -> Result<()
     Ok(())
 }
 
-#[test]
-#[should_panic(expected = "an expired id was applied")]
-fn known_issue_a_false_memo_of_ids_does_not_hide_which_was_used_last_before_it() {
-    let mut run = Run::with_deaf_posters().unwrap();
+/// Has a payment called `expired` and made anew in a gap, after which a thief tells of an older id. It is sent again when
+/// slow clocks come to its time. The machine that recovers may be as slow as those.
+fn resend_expired_after_a_false_id(is_all_slow: bool) -> Result<Result<(), Code>, Violation> {
+    let mut run = Run::with_deaf_posters()?;
     let (request, made_at) = (run.requests(0..1).remove(0), run.true_time() - HOUR);
     let late = under_id(&request, RequestId::new(made_at, 7));
     assert_eq!(run.try_one(late.clone()), Err(Code::Expired));
     assert_eq!(run.try_one(request), Ok(()));
-    run.await_finality().unwrap();
+    run.await_finality()?;
     let (oldest, newest) = (Timestamp(0), Timestamp(0));
     run.leave_memo(Memo::Ids { first: Seq(0), last: Seq(u64::MAX), oldest, newest });
-    run.lose_all_but(&[], &["backup", "transactions", "index"]).unwrap();
-    run.set_clocks(made_at);
-    run.recover().unwrap();
-    assert!(run.try_one(late).is_err(), "an expired id was applied");
+    run.lose_all_but(&[], &["backup", "transactions", "index"])?;
+    let slow = made_at - 60_000;
+    run.set_clocks(slow);
+    run.recover_at(if is_all_slow { slow } else { run.true_time() })?;
+    run.set_time(slow)?;
+    run.set_time(made_at)?;
+    Ok(run.try_one(late))
+}
+
+#[test]
+fn a_false_memo_of_ids_does_not_hide_which_was_used_last_before_it() {
+    assert_eq!(resend_expired_after_a_false_id(false).unwrap(), Err(Code::Unavailable));
+}
+
+/// All is then just as if the gap had begun in a false future, which was taken back.
+#[test]
+#[should_panic(expected = "an expired id was applied")]
+fn known_issue_a_false_memo_of_ids_does_not_hide_the_last_from_a_recovery_by_a_slow_clock() {
+    assert!(resend_expired_after_a_false_id(true).unwrap().is_err(), "an expired id was applied");
 }
 
 #[test]
@@ -401,7 +417,7 @@ fn resend_after(memos: Vec<Memo>) -> Result<Result<(), Code>, Violation> {
     let request = run.requests(0..1).remove(0);
     assert_eq!(run.try_one(request.clone()), Ok(()));
     run.lose_all_but(&[], &["backup", "transactions", "index"])?;
-    run.recover()?;
+    run.recover_by_memos()?;
     Ok(run.try_one(request))
 }
 
