@@ -365,3 +365,16 @@ fn known_issue_the_calls_that_pile_up_in_a_short_pause_are_all_served() {
     let turns = beside_a_crowd(&mut port, URGENT, |_| {});
     assert!(!turns.iter().any(|turn| turn.is_shed), "calls are shed");
 }
+
+/// Only its turn shows what a call is, and one that has had none by its deadline is refused.
+#[test]
+#[should_panic(expected = "the freeze has had no turn")]
+fn known_issue_a_freeze_is_read_in_time_however_many_other_calls_the_venue_has_waiting() {
+    const FREEZE: u32 = u32::MAX;
+    let (mut port, venue) = (Port::new(1), Share::Calls(0));
+    port.ask(venue, 10_000);
+    port.queue.push(venue, true, port.now, FREEZE);
+    port.ask(venue, 1_000);
+    let turns = beside_a_crowd(&mut port, REQUEST_DEADLINE, |_| {});
+    assert!(turns.iter().any(|turn| turn.step == FREEZE), "the freeze has had no turn");
+}
