@@ -8,8 +8,7 @@ For the same reason, in [a long history](../../docs/recovery.md#old-files-of-the
 
 **Fix.** A hole lasts until the next file, and every run that it reaches is set aside. One that begins too early is mended from where `recover` mends any other.
 
-**What is open.** In a long history `recover` checks no file from before the backup's start. If the one across that start is lost, and an archive's folder reaches further back, its run is set aside even if it has an older hole too.
-`known_issue_a_run_stays_if_it_also_has_an_older_hole_that_is_not_mended` shows that much. By reading, the archives then cannot make the run again, and store nothing until a second `recover` has mended the older hole.
+A run [with an older hole too](store-run-with-an-older-hole-set-aside.md) stays.
 
 **Test.** `a_hole_takes_every_run_that_it_reaches_out_of_the_index` and `a_hole_that_begins_too_early_to_be_mended_is_mended_from_where_it_can_be` in [salvage.rs](../../crates/roles/history/tests/history/salvage.rs).
 

@@ -80,9 +80,7 @@ impl Tables {
         let skipped = self.firsts.partition_point(|first| first.0 <= after.0 + 1).saturating_sub(1);
         let mut next = if skipped == 0 { Some(Seq(1)) } else { None };
         let (files, firsts) = (&self.files, &self.firsts.split_off(skipped));
-        let check = |&first: &Seq| {
-            files.check(&transactions::key(first)).and_then(|_| transactions::open(files, first))
-        };
+        let check = |&first: &Seq| open_checked(files, first);
         for (&first, file) in firsts.iter().zip(in_parallel(&files.store, firsts, check)) {
             let file = if_intact(file)?;
             // An object that is named after a row of the file before is a stray, and no hole.
@@ -132,12 +130,28 @@ impl Tables {
     /// could not be made again from the transactions after `after`.
     pub fn unindex_holes(&self, after: Seq, last: Seq, store: &VenueStore) -> io::Result<()> {
         let has_hole = |run: &Span| {
-            let from = if run.first > after { after } else { Seq(0) };
-            self.lost_after(from)
-                .any(|lost| after < lost.start && lost.start <= run.last.min(last) && run.first < lost.end)
+            self.lost_after(after).any(|lost| lost.start <= run.last.min(last) && run.first < lost.end)
         };
-        let runs = catalog::list_runs(store)?;
-        runs.into_iter().filter(has_hole).try_for_each(|run| store.set_aside(&run.manifest_key()))
+        for run in catalog::list_runs(store)?.into_iter().filter(has_hole) {
+            if self.are_intact(run.first..Seq(after.0 + 1))? {
+                store.set_aside(&run.manifest_key())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the files have all of a stretch that begins with one. It may be older than what was [checked](Self::check).
+    fn are_intact(&self, stretch: Range<Seq>) -> io::Result<bool> {
+        if self.holes.iter().any(|hole| stretch.contains(hole)) {
+            return Ok(false);
+        }
+        let firsts = Vec::from_iter(self.firsts.iter().copied().filter(|first| stretch.contains(first)));
+        let files = in_parallel(&self.files.store, &firsts, |&first| open_checked(&self.files, first));
+        let mut next = stretch.start;
+        for (&first, file) in firsts.iter().zip(files) {
+            next.0 += if_intact(file)?.filter(|_| first == next).map_or(0, |file| file.row_count());
+        }
+        Ok(next >= stretch.end)
     }
 
     /// The transaction up to which nothing was found to be lost after `after`.
@@ -188,6 +202,10 @@ impl Tables {
         let limit = (last.0 + 1).saturating_sub(first.0) as usize;
         Ok(if_intact(transactions::read(&file, first, limit))?.unwrap_or_default())
     }
+}
+
+fn open_checked(files: &ParquetFiles, first: Seq) -> io::Result<FileReader> {
+    files.check(&transactions::key(first)).and_then(|_| transactions::open(files, first))
 }
 
 /// The objects that are named after a later transaction than this one, each before those that it was made from.

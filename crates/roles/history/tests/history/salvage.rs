@@ -63,15 +63,20 @@ fn a_hole_that_begins_too_early_to_be_mended_is_mended_from_where_it_can_be() {
 
 /// In a long history only the files from the backup's start on are checked, but an archive's folder may reach further back.
 #[test]
-#[should_panic(expected = "a run was set aside that cannot be made again")]
-fn known_issue_a_run_stays_if_it_also_has_an_older_hole_that_is_not_mended() {
-    let (rig, hole, runs) = venue_with_a_hole_across_two_runs();
-    rig.store.delete(&rig.store.list("transactions").unwrap()[0].key).unwrap();
-    let (store, backup_start, folder_start) = (VenueStore::simulated(&rig.store), hole, Seq(hole.0 - 1));
-    let mut tables = Tables::open(&store).unwrap();
-    tables.check(backup_start).unwrap();
-    let needed_after = tables.whole_through(folder_start);
-    tables.unindex_holes(needed_after, backup_start, &store).unwrap();
-    let is_kept = firsts(&rig, "index/manifests").contains(&runs[0]);
-    assert!(is_kept || needed_after == Seq(0), "a run was set aside that cannot be made again");
+fn a_run_stays_if_it_also_has_an_older_hole_that_is_not_mended() {
+    let spoilers: [fn(&Rig, &str); 3] = [
+        |rig, key| rig.store.delete(key).unwrap(),
+        |rig, key| rig.store.put(key, "damaged".into()).unwrap(),
+        |_, _| {},
+    ];
+    for (spoil, has_older_hole) in spoilers.into_iter().zip([true, true, false]) {
+        let (rig, hole, runs) = venue_with_a_hole_across_two_runs();
+        spoil(&rig, &rig.store.list("transactions").unwrap()[0].key);
+        let (store, backup_start, folder_start) = (VenueStore::simulated(&rig.store), hole, Seq(hole.0 - 1));
+        let mut tables = Tables::open(&store).unwrap();
+        tables.check(backup_start).unwrap();
+        assert_eq!(tables.whole_through(folder_start), folder_start);
+        tables.unindex_holes(folder_start, backup_start, &store).unwrap();
+        assert_eq!(firsts(&rig, "index/manifests").contains(&runs[0]), has_older_hole);
+    }
 }
