@@ -12,9 +12,9 @@ const OLD_VENUE: &str = "Make sure that no broker can reach the old nodes. If th
 /// It rebuilds the venue from the store, the base ledger and the data folders that survive under DIR, and says what it
 /// would keep. That changes nothing, so beside a live venue it is a rehearsal, and a check of the backup.
 ///
-/// With --confirm it then waits for the venue's lease to run out, sees that no old sequencer answers, shuts the old nodes
-/// out of the store, and makes the sequencers' and the archives' folders anew. It fails rather than contradict the base
-/// ledger, or drop anything that is known to have been committed. If it is interrupted, run it again.
+/// With --confirm it then waits for the venue's lease to run out, sees that no old sequencer or archive answers, shuts
+/// the old nodes out of the store, and makes the sequencers' and the archives' folders anew. It fails rather than
+/// contradict the base ledger, or drop anything that is known to have been committed. If it is interrupted, run it again.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that `up` or `init` was given, or one with a copy of its plan.json
@@ -23,7 +23,7 @@ pub struct Args {
     /// Recover the venue
     #[arg(long)]
     confirm: bool,
-    /// Do so even if it still runs somewhere: stop its sequencers, and lose what only its own disks hold
+    /// Do so even if it still runs somewhere: stop its sequencers and archives, and lose what only its own disks hold
     #[arg(long, requires = "confirm")]
     take_over: bool,
     /// Go on even if the revocation of some API key is in no source, so that the key works again
