@@ -57,12 +57,14 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A revoked key worked again if only the base ledger was left from after its revocation](store-revocation-without-a-trace.md)
 - [A revoked key paid again after a recovery](store-revoked-key-returns.md)
 - [A file that was made again after a recovery repeated the rows of later ones](store-rows-repeated-after-recovery.md)
+- [A recovery set aside a run of the index that could not be made again](store-run-with-an-older-hole-set-aside.md)
 - [An archive that lacked old history had it deleted from the backup](store-short-archive-cuts-the-backup.md)
 - [An archive that was short of history had the backup pruned sooner than the settings allow](store-short-archive-overrules-the-settings.md)
 - [A plan and a store from before the last recovery took over a venue that hung](store-stale-copy-takes-over-a-hung-venue.md)
 - [An empty file with a huge number in its name aborted `recover`](store-stray-name-aborts.md)
 - [After a gap a stream said too low a number, and used its numbers again](store-stream-behind-after-a-gap.md)
 - [A stream that was opened and last used in a gap was taken for a new one](store-stream-within-a-gap.md)
+- [Two recoveries made the same generation while the ledgers kept their old files](store-twin-before-the-ledgers-restart.md)
 - [An object that gave an I/O error was never mended, and hid the damage behind it](store-unreadable-object.md)
 
 ## Operating a venue

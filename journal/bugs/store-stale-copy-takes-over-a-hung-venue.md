@@ -7,8 +7,7 @@
 **Fix.** If a node does not answer, `recover` asks the base ledger, which it needs anyway. A ledger's file names the generation too, or the posters could not reach it. It answers `POST /generation`, and notes the number in its folder for when it is stopped.
 At first a venue that was down, and did not hang, still got a twin of its own generation. When its nodes came back, they took the store for theirs. Now `recover` always asks the ledger, and skips the numbers that it has served, up to 100 of them.
 
-**What is open.** A venue whose ledgers were never given their new files has settled nothing since its recovery, and the ledger shows no sign of that. To `recover` it looks just like the generation before. `known_issue_a_stale_copy_does_not_take_over_a_venue_that_hangs_and_whose_ledgers_kept_their_old_files` shows it.
-It is the same if no ledger answers that one question and the venue is down. Left to try: a random name for each generation, beside its number.
+Ledgers that had not got their new files still showed no sign of the last recovery, which has [a page of its own](store-twin-before-the-ledgers-restart.md).
 
 **Test.** `a_plan_and_a_store_from_before_the_last_recovery_do_not_take_over_a_venue_that_hangs` and `a_plan_and_a_store_from_before_the_last_recovery_shut_out_a_venue_that_is_down` in [the tests of generations](../../crates/cli/tests/operations/recovery/generations.rs).
 

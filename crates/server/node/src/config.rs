@@ -74,7 +74,7 @@ pub struct Config {
     pub halt_key: Option<String>,
     /// For a sequencer, while that key is being replaced: the next or the previous one, which is accepted too.
     pub other_halt_key: Option<String>,
-    /// For a sequencer or a ledger: the BLAKE3 of each token with which `bootstrap` and `resume` may give it orders.
+    /// For a sequencer or a ledger: the BLAKE3 of each token with which the operator's commands may give it orders.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub operator_hashes: Vec<String>,
     /// For a gateway or a resolver: the id of each API key that the cluster started with, and its broker. For a

@@ -73,7 +73,7 @@ pub struct Sources<'a> {
     pub memo_key: MemoKey,
     /// Whether to go on even if some key that was revoked may work again.
     pub accepts_lost_revocations: bool,
-    /// The latest generation that the base ledger has served. An old copy of the store knows nothing of it.
+    /// The latest generation that the base ledger knows of. An old copy of the store knows nothing of it.
     pub ledger_generation: u32,
     /// The time by the clock of the machine that recovers. If that is wrong, the memos' word stands alone.
     pub now: Timestamp,

@@ -214,8 +214,7 @@ fn a_plan_and_a_store_from_before_the_last_recovery_shut_out_a_venue_that_is_dow
 }
 
 #[test]
-#[should_panic(expected = "the order is one that the venue ignores")]
-fn known_issue_a_stale_copy_does_not_take_over_a_venue_that_hangs_and_whose_ledgers_kept_their_old_files() {
+fn a_stale_copy_does_not_take_over_a_venue_that_hangs_and_whose_ledgers_kept_their_old_files() {
     let elsewhere = TempDir::new().unwrap();
     let (venue, mut cluster, spare) = recovered_beside_a_stale_copy(&elsewhere.path().join("store"));
     for name in LEDGERS {
@@ -233,6 +232,90 @@ fn known_issue_a_stale_copy_does_not_take_over_a_venue_that_hangs_and_whose_ledg
         assert!(!spare.path().join("recovery-1").exists(), "the order is one that the venue ignores");
         output.status.success() || String::from_utf8_lossy(&output.stderr).contains("of a later generation")
     });
+}
+
+/// Leaves only the ledgers running, as they are in a recovery on several machines.
+fn dead_beside_its_ledgers(venue: &Venue, stale_store: &Path) -> LocalCluster {
+    let mut cluster = venue.start();
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 1_000));
+    for entry in cluster.manifest().nodes.iter().filter(|it| !LEDGERS.contains(&&*it.name)) {
+        cluster.kill(node(&entry.name)).unwrap();
+    }
+    copy(&venue.path("store"), stale_store);
+    cluster
+}
+
+#[test]
+fn a_stale_copy_makes_no_twin_of_a_generation_whose_files_the_ledgers_have_never_had() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let stale_store = elsewhere.path().join("store");
+    let mut cluster = dead_beside_its_ledgers(&venue, &stale_store);
+    let (first, second) = (spare(&venue, &venue.path("store")), spare(&venue, &stale_store));
+    recover(&first, " --confirm --take-over");
+    let holders = || SEQUENCERS.into_iter().chain(ARCHIVES);
+    for name in holders() {
+        venue.destroy(&[name]);
+        for path in [format!("config/{name}.toml"), format!("data/{name}")] {
+            fs::rename(first.path().join(&path), venue.path(&path)).unwrap();
+        }
+        cluster.restart(node(name)).unwrap();
+    }
+    until("they listen", || holders().all(|name| TcpStream::connect(address(&cluster, name)).is_ok()));
+
+    holders().for_each(|name| cluster.pause(node(name)).unwrap());
+    let reason = failure(&mut recover_command(&second, " --confirm --take-over"));
+    assert!(reason.contains("of a later generation"), "{reason}");
+
+    holders().for_each(|name| cluster.kill(node(name)).unwrap());
+    assert_eq!(kept(&recover(&second, " --confirm --take-over")), 1_000);
+    assert!(second.path().join("recovery-2").exists());
+}
+
+fn address(cluster: &LocalCluster, name: &str) -> String {
+    let url = cluster.manifest().nodes.into_iter().find(|it| it.name == name).unwrap().url;
+    url.trim_start_matches("http://").to_owned()
+}
+
+#[test]
+fn a_recovery_makes_no_files_for_a_number_that_most_ledgers_have_given_to_another() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let cluster = dead_beside_its_ledgers(&venue, &elsewhere.path().join("store"));
+    let claim = reqwest::Client::new().put(format!("http://{}/generation", address(&cluster, LEDGERS[0])));
+    let answer = Connection::new(&cluster.manifest()).threads.block_on(async { claim.json(&1).send().await });
+    assert!(answer.unwrap().status() == 401 && !venue.path("data/ledger-0/generation.1").exists());
+
+    // It skips at most 100, so to it these are like the claim of a rival that began at the same time.
+    let give_away = |name, number| fs::write(venue.path(&format!("data/{name}/generation.{number}")), "");
+    LEDGERS[1..].iter().for_each(|name| give_away(name, 101).unwrap());
+    let spare = spare(&venue, &venue.path("store"));
+    let reason = failure(&mut recover_command(&spare, " --confirm --take-over"));
+    assert!(reason.contains("another recovery has") && !spare.path().join("config").exists(), "{reason}");
+
+    // One ledger alone, which may be stolen, keeps no recovery from its end.
+    give_away(&LEDGERS[0], u32::MAX).unwrap();
+    assert_eq!(kept(&recover(&spare, " --confirm --take-over")), 1_000);
+
+    // Nor does a plan whose secrets the ledgers do not know.
+    let mut plan: Value = serde_json::from_slice(&fs::read(spare.path().join("plan.json")).unwrap()).unwrap();
+    plan["secrets"]["root"] = "0".repeat(64).into();
+    fs::write(spare.path().join("plan.json"), plan.to_string()).unwrap();
+    assert!(recover(&spare, " --confirm --take-over").to_string().contains("has no note of this recovery"));
+}
+
+#[test]
+#[should_panic(expected = "they are twins")]
+fn known_issue_recoveries_from_two_copies_of_the_ledgers_folders_make_two_generations() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let stale_store = elsewhere.path().join("store");
+    drop(dead_beside_its_ledgers(&venue, &stale_store));
+    let is_first = [venue.path("store"), stale_store].map(|store| {
+        let spare = spare(&venue, &store);
+        copy(&venue.path("data"), &spare.path().join("data"));
+        recover(&spare, " --confirm --take-over");
+        spare.path().join("recovery-1").exists()
+    });
+    assert!(is_first != [true, true], "they are twins");
 }
 
 #[test]

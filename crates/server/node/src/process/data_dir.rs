@@ -40,6 +40,22 @@ impl Successor {
     }
 }
 
+/// The generations that a ledger has served, or has given to a recovery. No recovery may use one of them again.
+#[derive(Clone)]
+pub struct Generations(pub PathBuf);
+
+impl Generations {
+    pub fn latest(&self) -> io::Result<u32> {
+        Ok(names_after(GENERATION_PREFIX, &self.0)?.iter().filter_map(|it| it.parse().ok()).fold(0, u32::max))
+    }
+
+    /// Fails with [`io::ErrorKind::AlreadyExists`] if it has that one.
+    pub fn add(&self, generation: u32) -> io::Result<()> {
+        File::create_new(self.0.join(format!("{GENERATION_PREFIX}{generation}")))?;
+        File::open(&self.0)?.sync_all()
+    }
+}
+
 pub struct DataDir {
     path: PathBuf,
     _lock: File,
@@ -54,12 +70,15 @@ impl DataDir {
             clear(path).with_context(|| format!("cannot empty {}", path.display()))?;
         }
         let voters = check()?.map(|voters| format!("{VOTERS_PREFIX}{voters}"));
-        let generation = (config.name.role == Role::Ledger && config.generation > 0)
-            .then(|| format!("{GENERATION_PREFIX}{}", config.generation));
-        for name in [format!("{STAMP_PREFIX}{}", owner(config))].into_iter().chain(voters).chain(generation) {
-            File::create(path.join(name)).with_context(|| format!("cannot write in {}", path.display()))?;
+        let unwritable = || format!("cannot write in {}", path.display());
+        for name in [format!("{STAMP_PREFIX}{}", owner(config))].into_iter().chain(voters) {
+            File::create(path.join(name)).with_context(unwritable)?;
         }
-        Ok(Self { path: path.to_owned(), _lock: lock })
+        let folder = Self { path: path.to_owned(), _lock: lock };
+        if config.name.role == Role::Ledger && folder.generations().latest()? < config.generation {
+            folder.generations().add(config.generation).with_context(unwritable)?;
+        }
+        Ok(folder)
     }
 
     fn check_owner(path: &Path, config: &Config) -> anyhow::Result<()> {
@@ -92,6 +111,10 @@ impl DataDir {
 
     pub fn successor(&self) -> Successor {
         Successor(self.path.clone())
+    }
+
+    pub fn generations(&self) -> Generations {
+        Generations(self.path.clone())
     }
 
     /// The role's own part of the folder.
@@ -148,11 +171,6 @@ fn clear(path: &Path) -> io::Result<()> {
         }
     }
     Ok(())
-}
-
-/// The latest generation that a ledger's folder has served.
-pub fn read_generation(path: &Path) -> io::Result<u32> {
-    Ok(names_after(GENERATION_PREFIX, path)?.iter().filter_map(|it| it.parse().ok()).fold(0, u32::max))
 }
 
 /// The name that a node's folder bears. A recovery gives the log another future, but not the base ledger.

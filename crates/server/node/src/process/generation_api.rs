@@ -2,18 +2,25 @@
 //!
 //! The body is an [`Order`], or `null`, and the answer is the node's [`Life`]. An order is proven with the store's
 //! key, as the marks in the store are, since it says what they would. A ledger answers too, and takes no orders.
+//!
+//! With `PUT /generation` and the operator's token, a recovery claims its number at a ledger, which gives each out once.
 
 use std::{io, sync::Arc};
 
-use axum::{Json, Router, http::StatusCode, routing::post};
-use keelhaul_protocol::Node;
+use axum::{
+    Json, Router,
+    http::{HeaderMap, StatusCode},
+    routing::post,
+};
+use keelhaul_base_ledger::http::shows_token;
+use keelhaul_protocol::{Hash, Node};
 use keelhaul_recovery::Leaseholder;
 use keelhaul_runtime::Handle;
 use keelhaul_store::{Proof, VenueStore};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
-use super::letterbox::Letterbox;
-use crate::Config;
+use super::{data_dir::Generations, letterbox::Letterbox};
 
 pub const PATH: &str = "/generation";
 const PROOF_NAME: &str = "an order to give way";
@@ -36,7 +43,7 @@ impl Order {
 }
 
 /// Whose a node is, and whether it has stopped for good. None of it is a secret.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Life {
     pub venue: String,
     pub generation: u32,
@@ -63,7 +70,27 @@ pub fn routes<N: Node + 'static>(
     Router::new().route(PATH, post(handler))
 }
 
-pub fn ledger_routes(config: &Config) -> Router {
-    let life = Life { venue: config.venue.clone(), generation: config.generation, has_stopped: false };
-    Router::new().route(PATH, post(async move |_: Json<Option<Order>>| Json(life)))
+pub fn ledger_routes(
+    venue: String,
+    generations: Generations,
+    token_hashes: watch::Receiver<Vec<Hash>>,
+) -> Router {
+    let status = |error: io::Error| match error.kind() {
+        io::ErrorKind::AlreadyExists => StatusCode::CONFLICT,
+        _ => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    let known = generations.clone();
+    let tell = async move |_: Json<Option<Order>>| {
+        known.latest().map(|generation| Json(Life { venue, generation, has_stopped: false })).map_err(status)
+    };
+    // That a number is taken is no secret, and a plan that is too old for the token needs to hear it most.
+    let give = async move |headers: HeaderMap, Json(generation): Json<u32>| {
+        if generation <= generations.latest().map_err(status)? {
+            return Err(StatusCode::CONFLICT);
+        } else if !shows_token(&headers, &token_hashes.borrow()) {
+            return Err(StatusCode::UNAUTHORIZED);
+        }
+        generations.add(generation).map_err(status)
+    };
+    Router::new().route(PATH, post(tell).put(give))
 }

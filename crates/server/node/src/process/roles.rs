@@ -67,7 +67,11 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     Ledger::answer_operator,
                 )
                 .merge(routes)
-                .merge(generation_api::ledger_routes(config))
+                .merge(generation_api::ledger_routes(
+                    config.venue.clone(),
+                    data.generations(),
+                    process.watcher.operator_hashes.subscribe(),
+                ))
                 .fallback_service(keelhaul_base_ledger::http::router(handle, venue))
             };
             process.host(move || Ledger::new(id, &topology, settings, disk), api)

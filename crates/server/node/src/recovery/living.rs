@@ -9,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 use keelhaul_protocol::{NodeId, Role};
 use keelhaul_recovery::{Condition, Report};
 use keelhaul_store::VenueStore;
+use reqwest::StatusCode;
 
 use crate::{
     Plan, probe,
@@ -63,10 +64,42 @@ pub fn ensure_none(living: &[Living]) -> anyhow::Result<()> {
     )
 }
 
-/// The base ledger is given the venue's generation too, as the posters could not reach it otherwise.
+/// The latest generation that a running ledger has served, or has given to a recovery.
 pub fn ledger_generation(plan: &Plan) -> Option<u32> {
     let lives = at_once(plan.nodes(Role::Ledger), |id| ask(plan, id, None)).into_iter().flatten();
     lives.filter(|life| life.venue == plan.venue).map(|life| life.generation).max()
+}
+
+/// Claims a recovery's number at the running ledgers, which are all that it shares with one from another copy of the store.
+///
+/// Only those that answer have a say, and one that does not know the plan's token can still object. So a plan that has
+/// read the base ledger is not held up here for good, even by a stolen ledger.
+pub fn claim_generation(plan: &Plan, generation: u32, report: &mut Report) -> anyhow::Result<()> {
+    let claim = |id| {
+        let token = plan.operator_token(id);
+        probe::ask(&plan.config(id), |client, url| {
+            client.put(url + PATH).bearer_auth(token).json(&generation)
+        })
+    };
+    let (mut assent_count, mut objection_count) = (0, 0);
+    for (id, answer) in plan.nodes(Role::Ledger).zip(at_once(plan.nodes(Role::Ledger), claim)) {
+        let Err(error) = answer else {
+            assent_count += 1;
+            continue;
+        };
+        match error.downcast_ref().and_then(reqwest::Error::status) {
+            Some(StatusCode::CONFLICT) => objection_count += 1,
+            Some(_) => assent_count += 1,
+            None => {}
+        }
+        report.note(id, Condition::Unused, super::UNCLAIMED);
+    }
+    ensure!(assent_count + objection_count > 0, "no ledger answers, to take note of generation {generation}");
+    ensure!(
+        assent_count > objection_count,
+        "another recovery has claimed generation {generation} at the base ledger, so first make sure that its venue does not run"
+    );
+    Ok(())
 }
 
 /// Fails unless they would all obey an order to give way to this generation. One that hangs cannot say which is its own,

@@ -35,6 +35,8 @@ use crate::{
 
 /// The old folders and the report are kept in a folder whose name is this and the new generation.
 const RECORDS_PREFIX: &str = "recovery-";
+/// What the report says of a ledger at which the new generation could not be claimed.
+const UNCLAIMED: &str = "it has no note of this recovery; start it with its new file before the other nodes";
 
 /// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
 pub fn rehearse(dir: &Path, accepts_lost_revocations: bool) -> anyhow::Result<Report> {
@@ -88,6 +90,12 @@ pub fn recover(
     sources.now = Timestamp::now();
     let unfinished = "the recovery is unfinished: run it again";
     let (recovered, report) = keelhaul_recovery::recover(&mut sources, rehearsal).context(unfinished)?;
+    // After the store has the number, so that a second run is not taken for a stale copy, and before any node's file has.
+    if is_ledger_stopped {
+        folders::claim_generation(&plan, recovered.generation, &mut others);
+    } else {
+        living::claim_generation(&plan, recovered.generation, &mut others).context(unfinished)?;
+    }
     let (report, records) =
         (with_others(report, &others), dir.join(format!("{RECORDS_PREFIX}{}", recovered.generation)));
     write_private(&records.join("report.txt"), &report.to_string()).context(unfinished)?;
