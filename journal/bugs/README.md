@@ -64,6 +64,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An empty file with a huge number in its name aborted `recover`](store-stray-name-aborts.md)
 - [After a gap a stream said too low a number, and used its numbers again](store-stream-behind-after-a-gap.md)
 - [A stream that was opened and last used in a gap was taken for a new one](store-stream-within-a-gap.md)
+- [The tests' S3 server was too slow for the index to be merged](store-tests-s3-server-too-slow.md)
 - [Two recoveries made the same generation while the ledgers kept their old files](store-twin-before-the-ledgers-restart.md)
 - [An object that gave an I/O error was never mended, and hid the damage behind it](store-unreadable-object.md)
 

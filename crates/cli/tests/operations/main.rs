@@ -30,6 +30,7 @@ mod programs;
 mod reconciliation;
 mod recovery;
 mod rotation;
+mod s3_server;
 mod spoilt_store;
 mod stores;
 mod strangers;

@@ -4,7 +4,6 @@
 use std::{
     collections::BTreeMap,
     fs,
-    net::{TcpListener, TcpStream},
     path::{Path, PathBuf},
     process::Command,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -25,6 +24,7 @@ use crate::{
     broker::Connection,
     process::{Running, keelhaul},
     programs::{find_or_skip, skip},
+    s3_server::S3Server,
     until,
 };
 
@@ -61,30 +61,28 @@ impl Store for Folder {
 }
 
 struct S3 {
-    root: PathBuf,
-    port: u16,
-    server: Option<Running>,
+    server: S3Server,
+    running: Option<Running>,
 }
 
 impl Store for S3 {
     fn url(&self) -> String {
-        format!("s3://bucket/venue?endpoint=http://127.0.0.1:{}", self.port)
+        format!("s3://bucket/venue?endpoint=http://127.0.0.1:{}", self.server.port)
     }
 
     fn folder(&self) -> PathBuf {
-        self.root.join("bucket/venue")
+        self.server.root.join("bucket/venue")
     }
 
     fn set_away(&mut self, is_away: bool) {
-        self.server = None;
+        self.running = None;
         if !is_away {
-            let mut command = Command::new("s3s-fs");
-            command.args(["--host", "127.0.0.1", "--port", &self.port.to_string()]);
-            command
-                .args(["--access-key", CREDENTIALS[0].1, "--secret-key", CREDENTIALS[1].1])
-                .arg(&self.root);
-            self.server = Some(Running::start(&mut command));
-            until("the S3 server listens", || TcpStream::connect(("127.0.0.1", self.port)).is_ok());
+            self.running = Some(self.server.start(&[
+                "--access-key",
+                CREDENTIALS[0].1,
+                "--secret-key",
+                CREDENTIALS[1].1,
+            ]));
         }
     }
 }
@@ -99,13 +97,7 @@ fn books_reconcile_with_a_folder_as_the_store() {
 fn books_reconcile_with_s3_as_the_store() {
     let Some(_) = find_or_skip(&["s3s-fs"], "the store on S3") else { return };
     let dir = TempDir::new().unwrap();
-    let root = dir.path().join("s3");
-    fs::create_dir_all(root.join("bucket")).unwrap();
-    // The system gives out ports above these to connections, which could take this one while the server is away.
-    let port = (0..)
-        .map(|_| rand::random_range(20_000..30_000))
-        .find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
-    let mut store = S3 { root, port: port.unwrap(), server: None };
+    let mut store = S3 { server: S3Server::new(dir.path().join("s3")), running: None };
     store.set_away(false);
     reconcile(&dir, &mut store);
 }
