@@ -109,18 +109,25 @@ fn an_overruled_tail_gives_way_to_a_newer_log_and_is_never_called_certain() {
     let cuts = others.flat_map(|a| {
         cut_off.into_iter().flat_map(move |b| [Cut { from: a, to: b }, Cut { from: b, to: a }])
     });
-    fs::rename(venue.path("store"), deposed.path("store")).unwrap();
-    cluster.set_faults(Faults { cuts: cuts.collect(), ..Faults::default() }).unwrap();
-    let has_taken = |id| fs::read_to_string(cluster.log_path(id)).unwrap().contains("reconfigured");
-    until("the links are cut", || cluster.nodes().into_iter().all(has_taken));
-
+    let faults = Faults { cuts: cuts.collect(), ..Faults::default() };
+    let concerned = cluster.nodes().into_iter().filter(|id| id.role <= Role::Sequencer);
+    let logs = Vec::from_iter(concerned.map(|id| cluster.log_path(id)));
     deposed.transactions.swap(COMMON, COMMON + 1);
     let stream = stranded.client.fresh_stream("desk", COMMON as u64 + 1);
+    fs::rename(venue.path("store"), deposed.path("store")).unwrap();
+    // A leader that hears no peer's clock appends for only 2 s. A busy disk can take as long over the other nodes' files.
+    thread::scope(|scope| {
+        scope.spawn(|| cluster.set_faults(faults).unwrap());
+        let has_taken = |log| fs::read_to_string(log).unwrap().contains("reconfigured");
+        until("the links are cut", || logs.iter().all(has_taken));
+        for transaction in &deposed.transactions[COMMON..][..OVERRULED_REQUESTS] {
+            stranded
+                .threads
+                .block_on(async { stream.submit_then([transaction].into_iter().collect(), drop) });
+            thread::sleep(REQUEST_PAUSE);
+        }
+    });
     let durable = || cluster.metric(leader, "log_durable_index").unwrap();
-    for transaction in &deposed.transactions[COMMON..][..OVERRULED_REQUESTS] {
-        stranded.threads.block_on(async { stream.submit_then([transaction].into_iter().collect(), drop) });
-        thread::sleep(REQUEST_PAUSE);
-    }
     until("the old leader has them", || {
         durable() > cluster.metric(leader, "log_committed_index").unwrap() + 20.0
     });
