@@ -12,4 +12,5 @@ A thief can also leave these memos out, as that page tells.
 
 **Test.** In [the simulation](../../crates/testing/sim-cluster/src/run/gaps/clocks.rs): `a_false_memo_of_the_time_does_not_hide_the_true_ones_that_follow_it` and the three after it. The `known_issue_` test after those shows what is left.
 
-**Cost.** The 15 minutes before each of those times are doubted for good, and not only before the last. Only slow clocks come to those, or right ones if that time was a false future. `recover` keeps 8 bytes for each memo of the time. The registry's format has changed.
+**Cost.** The 15 minutes before each of those times are doubted for good, and not only before the last. Only slow clocks come to those, or right ones if that time was a false future. A clock where `recover` runs that has reached a gap's false future makes that count, so payments like the gap's are refused under new ids until then. That is the thief's case with the right and the wrong clocks exchanged, and `known_issue_a_recovery_by_a_clock_that_is_still_in_the_false_future_…` shows it.
+`recover` keeps 8 bytes for each memo of the time. The registry's format has changed.

@@ -79,7 +79,7 @@ fn a_gaps_id_is_not_taken_for_other_transactions_when_slow_clocks_come_to_it() -
 }
 
 #[test]
-fn a_gap_leaves_no_id_in_doubt_that_was_made_before_its_first_or_after_its_last() -> Result<(), Violation> {
+fn a_gaps_memos_doubt_no_id_that_was_made_before_its_first_or_after_its_last() -> Result<(), Violation> {
     let mut run = Run::with_right_clocks()?;
     let (request, now) = (run.requests(0..1).remove(0), run.true_time());
     assert_eq!(run.try_one(request.clone()), Ok(()));
@@ -89,6 +89,24 @@ fn a_gap_leaves_no_id_in_doubt_that_was_made_before_its_first_or_after_its_last(
     let answers = [(&request, now - HOUR), (&other, now - 1), (&other, now), (&request, now + 1)]
         .map(|(request, made_at)| run.try_one(under_id(request, RequestId::new(made_at, 7))));
     assert_eq!(answers, [Err(Code::Expired), Ok(()), Err(Code::Unavailable), Ok(())]);
+    Ok(())
+}
+
+/// Only a payment like the gap's is in doubt besides, and only under an id from before the recovery.
+#[test]
+fn a_recovery_by_a_right_or_a_fast_clock_leaves_other_payments_their_answers() -> Result<(), Violation> {
+    for lead in [0, 720 * HOUR] {
+        let mut run = Run::with_right_clocks()?;
+        let (requests, now) = (run.requests(0..4), run.true_time());
+        assert_eq!(run.try_one(requests[0].clone()), Ok(()));
+        run.lose_all_but(&[], &["backup", "transactions", "index"])?;
+        run.recover_at(run.true_time() + lead)?;
+        let answers = [(1, now - HOUR), (1, now - 1), (2, now), (2, now + 1), (0, now - HOUR), (0, now + 2)]
+            .map(|(place, made_at)| run.try_one(under_id(&requests[place], RequestId::new(made_at, 7))));
+        let doubt = Err(Code::Unavailable);
+        assert_eq!(answers, [Err(Code::Expired), Ok(()), doubt, Ok(()), doubt, doubt]);
+        assert_eq!(run.try_one(run.requests(0..1).remove(0)), Ok(()));
+    }
     Ok(())
 }
 
@@ -454,6 +472,18 @@ fn a_payment_like_a_gaps_is_taken_under_a_new_id_though_the_venue_once_traded_in
         assert_eq!(run.try_one(run.requests(1..2).remove(0)), Ok(()));
     }
     Ok(())
+}
+
+/// All is then just as if that time were true, the sequencers slow, and the memo of the later payment a thief's.
+#[test]
+#[should_panic(expected = "a new payment was refused")]
+fn known_issue_a_recovery_by_a_clock_that_is_still_in_the_false_future_has_no_new_payment_refused() {
+    let mut run = Run::after_a_jump().unwrap();
+    assert_eq!(run.try_one(run.requests(1..2).remove(0)), Ok(()));
+    run.lose_all_but(&[], &["backup", "transactions", "index"]).unwrap();
+    run.recover_at(run.true_time() + 720 * HOUR).unwrap();
+    run.set_time(run.true_time()).unwrap();
+    assert_eq!(run.try_one(run.requests(1..2).remove(0)), Ok(()), "a new payment was refused");
 }
 
 #[test]
