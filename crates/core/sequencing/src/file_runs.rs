@@ -355,6 +355,28 @@ mod tests {
     }
 
     #[test]
+    fn a_name_that_went_on_after_the_base_ledgers_gap_may_have_had_anyones_lines_in_it() {
+        let named = |broker| StreamId { broker, name: "monday".into() };
+        let line = Transaction { by: BrokerId(2), operation: Operation::SetDate { date: Date(2) } };
+        // The stream had the gap's line only if it goes on at 2.
+        for (number, is_told) in [(2, true), (1, false)] {
+            let mut registry = Registry::default();
+            registry.file_runs.assume(None, &lines(&[1]), Seq(1));
+            registry.lose_streams(lines(&[1]).iter());
+            let reference = Some(Reference::Stream(named(BrokerId::VENUE), number));
+            let request =
+                Request::Submit { reference, transactions: [&line].into_iter().collect(), recall: None };
+            let gateway = NodeId { role: Role::Gateway, index: 0 };
+            let channel = Channel { gateway, nonce: 0, opened: Default::default() };
+            let bundle = Bundle::new(channel, 0, [(request, KeyProof::of("key"))]);
+            registry.assume(bundle.time, &Command::Bundle(bundle), &[true], Seq(2));
+
+            let runs = registry.earlier_runs(ONE, &FileRun { stream: named(ONE), ..file_of(&[3, 1]) });
+            assert_eq!(runs.iter().any(|it| it.stream.broker == BrokerId::VENUE), is_told, "from {number}");
+        }
+    }
+
+    #[test]
     fn a_file_in_a_gap_costs_one_pass_over_the_tallies_however_many_unfinished_runs_began_alike() {
         let (mut runs, most) = (FileRuns::default(), FILE_RUNS_MAX as u16);
         (1..most).for_each(|day| runs.change(&RunChange::Begin(file_of(&[1, day]))));

@@ -16,7 +16,8 @@ pub(crate) enum Filter {
     Mended,
     /// The first lines and the paths of runs that had not finished.
     Unfinished,
-    /// The names of the streams that were used in a gap, for each broker that had lines on them. It is never emptied.
+    /// The names of the streams that were used in a gap, for each broker that had lines on them, or for all if that is
+    /// not known. It is never emptied.
     Named,
 }
 

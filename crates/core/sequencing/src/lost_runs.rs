@@ -95,6 +95,12 @@ impl FileRuns {
         }
     }
 
+    /// Takes in that a stream has skipped numbers which only the base ledger has. That ends the doubt about where it stands,
+    /// but does not show whose those lines were.
+    pub fn assume_skipped(&mut self, stream: &StreamId) {
+        self.forgotten.mark(stream.broker, Filter::Named, stream.broker, &digest_of_skipped(stream));
+    }
+
     /// The lost runs of each other key that may have sent, under a stream's name, lines that `reader` may send too. What the
     /// base ledger had leaves no mark, so there it goes by whether that key's stream `is_doubted`.
     pub fn lost_namesakes(
@@ -110,10 +116,11 @@ impl FileRuns {
             BrokerId::VENUE => self.lost.stretches.keys().chain(self.lists.keys()).copied().collect(),
             _ => BTreeSet::from([BrokerId::VENUE]),
         };
-        let name = digest_of_name(stream);
+        let (name, skipped) = (digest_of_name(stream), digest_of_skipped(stream));
         let may_have_used = |&other: &BrokerId| {
             let by = if other == BrokerId::VENUE { reader } else { other };
             self.forgotten.may_have(other, Filter::Named, by, &name)
+                || self.forgotten.may_have(other, Filter::Named, other, &skipped)
                 || is_doubted(&StreamId { broker: other, name: stream.name.clone() })
         };
         let lost = |broker| {
@@ -155,4 +162,8 @@ impl FileRuns {
 /// It is the same whoever's stream it is.
 fn digest_of_name(stream: &StreamId) -> Digest {
     digest(blake3::hash(stream.name.as_bytes()))
+}
+
+fn digest_of_skipped(stream: &StreamId) -> Digest {
+    digest(blake3::derive_key("keelhaul skipped numbers", stream.name.as_bytes()).into())
 }

@@ -56,7 +56,11 @@ impl Registry {
     fn assume_used(&mut self, reference: &Reference, first: Seq, count: u32) {
         match *reference {
             Reference::Stream(ref stream, number) => {
-                self.streams.advance(StreamKey::of(stream), number, count.into(), first);
+                let key = StreamKey::of(stream);
+                if self.is_stream_in_doubt(stream) && number > self.streams.next(key).unwrap_or(1) {
+                    self.file_runs.assume_skipped(stream);
+                }
+                self.streams.advance(key, number, count.into(), first);
             }
             Reference::Id(broker, id) | Reference::Piece(broker, id, _) => self.ids.assume(broker, id, first),
         }

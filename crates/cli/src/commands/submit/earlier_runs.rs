@@ -62,8 +62,8 @@ impl<'a> Run<'a> {
         // Only the last of them can stand for the runs that a recovery has lost.
         let all_lost =
             earlier.pop_if(|run| run.broker == u32::from(broker.0) && parse_lost(&run.stream).is_some());
-        let is_lost = |run: &&EarlierRun| run.finished && parse_lost(&run.stream).is_some();
-        let namesake = earlier.iter().find(is_lost).map(|run| run.broker).filter(|_| args.stream.is_some());
+        let namesake = earlier.iter().find(|run| is_lost_namesake(run));
+        let namesake = namesake.map(|run| run.broker).filter(|_| args.stream.is_some());
         let mut applied = client.stream_next(&file.stream).await? - 1;
         // A run counts even if its stream is unused, since what it has sent may land yet.
         let counts = |run: &&EarlierRun| match &args.stream {
@@ -162,7 +162,7 @@ impl<'a> Run<'a> {
 
 async fn earlier_runs(client: &Client, file: &FileRun, survey: &Survey) -> Result<Vec<EarlierRun>, Failure> {
     let mut runs = client.earlier_runs(file.clone()).await?;
-    runs.retain(|run| survey.concerns(run.broker));
+    runs.retain(|run| survey.concerns(run.broker) || (survey.is_beginning && is_lost_namesake(run)));
     Ok(runs)
 }
 
@@ -175,6 +175,10 @@ async fn ensure_ended(client: &Client, run: &FileRun, holder: u32) -> anyhow::Re
     // A recovery presumes no run on a stream that the user has named, but one that ends there leaves a record.
     ensure!(!is_used || !versions.is_empty() || parse_name(&run.stream).is_some(), lost(&run.stream));
     Ok(is_used)
+}
+
+fn is_lost_namesake(run: &EarlierRun) -> bool {
+    run.finished && parse_lost(&run.stream).is_some()
 }
 
 fn is_forgotten(run: &EarlierRun) -> bool {

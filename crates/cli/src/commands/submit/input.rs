@@ -34,6 +34,8 @@ pub struct Survey {
     pub owner: BrokerId,
     /// Every broker that has a line in it.
     brokers: BTreeSet<u32>,
+    /// Whether unread lines may follow, which may be anyone's.
+    pub is_beginning: bool,
 }
 
 impl<'a> Snapshot<'a> {
@@ -83,7 +85,7 @@ impl Survey {
                 owner = BrokerId::VENUE;
             }
         }
-        Ok(Self { count, contents: digest(hasher.finalize()), first, owner, brokers })
+        Ok(Self { count, contents: digest(hasher.finalize()), first, owner, brokers, is_beginning: false })
     }
 
     /// A broker's stream has only its own lines, so its runs hold up no file that has none of those.
@@ -94,7 +96,7 @@ impl Survey {
     /// For a pipe that is sent as it comes, and so is known only by its first line. No file has its digest.
     pub fn of_beginning(first: Option<&(u64, Transaction)>) -> anyhow::Result<Self> {
         let survey = Self::of(first.cloned().map(Ok).into_iter())?;
-        Ok(Self { contents: digest(blake3::hash(&survey.contents)), ..survey })
+        Ok(Self { contents: digest(blake3::hash(&survey.contents)), is_beginning: true, ..survey })
     }
 }
 

@@ -151,9 +151,12 @@ fn change_key_and_first_line_after_losing(folders: &[&str]) {
         assert!(said.contains(&format!("with broker {key}'s key")), "{said}");
         assert!(said.contains("line 2 is the same as transaction"), "{said}");
     }
-    let mut pipe = Command::new("sh");
-    pipe.arg("-c").arg(format!("cat own | {PROGRAM} {}", submit("/dev/stdin --stream monday")));
-    assert!(failure(pipe.current_dir(&venue.dir)).contains("with broker 1's key"));
+    // The second begins with another broker's line.
+    for (name, stream) in [("own", "monday"), ("joined", "wednesday")] {
+        let (mut pipe, words) = (Command::new("sh"), submit(&format!("/dev/stdin --stream {stream}")));
+        pipe.arg("-c").arg(format!("cat {name} | {PROGRAM} {words}"));
+        assert!(failure(pipe.current_dir(&venue.dir)).contains("with broker 1's key"));
+    }
 
     // A new name lets any lines through, and an old one lines that are new.
     keelhaul(&venue.dir, &submit("own --stream thursday"));
