@@ -132,6 +132,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A gateway that could not read all its calls served none](gateway-overload-serves-nobody.md)
 - [After a short pause, a gateway refused honest calls on new connections](gateway-pause-refuses-honest.md)
 - [A busy port refused the venue's freeze](gateway-port-sheds-freeze.md)
+- [A read-only key of the venue's could keep itself from being revoked](gateway-reader-blocks-revocation.md)
 - [A revoked key kept its feed at a gateway that was cut off from the resolvers](gateway-revoked-key-keeps-feed.md)
 - [A pause of its gateway cut a busy session off](gateway-session-cut-after-pause.md)
 - [A session that outran its gateway queued with no deadline](gateway-session-queues-without-deadline.md)

@@ -124,7 +124,7 @@ impl Api {
             Some(refusal) if has_passed || !may_be_urgent(request, grant) => return Err(refusal),
             shed => shed,
         };
-        let quota = self.service.quota(grant.broker);
+        let quota = self.service.quota_of_key(grant);
         let (service, connection, memory) =
             (self.service.clone(), connection.clone(), quota.memory.reserve(CALL_BYTES)?);
         Ok(Caller { service, connection, broker: grant.broker, key, grant, form, quota, memory, shed })

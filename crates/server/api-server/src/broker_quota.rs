@@ -5,13 +5,16 @@
 //! goes on a little at a time. The venue is trusted with more.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_http_server::lock;
-use keelhaul_protocol::api::{Code, Failure};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    keys::KeyGrant,
+};
 use rustc_hash::FxHashMap;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -60,16 +63,32 @@ pub enum Work {
 pub type Permit = Arc<OwnedSemaphorePermit>;
 
 #[derive(Default)]
-pub struct BrokerQuotas(Mutex<FxHashMap<BrokerId, Arc<BrokerQuota>>>, Pool);
+pub struct BrokerQuotas {
+    by_broker: Mutex<FxHashMap<BrokerId, Arc<BrokerQuota>>>,
+    venues_readers: OnceLock<Arc<BrokerQuota>>,
+    pool: Pool,
+}
 
 impl BrokerQuotas {
     pub fn of(&self, broker: BrokerId) -> Arc<BrokerQuota> {
         // The venue borrows from nobody, so that it can always stop an abuse.
         let new = || match broker {
             BrokerId::VENUE => BrokerQuota::new(VENUE_FACTOR, Pool::default()),
-            _ => BrokerQuota::new(1, self.1.clone()),
+            _ => BrokerQuota::new(1, self.pool.clone()),
         };
-        lock(&self.0).entry(broker).or_insert_with(new).clone()
+        lock(&self.by_broker).entry(broker).or_insert_with(new).clone()
+    }
+
+    /// The one whose memory a key's calls take. The venue's read-only keys have another, or whoever had stolen one could
+    /// leave no room for its revocation.
+    pub fn of_key(&self, grant: KeyGrant) -> Arc<BrokerQuota> {
+        if grant.broker == BrokerId::VENUE && grant.is_read_only {
+            return self
+                .venues_readers
+                .get_or_init(|| BrokerQuota::new(VENUE_FACTOR, Pool::default()))
+                .clone();
+        }
+        self.of(grant.broker)
     }
 }
 

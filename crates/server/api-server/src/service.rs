@@ -93,6 +93,10 @@ impl Service {
         self.shared.quotas.of(broker)
     }
 
+    pub fn quota_of_key(&self, grant: KeyGrant) -> Arc<BrokerQuota> {
+        self.shared.quotas.of_key(grant)
+    }
+
     /// This service, once the broker has a permit for some work. The permit covers all calls made through it.
     pub async fn with_permit(&self, broker: BrokerId, work: Work) -> Result<Self, Failure> {
         Ok(Self { permit: Some(self.quota(broker).permit(work).await?), reader: broker, ..self.clone() })

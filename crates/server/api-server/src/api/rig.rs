@@ -11,7 +11,9 @@ use tokio::{
 use tonic::transport::Channel;
 
 use super::*;
-use crate::gateway_node::QueuedCall;
+use crate::{gateway_node::QueuedCall, memory::Reservation};
+
+pub const READ_ONLY_KEY: &str = "reader";
 
 pub struct Rig {
     pub address: SocketAddr,
@@ -23,7 +25,12 @@ pub struct Rig {
 
 impl Rig {
     pub fn start(keys: &[(&str, BrokerId)], between_turns: BoxFuture<'static, ()>) -> Self {
-        let keys = keys.iter().map(|&(key, broker)| (KeyProof::of(key).key_id(), KeyGrant::full(broker)));
+        let keys = keys.iter().map(|&(key, broker)| {
+            (
+                KeyProof::of(key).key_id(),
+                KeyGrant { is_read_only: key == READ_ONLY_KEY, ..KeyGrant::full(broker) },
+            )
+        });
         let (_, keys) = watch::channel(Some(Arc::new(keys.collect())));
         let (gateway, calls) = mpsc::unbounded_channel();
         let service = Service::new(gateway, keys, Arc::default(), Arc::default(), Stopping::new());
@@ -44,6 +51,12 @@ impl Rig {
     pub fn take_places(&self, broker: BrokerId) -> Vec<OwnedSemaphorePermit> {
         let quota = self.service.quota(broker);
         std::iter::from_fn(|| unconstrained(quota.place_in_queue()).now_or_never()).collect()
+    }
+
+    /// As if a broker's open calls held all its memory, until these are dropped.
+    pub fn take_memory(&self, broker: BrokerId) -> Vec<Reservation> {
+        let quota = self.service.quota(broker);
+        std::iter::from_fn(|| quota.memory.reserve(CALL_BYTES).ok()).collect()
     }
 }
 

@@ -222,3 +222,35 @@ async fn nor_does_a_session_that_is_behind() {
     assert_eq!(codes[0][1..], ["unavailable", "halted", "halted"], "the venue's");
     assert_eq!(codes[1][1..], ["unavailable"; 3], "a broker's");
 }
+
+#[tokio::test]
+async fn a_read_only_key_of_the_venues_cannot_take_the_memory_that_a_revocation_needs() {
+    let mut rig = Rig::start(&[KEYS, &[(READ_ONLY_KEY, BrokerId::VENUE)]].concat(), async {}.boxed());
+    answer_all(&mut rig);
+    let mut queries = Vec::new();
+    for power in [25; 7].into_iter().chain((0..25).rev()) {
+        let (mut socket, length) = (TcpStream::connect(rig.address).await.unwrap(), 1 << power);
+        let head = format!(
+            "POST /v1/query HTTP/1.1\r\nauthorization: Bearer {READ_ONLY_KEY}\r\n\
+             expect: 100-continue\r\ncontent-length: {length}\r\n\r\n"
+        );
+        socket.write_all(head.as_bytes()).await.unwrap();
+        // Once its body is asked for, it holds what it could get.
+        socket.read_u8().await.unwrap();
+        queries.push(socket);
+    }
+    let mut socket = TcpStream::connect(rig.address).await.unwrap();
+    for kind in [Kind::Revocation, Kind::Freeze] {
+        assert_eq!(call_over_http1(&mut socket, kind).await, "halted", "{kind:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the freeze found no room")]
+async fn known_issue_a_freeze_is_taken_however_much_the_venues_other_submissions_hold() {
+    let mut rig = Rig::start(KEYS, async {}.boxed());
+    answer_all(&mut rig);
+    let _submissions = rig.take_memory(BrokerId::VENUE);
+    let mut socket = TcpStream::connect(rig.address).await.unwrap();
+    assert_eq!(call_over_http1(&mut socket, Kind::Freeze).await, "halted", "the freeze found no room");
+}
