@@ -23,7 +23,7 @@ use keelhaul_clearing::BrokerId;
 use keelhaul_manifest::{Manifest, NodeEntry};
 use keelhaul_protocol::{NodeId, Role, keys::KeyProof};
 use keelhaul_runtime::Faults;
-use keelhaul_store::VenueStore;
+use keelhaul_store::{Standing, VenueStore};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -222,9 +222,16 @@ impl Plan {
         if self.is_new() {
             self.save_as(DRAFT)?;
         }
-        keelhaul_store::make(&location)
-            .and_then(|objects| VenueStore::new(objects, owner).at(&config.store).found())
-            .with_context(|| format!("cannot make the venue's store at {location}"))
+        let failure = || format!("cannot make the venue's store at {location}");
+        let objects = keelhaul_store::make(&location).with_context(failure)?;
+        let store = VenueStore::new(objects, owner).at(&config.store);
+        // A move back takes the store's mark away. Until the plan on disk names that store, it owes it another.
+        if !self.is_new() && store.standing().with_context(failure)? == Standing::Left {
+            let mut saved = Self::open(&self.dir)?;
+            saved.stores_to_leave.push(config.store.clone());
+            saved.save()?;
+        }
+        store.found().with_context(failure)
     }
 
     /// Marks the stores that the venue has moved from, once the plan on disk no longer names them. Such a store may be

@@ -429,6 +429,30 @@ fn a_move_of_the_store_that_fails_and_is_given_up_leaves_the_old_one_in_use() {
 }
 
 #[test]
+fn a_move_back_that_fails_and_is_given_up_leaves_the_old_files_shut_out() {
+    let dir = TempDir::new().unwrap();
+    let old = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
+    let init = |name: Option<&str>| {
+        let store = name.map(|name| keelhaul_store::Location::Folder(dir.path().join(name)));
+        init(&dir.path().join("machines.txt"), dir.path(), &Options { store, ..Options::default() })
+    };
+    let backs_up = |config: &Config| config.open_store().unwrap().backup().put("piece", "".into()).is_ok();
+    let new = read(&init(Some("other")).unwrap(), "archive-0");
+    let obstacle = dir.path().join("plan.temporary");
+    fs::create_dir(&obstacle).unwrap();
+    assert!(init(Some("store")).is_err());
+    fs::remove_dir(obstacle).unwrap();
+    assert_eq!([&old, &new].map(backs_up), [false, true]);
+
+    // This is what `init` has done if it is killed just before it writes the new plan.
+    let mut plan = Plan::open(dir.path()).unwrap();
+    plan.store = Some(old.store.clone());
+    plan.found_store().unwrap();
+    init(None).unwrap();
+    assert_eq!([&old, &new].map(backs_up), [false, true]);
+}
+
+#[test]
 fn a_folder_that_a_wrong_file_has_only_stamped_takes_the_right_one() {
     use keelhaul_protocol::{Io, Message, Node, Time};
     use keelhaul_replicated_log::StoppedLog;
@@ -476,6 +500,10 @@ fn a_folder_that_a_wrong_file_has_only_stamped_takes_the_right_one() {
         start(&wrong).unwrap();
         start(&right).unwrap();
     }
+    // A voter that is killed between its first two saves has only `head-1`.
+    fs::remove_file(dir.path().join("data/disk/head-0")).unwrap();
+    start(&read(&plan, "gateway-0")).unwrap();
+    start(&right).unwrap();
 
     let refusal = |config: &Config| start(config).map(drop).unwrap_err().to_string();
     let order = dir.path().join("data/superseded-by.1");

@@ -151,7 +151,7 @@ fn is_unused(path: &Path) -> io::Result<bool> {
     let is_blank = match id.role {
         Role::Archive => files == ["floors"],
         Role::Sequencer | Role::Ledger => {
-            files == ["head-0", "head-1"] && {
+            (files == ["head-1"] || files == ["head-0", "head-1"]) && {
                 let log = StoppedLog::open(Box::new(FileDisk::inspect(&disk)?));
                 log.is_ok_and(|log| !log.is_whole() && log.term() == 0)
             }
