@@ -195,6 +195,8 @@ fn bearer(request: &Request<Incoming>) -> Option<&str> {
 #[cfg(test)]
 mod late_session;
 #[cfg(test)]
+mod pipelining;
+#[cfg(test)]
 mod rig;
 #[cfg(test)]
 mod urgent;
