@@ -978,3 +978,21 @@ fn a_leader_whose_own_clock_is_wrong_commits_though_its_peers_are_far_away() {
     assert!(commits(0, 0));
     assert!(commits(1, 10_000), "the bundle was never committed");
 }
+
+/// No two clocks are ever wrong at once. But a peer's last answer counts for 2 s, so ids may go by the false time too.
+#[test]
+#[should_panic(expected = "the two made a majority")]
+fn known_issue_two_clocks_that_are_wrong_one_after_the_other_make_no_majority() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    let peer = scene.sequencers().into_iter().find(|&id| id != leader).unwrap();
+    scene.world.set_wall_clock_error(peer, 70_000);
+    scene.wait(1_000);
+    scene.world.kill(peer);
+    scene.world.set_wall_clock_error(peer, 0);
+    scene.world.set_wall_clock_error(leader, 70_000);
+    let (stamp_ahead, clocks_ahead) = scene.last_stamp(0);
+    scene.wait(2_000);
+    assert_eq!((stamp_ahead, scene.last_stamp(1)), (0, (0, 0)));
+    assert_eq!(clocks_ahead, 0, "the two made a majority");
+}
