@@ -69,7 +69,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let run = Run::choose(&args, &survey, &client, broker).await?;
             if let Some(stretch) = &run.lost {
                 let reason = anyhow!("a pipe cannot be compared with those");
-                return Err(lost_runs::refusal(stretch, run.namesake, reason));
+                return Err(lost_runs::refusal(stretch, run.namesake, run.applied, reason));
             }
             run.begin().await?;
             apply(&args, &client, name, run.applied, first.map(Ok).into_iter().chain(lines), None).await?;
@@ -84,7 +84,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let survey = Survey::of(snapshot.lines(broker)?)?;
         let run = Run::choose(&args, &survey, &client, broker).await?;
         if let Some(stretch) = &run.lost {
-            lost_runs::ensure_new(&client, stretch, run.namesake, snapshot.lines(broker)?).await?;
+            lost_runs::ensure_new(&client, stretch, run.namesake, run.applied, snapshot.lines(broker)?)
+                .await?;
         }
         let ensure_current = || if args.stream.is_some() { Ok(()) } else { snapshot.ensure_current(&survey) };
         ensure_current()?;

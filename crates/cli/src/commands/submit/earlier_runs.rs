@@ -27,7 +27,7 @@ pub struct Run<'a> {
     notes: Notes,
     /// How many transactions its stream has applied.
     pub applied: u64,
-    /// If it passes for a new file, the stretch with the lines of runs that the venue knows nothing else of.
+    /// If it must be compared with them, the stretch with the lines of runs that the venue knows nothing else of.
     pub lost: Option<RangeInclusive<Seq>>,
     /// The broker whose key may have used its name in that stretch.
     pub namesake: Option<u32>,
@@ -106,6 +106,11 @@ impl<'a> Run<'a> {
         let mut versions = earlier.iter().filter(|run| run.stream == file.stream && run.broker == holder);
         let is_record_stale = versions.clone().any(|run| !run.finished)
             || (file.stream != own_name && !versions.any(|run| run.same_file));
+        let may_repeat_lost = match args.stream {
+            // That its own stream is used says nothing of the lines that are added to it.
+            Some(_) => namesake.is_some() && (applied < survey.count || survey.is_beginning),
+            None => applied == 0,
+        };
         Ok(Self {
             client,
             survey,
@@ -113,9 +118,7 @@ impl<'a> Run<'a> {
             holder,
             notes,
             applied,
-            lost: all_lost
-                .filter(|_| applied == 0 && (args.stream.is_none() || namesake.is_some()))
-                .and_then(|run| parse_lost(&run.stream)),
+            lost: all_lost.filter(|_| may_repeat_lost).and_then(|run| parse_lost(&run.stream)),
             namesake,
             has_new_lines: applied < survey.count,
             claims_name: args.stream.is_some() && applied == 0,

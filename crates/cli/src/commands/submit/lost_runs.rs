@@ -16,23 +16,37 @@ use super::input::Line;
 const STRETCH_TRANSACTIONS_MAX: u64 = 1_000_000;
 const PAGE_ENTRIES: u64 = 32_768;
 
-/// Fails if any of the lines may be one of the stretch's.
+/// Fails if any of the lines after those that its stream has `applied` may be one of the stretch's.
 pub async fn ensure_new(
     client: &Client,
     stretch: &RangeInclusive<Seq>,
     namesake: Option<u32>,
+    applied: u64,
     lines: impl Iterator<Item = Line>,
 ) -> anyhow::Result<()> {
-    compare(client, stretch, lines).await.map_err(|reason| refusal(stretch, namesake, reason))
+    let new_lines = lines.skip(applied as usize);
+    compare(client, stretch, new_lines).await.map_err(|reason| refusal(stretch, namesake, applied, reason))
 }
 
-pub fn refusal(stretch: &RangeInclusive<Seq>, namesake: Option<u32>, reason: anyhow::Error) -> anyhow::Error {
+pub fn refusal(
+    stretch: &RangeInclusive<Seq>,
+    namesake: Option<u32>,
+    applied: u64,
+    reason: anyhow::Error,
+) -> anyhow::Error {
     let used =
         namesake.map(|broker| format!(", where its name may have been used with broker {broker}'s key"));
+    let rename = match applied {
+        0 => "give it a new name".to_owned(),
+        _ => format!(
+            "put all but the first {applied} of its transactions, which are applied, in a file of their own, and give that a \
+             new name"
+        ),
+    };
     anyhow!(
         "this file may be a version of one whose run a recovery has lost, among transactions {} to {}{} ({reason:#}). To \
          go on with that run, use its key, and give --stream with the name that it printed. If that is unavailable, look \
-         for its lines in the log. If this is another file, give it a new name with --stream. Once no version of any file \
+         for its lines in the log. If this is another file, {rename} with --stream. Once no version of any file \
          of that time will be sent again, give all those runs up with --abandon {}",
         stretch.start(),
         stretch.end(),
@@ -81,7 +95,7 @@ async fn a_file_is_refused_if_the_stretch_is_too_long_or_cannot_be_read() {
         [(STRETCH_TRANSACTIONS_MAX, "cannot read"), (STRETCH_TRANSACTIONS_MAX + 1, "too many")]
     {
         let stretch = Seq(1)..=Seq(last);
-        let said = ensure_new(&client, &stretch, None, std::iter::empty()).await.unwrap_err().to_string();
+        let said = ensure_new(&client, &stretch, None, 0, std::iter::empty()).await.unwrap_err().to_string();
         assert!(said.contains(reason) && said.ends_with(&name_of_lost(&stretch)), "{said}");
     }
 }

@@ -183,6 +183,52 @@ fn after_a_recovery_from_the_ledger_a_named_file_with_a_new_first_line_is_not_pa
     change_key_and_first_line_after_losing(&["backup", "transactions", "legs"]);
 }
 
+/// Each key takes up a name that the other used in a gap, with a new line, and then adds that run's line.
+fn grow_under_the_other_keys_name_after_losing(folders: &[&str]) {
+    let venue = Venue::new();
+    let cluster = venue.start();
+    let ones = Vec::from_iter((0..20_000).filter(|&it| venue.transactions[it].by.0 == 1));
+    for (name, place, key) in [("monday", ones[0], "--as 1 "), ("tuesday", ones[1], "")] {
+        venue.write(name, &[place]);
+        venue.refusal(&format!("{name} --stream {name} {key}--results /dev/full"));
+    }
+
+    let cluster = venue.leave_a_gap(cluster, 2, folders);
+    for (name, key, old, new) in
+        [("monday", "", ones[0], &ones[2..5]), ("tuesday", " --as 1", ones[1], &ones[5..8])]
+    {
+        let words = format!("{name} --stream {name}{key}");
+        // Lines that are new may be added.
+        for count in [1, 2] {
+            venue.write(name, &new[..count]);
+            keelhaul(&venue.dir, &submit(&words));
+        }
+        venue.write(name, &[new, &[old]].concat());
+        let said = venue.refusal(&words);
+        assert!(said.contains("line 4 is the same as transaction"), "{said}");
+        // A new name for the whole file would pay its beginning again.
+        assert!(said.contains("all but the first 2") && !said.contains("give it a new name"), "{said}");
+        let (mut pipe, piped) = (Command::new("sh"), submit(&format!("/dev/stdin --stream {name}{key}")));
+        pipe.arg("-c").arg(format!("cat {name} | {PROGRAM} {piped}"));
+        assert!(failure(pipe.current_dir(&venue.dir)).contains("a pipe cannot be compared"));
+
+        // The user's word lets it go on, and only the last two lines are applied.
+        keelhaul(&venue.dir, &submit(&format!("/dev/null{key} --abandon {}", offered(&said, "--abandon"))));
+        keelhaul(&venue.dir, &submit(&words));
+    }
+    await_settlement(&Connection::new(&cluster.manifest()), 10);
+}
+
+#[test]
+fn after_a_recovery_from_the_tables_a_named_file_does_not_grow_by_the_other_keys_lines() {
+    grow_under_the_other_keys_name_after_losing(&["backup"]);
+}
+
+#[test]
+fn after_a_recovery_from_the_ledger_a_named_file_does_not_grow_by_the_other_keys_lines() {
+    grow_under_the_other_keys_name_after_losing(&["backup", "transactions", "legs"]);
+}
+
 #[test]
 fn a_brokers_own_key_is_held_up_only_by_its_own_lines_in_a_gap() {
     let venue = Venue::new();
