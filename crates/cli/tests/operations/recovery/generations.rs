@@ -17,6 +17,14 @@ fn spare(venue: &Venue, store: &Path) -> TempDir {
     dir
 }
 
+fn put_out_of_reach(spare: &TempDir, names: &[&str]) {
+    let mut plan: Value = serde_json::from_slice(&fs::read(spare.path().join("plan.json")).unwrap()).unwrap();
+    for name in names {
+        plan["members"][name]["place"]["host"] = "127.0.0.2".into();
+    }
+    fs::write(spare.path().join("plan.json"), plan.to_string()).unwrap();
+}
+
 /// A write that is inside the kernel would follow the folder to its new place, so its writers first come to a halt.
 fn take_store_away(venue: &Venue, cluster: &LocalCluster, to: &Path) {
     let writers = [ARCHIVES, SEQUENCERS].concat();
@@ -304,6 +312,20 @@ fn a_recovery_makes_no_files_for_a_number_that_most_ledgers_have_given_to_anothe
 }
 
 #[test]
+fn a_take_over_that_could_not_claim_its_number_changes_nothing() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let store = elsewhere.path().join("store");
+    let cluster = dead_beside_its_ledgers(&venue, &store);
+    let (spare, before) = (spare(&venue, &store), contents(&store));
+    put_out_of_reach(&spare, &LEDGERS);
+    // It can read the base ledger only through a proxy, for which a ledger stands in.
+    let mut command = recover_command(&spare, " --confirm --take-over");
+    let proxy = format!("http://{}", address(&cluster, LEDGERS[0]));
+    let reason = failure(command.env_clear().env("http_proxy", proxy));
+    assert!(reason.contains("nothing was changed: no ledger says") && contents(&store) == before, "{reason}");
+}
+
+#[test]
 #[should_panic(expected = "they are twins")]
 fn known_issue_recoveries_from_two_copies_of_the_ledgers_folders_make_two_generations() {
     let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
@@ -315,6 +337,22 @@ fn known_issue_recoveries_from_two_copies_of_the_ledgers_folders_make_two_genera
         recover(&spare, " --confirm --take-over");
         spare.path().join("recovery-1").exists()
     });
+    assert!(is_first != [true, true], "they are twins");
+}
+
+#[test]
+#[should_panic(expected = "they are twins")]
+fn known_issue_recoveries_that_reach_different_ledgers_make_two_generations() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let stale_store = elsewhere.path().join("store");
+    let _cluster = dead_beside_its_ledgers(&venue, &stale_store);
+    let is_first =
+        [(venue.path("store"), &LEDGERS[1..]), (stale_store, &LEDGERS[..1])].map(|(store, far)| {
+            let spare = spare(&venue, &store);
+            put_out_of_reach(&spare, far);
+            recover(&spare, " --confirm --take-over");
+            spare.path().join("recovery-1").exists()
+        });
     assert!(is_first != [true, true], "they are twins");
 }
 
@@ -366,11 +404,7 @@ fn a_second_recovery_does_not_discard_what_a_venue_acknowledged_while_it_could_n
     take_store_away(&venue, &cluster, &store);
     // The spare machines have other addresses, so they do not reach the old nodes either.
     let spare = spare(&venue, &store);
-    let mut plan: Value = serde_json::from_slice(&fs::read(spare.path().join("plan.json")).unwrap()).unwrap();
-    for name in SEQUENCERS.into_iter().chain(ARCHIVES) {
-        plan["members"][name]["place"]["host"] = "127.0.0.2".into();
-    }
-    fs::write(spare.path().join("plan.json"), plan.to_string()).unwrap();
+    put_out_of_reach(&spare, &[SEQUENCERS, ARCHIVES].concat());
     assert_eq!(kept(&recover(&spare, " --confirm")), 1_000);
     (0..5).for_each(|_| _ = venue.submit(&connection, 1_000));
 

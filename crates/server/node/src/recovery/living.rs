@@ -65,9 +65,16 @@ pub fn ensure_none(living: &[Living]) -> anyhow::Result<()> {
 }
 
 /// The latest generation that a running ledger has served, or has given to a recovery.
-pub fn ledger_generation(plan: &Plan) -> Option<u32> {
-    let lives = at_once(plan.nodes(Role::Ledger), |id| ask(plan, id, None)).into_iter().flatten();
-    lives.filter(|life| life.venue == plan.venue).map(|life| life.generation).max()
+pub fn ledger_generation(plan: &Plan) -> anyhow::Result<u32> {
+    let answers = at_once(plan.nodes(Role::Ledger), |id| {
+        let life = ask(plan, id, None)?;
+        ensure!(life.venue == plan.venue, "{id} is of another venue");
+        Ok(life.generation)
+    });
+    let latest = answers.into_iter().max_by_key(|answer| answer.as_ref().ok().copied());
+    latest
+        .context("a cluster needs at least one ledger")?
+        .context("no ledger says which generation it is of, when asked at its port with no proxy between")
 }
 
 /// Claims a recovery's number at the running ledgers, which are all that it shares with one from another copy of the store.
@@ -104,18 +111,13 @@ pub fn claim_generation(plan: &Plan, generation: u32, report: &mut Report) -> an
 
 /// Fails unless they would all obey an order to give way to this generation. One that hangs cannot say which is its own,
 /// so it goes by what the base ledger has `told`.
-pub fn ensure_are_older(living: &[Living], successor: u32, told: Option<u32>) -> anyhow::Result<()> {
+pub fn ensure_are_older(living: &[Living], successor: u32, told: u32) -> anyhow::Result<()> {
     let stale = "of a later generation than the store, which must be a copy from before a recovery";
     for Living { id, generation } in living {
         ensure!(!generation.as_ref().is_ok_and(|&it| it >= successor), "{id} is {stale}");
     }
     let Some(Living { id, .. }) = living.iter().find(|it| it.generation.is_err()) else { return Ok(()) };
-    let generation =
-        told.with_context(|| format!("neither {id} nor the base ledger says which generation it is of"))?;
-    ensure!(
-        generation < successor,
-        "{id} does not answer, and the base ledger shows the venue to be {stale}"
-    );
+    ensure!(told < successor, "{id} does not answer, and the base ledger shows the venue to be {stale}");
     Ok(())
 }
 

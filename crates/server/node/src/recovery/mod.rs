@@ -74,8 +74,12 @@ pub fn recover(
     }
     folders::ensure_homes_are_writable(&plan).context("nothing was changed")?;
     let successor = keelhaul_recovery::unused_generation(&sources)?;
-    let told = living::ledger_generation(&plan).max(is_ledger_stopped.then_some(survivors.noted_generation));
-    sources.ledger_generation = told.unwrap_or(0);
+    let told = match living::ledger_generation(&plan) {
+        told if is_ledger_stopped => told.unwrap_or(0).max(survivors.noted_generation),
+        // The claim would fail too, but only after the old venue had been stopped.
+        told => told.context("nothing was changed")?,
+    };
+    sources.ledger_generation = told;
     if take_over {
         let living = living::find(&plan);
         living::ensure_are_older(&living, successor, told).context("nothing was changed")?;
