@@ -12,6 +12,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A poster that started at a false entry never made up for a thief's memos](log-false-entry-silences-a-poster.md)
 - [A false memo hid the last time or id from every later recovery](log-false-memo-hides-later-ones.md)
 - [A venue could begin with its leader in the second site](log-first-leader-in-the-wrong-site.md)
+- [A hidden payment whose id was ahead of the clocks was applied again after a quick recovery](log-hidden-id-ahead-of-the-recovery.md)
 - [A false memo that ended before it began had a gap's payment made twice](log-inverted-memo-pays-twice.md)
 - [A passing jump of the clocks froze the log's time for a month](log-jump-freezes-time.md)
 - [After a jump of the clocks was taken back, no key expired until the false time had come](log-keys-outlive-a-jump.md)

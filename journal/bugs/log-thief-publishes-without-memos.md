@@ -20,11 +20,11 @@ An id of a span is in doubt if its request begins with one of the gap's transact
 Clocks [once bounded a gap alone](log-recover-slow-clock-pays-twice.md), and memos replaced them because a slow one paid twice and a fast one stopped all ids. Here a slow one loses only this guard. A fast one does little harm, since every stamp of the new log cuts the spans short at its own time.
 The base ledger's time would not do, as it counts slots and stops with the ledger. Nor would the leases, as the store may be an older copy.
 
-What is left needs the thief and wrong clocks together: a slow one where `recover` runs, sequencers that are later set back to before the id's time, wrong times around the gap, or a broker's that leads by more than the time from its payment to the recovery, which must then come within 10 s. The ledger and the clock are then those of an honest venue that is sent its daily payment under a new id, and must take it.
+What is left needs the thief and wrong clocks together: a slow one where `recover` runs, sequencers that are later set back to before the id's time, or wrong times around the gap. [A broker's clock that leads](log-hidden-id-ahead-of-the-recovery.md) is not enough. The ledger and the clock are then those of an honest venue that is sent its daily payment under a new id, and must take it.
 A hidden id can also be used again for *other* transactions, and a hidden stream opened again with others. Neither repeats a payment.
 Only a proof that no poster can make would close those. The archives hold the store's key, and could vouch with it for each memo, also for transactions that have no ids. That changes the archives' answers, the memos and the registry, and has not been tried.
 
-**Test.** [In the simulation](../../crates/testing/sim-cluster/src/run/gaps/thief.rs): `a_payment_that_a_thief_published_without_its_true_memo_is_not_taken_again_after_a_gap` and the two after it, which recover by a useless clock. For the spans, `a_payment_that_only_a_thief_had_read_is_not_taken_again_after_a_gap` and the three after it. The `known_issue_…` after those shows what is left.
+**Test.** [In the simulation](../../crates/testing/sim-cluster/src/run/gaps/thief.rs): `a_payment_that_a_thief_published_without_its_true_memo_is_not_taken_again_after_a_gap` and the two after it, which recover by a useless clock. For the spans, `a_payment_that_only_a_thief_had_read_is_not_taken_again_after_a_gap` and the four after it. The `known_issue_…` after those shows what is left.
 
 **Cost.** A poster that has fallen behind the other posts memos again: at least one for each 2 s that it missed in the current segment, and one for each 16,384 transactions, so some 5 to 10 for each 2 s at the full rate. Publishing does not wait for those. They can widen the doubt at a gap's edge by the ids of 2 s, or of 16,384 transactions while the log's time stands still.
 After any gap from the base ledger, an id of its span that was never applied gets `unavailable` for ever in a lookup, or with a payment like one of the gap's. That includes the ids of the outage, and all earlier ones if no time from before the gap survives. Ids that are made after `recover` are not affected, except by a fast clock there, and then only up to the new log's first request. The registry's format has changed.

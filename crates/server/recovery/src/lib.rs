@@ -23,7 +23,7 @@ mod replay;
 mod report;
 mod survey;
 
-use std::io;
+use std::{io, time::Duration};
 
 use anyhow::Context;
 use keelhaul_archive::StoredKeys;
@@ -75,9 +75,12 @@ pub struct Sources<'a> {
     pub accepts_lost_revocations: bool,
     /// The latest generation that the base ledger knows of. An old copy of the store knows nothing of it.
     pub ledger_generation: u32,
-    /// The time by the clock of the machine that recovers. If that is wrong, the memos' word stands alone.
-    pub now: Timestamp,
+    /// The clock of the machine that recovers. If that is wrong, the memos' word stands alone.
+    pub clock: Box<Clock>,
 }
+
+/// Lets so much time pass, and then says what time it is.
+pub type Clock = dyn Fn(Duration) -> Timestamp;
 
 /// The generation that a recovery has made.
 #[derive(Clone, Debug)]

@@ -6,7 +6,7 @@
 //! After that the registry is only a good guess, so a sequencer's raw entries cannot be interpreted, until a later
 //! checkpoint makes it exact again.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, time::Duration};
 
 use anyhow::{Context, ensure};
 use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
@@ -403,14 +403,18 @@ impl<'a, 'b> Replay<'a, 'b> {
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"
         );
-        self.gaps.extend(self.open_gap.map(|oldest| oldest..=survey.now));
+        // An id in a new gap may still be ahead of the clocks. It must be in the past before the new log has a stamp, as
+        // that ends every span. A rehearsal makes no log.
+        let must_wait = self.output.is_some() && self.kept.lost().next().is_some();
+        let now = (survey.clock)(if must_wait { RequestId::LEAD_MAX } else { Duration::ZERO });
+        self.gaps.extend(self.open_gap.map(|oldest| oldest..=now));
         if !self.gaps.is_empty() {
             registry.doubt_ids(self.gaps);
             let lost = Vec::from_iter(survey.lineage.lost.iter().copied().chain(self.kept.lost()));
             let references =
                 survey.memos.references(survey.ledger, &lost).context("cannot read the base ledger")?;
             registry.lose_ids(references.id_times());
-            references.other_last_ids(survey.now).for_each(|made_at| registry.doubt_last_id(made_at));
+            references.other_last_ids(now).for_each(|made_at| registry.doubt_last_id(made_at));
             registry.lose_openings(references.opened);
         }
         if !self.is_exact {

@@ -8,7 +8,7 @@ use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
 use keelhaul_protocol::{
-    Role, Timestamp,
+    Role,
     archive::Position,
     chain::Link,
     keys::Keyring,
@@ -19,7 +19,7 @@ use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
 use crate::{
-    Condition, Folder, Report, Sources,
+    Clock, Condition, Folder, Report, Sources,
     ledger::{Anchors, Memos},
     lineage::{self, Lineage},
     logs::{Log, Logs},
@@ -37,7 +37,7 @@ pub(crate) struct Survey<'a> {
     pub ledger: &'a mut dyn LedgerSource,
     pub anchors: Anchors,
     pub memos: Memos,
-    pub now: Timestamp,
+    pub clock: &'a Clock,
     pub tables: Tables,
     /// The backup, and then each archive's folder, with their names.
     pub archives: Vec<(String, Remains)>,
@@ -123,7 +123,7 @@ impl<'a> Survey<'a> {
             ledger: &mut *sources.ledger,
             anchors,
             memos,
-            now: sources.now,
+            clock: &sources.clock,
             tables,
             archives,
             logs: Logs::new(logs, sources.sequencer_count),

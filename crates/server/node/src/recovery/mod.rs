@@ -90,8 +90,6 @@ pub fn recover(
             .context("nothing was changed")?;
     }
 
-    // The old venue may have traded until now.
-    sources.now = Timestamp::now();
     let unfinished = "the recovery is unfinished: run it again";
     let (recovered, report) = keelhaul_recovery::recover(&mut sources, rehearsal).context(unfinished)?;
     // After the store has the number, so that a second run is not taken for a stale copy, and before any node's file has.
@@ -150,7 +148,10 @@ fn gather<'a>(
         memo_key: plan.config(poster).memo_key()?,
         accepts_lost_revocations,
         ledger_generation: 0,
-        now: Timestamp::now(),
+        clock: Box::new(|wait| {
+            thread::sleep(wait);
+            Timestamp::now()
+        }),
     })
 }
 

@@ -131,7 +131,7 @@ impl Run {
         work: impl FnOnce(&mut Sources) -> T,
     ) -> T {
         let cluster = &mut self.cluster;
-        let generation = Some(cluster.generation);
+        let (generation, now) = (Some(cluster.generation), cluster.world.wall_clock());
         let folder = |&node: &NodeId| Folder {
             name: node.to_string(),
             node,
@@ -146,7 +146,7 @@ impl Run {
             memo_key: cluster::MEMO_KEY,
             accepts_lost_revocations: false,
             ledger_generation: 0,
-            now: cluster.world.wall_clock(),
+            clock: Box::new(move |_| now),
             ledger: cluster,
         })
     }

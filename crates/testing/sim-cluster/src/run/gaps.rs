@@ -9,7 +9,7 @@ mod thief;
 use keelhaul_clearing::{BrokerId, json};
 use keelhaul_gateway::{Results, Submission};
 use keelhaul_protocol::{RequestId, Timestamp, api::Code, log::Reference};
-use keelhaul_recovery::Kept;
+use keelhaul_recovery::{Kept, Recovered, Report};
 use keelhaul_replicated_log::operator;
 use keelhaul_sequencer::Sequencer;
 use keelhaul_store::{Object, Store};
@@ -112,12 +112,21 @@ impl Run {
         self.recover_at(0)
     }
 
+    /// On a machine whose clock stands still at this time.
     fn recover_at(&mut self, time: u64) -> Result<Kept, Violation> {
-        let (recovered, report) = self.with_sources(&[], |sources| {
-            sources.now = Timestamp(time);
+        let recovery = self.rebuild(move |_| Timestamp(time));
+        self.resume(recovery)
+    }
+
+    fn rebuild(&mut self, clock: impl Fn(Duration) -> Timestamp + 'static) -> (Recovered, Report) {
+        self.with_sources(&[], |sources| {
+            sources.clock = Box::new(clock);
             let rehearsal = keelhaul_recovery::rehearse(sources);
             keelhaul_recovery::recover(sources, rehearsal).unwrap()
-        });
+        })
+    }
+
+    fn resume(&mut self, (recovered, report): (Recovered, Report)) -> Result<Kept, Violation> {
         self.cluster.generation = recovered.generation;
         self.start_anew(recovered);
         self.await_health()?;

@@ -1,5 +1,7 @@
 //! Gaps whose transactions were published by a thief with a poster's file, who left out their memos.
 
+use std::{cell::Cell, rc::Rc};
+
 use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
 use keelhaul_ledger_format::{Memo, Payload};
@@ -27,9 +29,16 @@ impl Run {
 
     /// One whose only poster is a thief's, and a payment that it has published with a false memo.
     fn with_hidden_payment(before: impl FnOnce(&mut Self)) -> Result<(Self, Submission), Violation> {
+        Self::with_hidden_payment_ahead(0, before)
+    }
+
+    fn with_hidden_payment_ahead(
+        lead_ms: u64,
+        before: impl FnOnce(&mut Self),
+    ) -> Result<(Self, Submission), Violation> {
         let mut run = Self::with_one_poster(MemoKey::default())?;
         before(&mut run);
-        let request = run.requests(0..1).remove(0);
+        let request = under_id(&run.requests(0..1)[0], RequestId::new(run.true_time() + lead_ms, 0));
         assert_eq!(run.try_one(request.clone()), Ok(()));
         run.leave_false_memo();
         run.await_finality()?;
@@ -57,6 +66,18 @@ impl Run {
     fn recover_from_the_ledger(&mut self) -> Result<(), Violation> {
         self.lose_all_but(&[], &["backup", "transactions", "index"])?;
         self.recover_by_memos().map(drop)
+    }
+
+    /// Recovers it by a clock that runs, and says how long the recovery waited.
+    fn recover_in_time(&mut self) -> Result<Duration, Violation> {
+        let (began, waited) = (self.true_time(), Rc::new(Cell::new(Duration::ZERO)));
+        let passed = waited.clone();
+        let recovery = self.rebuild(move |wait| {
+            passed.set(passed.get() + wait);
+            Timestamp(began + passed.get().as_millis() as u64)
+        });
+        self.cluster.world.run_for(waited.get());
+        self.resume(recovery).map(|_| waited.get())
     }
 
     /// Tells the ledger that the first request had an id of another time.
@@ -130,6 +151,23 @@ fn a_payment_that_only_a_thief_had_read_is_not_taken_again_after_a_gap() -> Resu
         run.set_time(run.true_time() + 3_600_000)?;
         assert_eq!(run.try_one(request), Err(Code::Unavailable), "it is not called expired either");
     }
+    Ok(())
+}
+
+#[test]
+fn a_hidden_payment_whose_id_was_ahead_is_not_taken_again_after_a_recovery_at_once() -> Result<(), Violation>
+{
+    let (mut run, request) = Run::with_hidden_payment_ahead(9_900, |_| ())?;
+    run.lose_all_but(&[], &["backup", "transactions", "index"])?;
+    let waited = run.recover_in_time()?;
+    assert_eq!(run.try_one(request), Err(Code::Unavailable));
+    assert_eq!(run.try_one(run.requests(0..1).remove(0)), Ok(()), "its id is new");
+    run.lose_all_but(&[], &[])?;
+    assert_eq!(
+        (waited, run.recover_in_time()?),
+        (RequestId::LEAD_MAX, Duration::ZERO),
+        "only a gap costs time"
+    );
     Ok(())
 }
 
