@@ -56,6 +56,9 @@ class Request:
     def acknowledgements(self):
         return [copy for copy in self.copies if copy.status == 200]
 
+    def first_seq(self):
+        return int(self.acknowledgements()[0].body["results"][0]["seq"])
+
     def is_in_doubt(self):
         if self.acknowledgements() or any(code_of(copy.body) == "expired" for copy in self.copies):
             return False

@@ -53,13 +53,17 @@ def take_out_pruned(brokers, since, pruned_through):
     """Takes the reads that were rightly told `pruned` out of the record, and returns them. `judge` fails on any other.
 
     That answer is for history which the store has lost, and it names the first transaction that is kept. So it is right
-    only after the loss, to a read by number that begins before that transaction, and if the archives have no earlier.
+    only after the loss, to a read that begins before that transaction, and if the archives have no earlier. A lookup of
+    an id begins at the first number with which that very request was acknowledged.
     """
 
-    def is_right(kind, _, read):
-        if kind not in ("entry", "statement") or (read.status, code_of(read.body)) != (410, "pruned"):
+    def is_right(kind, subject, read):
+        if kind not in ("entry", "statement", "request") or (read.status, code_of(read.body)) != (410, "pruned"):
             return False
-        wanted = int(re.search(r"(?:transactions/|from=)(\d+)", read.path)[1])
+        if kind == "request":
+            wanted = subject.first_seq()
+        else:
+            wanted = int(re.search(r"(?:transactions/|from=)(\d+)", read.path)[1])
         return read.answered > since and wanted < int(read.body["error"]["next"]) <= pruned_through + 1
 
     taken = [read for read in brokers.reads if is_right(*read)]

@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import time
 
-from brokers import code_of, new_id, time_of_id
+from brokers import Request, code_of, new_id, time_of_id
 from operator_steps import (
     contents,
     large_rule,
@@ -254,6 +254,10 @@ def store_lost_after_the_archives_pruned(venue, brokers, chance):
     for seq in (1, 2000, pruned_through, pruned_through + 1):
         brokers.look("entry", seq, f"/v1/transactions/{seq}")
         brokers.look("statement", 10, f"/v1/accounts/10/statement?from={seq}&limit=200")
+    named = sorted((r for r in brokers.requests if "id" in r.reference and r.acknowledgements()), key=Request.first_seq)
+    edge = sum(request.first_seq() <= pruned_through for request in named)
+    for request in [named[0], *named[edge - 5 : edge + 5]]:
+        brokers.look("request", request, f"/v1/requests/{request.reference['id']}")
     venue.kill(*archives)  # So that the last transactions are in the sequencers' logs alone.
     brokers.wait_for_more(100)
     brokers.stop()
@@ -262,7 +266,10 @@ def store_lost_after_the_archives_pruned(venue, brokers, chance):
     anonymous = recover(venue, brokers, brokers.highest())
     venue.wait_healthy()
     for kind, subject, read in pruned:
-        require(venue.get(read.path)[0] == 200, f"{read.path} is still not served after the recovery")
+        # The base ledger has no ids, so a lookup of one that it replaced may stay `unavailable`, but not `pruned`.
+        if kind != "request" or subject.first_seq() not in anonymous:
+            reader = subject.broker if kind == "request" else 0
+            require(venue.get(read.path, reader)[0] == 200, f"{read.path} is still not served after the recovery")
         brokers.look(kind, subject, read.path)
     judge(venue, brokers, anonymous)
 
