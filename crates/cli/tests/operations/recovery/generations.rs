@@ -357,6 +357,73 @@ fn known_issue_recoveries_that_reach_different_ledgers_make_two_generations() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "they are twins")]
+fn known_issue_recoveries_beside_ledgers_that_cannot_write_make_two_generations() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let link = |name, to: &Path| std::os::unix::fs::symlink(to, venue.path(&format!("data/{name}"))).unwrap();
+    fs::create_dir_all(venue.path("data")).unwrap();
+    for name in LEDGERS {
+        fs::create_dir(elsewhere.path().join(name)).unwrap();
+        link(name, &elsewhere.path().join(name));
+    }
+    let stale_store = elsewhere.path().join("store");
+    let _cluster = dead_beside_its_ledgers(&venue, &stale_store);
+    // Not even root can make a file in `/proc`. The ledgers' logs stay where the links led at the start.
+    for name in LEDGERS {
+        fs::remove_file(venue.path(&format!("data/{name}"))).unwrap();
+        link(name, Path::new("/proc"));
+    }
+    let is_first = [venue.path("store"), stale_store].map(|store| {
+        let spare = spare(&venue, &store);
+        let report = recover(&spare, " --confirm --take-over").to_string();
+        assert!(report.contains("has no note of this recovery"), "{report}");
+        spare.path().join("recovery-1").exists()
+    });
+    assert!(is_first != [true, true], "they are twins");
+}
+
+fn delete_claims(venue: &Venue, number: u32) {
+    for name in LEDGERS {
+        fs::remove_file(venue.path(&format!("data/{name}/generation.{number}"))).unwrap();
+    }
+}
+
+#[test]
+fn a_drill_that_was_confirmed_holds_up_a_take_over_of_a_node_that_hangs_until_its_claim_is_deleted() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let copied_store = elsewhere.path().join("store");
+    let mut cluster = dead_beside_its_ledgers(&venue, &copied_store);
+    recover(&spare(&venue, &copied_store), " --confirm --take-over");
+
+    let hung = SEQUENCERS[0];
+    cluster.restart(node(hung)).unwrap();
+    until("it listens", || TcpStream::connect(address(&cluster, hung)).is_ok());
+    cluster.pause(node(hung)).unwrap();
+    let spare = spare(&venue, &venue.path("store"));
+    let reason = failure(&mut recover_command(&spare, " --confirm --take-over"));
+    assert!(reason.contains("nothing was changed") && reason.contains("of a later generation"), "{reason}");
+
+    delete_claims(&venue, 1);
+    assert_eq!(kept(&recover(&spare, " --confirm --take-over")), 1_000);
+}
+
+#[test]
+fn a_claim_of_the_highest_number_holds_up_a_recovery_until_it_is_deleted() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let _cluster = dead_beside_its_ledgers(&venue, &elsewhere.path().join("store"));
+    for name in LEDGERS {
+        fs::write(venue.path(&format!("data/{name}/generation.{}", u32::MAX)), "").unwrap();
+    }
+    let spare = spare(&venue, &venue.path("store"));
+    let reason = failure(&mut recover_command(&spare, " --confirm --take-over"));
+    assert!(reason.contains("another recovery has"), "{reason}");
+
+    delete_claims(&venue, u32::MAX);
+    assert_eq!(kept(&recover(&spare, " --confirm --take-over")), 1_000);
+}
+
+#[test]
 fn sequencers_that_are_down_in_a_take_over_do_not_start_again_on_the_word_of_the_old_archives() {
     let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
     let (mut cluster, store) = (venue.start(), elsewhere.path().join("store"));
