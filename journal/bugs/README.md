@@ -78,6 +78,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A move of the store that failed left the venue shut out of its own](ops-failed-move-shuts-the-live-store.md)
 - [A first `init` that was killed left a store that the next one refused](ops-first-init-cannot-be-repeated.md)
 - [`storage_full` never ended, though all was final and stored](ops-full-disk-never-heals.md)
+- [A flood of listings of the keys held up payments and revocations](ops-key-listings-hold-up-payments.md)
 - [Daily keys use up the venue's keys in eleven months](ops-keys-run-out.md)
 - [At the usual priority, posters made trading late on full cores](ops-posters-make-trading-late.md)
 - [One broker's repeats on many streams keep another from its results](ops-repeats-crowd-out-others.md)

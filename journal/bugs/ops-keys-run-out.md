@@ -11,3 +11,4 @@ The registry still forgets no key. A repeat gets its expiry from the gateway tha
 **Test.** `only_the_keys_in_force_take_room` and the three after it in [the tests of a long life](../../crates/core/sequencing/tests/years.rs).
 
 **Cost.** Each key ever added stays in the memory of resolvers and archives, about 7 MB a year at 200 keys a day, and as an object in `keys/`, which archives list at each change and `recover` reads whole. A key that expired long ago is not listed, and is refused as unknown. No format has changed.
+A resolver looks at every key ever added for each change or listing, on its own thread, and [pays for that](ops-key-listings-hold-up-payments.md) from the venue's time for reads.

@@ -320,6 +320,11 @@ impl Registry {
         self.keys_version
     }
 
+    /// How many keys were ever set.
+    pub fn key_count(&self) -> usize {
+        self.keys.len()
+    }
+
     /// How many keys were ever revoked.
     pub fn revocation_count(&self) -> u64 {
         self.revocation_count

@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Bound::{Excluded, Unbounded},
     time::Duration,
 };
 
@@ -85,6 +86,8 @@ struct BrokerReads {
     pending: BTreeMap<(NodeId, u64), PendingRead>,
     /// When it will have earned the time that its reads have taken so far.
     paid_up_at: Time,
+    /// The gateway at whose read its time ran out. The others come next, or a flood at one would starve those after it.
+    stopped_at: Option<NodeId>,
     /// The state in which none of its pending reads was ready, so that they need not be checked again until that changes.
     none_ready_at: Option<(Seq, LogIndex, LogIndex)>,
 }
@@ -161,12 +164,20 @@ impl BrokerReads {
             pending.min_seq <= seq && pending.min_index <= known
         };
         let is_expired = |pending: &PendingRead| now >= pending.asked_at + timing::REQUEST_DEADLINE;
-        let mut due = self.pending.extract_if(.., |_, pending| is_ready(pending) || is_expired(pending));
+        let from = self.stopped_at.map_or(Unbounded, |gateway| Excluded((gateway, u64::MAX)));
+        let mut due =
+            self.pending.extract_if((from, Unbounded), |_, pending| is_ready(pending) || is_expired(pending));
         while self.paid_up_at <= now + BURST {
             let Some(((gateway, id), pending)) = due.next() else {
+                drop(due);
+                self.stopped_at = None;
+                if from != Unbounded {
+                    return self.serve(broker, pipeline, gateways, means, now, io);
+                }
                 self.none_ready_at = Some((seq, index, taken));
                 return Time::MAX;
             };
+            self.stopped_at = Some(gateway);
             let load = gateways.get_mut(&gateway).expect("it was noted when it asked");
             load.set_part(broker, load.part(broker) - pending.size());
             // The venue has its own limit, and must be able to revoke the keys that use up the gateway's.
@@ -175,7 +186,8 @@ impl BrokerReads {
                 // What rules take cannot be estimated.
                 let began = matches!(pending.read, Read::DryRun(..)).then(|| io.now());
                 let found = find(broker, &pending.read, pipeline, means, io);
-                let time = began.map_or_else(|| time_taken(&pending.read, &found), |began| io.now() - began);
+                let estimate = || time_taken(&pending.read, &found, pipeline);
+                let time = began.map_or_else(estimate, |began| io.now() - began);
                 self.paid_up_at = self.paid_up_at.max(now) + time * divisor;
                 load.paid_up_at = load.paid_up_at.max(now) + time * 3 / 2;
                 io.send(gateway, ResultMessage::ReadResult { id, seq, found }.into());
@@ -185,7 +197,7 @@ impl BrokerReads {
     }
 }
 
-fn time_taken(read: &Read, found: &ReadResult) -> Duration {
+fn time_taken(read: &Read, found: &ReadResult, pipeline: &Pipeline) -> Duration {
     let asked = match read {
         Read::Accounts(accounts) => accounts.len(),
         Read::Assets(assets) => assets.len() / 8,
@@ -198,7 +210,8 @@ fn time_taken(read: &Read, found: &ReadResult) -> Duration {
         // Neighbouring accounts share their cache lines.
         ReadResult::Brokers(found) => (found.len() / 8, 0),
         ReadResult::Assets(found) => (2 * found.len(), 0),
-        ReadResult::Keys(_, found) => (found.len(), 0),
+        // Those that have expired or were revoked are not sent, but they are looked at.
+        ReadResult::Keys(..) => (pipeline.registry.key_count(), 0),
         _ => (0, 0),
     };
     READ_TIME + ACCOUNT_TIME * (asked + records) as u32 + BALANCE_TIME * balances as u32
@@ -347,6 +360,45 @@ mod tests {
         let mut io = Recorder::default();
         service.serve(&Pipeline::new(State::genesis(Shard::WHOLE), registry), &mut io);
         assert!(matches!(&io.answers[..], [(0, ReadResult::Keys(2, told))] if told[..] == [(first, None)]));
+    }
+
+    #[test]
+    fn reads_of_the_keys_pay_for_those_that_they_pass_over_too() {
+        let mut registry = Registry::default();
+        registry.make_up_revocations(60_000);
+        let (mut service, mut io) = (ReadService::default(), Recorder::default());
+        for id in 0..100 {
+            let pending = PendingRead {
+                min_seq: Seq(0),
+                min_index: LogIndex(0),
+                read: Read::Keys,
+                asked_at: Time::ZERO,
+            };
+            service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, id, pending);
+        }
+        service.serve(&Pipeline::new(State::genesis(Shard::WHOLE), registry), &mut io);
+        assert!((1..10).contains(&io.answers.len()), "{} were served in one turn", io.answers.len());
+    }
+
+    #[test]
+    fn a_reader_that_is_short_of_time_is_served_at_each_gateway_in_turn() {
+        let mut registry = Registry::default();
+        registry.make_up_revocations(60_000);
+        let pipeline = Pipeline::new(State::genesis(Shard::WHOLE), registry);
+        let (mut service, mut io) = (ReadService::default(), Recorder::default());
+        for (index, id) in (0..20).map(|id| (0, id)).chain([(1, 100), (1, 101)]) {
+            let pending = PendingRead {
+                min_seq: Seq(0),
+                min_index: LogIndex(0),
+                read: Read::Keys,
+                asked_at: Time::ZERO,
+            };
+            service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index }, id, pending);
+        }
+        while io.answers.len() < 22 {
+            io.now = service.serve(&pipeline, &mut io);
+        }
+        assert_eq!(Vec::from_iter(io.answers[..8].iter().map(|it| it.0)), [0, 1, 2, 100, 3, 101, 4, 5]);
     }
 
     #[test]

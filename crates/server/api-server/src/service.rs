@@ -102,6 +102,11 @@ impl Service {
         Ok(Self { permit: Some(self.quota(broker).permit(work).await?), reader: broker, ..self.clone() })
     }
 
+    /// This service, with a permit that covers all calls made through it.
+    pub fn holding(&self, permit: Permit) -> Self {
+        Self { permit: Some(permit), ..self.clone() }
+    }
+
     pub async fn await_keys(&self) {
         if self.shared.keys.borrow().is_none()
             && let Ok(_place) = self.shared.keys_waiters.try_acquire()

@@ -254,3 +254,31 @@ async fn known_issue_a_freeze_is_taken_however_much_the_venues_other_submissions
     let mut socket = TcpStream::connect(rig.address).await.unwrap();
     assert_eq!(call_over_http1(&mut socket, Kind::Freeze).await, "halted", "the freeze found no room");
 }
+
+#[tokio::test]
+async fn a_read_only_key_of_the_venues_has_only_a_few_listings_of_the_keys_under_way() {
+    let mut rig = Rig::start(&[KEYS, &[(READ_ONLY_KEY, BrokerId::VENUE)]].concat(), async {}.boxed());
+    let address = rig.address;
+    let list = async |key| {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let head = format!("GET /v1/keys HTTP/1.1\r\nauthorization: Bearer {key}\r\n\r\n");
+        socket.write_all(head.as_bytes()).await.unwrap();
+        socket
+    };
+    let mut under_way = Vec::new();
+    for _ in 0..8 {
+        // It hangs up, but the resolvers have the read all the same.
+        let _socket = list(READ_ONLY_KEY).await;
+        under_way.push(rig.calls.recv().await);
+    }
+    let mut socket = list(READ_ONLY_KEY).await;
+    tokio::select! {
+        _ = rig.calls.recv() => panic!("one more reached the gateway"),
+        _ = socket.read_u8() => {}
+    }
+    let mut socket = list("venue").await;
+    tokio::select! {
+        _ = rig.calls.recv() => {}
+        _ = socket.read_u8() => panic!("the key that can revoke it was refused too"),
+    }
+}

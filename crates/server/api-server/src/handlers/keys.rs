@@ -14,7 +14,7 @@ use keelhaul_protocol::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{caller::Caller, service::Service};
+use crate::{broker_quota::Work, caller::Caller, service::Service};
 
 const KEY_BYTES: usize = 24;
 /// Gateways tell each other ten times a second which changes they know, unless they are cut off.
@@ -69,8 +69,11 @@ pub async fn revoke_key(caller: &Caller, request: rpc::RevokeKeyRequest) -> Resu
 
 pub async fn list_keys(caller: &Caller, _: rpc::ListKeysRequest) -> Result<rpc::ListKeysReply, Failure> {
     caller.require_venue()?;
+    // Gateways hear of a revocation by the same read, so few may be ahead of it. The permit is of the key's own quota, or a
+    // stolen read-only key could keep the venue from finding its id.
+    let service = caller.service.holding(caller.quota.permit(Work::Computing).await?);
     let mut keys: Vec<_> =
-        keyring(&caller.service).await?.iter().map(|(hash, &grant)| describe(hash, grant)).collect();
+        keyring(&service).await?.iter().map(|(hash, &grant)| describe(hash, grant)).collect();
     keys.sort_by_key(|key| key.broker);
     Ok(rpc::ListKeysReply { keys })
 }
