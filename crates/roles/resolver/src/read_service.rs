@@ -401,6 +401,31 @@ mod tests {
         assert_eq!(Vec::from_iter(io.answers[..8].iter().map(|it| it.0)), [0, 1, 2, 100, 3, 101, 4, 5]);
     }
 
+    /// Each gateway reads the keys after a change, and takes the answer in on the thread that passes payments on.
+    /// The delay itself depends on the machine, so this counts its cause.
+    #[test]
+    #[should_panic(expected = "keys were sent for one that was added")]
+    fn known_issue_adding_a_key_costs_little_however_many_are_in_force() {
+        let key = |number: u64| {
+            let mut id = [0; 32];
+            id[..8].copy_from_slice(&number.to_be_bytes());
+            (id, Some(KeyGrant::full(BrokerId(1))))
+        };
+        let mut pipeline = Pipeline::new(State::genesis(Shard::WHOLE), Registry::default());
+        let (mut service, mut io) = (ReadService::default(), Recorder::default());
+        for (id, added) in [(0, 0..60_000), (1, 60_000..60_001)] {
+            pipeline.registry.merge_keys(added.map(key).collect());
+            let pending =
+                PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: io.now };
+            service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, id, pending);
+            service.serve(&pipeline, &mut io);
+            io.now += Duration::from_secs(1);
+        }
+        let [_, (1, ReadResult::Keys(_, told))] = &io.answers[..] else { panic!("a read was not served") };
+        assert!(told.contains(&key(60_000)));
+        assert!(told.len() < 1_000, "{} keys were sent for one that was added", told.len());
+    }
+
     #[test]
     fn a_gateway_that_asks_in_every_brokers_name_gets_a_bounded_part_of_the_time_and_the_memory() {
         let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
