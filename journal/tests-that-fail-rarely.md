@@ -49,6 +49,13 @@ a piece that is made again rightly leaves out the headers that a page holds.
 Five other tests gave up after 120 s in that run, each waiting for history to be stored or for disks to be freed. That is background work, which runs at a niceness of 10 and so gets a tenth of the share of any other thread.
 Three of our 15 starved runs gave up in the same way. We did not examine the five one by one, and they keep their limits.
 
+## A dead venue's ports
+
+The test of the kept venues failed once, as `recover` found the first sequencer's port open, and its call was reset. A venue claims its ports only while it runs, and all tests drew theirs
+from one range, so another test's node could be there. One that answers is seen to be of another venue. One that hangs, or is just being killed, may be the old sequencer, and `recover` is right to refuse.
+We did not see whose node it was that time. Every test that recovers a dead venue ran that risk, and the kept venue most, since its ports are fixed.
+The `operations` tests now give each venue [a block of its own](../crates/cli/tests/operations/ports.rs).
+
 ## Tests that were changed
 
 Someone who wrote none of them read the changes to existing tests from `dd212bd` to `581fc9f`, and planted bugs in the archives' vote, the engine and the gateway's shares to try the new ones.

@@ -73,8 +73,8 @@ impl WrongClock {
     }
 
     fn start(&self, dir: &Path) -> LocalCluster {
-        LocalCluster::start(&self.program(), dir, Options { slot_ms: Some(SLOT_MS), ..Options::default() })
-            .unwrap()
+        let options = Options { slot_ms: Some(SLOT_MS), ..Options::default() };
+        LocalCluster::start(&self.program(), dir, crate::ports::with_ports(dir, options)).unwrap()
     }
 }
 

@@ -16,6 +16,7 @@ use tempfile::TempDir;
 use crate::{
     PROGRAM,
     broker::Connection,
+    ports,
     process::{failure, keelhaul},
     start, until,
 };
@@ -28,6 +29,13 @@ fn tar(dir: &TempDir, mode: &str, archive: &Path, members: &[&str]) {
     assert!(
         Command::new("tar").arg(mode).arg(archive).args(members).current_dir(dir).status().unwrap().success()
     );
+}
+
+fn unpack(archive: &Path) -> TempDir {
+    let dir = TempDir::new().unwrap();
+    tar(&dir, "-xzf", archive, &[]);
+    ports::move_to_next_block(dir.path());
+    dir
 }
 
 fn export(dir: &TempDir, what: &str, to: &str) {
@@ -104,14 +112,12 @@ fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
         .collect();
     assert!(!archives.is_empty(), "no venue is kept: run tools/bless-formats --venue");
     for archive in archives {
-        let [whole, ruined] = [(); 2].map(|()| TempDir::new().unwrap());
-        tar(&whole, "-xzf", &archive, &[]);
+        let [whole, ruined] = [(); 2].map(|()| unpack(&archive));
         let mut cluster = assert_resumes(&whole);
         assert_eq!(cluster.ended(), []);
         assert_eq!(Connection::new(&cluster.manifest()).metric("", "damaged_files_total"), 0);
         drop(cluster);
 
-        tar(&ruined, "-xzf", &archive, &[]);
         for node in fs::read_dir(ruined.path().join("data")).unwrap().map(Result::unwrap) {
             if !node.file_name().to_string_lossy().starts_with("ledger") {
                 fs::remove_dir_all(node.path()).unwrap();

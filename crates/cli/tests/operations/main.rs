@@ -22,6 +22,7 @@ mod monitoring;
 mod one_history;
 #[cfg(target_os = "linux")]
 mod operator;
+mod ports;
 #[cfg(target_os = "linux")]
 mod procedures;
 mod process;
@@ -48,12 +49,8 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul");
 const SLOT_MS: u64 = 600;
 
 fn start(dir: &TempDir, options: Options) -> LocalCluster {
-    LocalCluster::start(
-        Path::new(PROGRAM),
-        dir.path(),
-        Options { slot_ms: options.slot_ms.or(Some(SLOT_MS)), ..options },
-    )
-    .unwrap()
+    let options = Options { slot_ms: options.slot_ms.or(Some(SLOT_MS)), ..options };
+    LocalCluster::start(Path::new(PROGRAM), dir.path(), ports::with_ports(dir.path(), options)).unwrap()
 }
 
 fn node(name: &str) -> NodeId {

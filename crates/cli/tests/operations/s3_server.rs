@@ -38,9 +38,8 @@ impl S3Server {
             let build = ["-shared", "-fPIC", "-o", "prompt.so", "prompt.c"];
             assert!(Command::new("cc").args(build).current_dir(&root).status().unwrap().success());
         }
-        // The system gives out ports above these to connections, which could take this one while the server is away.
-        let port = (0..)
-            .map(|_| rand::random_range(20_000..30_000))
+        // Nothing else may take this port while the server is away.
+        let port = std::iter::repeat_with(crate::ports::next_block)
             .find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
         Self { root, port: port.unwrap() }
     }

@@ -1,0 +1,44 @@
+//! Ports of its own for each venue of these tests.
+//!
+//! A venue claims its ports only while it runs. If another test took them once it was dead, `recover` would find
+//! them open, and would rightly refuse whenever that test's nodes hung or were just being killed.
+
+use std::{
+    fs,
+    path::Path,
+    sync::{
+        LazyLock,
+        atomic::{AtomicU16, Ordering},
+    },
+};
+
+use keelhaul_node::Options;
+use serde_json::Value;
+
+/// Above the ports that `up` chooses from. The blocks end below those that the system gives to connections.
+const FIRST: u16 = 20_000;
+const BLOCK: u16 = 50;
+const BLOCKS: u16 = 250;
+
+/// The first port of a block that no other test has had lately.
+pub fn next_block() -> u16 {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(0..BLOCKS).into());
+    FIRST + NEXT.fetch_add(1, Ordering::Relaxed) % BLOCKS * BLOCK
+}
+
+/// Gives a new venue its block. One that resumes keeps its ports.
+pub fn with_ports(dir: &Path, options: Options) -> Options {
+    Options { base_port: (!dir.join("plan.json").exists()).then(next_block), ..options }
+}
+
+/// Gives a block to a venue that was made elsewhere.
+pub fn move_to_next_block(dir: &Path) {
+    let path = dir.join("plan.json");
+    let mut plan: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    for (member, port) in
+        plan["members"].as_object_mut().unwrap().values_mut().zip((next_block()..).step_by(2))
+    {
+        member["place"]["port"] = port.into();
+    }
+    fs::write(path, plan.to_string()).unwrap();
+}
