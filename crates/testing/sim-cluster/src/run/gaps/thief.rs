@@ -231,6 +231,32 @@ fn known_issue_a_payment_that_only_a_thief_had_read_is_not_taken_again_after_a_r
     assert!(run.try_one(request).is_err(), "it was paid twice");
 }
 
+/// No payment is repeated, but the id then stands for two requests.
+#[test]
+#[should_panic(expected = "the id was used twice")]
+fn known_issue_an_id_that_only_a_thief_had_read_is_not_taken_for_other_transactions_after_a_gap() {
+    let (mut run, request) = Run::with_hidden_payment(|_| ()).unwrap();
+    run.lose_all_but(&[], &["backup", "transactions", "index"]).unwrap();
+    run.recover_in_time().unwrap();
+    let other = Submission { reference: request.reference, ..run.requests(1..2).remove(0) };
+    assert!(run.try_one(other).is_err(), "the id was used twice");
+}
+
+#[test]
+#[should_panic(expected = "the number was used twice")]
+fn known_issue_nor_is_the_first_number_of_a_stream_that_only_a_thief_had_read() {
+    let mut run = Run::with_one_poster(MemoKey::default()).unwrap();
+    let reference = Some(Reference::Stream(StreamId { broker: BrokerId::VENUE, name: "desk".into() }, 1));
+    let [first, other] =
+        [0, 1].map(|it| Submission { reference: reference.clone(), ..run.requests(it..it + 1).remove(0) });
+    assert_eq!(run.try_one(first), Ok(()));
+    run.await_finality().unwrap();
+    run.cluster.kill(run.cluster.of(Role::Poster)[1]);
+    run.lose_all_but(&[], &["backup", "transactions", "index"]).unwrap();
+    run.recover_in_time().unwrap();
+    assert!(run.try_one(other).is_err(), "the number was used twice");
+}
+
 #[test]
 fn a_poster_that_started_at_a_false_entry_still_tells_of_what_a_thief_publishes() -> Result<(), Violation> {
     let mut run = Run::with_one_poster(MemoKey::default())?;
