@@ -225,7 +225,7 @@ class Venue:
             part = "store" if name == "store" else f"data/{name}"
             if (self.dir / part).exists():
                 (self.dir / part).rename(self.work / f"replaced-{name}-{time.monotonic_ns()}")
-            shutil.copytree(self.work / label / part, self.dir / part)
+            shutil.copytree(self.work / label / part, self.dir / part, dirs_exist_ok=True)
 
     def health(self, name):
         return call(self.nodes[name]["url"], "/health")
