@@ -14,6 +14,7 @@ const SEQUENCING: Duration = Duration::from_millis(10);
 const KERNEL_BACKLOG_MAX: usize = 4096;
 const KEPT_MAX: usize = 9_216;
 const PAUSE_AFTER: Duration = Duration::from_secs(3);
+const SURGE_RATE: u32 = 40_000;
 
 #[derive(Clone, Copy)]
 struct Call {
@@ -32,7 +33,7 @@ struct Tally {
     refused: u32,
     unsent: u32,
     longest_wait: Duration,
-    /// Those refused so long after a pause that a gateway calls it `overloaded`.
+    /// Those refused 5 s or more after a surge, or so long after a pause that a gateway calls it `overloaded`.
     refused_long_after: u32,
 }
 
@@ -45,20 +46,34 @@ struct Conditions {
     idle_max: usize,
     /// For how long the port stands still, at [`PAUSE_AFTER`].
     pause: Duration,
+    /// For how long calls come at [`SURGE_RATE`], from [`PAUSE_AFTER`] on.
+    surge: Duration,
 }
 
 fn offer(rate: u32, seconds: u32) -> Tally {
     offer_under(rate, seconds, Conditions::default())
 }
 
-fn offer_under(rate: u32, seconds: u32, Conditions { patience, idle_max, pause }: Conditions) -> Tally {
-    let (mut awaited, mut has_ended) = (VecDeque::<Call>::new(), vec![false; (rate * seconds) as usize]);
+fn offer_under(
+    rate: u32,
+    seconds: u32,
+    Conditions { patience, idle_max, pause, surge }: Conditions,
+) -> Tally {
+    let times: Vec<_> = (0..seconds)
+        .map(|second| Duration::from_secs(second.into()))
+        .flat_map(|begin| {
+            let rate = if (PAUSE_AFTER..PAUSE_AFTER + surge).contains(&begin) { SURGE_RATE } else { rate };
+            (0..rate).map(move |number| begin + Duration::from_secs(1) * number / rate)
+        })
+        .collect();
+    let count = times.len() as u32;
+    let (mut awaited, mut has_ended) = (VecDeque::<Call>::new(), vec![false; times.len()]);
     let (mut queue, start, mut tally) = (FairQueue::new(1), Instant::now(), Tally::default());
     let (mut kernel, mut sequencing) = (VecDeque::new(), VecDeque::<(Instant, Call)>::new());
     let (mut now, mut idle, mut kept, mut unbegun) = (start, [0; BROKERS], 0, 0);
-    let mut calls = (0..rate * seconds).peekable();
-    let due = |number: u32| start + Duration::from_secs(1) * number / rate;
-    while tally.served + tally.refused + tally.unsent < rate * seconds {
+    let mut calls = (0..count).peekable();
+    let due = |number: u32| start + times[number as usize];
+    while tally.served + tally.refused + tally.unsent < count {
         if (PAUSE_AFTER..PAUSE_AFTER + pause).contains(&(now - start)) {
             now += pause;
             queue.excuse_newcomers(pause, now);
@@ -111,7 +126,7 @@ fn offer_under(rate: u32, seconds: u32, Conditions { patience, idle_max, pause }
             *(if is_shed { &mut tally.refused } else { &mut tally.served }) += 1;
             tally.longest_wait = tally.longest_wait.max(now - call.sent_at);
             tally.refused_long_after +=
-                u32::from(is_shed && now > start + PAUSE_AFTER + pause + REQUEST_DEADLINE);
+                u32::from(is_shed && now > start + PAUSE_AFTER + pause + surge + REQUEST_DEADLINE);
             if idle[call.broker] < idle_max {
                 idle[call.broker] += usize::from(call.keeps_connection);
             } else {
@@ -160,4 +175,14 @@ fn known_issue_a_port_that_kept_up_does_so_again_5_s_after_a_short_pause() {
     };
     assert_eq!(refused(Duration::ZERO), 0, "it is overloaded even without a pause");
     assert_eq!(refused(Duration::from_millis(300)), 0, "it has not caught up");
+}
+
+/// The model shows this only if the load stays near the port's capacity. On real processes it was once seen at a far lower one.
+#[test]
+#[should_panic(expected = "the refusals outlast the overload")]
+fn known_issue_and_5_s_after_an_overload_has_ended() {
+    let refused =
+        |surge| offer_under(20_000, 17, Conditions { surge, ..Conditions::default() }).refused_long_after;
+    assert_eq!(refused(Duration::ZERO), 0, "it is overloaded even without a surge");
+    assert_eq!(refused(Duration::from_secs(6)), 0, "the refusals outlast the overload");
 }
