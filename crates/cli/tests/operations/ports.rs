@@ -19,16 +19,24 @@ use serde_json::Value;
 const FIRST: u16 = 20_000;
 const BLOCK: u16 = 50;
 const BLOCKS: u16 = 250;
+const DEFAULT_NODES: u16 = 20;
+const NODE_PORTS: u16 = 2;
 
 /// The first port of a block that no other test has had lately.
 pub fn next_block() -> u16 {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(0..BLOCKS).into());
-    FIRST + NEXT.fetch_add(1, Ordering::Relaxed) % BLOCKS * BLOCK
+    next_blocks(1)
 }
 
-/// Gives a new venue its block. One that resumes keeps its ports.
+fn next_blocks(count: u16) -> u16 {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(0..BLOCKS).into());
+    FIRST + NEXT.fetch_add(count, Ordering::Relaxed) % BLOCKS * BLOCK
+}
+
+/// Gives a new venue as many blocks as it can fill. One that resumes keeps its ports.
 pub fn with_ports(dir: &Path, options: Options) -> Options {
-    Options { base_port: (!dir.join("plan.json").exists()).then(next_block), ..options }
+    let nodes_max = DEFAULT_NODES + options.counts.values().sum::<u16>();
+    let blocks = (nodes_max * NODE_PORTS).div_ceil(BLOCK);
+    Options { base_port: (!dir.join("plan.json").exists()).then(|| next_blocks(blocks)), ..options }
 }
 
 /// Gives a block to a venue that was made elsewhere.
@@ -36,7 +44,7 @@ pub fn move_to_next_block(dir: &Path) {
     let path = dir.join("plan.json");
     let mut plan: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     for (member, port) in
-        plan["members"].as_object_mut().unwrap().values_mut().zip((next_block()..).step_by(2))
+        plan["members"].as_object_mut().unwrap().values_mut().zip((next_block()..).step_by(NODE_PORTS.into()))
     {
         member["place"]["port"] = port.into();
     }
