@@ -19,6 +19,7 @@ import (
 
 func (r *run) sessionCount() {
 	const claim, broker = "a broker has 127 sessions at a gateway, and others are served meanwhile", 60
+	defer r.awaitHangUp(claim, broker)
 	for i := range 128 {
 		session := r.open(0, broker, "Session", time.Minute, number(2, 1))
 		defer session.end("ok", "")
@@ -26,6 +27,28 @@ func (r *run) sessionCount() {
 		r.expect(claim, map[bool]string{true: "ok", false: "overloaded"}[i < 127], session.Call)
 	}
 	r.expectCall(claim, "ok", broker+1, "Submit", packedRequest("", 0, marker(0, broker+1)))
+}
+
+// awaitHangUp waits until the gateway has freed what a broker's abandoned calls held, as other brokers have less until then.
+// It shows by the broker's having all its sessions again. Those are not abandoned in turn: the gateway is heard to end each.
+func (r *run) awaitHangUp(claim string, broker uint32) {
+	var sessions []*rpc
+	const limit = time.Second // sooner than the held calls would have timed out
+	freed := eventually(limit, func() bool {
+		for len(sessions) < 127 {
+			session := r.open(0, broker, "Session", time.Minute, number(2, 1))
+			if session.receive() == nil {
+				return false
+			}
+			sessions = append(sessions, session)
+		}
+		return true
+	})
+	r.observe(claim, freed, "a second after it hung up, broker %d has room for only %d sessions", broker, len(sessions))
+	for _, session := range sessions {
+		for session.outgoing.Close(); session.receive() != nil; {
+		}
+	}
 }
 
 // crowd opens connections to a gateway, each of which first sends a request if it has a key, and then one more, on which another
@@ -152,8 +175,10 @@ func (r *run) openCalls() {
 		count, bodyBytes int
 		refused          bool
 	}{{4096, 56 << 10, false}, {4097, 56 << 10, true}, {7, 31 * mebibyte, false}, {9, 31 * mebibyte, true}} {
-		refused := r.holdCalls(claim, uint32(70+i), trial.count, trial.bodyBytes)
+		broker := uint32(70 + i)
+		refused := r.holdCalls(claim, broker, trial.count, trial.bodyBytes)
 		r.observe(claim, refused > 0 == trial.refused, "%d were refused of %+v", refused, trial)
+		r.awaitHangUp(claim, broker)
 	}
 }
 
