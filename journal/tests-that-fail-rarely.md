@@ -55,7 +55,7 @@ The test of the kept venues failed once, as `recover` found the first sequencer'
 from one range, so another test's node could be there. One that answers is seen to be of another venue. One that hangs, or is just being killed, may be the old sequencer, and `recover` is right to refuse.
 We did not see whose node it was that time. Every test that recovers a dead venue ran that risk, and the kept venue most, since its ports are fixed.
 The `operations` tests now give each venue [a block of its own](../crates/cli/tests/operations/ports.rs).
-A second reader put a listener that hangs up on that port: the old test failed with the very same words, and the new one passed. The venue of 64 executors overran its block
+With a listener that hangs up on that port, the old test failed with the very same words, and the new one passed. The venue of 64 executors overran its block
 into those of the next three, so a venue now gets as many as it can fill.
 
 ## Tests that were changed
