@@ -103,3 +103,12 @@ the checker then gave the same verdicts as an exhaustive search. The seed's reco
 
 After that, seeds 5,000,000 to 5,026,999 all passed, with 213,339,666 transactions and 444,768 faults. They ran on [three commits](../benchmarks/results/reference/simulation.txt), as the last fixes came in.
 None of them could have found the overlapping bundles that stopped an archive in the independent check. That happened while it refilled a private store from a peer's, and the simulated archives always share one store.
+
+## An expired id that fitted
+
+Of 20,000 seeds at `a13581b1`, one failed. In seed 7019557 the checker said that an id which had been called `expired` was applied at 11334.
+
+It was not: a trace of the ids that the log takes does not have it. That place holds a `set_frozen` which the traffic sends again and again. Two requests of just that transaction were in doubt:
+one under the expired id, sent at 18.3 s, and one without an id, sent at 25.3 s. The checker gave the place to the earlier.
+
+A request whose id was called `expired` is now the last to be tried. If it alone fits, the checker still calls that answer untrue. [A test](../crates/testing/history-checker/tests/checks/ids.rs) has both cases, and the seed passes.

@@ -4,15 +4,19 @@
 //! stayed in doubt, whole and only once. So a refused request that was sequenced anyway, or a transaction
 //! applied twice, shows as a place that nobody can claim.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use keelhaul_clearing::{Outcome, Seq};
 use keelhaul_protocol::{
     Time,
+    api::Code,
     log::{Reference, StreamId},
 };
 
-use crate::{Check, Log, Record, Violation, frontier::Frontier, record::Attempt, violation::require};
+use crate::{Check, Failed, Log, Record, Violation, frontier::Frontier, record::Attempt, violation::require};
 
 /// How many ways to explain a log are tried. Giving up too soon can fail a good log, but never pass a bad one.
 const WALKS_MAX: usize = 64;
@@ -73,8 +77,12 @@ pub(crate) fn check<'a>(record: &'a Record, log: &Log, seen: &Frontier) -> Resul
         }
     }
     let mut doubts: Vec<_> = record.submits.iter().filter(|attempt| attempt.is_in_doubt()).collect();
-    // Of two that fit a place, the longer explains more, and the earlier is the more lenient.
-    doubts.sort_by_key(|attempt| (std::cmp::Reverse(size(attempt)), attempt.sent));
+    let id = |attempt: &'a Attempt| number(attempt, 0).map(|(series, _)| series);
+    let has_expired = |attempt: &&Attempt| matches!(attempt.answer, Err(Failed::Error(Code::Expired, _)));
+    let expired: BTreeSet<_> = record.submits.iter().filter(has_expired).map(id).collect();
+    // Of two that fit a place, the longer explains more, and the earlier is the more lenient. But one whose id was called
+    // expired comes last, since to take it is to call that answer untrue.
+    doubts.sort_by_key(|attempt| (expired.contains(&id(attempt)), Reverse(size(attempt)), attempt.sent));
     search(record, log, seen, &doubts, &claims)
 }
 

@@ -68,3 +68,18 @@ fn an_error_about_an_id_must_be_true() {
         assert_eq!(found, (!is_true).then_some(Check::Refusal), "{code:?} of second {seconds}");
     }
 }
+
+#[test]
+fn a_place_is_not_credited_to_an_expired_id_while_another_request_in_doubt_explains_it() {
+    for (has_other, verdict) in [(true, None), (false, Some(Check::Refusal))] {
+        let found = with_clock(|story| {
+            name(story.fail(None, 0..2, Code::Expired), -100);
+            name(story.fail(None, 0..1, Code::OutcomeUnknown), -100);
+            if has_other {
+                story.fail(None, 0..1, Code::OutcomeUnknown);
+            }
+            story.sequence(0..1);
+        });
+        assert_eq!(found, verdict, "{has_other}");
+    }
+}
