@@ -3,7 +3,7 @@
 
     benchmarks/history-questions.py CLUSTER_JSON STORE_FOLDER [--accounts 3000000]
 
-It needs Python's `duckdb`, for the three queries in docs/history.md.
+It needs Python's `duckdb`, for the three queries in docs/brokers/history.md.
 """
 
 import argparse
@@ -104,7 +104,7 @@ def main():
     print(f"{stored:,} stored; bytes each: " + ", ".join(f"{it} {size / stored:.1f}" for it, size in sizes.items()))
     ask_the_gateway(gateway, stored, arguments)
 
-    queries = re.findall(r"```sql\n(.*?)```", (Path(__file__).parent.parent / "docs/history.md").read_text(), re.S)
+    queries = re.findall(r"```sql\n(.*?)```", (Path(__file__).parent.parent / "docs/brokers/history.md").read_text(), re.S)
     count = "SELECT count(*), min(seq), max(seq), sum(seq) FROM 'transactions/**/*.parquet'"
     for query in [*queries, count]:
         began = time.monotonic()

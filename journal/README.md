@@ -1,7 +1,7 @@
 # The journal
 
 One file for each key decision: the problem and how we knew of it, the options with their numbers, the wrong guesses, and the choice.
-An entry is a record, and its figures are those of its day. [The architecture](../docs/architecture.md) and [Performance](../docs/performance.md) say what holds now.
+An entry is a record, and its figures are those of its day. [The architecture](../docs/internals/architecture.md) and [Performance](../docs/performance.md) say what holds now.
 An entry that has been overtaken says so at its top, and links to its successor. Designs that lost are kept, runnable, in [experiments/](../experiments/README.md).
 
 If you read only a few, read these, in this order:
@@ -165,11 +165,11 @@ If you read only a few, read these, in this order:
 
 ## Reading an entry
 
-- A figure such as "80,000 a second" counts transactions. `close`, `heavy`, `plain`, `flat`, `chain` and `storm` are [the workloads](../docs/workloads.md).
+- A figure such as "80,000 a second" counts transactions. `close`, `heavy`, `plain`, `flat`, `chain` and `storm` are [the workloads](../docs/internals/workloads.md).
 - *The reference cluster*, and the targets T1 to T13, are described in [version 0.2's figures](retired/performance-of-0.2.md).
-- *The first version* is 0.1, commit `84378d3`. *The contract* is [the specification of transactions](../docs/transactions.md).
+- *The first version* is 0.1, commit `84378d3`. *The contract* is [the specification of transactions](../docs/reference/transactions.md).
 - "A load of 50", said of a machine, is its load average. Many runs shared a machine with other work, and say so.
-- [The architecture's terms](../docs/architecture.md#terms) apply, but older entries use some older words:
+- [The architecture's terms](../docs/internals/architecture.md#terms) apply, but older entries use some older words:
 
 | then | now | then | now |
 |---|---|---|---|

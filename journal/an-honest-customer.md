@@ -1,6 +1,6 @@
 # The independent check of version 0.3
 
-This is the record of every run, the failed ones too. [The promises](../docs/promises.md) says what holds now.
+This is the record of every run, the failed ones too. [The promises](../tests/black-box/promises.md) says what holds now.
 
 ## The problem
 
@@ -27,7 +27,7 @@ The audit covered the 5,211,602 transactions that had been published.
 **The run failed all the same, and was cut short.** It was meant to reach 100,000,000 transactions and 100 faults.
 
 1. At 891 s all three archives lost their disks. The brake refused everything for about 15 s, while they refilled from the store.
-2. The newest snapshot was 12,000,000 transactions old, where [about 5,000,000](../docs/settlement.md#starting-from-a-snapshot) are usual. Both resolvers, 14 s apart, went back to it in order to make the archives' blocks again.
+2. The newest snapshot was 12,000,000 transactions old, where [about 5,000,000](../docs/auditors/settlement.md#starting-from-a-snapshot) are usual. Both resolvers, 14 s apart, went back to it in order to make the archives' blocks again.
    So every request was `unavailable` from 927 s on. The next fault took the power from every node at 987 s, and the resolvers had caught up at 1,030 s.
 3. After that restart both posters said for 31 s that the base ledger holds transactions which the venue lacks, and advised `keelhaul recover`. That was untrue, and they went on by themselves.
 4. The customer sends a request in doubt again every second or two. Those piled up until the load's machine was saturated, and their ids grew older than 65 s. The venue settles such ids
@@ -54,7 +54,7 @@ When the three archives lost their disks at 891 s, trading went on. For 17 s, un
 
 The judge allows any documented error once several machines are down, so we read the load's report as well. It shows three things that a broker would not like.
 
-1. **After each loss of power on every node, honest requests were refused as `overloaded` for four to seven seconds, and 288 copies as `too_large`.** [The rules for admission](../docs/shares.md#will-my-request-be-taken) allow both.
+1. **After each loss of power on every node, honest requests were refused as `overloaded` for four to seven seconds, and 288 copies as `too_large`.** [The rules for admission](../docs/operators/shares.md#will-my-request-be-taken) allow both.
    The resends of the outage were several times the usual rate, and a gateway that has just started knows no broker's usual rate. A refusal restrains a broker, and a restrained broker's request may take only 12 ms.
    So the promise that nobody is refused holds only while the venue keeps up, and not in the first seconds after an outage.
 2. **When the majority was lost at 632 s, the first refusals said `overloaded`,** and only later ones `unavailable`. That is allowed for a request that has waited 1.3 s, and it is explicit and true to its guarantee, but it names the wrong cause.

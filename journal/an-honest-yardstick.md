@@ -2,8 +2,8 @@
 
 Version 0.2 met its targets on `close`, and refused a large part of honest markets that version 0.1 had served whole. The benchmark could not show it.
 Its 200 brokers were equal, its transactions evenly spaced, its one rule was pure arithmetic with a tight `cost_max`, and all brokers shared one connection to each gateway.
-Each of these hid a defence that was tuned against it. So the benchmark was mended before anything else: [the workloads](../docs/workloads.md#as-brokers-really-send-it)
-`market`, `market-heavy` and `random`, connections for each broker, plain calls, and [one command](../docs/benchmarking.md#the-targets-on-one-machine) that compares versions.
+Each of these hid a defence that was tuned against it. So the benchmark was mended before anything else: [the workloads](../docs/internals/workloads.md#as-brokers-really-send-it)
+`market`, `market-heavy` and `random`, connections for each broker, plain calls, and [one command](../docs/internals/benchmarking.md#the-targets-on-one-machine) that compares versions.
 
 ## Version 0.2 fails it
 

@@ -1,7 +1,7 @@
 # The first version's independent check
 
 This is the record of every run of [the black-box check](../tests/black-box/README.md) against version 0.1, the failed ones too.
-[The promises](../docs/promises.md) says what holds now.
+[The promises](../tests/black-box/promises.md) says what holds now.
 
 That version passed, and outside reviewers then found that a scripted operator could destroy a venue and that one key could stop it.
 The check had played only a patient operator and polite brokers.
@@ -59,7 +59,7 @@ Those that were cut off failed, or waited until the partition had healed, unless
 
 **It failed on one call in `pruning`,** and was not repeated. One repeat without a majority, of 217, got `outcome_unknown`.
 
-That repeat was sent 6 ms after the killing of two sequencers of three began, and was answered 3.7 s later. [The API](../docs/api.md) promises it its results,
+That repeat was sent 6 ms after the killing of two sequencers of three began, and was answered 3.7 s later. [The API](../docs/brokers/api.md) promises it its results,
 or `already_applied` once they are pruned. The original was over two minutes old, and these archives keep 20 s, so its results could have been pruned.
 Fixed in `e485398`: a pruned repeat now gets `already_applied` when it cannot have been this attempt that was applied.
 Nothing was lost or applied twice, and no result, balance or root was wrong.
@@ -124,7 +124,7 @@ No result, balance or root was ever wrong.
 - A gateway on the small side of a partition gave an old end of the log as if it were the end. Fixed in `9de1b14`.
 - A page of the log that had waited about 3 s came back empty, as if the log ended there. Fixed in `9f03e19`. A round that
   provoked it in each of the two earlier programs now ends every run.
-- A repeat can be refused as `overloaded`. [The API's page](../docs/api.md) now says so, and the check allows it.
+- A repeat can be refused as `overloaded`. [The API's page](../docs/brokers/api.md) now says so, and the check allows it.
 - A function with 1,001 to 1,024 parameters was refused, which the contract allows. Fixed in `dece08a`.
 - The pages overstated five small things, and were corrected: a broker gets 124 sessions, not 128; a page of the log passed 16 MiB a little (it no longer does);
   a gRPC message that is too large gets no `keelhaul-code`; `packed` forgives needless bytes; and a restarted poster is healthy before it can post bodies.

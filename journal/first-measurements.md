@@ -25,7 +25,7 @@ and in its best trials of `close` 950,000 to 1,300,000. With rules ten times as 
 5 sequencers (2 each), 2 resolvers (4), 3 archives (3), 3 ledgers (1), 2 posters (1), 4 gateways (4) and 2 for the load and the checks (8).
 fsync, TLS, roots and posting were on, with 12 s slots, 200 brokers and 2,000 reads a second. The seed was 71; the engine was tuned on seed 1. But two late changes,
 for a gateway that lags and for refusals after a failover, answered what these very runs showed.
-A command looks like `keelhaul bench --workload close --seed 71 --rate 40000,80000 --seconds 60 --json`; see [benchmarking](../docs/benchmarking.md).
+A command looks like `keelhaul bench --workload close --seed 71 --rate 40000,80000 --seconds 60 --json`; see [benchmarking](../docs/internals/benchmarking.md).
 
 **The machines are shared and noisy.** Their cores differ by a factor of two and change by the minute, and one lost a third of its time to other tenants.
 Their traffic goes through tunnels that cost some 140 µs a message. Things that are compared ran in turn, as separate venues on the same machines.

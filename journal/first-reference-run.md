@@ -10,11 +10,11 @@ were *lower* than those of version 0.1. That sent us back to [failover](faster-f
 **The reference cluster** is 85 shared virtual machines, 2 ms apart: 64 executors of one core, 5 sequencers of 2, 2 resolvers of 8, 3 archives of 4,
 4 gateways of 4, 3 ledgers and 2 posters of one, and 2 machines of 8 for the load. fsync, TLS, state roots and posting were on, and every setting was at its default,
 so each archive stored history in a private folder. There were 200 brokers and 2,000 reads a second. The seed was 83, on which nothing had been tuned.
-[Benchmarking](../docs/benchmarking.md) describes the load, and [the raw results](../benchmarks/results/reference) are kept.
+[Benchmarking](../docs/internals/benchmarking.md) describes the load, and [the raw results](../benchmarks/results/reference) are kept.
 
 **The runs are short,** and shorter than the targets ask. T1 was 10 s at 40,000 and 10 s at 80,000 (15 s each in the fourth run), and T2 was 6 s.
 The first three of each alternated with version 0.1, commit `84378d3`, at the same tick of 1 ms. All else on this page was run once, unless it says otherwise.
-Only the fourth run of T1 was checked against one-at-a-time execution, and was equal. [The independent check](../docs/promises.md) ran twice on the same machines.
+Only the fourth run of T1 was checked against one-at-a-time execution, and was equal. [The independent check](../tests/black-box/promises.md) ran twice on the same machines.
 
 The commits were `de846ad` for the alternating runs and TigerBeetle, `077f6a9` for the second series of failures, and `11782a2` for the rest.
 
@@ -28,7 +28,7 @@ The commits were `de846ad` for the alternating runs and TigerBeetle, `077f6a9` f
 | `heavy`: median | 14.5, 19.5, 16.9 | 24.8, 23.3, 25.3 |
 | `heavy`: p99 of the worst second | **208, 161**, 47 | 47, 54, 58 |
 
-`heavy` has become worse at its worst. In the first run the venue's own trades waited 225 ms for [its window](../docs/shares.md), which has been widened since; that was not measured again.
+`heavy` has become worse at its worst. In the first run the venue's own trades waited 225 ms for [its window](../docs/operators/shares.md), which has been widened since; that was not measured again.
 In the second, the time went to the executors and the resolver.
 
 With all 200 brokers listening to their feeds, an entry came 9 ms after its result at the median, 18 ms at p99 and 28 ms at most. The transactions' own p99 in that run was 96 ms,
@@ -68,7 +68,7 @@ while brokers' windows open gradually.
 ## One broker against the rest
 
 One attacker for 6 s, while honest brokers sent 80,000 a second. None of their transactions was refused, and the venue needed at most 223 ms to freeze an account,
-take off a rule or revoke the key. [Brokers' shares](../docs/shares.md) says what a rule can still do at the default `cost_max`, which is worse than these.
+take off a rule or revoke the key. [Brokers' shares](../docs/operators/shares.md) says what a rule can still do at the default `cost_max`, which is worse than these.
 
 | the honest brokers' wait, in ms | p99 | longest |
 |---|---|---|

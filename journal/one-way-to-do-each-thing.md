@@ -14,7 +14,7 @@ This entry is about the search across crates. The roles' own redesigns have entr
 | three ways to turn to the next peer, and counters written by hand | [`ReplicaClient`](../crates/core/protocol/src/replica_client.rs) | −39 |
 | two HTTP clients for the base ledger, two sets of options for a cluster, tables of enums' names, and helpers that commands repeated | one of each, with the names derived by `strum` | −424 |
 | two lookups that read the past from an archive | `Lookup::Entries` | −104 |
-| two rigs that measured an archive and the log alone | [the benchmarks](../docs/benchmarking.md) of a whole cluster | −344 |
+| two rigs that measured an archive and the log alone | [the benchmarks](../docs/internals/benchmarking.md) of a whole cluster | −344 |
 | a reader and a writer of JSON that each listed every operation's fields | [one table](../crates/core/clearing/src/json/operations.rs) | −175 |
 | `Display`, `From` and locks written by hand, several kinds of command to the transport, and an HTTP client for probing nodes | `derive_more`, `parking_lot`, one command, and `reqwest` | −289 |
 | constructors that spelled out every default, and a `match` to unwrap each kind of reply | `smart-default` and `derive_more` | −228 |
@@ -34,7 +34,7 @@ And the historians no longer agree among themselves on where a file ends, since 
 
 ## Assertions
 
-Every simulated turn now ends with the node's `check_invariants`, which every role has, and [long simulations](../docs/testing.md) are built with overflow checks.
+Every simulated turn now ends with the node's `check_invariants`, which every role has, and [long simulations](../docs/internals/testing.md) are built with overflow checks.
 
 The engine's swarm test missed some of the eight planted bugs that lie in the engine, though direct tests caught them. Its rules never asked for a coupon or a frequency, and no executor was ever wrong about a field that is set for good.
 Its groups also seldom moved an asset before they had to wait for a rule. Each seed now draws all three, and the usual 200 seeds catch all eight. The hardest to find took 103 seeds.

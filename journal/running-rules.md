@@ -71,7 +71,7 @@ busy and other rules interpreted meanwhile, but change no result.
 
 ## The libraries' limits are not the contract's
 
-This section is about revision 1 of [the specification](../docs/transactions.md), which these pages call *the contract*. Revision 2 allows a type only 16 parameters and 16 results, so the library now reads the types itself, and
+This section is about revision 1 of [the specification](../docs/reference/transactions.md), which these pages call *the contract*. Revision 2 allows a type only 16 parameters and 16 results, so the library now reads the types itself, and
 the worst module found is validated in about 10 ms. [The slowest rule](slowest-rule.md) carries on from here.
 
 For a while we called some valid rules malformed, and only said so in the guide. We then read every limit in `wasmparser` 0.254.

@@ -21,7 +21,7 @@ A resolver or an executor that was cut off from everything stayed healthy. So di
 
 So health is now good news that goes stale. [`CatchUp`](../crates/core/timing/src/catch_up.rs) remembers one head that the node has heard of,
 and when. The node is healthy for 4 s from the moment that it *heard* of a head that it has since reached. Sequencers, resolvers, executors,
-archives and posters all use it, each with its own head; [the guide](../docs/operations.md#watching) lists them. The simulation and the chaos
+archives and posters all use it, each with its own head; [the guide](../docs/operators/operations.md#watching) lists them. The simulation and the chaos
 runs now trust a disk again at the first healthy report, as an operator would.
 
 **What it costs.** Without a leader of the sequencers nothing can tell whether it is current, so every archive, resolver and executor reports

@@ -1,4 +1,4 @@
-;; A first rule, explained in docs/writing-rules.md.
+;; A first rule, explained in docs/issuers/writing-rules.md.
 ;; Class 255 may not receive the asset, and retail (class 0) may hold at most `param` of it.
 ;; A trade is charged one basis point of its quantity.
 (module

@@ -2,7 +2,7 @@
 # /// script
 # dependencies = ["blake3"]
 # ///
-"""Recomputes a state root from docs/state-root.md, sharing no code with Keelhaul.
+"""Recomputes a state root from docs/reference/state-root.md, sharing no code with Keelhaul.
 
     pip install blake3
     tools/state_root.py tests/vectors/basic      # reads basic.jsonl, basic.results and basic.balances

@@ -1,4 +1,4 @@
-# Alerts for a Keelhaul venue. docs/alerts.md says what to do about each.
+# Alerts for a Keelhaul venue. docs/operators/alerts.md says what to do about each.
 # Scrape the gateways: each of them serves the metrics of every node, so the rules take the worst that any reports.
 groups:
   - name: keelhaul

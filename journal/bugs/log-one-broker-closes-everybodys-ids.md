@@ -9,7 +9,7 @@ With more such ids that would have lasted for the month, and no operator could l
 A broker's own stretches are now sixteen, and of the older half the nearest two are joined. So one that trades now and then in a long jump keeps the present open too.
 
 A broker can still close its own present in a believed jump, and one that trades more than eight times far apart in a jump that is shorter than seven of its earlier pauses does so for the rest of that jump.
-A recovery still believes every memo. To disbelieve one could apply an id that has expired, and whoever can forge one can [halt the venue](../../docs/security.md) for good.
+A recovery still believes every memo. To disbelieve one could apply an id that has expired, and whoever can forge one can [halt the venue](../../docs/operators/security.md) for good.
 `known_issue_a_broker_that_trades_now_and_then_in_a_short_jump_…` and `known_issue_a_false_memo_of_closed_times_…` show those two.
 
 **Test.** In [the simulation](../../crates/testing/sim-cluster/src/run/gaps/clocks.rs): `what_one_broker_has_closed_in_a_false_future_leaves_the_others_their_ids_after_a_recovery`. Also [those of the closed times](../../crates/core/sequencing/src/closed.rs).

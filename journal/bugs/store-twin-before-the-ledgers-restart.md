@@ -23,4 +23,4 @@ and `a_stale_copy_does_not_take_over_a_venue_that_hangs_and_whose_ledgers_kept_t
 **Cost.** The ledger's port has `PUT /generation`. A ledger that hangs holds `recover` up for 3 s more, and if all fall silent just then, it must be run again. `--confirm` no longer works through a proxy alone, and a rehearsal does not warn of that.
 A recovery that was never started counts too: after one from another copy of the store, a take-over refuses until the nodes that hang have been stopped, or the claim is deleted.
 That will stay. A drill leaves the same claim as a recovery whose venue now hangs, and to go on would give up what that one has acknowledged.
-Whoever has `plan.json` can claim a number that no recovery reaches. That file can also stop the venue with a take-over, so its holder is [trusted](../../docs/security.md#what-is-trusted).
+Whoever has `plan.json` can claim a number that no recovery reaches. That file can also stop the venue with a take-over, so its holder is [trusted](../../docs/operators/security.md#what-is-trusted).

@@ -140,4 +140,4 @@ Every figure above this section is from before them. They were not run on separa
 
 The parallel work is fork-join, and no result depends on which worker takes a task. So the simulation runs the tasks on its one thread, in an order drawn from the seed, with waves from two transactions up.
 Real threads have [a differential test](../../crates/core/engine/tests/engine/differential.rs): on hostile traffic, with stale traces and with none, 1, 2 and 8 threads must give the results and the state of
-one-at-a-time execution, and the same bytes in every block. Five [planted bugs](../../docs/testing.md#planted-bugs) skip one kind of validation each, and it catches all five.
+one-at-a-time execution, and the same bytes in every block. Five [planted bugs](../../docs/internals/testing.md#planted-bugs) skip one kind of validation each, and it catches all five.

@@ -7,11 +7,11 @@ Version 0.1 had a median of 16 ms there, and a p99 of 27 to 36. **Losing one nod
 broker, rule or stranger, no other broker was refused or waited over 164 ms. When it is offered more than it can take, the cluster confirms 2,000,000 to 2,600,000 transactions a second without rules, and 1,400,000 to 1,900,000 with them.
 
 All of these are peak rates. **The base ledger sustains about 3,900 transactions a second,** so each second of the close takes about 20 to publish,
-and a venue's daily average must stay below that. [Settlement](../../docs/settlement.md) explains why.
+and a venue's daily average must stay below that. [Settlement](../../docs/auditors/settlement.md) explains why.
 
 ## The targets
 
-The targets are for the [workload](../../docs/workloads.md) `close` at 80,000 a second on the reference cluster, unless a row says otherwise. A refusal counts as a miss.
+The targets are for the [workload](../../docs/internals/workloads.md) `close` at 80,000 a second on the reference cluster, unless a row says otherwise. A refusal counts as a miss.
 
 | | target | measured | |
 |---|---|---|---|
@@ -39,11 +39,11 @@ The targets are for the [workload](../../docs/workloads.md) `close` at 80,000 a 
 **The reference cluster** is 85 shared virtual machines, 2 ms apart: 64 executors of one core, 5 sequencers of 2, 2 resolvers of 8, 3 archives of 4,
 4 gateways of 4, 3 ledgers and 2 posters of one, and 2 machines of 8 for the load. fsync, TLS, state roots and posting were on, and every setting was at its default,
 so each archive stored history in a private folder. There were 200 brokers and 2,000 reads a second. The seed was 97, on which nothing had been tuned.
-[Benchmarking](../../docs/benchmarking.md) describes the load, and [the raw results](../../benchmarks/results/release-0.2) are kept.
+[Benchmarking](../../docs/internals/benchmarking.md) describes the load, and [the raw results](../../benchmarks/results/release-0.2) are kept.
 
 T1 and T2 were run three times, in turn with version 0.1 (commit `84378d3`), at the same tick of 1 ms. Each rate of T1 lasted 60 s in the first run, 30 s in the others, and 20 s for version 0.1. T2 lasted 15 s.
 In all three runs, every result, every balance and the root [equalled one-at-a-time execution](../../benchmarks/results/release-0.2/replay.txt).
-**Everything else was run once, unless it says otherwise, and was not compared with `replay`.** [The independent check](../../docs/promises.md) does that under faults.
+**Everything else was run once, unless it says otherwise, and was not compared with `replay`.** [The independent check](../../tests/black-box/promises.md) does that under faults.
 
 The commit was `7806420`. The attacks, the later run of the leader and the second series of rates ran at `0275839`, which adds three small fixes. The one quiet machine had `3308100`.
 [The journal](../../journal/last-reference-run.md) says what disturbed the runs, and what we know of each miss.
@@ -124,7 +124,7 @@ take off a rule or revoke the key.
 | a rule that hides its slowness from a trial | **143** | 164 |
 
 On eight machines, that last rule cost 281 ms, and **five attackers together kept the others waiting for up to 1.2 s,** and once got 1,089 of their transactions refused.
-[The journal](../../journal/retired/brokers-shares.md#what-the-others-saw) has those runs, and [Brokers' shares](../../docs/shares.md) says what a venue can do about it.
+[The journal](../../journal/retired/brokers-shares.md#what-the-others-saw) has those runs, and [Brokers' shares](../../docs/operators/shares.md) says what a venue can do about it.
 
 ## Against TigerBeetle and Aeron
 

@@ -197,7 +197,7 @@ func (c *checker) checkFreshness() {
 		}
 	}
 	for _, status := range c.Statuses {
-		// docs/api.md lets the status be old while no majority is in reach.
+		// docs/brokers/api.md lets the status be old while no majority is in reach.
 		if before := c.acknowledgedBefore(status.Start); status.Code == "ok" && !slices.ContainsFunc(c.Troubled, status.overlaps) {
 			c.hold("4 with no fault, the status covers all that was acknowledged", status.Executed >= before, "%d, not %d %s", status.Executed, before, status.describe())
 		}

@@ -166,7 +166,7 @@ func (c *checker) checkAnswer(what string, call *Call, expected string) {
 	c.hold("5 a running gateway answers within 5 s", call.HTTP != 0 && call.End-call.Start <= deadline, "%s %s", what, call.describe())
 }
 
-// noResolver says whether every resolver was dead or paused. docs/api.md promises a repeat its results only if one is in reach.
+// noResolver says whether every resolver was dead or paused. docs/brokers/api.md promises a repeat its results only if one is in reach.
 func (c *checker) noResolver(during Span) bool {
 	return slices.ContainsFunc(c.Faults, func(f Fault) bool {
 		return slices.Contains(f.Nodes, "resolver-0") && slices.Contains(f.Nodes, "resolver-1") && f.overlaps(during)
@@ -276,7 +276,7 @@ func (c *checker) checkShares() {
 	}
 }
 
-// checkChanges looks at the times when the cluster was being changed as docs/operations.md says, and nothing else was wrong.
+// checkChanges looks at the times when the cluster was being changed as docs/operators/operations.md says, and nothing else was wrong.
 func (c *checker) checkChanges() {
 	for _, fault := range c.Faults {
 		if !strings.HasPrefix(fault.Kind, "change-") {
@@ -292,7 +292,7 @@ func (c *checker) checkChanges() {
 
 // checkLostMajorities looks at the times when a majority of the sequencers was dead, and nothing else was wrong.
 func (c *checker) checkLostMajorities() {
-	const noticed = 2 * time.Second // docs/api.md: "no majority for over a second"
+	const noticed = 2 * time.Second // docs/brokers/api.md: "no majority for over a second"
 	firsts := c.earliestAttempts(func(*Attempt) bool { return true })
 	for _, fault := range c.Faults {
 		if fault.Kind != "lost-majority" {
@@ -311,7 +311,7 @@ func (c *checker) checkLostMajorities() {
 				c.hold("5 without a majority, new requests are refused outright", attempt.HTTP == 503 || attempt.HTTP == 429, "chunk %d %s", id, attempt.describe())
 			}
 			if place := c.place[id]; place > 0 && place <= c.acknowledgedBefore(fault.Start) && within(attempt.Call, 0) {
-				excused := attempt.Code == "overloaded" || c.Pruning && attempt.Code == "already_applied" // as docs/api.md says
+				excused := attempt.Code == "overloaded" || c.Pruning && attempt.Code == "already_applied" // as docs/brokers/api.md says
 				c.hold("5 without a majority, a repeat gets its results", attempt.Code == "ok" || excused, "chunk %d at %d %s", id, place, attempt.describe())
 			}
 		}

@@ -13,7 +13,7 @@ import (
 // A running node re-reads its file within a second.
 const rereadTime = 1100 * time.Millisecond
 
-// The pairs of roles that docs/architecture.md shows talking to each other.
+// The pairs of roles that docs/internals/architecture.md shows talking to each other.
 var links = [][2]string{
 	{"gateway", "sequencer"}, {"gateway", "resolver"}, {"gateway", "archive"}, {"sequencer", "sequencer"}, {"sequencer", "resolver"},
 	{"sequencer", "archive"}, {"resolver", "resolver"}, {"resolver", "executor"}, {"resolver", "archive"}, {"executor", "archive"},

@@ -1,6 +1,6 @@
 package main
 
-// "After a disaster" and "If the disks were put back to an earlier copy" of docs/operations.md. Each disaster strikes under load.
+// "After a disaster" and "If the disks were put back to an earlier copy" of docs/operators/operations.md. Each disaster strikes under load.
 // The last moments may be lost, so the record is cut back to what was kept. All before and after must then be one history.
 
 import (
@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lossMax is the longest time before a disaster whose acknowledgements docs/operations.md allows to be lost.
+// lossMax is the longest time before a disaster whose acknowledgements docs/operators/operations.md allows to be lost.
 const lossMax = 4 * time.Second
 
 func disasters() (bool, error) {

@@ -17,7 +17,7 @@ import (
 	"github.com/segmentio/encoding/json"
 )
 
-// A quiet feed has a comment every second, and docs/api.md says to leave a gateway that is silent for longer.
+// A quiet feed has a comment every second, and docs/brokers/api.md says to leave a gateway that is silent for longer.
 const feedSilenceMax = 3 * time.Second
 
 type listener struct {

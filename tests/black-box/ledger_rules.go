@@ -1,6 +1,6 @@
 package main
 
-// "Rules" and "The notice board" of docs/base-ledger.md, on a ledger to which the posters no longer write.
+// "Rules" and "The notice board" of docs/auditors/base-ledger.md, on a ledger to which the posters no longer write.
 
 import (
 	"encoding/json"

@@ -1,6 +1,6 @@
 package main
 
-// "Limits" and "gRPC" of docs/api.md, on a quiet cluster. Each limit is tried from both sides.
+// "Limits" and "gRPC" of docs/brokers/api.md, on a quiet cluster. Each limit is tried from both sides.
 
 import (
 	"encoding/json"
@@ -84,7 +84,7 @@ func (r *run) twins() {
 }
 
 func (r *run) strictPacking() {
-	const claim, good = "`packed` is checked as strictly as JSON", "\x01\x00\x00\x07\x09\x01\xf4\x03" // the example of docs/encodings.md
+	const claim, good = "`packed` is checked as strictly as JSON", "\x01\x00\x00\x07\x09\x01\xf4\x03" // the example of docs/reference/encodings.md
 	r.expectCall(claim, "ok", 1, "Submit", nested(4, []byte(good)))
 	before := r.readStatus().Executed
 	group := func(members int) string { return "\x01\x01" + unsigned(members) + strings.Repeat(good[2:], members) }

@@ -1,6 +1,6 @@
 package main
 
-// The means to hurt a local cluster: signals, files, and the [faults] table of docs/operations.md.
+// The means to hurt a local cluster: signals, files, and the [faults] table of docs/operators/operations.md.
 
 import (
 	"bytes"

@@ -1,6 +1,6 @@
 package main
 
-// "Changes without stopping" of docs/operations.md, under load.
+// "Changes without stopping" of docs/operators/operations.md, under load.
 
 import (
 	"fmt"

@@ -1,6 +1,6 @@
 package main
 
-// A cluster that is run as "On many machines" in docs/operations.md says. Each machine is an address on loopback, and a folder.
+// A cluster that is run as "On many machines" in docs/operators/operations.md says. Each machine is an address on loopback, and a folder.
 
 import (
 	"bufio"
@@ -177,7 +177,7 @@ func (o *operator) becomesFinal(target uint64, limit time.Duration) bool {
 	})
 }
 
-// settlingLimit is longer only while every poster is still encoding again what was published before it restarted (docs/settlement.md).
+// settlingLimit is longer only while every poster is still encoding again what was published before it restarted (docs/auditors/settlement.md).
 func (o *operator) settlingLimit() time.Duration {
 	published := o.readStatus().Published
 	if slices.ContainsFunc(o.all, func(p *process) bool { return p.Role == "poster" && p.metric("encoded_seq") >= published }) {

@@ -1,6 +1,6 @@
 package main
 
-// "The bytes" of docs/settlement.md, and the entry hash of docs/base-ledger.md.
+// "The bytes" of docs/auditors/settlement.md, and the entry hash of docs/auditors/base-ledger.md.
 
 import (
 	"bytes"

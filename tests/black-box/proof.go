@@ -1,6 +1,6 @@
 package main
 
-// A proof's bytes, read by docs/encodings.md and hashed upwards by docs/state-root.md.
+// A proof's bytes, read by docs/reference/encodings.md and hashed upwards by docs/reference/state-root.md.
 
 import (
 	"encoding/binary"

@@ -1,6 +1,6 @@
 package main
 
-// "Rules" of docs/transactions.md: each limit from both sides, on a running cluster, and then in `replay` and `audit`.
+// "Rules" of docs/reference/transactions.md: each limit from both sides, on a running cluster, and then in `replay` and `audit`.
 
 import (
 	"encoding/base64"
@@ -48,7 +48,7 @@ func ruledTransfers(count int) []tx {
 	return slices.Repeat([]tx{{Op: "transfer", From: marketMaker, To: issuer, Asset: limitsFund, Amount: 1}}, count)
 }
 
-// expectRule tries a module as it is, and with so many types that docs/writing-rules.md says that it is interpreted.
+// expectRule tries a module as it is, and with so many types that docs/issuers/writing-rules.md says that it is interpreted.
 func (r *run) expectRule(claim, what string, m module, status string) {
 	r.expectStatus(claim, what, m.encode(), status)
 	r.expectTraces(what, m, status)

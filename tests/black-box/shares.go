@@ -1,6 +1,6 @@
 package main
 
-// "One broker against the rest" of docs/security.md: what one may hold at a gateway, and that the others are served meanwhile.
+// "One broker against the rest" of docs/operators/security.md: what one may hold at a gateway, and that the others are served meanwhile.
 
 import (
 	"bufio"

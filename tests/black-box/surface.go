@@ -105,7 +105,7 @@ func readFile(path string) string {
 func (r *run) vectors() {
 	results, balances := filepath.Join(*folder, "results"), filepath.Join(*folder, "balances")
 	for _, name := range []string{"basic", "limits", "stress-charge", "terms", "extremes"} {
-		_, root, _ := strings.Cut(readFile("../../docs/state-root.md"), name+".jsonl` | `")
+		_, root, _ := strings.Cut(readFile("../../docs/reference/state-root.md"), name+".jsonl` | `")
 		name = "../vectors/" + name
 		r.command("`replay` gives the vectors' roots", 0, root[:64], "replay", name+".jsonl", "--results", results, "--balances", balances)
 		r.observe("`replay` gives the vectors' files", readFile(results) == readFile(name+".results") && readFile(balances) == readFile(name+".balances"), "%s", name)

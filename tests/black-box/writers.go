@@ -16,7 +16,7 @@ const (
 	writeGap                    = 40 * time.Millisecond
 	chunkMax                    = 1500
 	hedgeAfter                  = 700 * time.Millisecond
-	recoveryLimit               = 120 * time.Second // docs/chaos.md gives a cluster two minutes to heal
+	recoveryLimit               = 120 * time.Second // docs/internals/chaos.md gives a cluster two minutes to heal
 )
 
 // A submission is a chunk and its id.
@@ -170,7 +170,7 @@ func (r *run) settle(calls *sync.WaitGroup, parts ...submission) (Attempt, bool)
 	return Attempt{}, false
 }
 
-// settleInPieces does what docs/api.md asks when a request whose outcome is unknown has become `too_large`.
+// settleInPieces does what docs/brokers/api.md asks when a request whose outcome is unknown has become `too_large`.
 // Each half goes under the numbers that it had in the whole, and is halved again if need be.
 func (r *run) settleInPieces(calls *sync.WaitGroup, whole submission) (answer Attempt, known bool) {
 	front := whole.Chunk

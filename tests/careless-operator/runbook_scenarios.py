@@ -58,7 +58,7 @@ def restart_in_turn(venue):
 
 
 def recover(venue, brokers, at_least):
-    """The steps of docs/recovery.md for a venue on many machines. Returns the numbers that lost their ids."""
+    """The steps of docs/operators/recovery.md for a venue on many machines. Returns the numbers that lost their ids."""
     brokers.stop()
     venue.kill(*(name for name in venue.nodes if name not in venue.named("ledger")))
     rehearse(venue)

@@ -29,7 +29,7 @@ def mark_of(tx):
 
 
 class Model:
-    """Serial execution of the few operations that the brokers use, written from docs/transactions.md."""
+    """Serial execution of the few operations that the brokers use, written from docs/reference/transactions.md."""
 
     def __init__(self, log):
         self.moves = defaultdict(list)  # For each account: (seq, change, balance afterwards).

@@ -1,6 +1,6 @@
 package main
 
-// The headers on the base ledger, parsed as "The bytes" in docs/settlement.md says.
+// The headers on the base ledger, parsed as "The bytes" in docs/auditors/settlement.md says.
 
 import (
 	"bytes"

@@ -1,6 +1,6 @@
 package main
 
-// The brokers. They submit as "A client in any language" in docs/api.md does, except that they give a request up once
+// The brokers. They submit as "A client in any language" in docs/brokers/api.md does, except that they give a request up once
 // every gateway has refused it, so that the log can show whether a refusal was true.
 
 import (

@@ -37,7 +37,7 @@ func (b *books) add(account, asset, change uint64) {
 	(*b)[account][place].amount += change
 }
 
-// file is the balances file of docs/transactions.md.
+// file is the balances file of docs/reference/transactions.md.
 func (b books) file() (text []byte) {
 	for account, holdings := range b {
 		for _, h := range holdings {

@@ -16,7 +16,7 @@ fn the_guides_commands_print_what_it_shows() {
     let programs = Path::new(env!("CARGO_BIN_EXE_keelhaul")).parent().unwrap();
     let path = format!("{}:{}", programs.display(), env::var("PATH").unwrap());
 
-    let guide = include_str!("../../../docs/writing-rules.md");
+    let guide = include_str!("../../../docs/issuers/writing-rules.md");
     let sessions = guide.split("```console").skip(1).map(|rest| rest.split_once("\n```").unwrap().0);
     let examples: Vec<_> = sessions.flat_map(|session| session.split("\n$ ").skip(1)).collect();
     assert!(examples.len() > 5);

@@ -1,4 +1,4 @@
-// What a rule in C can ask of the venue, and the function that it must define. docs/writing-rules.md is the guide.
+// What a rule in C can ask of the venue, and the function that it must define. docs/issuers/writing-rules.md is the guide.
 //
 // An account or an asset that does not exist, or lacks the field, gives 0.
 #pragma once

@@ -1,6 +1,6 @@
 package model
 
-// The canonical encodings of docs/encodings.md, over which a header's two hashes are taken.
+// The canonical encodings of docs/reference/encodings.md, over which a header's two hashes are taken.
 
 import (
 	"encoding/base64"

@@ -23,7 +23,7 @@ type account struct {
 	holdings      []Holding   // sorted by asset
 }
 
-// An authority's used is that of the date usedOn, as docs/state-root.md has it.
+// An authority's used is that of the date usedOn, as docs/reference/state-root.md has it.
 type authority struct {
 	broker, bandBps uint32
 	limit           *uint64

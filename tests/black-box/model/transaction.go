@@ -1,4 +1,4 @@
-// Package model is docs/transactions.md and docs/state-root.md, written again from those pages alone.
+// Package model is docs/reference/transactions.md and docs/reference/state-root.md, written again from those pages alone.
 package model
 
 import (

@@ -71,7 +71,7 @@ func TestTheModelGivesTheVectorsResultsAndTheDocumentedRoots(t *testing.T) {
 		if name != "extremes" && strings.ReplaceAll(legs.String(), fmt.Sprint(" ", Nobody, " "), " - ") != read(t, "tests/vectors/"+name+".legs") { // which has no legs file
 			t.Errorf("%s: the legs differ", name)
 		}
-		if row := fmt.Sprintf("%s.jsonl` | `%x`", name, state.Root()); !strings.Contains(read(t, "docs/state-root.md"), row) {
+		if row := fmt.Sprintf("%s.jsonl` | `%x`", name, state.Root()); !strings.Contains(read(t, "docs/reference/state-root.md"), row) {
 			t.Errorf("the documents lack %s", row)
 		}
 	}

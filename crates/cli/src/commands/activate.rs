@@ -9,7 +9,7 @@ use crate::cluster::{ClusterArgs, submit_alone};
 /// It cannot be undone. From then on, a node or an auditor whose release does not know the level stops.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The level, as docs/formats.md lists them
+    /// The level, as docs/reference/formats.md lists them
     level: u16,
     #[command(flatten)]
     cluster: ClusterArgs,

@@ -67,7 +67,7 @@ fn the_readme_and_the_guides_that_use_its_demo_work_as_written() {
     let clone = fresh_clone();
     let _demo = Demo::start(clone.path(), &server_command("README.md"));
     follow("README.md", clone.path());
-    follow("docs/settlement.md", clone.path());
+    follow("docs/auditors/settlement.md", clone.path());
     thread::scope(|scope| {
         for (language, program) in [("python", "python3"), ("java", "mvn"), ("go", "go")] {
             let (guide, clone) = (format!("clients/{language}/README.md"), clone.path());
@@ -83,9 +83,9 @@ fn the_guides_for_operators_work_as_written() {
     let clone = fresh_clone();
     let mut server = Terminal::open(clone.path());
     server.succeed(EXTEND_PATH);
-    server.run_until(&server_command("docs/operations.md"), "Keelhaul is up");
-    follow("docs/operations.md", clone.path());
-    follow("docs/benchmarking.md", clone.path());
+    server.run_until(&server_command("docs/operators/operations.md"), "Keelhaul is up");
+    follow("docs/operators/operations.md", clone.path());
+    follow("docs/internals/benchmarking.md", clone.path());
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn the_tutorial_leads_from_an_empty_venue_to_a_first_trade() {
 
 #[test]
 fn the_guide_for_issuers_works_as_written() {
-    follow("docs/writing-rules.md", fresh_clone().path());
+    follow("docs/issuers/writing-rules.md", fresh_clone().path());
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! `keelhaul init` and `keelhaul node`, as docs/operations.md describes them.
+//! `keelhaul init` and `keelhaul node`, as docs/operators/operations.md describes them.
 
 use std::{
     fs,
@@ -47,7 +47,7 @@ fn wait_until_healthy(node: &NodeEntry) {
 fn the_guides_commands_work_on_its_list_of_machines() {
     let dir = TempDir::new().unwrap();
     std::os::unix::fs::symlink(format!("{REPOSITORY}/deploy"), dir.path().join("deploy")).unwrap();
-    let guide = fs::read_to_string(format!("{REPOSITORY}/docs/operations.md")).unwrap();
+    let guide = fs::read_to_string(format!("{REPOSITORY}/docs/operators/operations.md")).unwrap();
     let lines = guide.lines().filter_map(|line| line.strip_prefix("$ keelhaul "));
     let lines =
         lines.filter(|line| line.contains("venue")).map(|line| line.replace("file:///mnt/", "file://"));

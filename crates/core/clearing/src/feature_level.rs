@@ -8,7 +8,7 @@ use std::io;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-/// Which behaviour is in force. docs/formats.md says what each level brings.
+/// Which behaviour is in force. docs/reference/formats.md says what each level brings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display)]
 pub struct FeatureLevel(pub u16);
 

@@ -2,7 +2,7 @@
 //!
 //! A transaction arrives as JSON ([`json::parse`]) or in binary ([`Transaction::check`]), and either way
 //! may be refused as [`Malformed`]. Every other one has an [`Outcome`], which [`execute`] gives.
-//! docs/transactions.md is the contract that this crate implements.
+//! docs/reference/transactions.md is the contract that this crate implements.
 
 mod calendar;
 mod execute;

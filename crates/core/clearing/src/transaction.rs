@@ -1,9 +1,9 @@
-//! Transactions and their results. docs/transactions.md defines every field.
+//! Transactions and their results. docs/reference/transactions.md defines every field.
 //!
 //! The serde form of these types, in postcard, is the canonical encoding that batches are hashed in,
 //! so variants and fields may be appended but never reordered.
 
-#![expect(missing_docs, reason = "docs/transactions.md defines every operation, field and status")]
+#![expect(missing_docs, reason = "docs/reference/transactions.md defines every operation, field and status")]
 
 use keelhaul_rules::{Module, limits::COST_MAX};
 use serde::{Deserialize, Serialize};

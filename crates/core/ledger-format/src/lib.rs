@@ -5,7 +5,7 @@
 //! compressed. The [`BodyEncoder`] makes that stream from the log alone, and every payload has [`Watermarks`] that
 //! say how far the headers and the stream have come. So [`compose`] can continue after any payload, whoever wrote it.
 //!
-//! docs/settlement.md specifies the bytes.
+//! docs/auditors/settlement.md specifies the bytes.
 
 mod body_encoder;
 mod compose;

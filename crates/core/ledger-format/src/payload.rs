@@ -1,4 +1,4 @@
-//! What the venue writes into one entry of the base ledger. docs/settlement.md gives the bytes.
+//! What the venue writes into one entry of the base ledger. docs/auditors/settlement.md gives the bytes.
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;

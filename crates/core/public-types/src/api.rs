@@ -36,7 +36,7 @@ pub const BROKER_QUERY_BALANCES_MAX: usize = 100_000;
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
-#[expect(missing_docs, reason = "docs/api.md says when each arises")]
+#[expect(missing_docs, reason = "docs/brokers/api.md says when each arises")]
 pub enum Code {
     Malformed,
     TooLarge,

@@ -36,7 +36,7 @@ impl Arguments {
 
 /// A call from a rule to one of its imports, with the operands as the rule gave them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "docs/transactions.md defines each import")]
+#[expect(missing_docs, reason = "docs/reference/transactions.md defines each import")]
 pub enum HostCall {
     Balance { account: i64, asset: i64 },
     Holds { account: i64, asset: i64, amount: i64 },

@@ -1,4 +1,4 @@
-//! Open-loop load through the public client, measured and checked. docs/benchmarking.md is the guide.
+//! Open-loop load through the public client, measured and checked. docs/internals/benchmarking.md is the guide.
 //!
 //! A [`Schedule`] fixes when every transaction is *due*, whatever the cluster does, and each wait counts from
 //! then. So a slow cluster, or a slow load, shows as long waits and never as less load.

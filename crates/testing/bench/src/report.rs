@@ -15,7 +15,7 @@ pub(crate) const MISS_LATENCY: Duration = Duration::from_secs(10);
 
 /// What became of the transactions, or the reads, that were due in some stretch of time.
 #[derive(Clone, Debug, Serialize)]
-#[expect(missing_docs, reason = "docs/benchmarking.md defines each figure")]
+#[expect(missing_docs, reason = "docs/internals/benchmarking.md defines each figure")]
 pub struct Summary {
     pub rate: f64,
     pub offered_rate: f64,
@@ -34,7 +34,7 @@ pub struct Summary {
 
 /// A trial, summed up.
 #[derive(Clone, Debug, Serialize)]
-#[expect(missing_docs, reason = "docs/benchmarking.md defines each figure")]
+#[expect(missing_docs, reason = "docs/internals/benchmarking.md defines each figure")]
 pub struct Report {
     #[serde(flatten)]
     pub whole: Summary,

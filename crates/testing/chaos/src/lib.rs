@@ -1,4 +1,4 @@
-//! Faults on real processes under load, recorded and checked. docs/chaos.md is the guide.
+//! Faults on real processes under load, recorded and checked. docs/internals/chaos.md is the guide.
 //!
 //! The *load* trades and reads without a break, and writes down all that it sends and gets. Meanwhile the
 //! *nemesis* injects faults in *rounds*: one fault or several that overlap, after which the cluster must heal

@@ -2,7 +2,7 @@
 //!
 //! Postcard writes no names, so swapping two variants or two fields changes what stored bytes mean, and yet every
 //! test that writes and reads with one build still passes. A [`Schema`] lists every field and variant that a type can
-//! reach, in order. docs/formats.md says which changes are allowed, and `tools/bless-formats` rewrites the files.
+//! reach, in order. docs/reference/formats.md says which changes are allowed, and `tools/bless-formats` rewrites the files.
 
 mod tracer;
 
@@ -70,7 +70,7 @@ impl Schema {
             .find(|(now, was)| now != was);
         if let Some((now, was)) = difference {
             panic!(
-                "tests/golden/{name}.schema has `{}` where the code has `{}`. If docs/formats.md allows the change, run tools/bless-formats.",
+                "tests/golden/{name}.schema has `{}` where the code has `{}`. If docs/reference/formats.md allows the change, run tools/bless-formats.",
                 was.trim(),
                 now.trim()
             );

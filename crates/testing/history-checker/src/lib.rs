@@ -2,7 +2,7 @@
 //!
 //! The simulation and `keelhaul chaos` both write a [`Record`] while faults strike. When all is healed and
 //! settled they export the log, and [`check`] holds the record, that log and the base ledger against each
-//! other. It trusts nothing but one-at-a-time execution. docs/testing.md lists every [`Check`].
+//! other. It trusts nothing but one-at-a-time execution. docs/internals/testing.md lists every [`Check`].
 
 mod anchors;
 mod answers;

@@ -3,7 +3,7 @@
 //! Every role runs its real code on a simulated network, disk and clock. The seed draws a `scenario` (the size
 //! and settings of the `cluster`), what the `clients` do, and the faults that the `nemesis` injects. A `run` then
 //! lets the cluster heal, and the history checker holds what the clients saw against the promises. Meanwhile the
-//! `fork_detector` watches every message for two nodes that disagree about the past. See docs/testing.md.
+//! `fork_detector` watches every message for two nodes that disagree about the past. See docs/internals/testing.md.
 //!
 //! [`partial_failures`] runs the same cluster through every single cut of the network, and times its answers.
 

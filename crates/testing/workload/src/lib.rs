@@ -1,4 +1,4 @@
-//! Seeded traffic, for measurements and for tests. docs/workloads.md describes it.
+//! Seeded traffic, for measurements and for tests. docs/internals/workloads.md describes it.
 //!
 //! A [`Workload`] is a venue's *set-up*, which funds it, and endless *traffic*. The traffic can be split into
 //! *lanes* that are generated apart, on any number of threads or machines, and still agree on every price.

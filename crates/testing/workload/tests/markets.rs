@@ -1,4 +1,4 @@
-//! `market`, `market-heavy` and `random` are what docs/workloads.md says they are.
+//! `market`, `market-heavy` and `random` are what docs/internals/workloads.md says they are.
 
 use std::collections::{BTreeMap, BTreeSet};
 

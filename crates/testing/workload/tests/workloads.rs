@@ -1,4 +1,4 @@
-//! The workloads are what docs/workloads.md says they are.
+//! The workloads are what docs/internals/workloads.md says they are.
 
 use std::collections::{HashMap, HashSet};
 

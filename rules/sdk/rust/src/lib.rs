@@ -1,6 +1,6 @@
 //! What a rule in Rust can ask of the venue, and [`rule!`], which makes a function the module's rule.
 //!
-//! An account or an asset that does not exist, or lacks the field, gives 0. docs/writing-rules.md is the guide.
+//! An account or an asset that does not exist, or lacks the field, gives 0. docs/issuers/writing-rules.md is the guide.
 
 #![no_std]
 #![warn(missing_docs)]

@@ -1,4 +1,4 @@
-//! The state root: a Merkle commitment to all of the state. docs/state-root.md gives its bytes.
+//! The state root: a Merkle commitment to all of the state. docs/reference/state-root.md gives its bytes.
 //!
 //! Two kinds of tree make it up. Accounts are many and their ids dense, so they sit at fixed places in a
 //! `quad` tree, whose first four levels choose the partition. An account's balances, the assets and the

@@ -1,4 +1,4 @@
-//! The files in tests/vectors, reproduced byte for byte, and the roots that docs/state-root.md lists for them.
+//! The files in tests/vectors, reproduced byte for byte, and the roots that docs/reference/state-root.md lists for them.
 
 use keelhaul_clearing::{Seq, Transaction, files};
 use keelhaul_state::{Hash, Serial, genesis_root};
@@ -9,7 +9,7 @@ fn read(path: &str) -> String {
 
 fn assert_documented(state: &str, root: Hash) {
     let row = format!("| {state} | `{}` |", hex::encode(root));
-    assert!(read("docs/state-root.md").contains(&row), "the table lacks {row}");
+    assert!(read("docs/reference/state-root.md").contains(&row), "the table lacks {row}");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The ledger's public face: JSON over HTTP, as docs/base-ledger.md describes it.
+//! The ledger's public face: JSON over HTTP, as docs/auditors/base-ledger.md describes it.
 
 mod client;
 mod server;

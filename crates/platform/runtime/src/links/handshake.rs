@@ -14,7 +14,7 @@ use crate::{
     node_key::Sessions,
 };
 
-/// Raise it in each release that adds a message. docs/formats.md says what else such a release must keep to.
+/// Raise it in each release that adds a message. docs/reference/formats.md says what else such a release must keep to.
 const WIRE_VERSION: u32 = 7;
 /// A release works with the one before and the one after, so that nodes can be upgraded one at a time. But 0.3, which
 /// spoke version 5 and accepted 6, has other messages. So it and this release refuse each other.

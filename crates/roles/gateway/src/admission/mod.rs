@@ -13,7 +13,7 @@
 //!
 //! The backlog and the state fill up too slowly for a queue to guard them, so a broker has `shares` of those. A
 //! `brake` keeps the venue from outrunning its background work.
-//! docs/shares.md describes all this as brokers see it, and journal/late-rather-than-refused.md has the reasons.
+//! docs/operators/shares.md describes all this as brokers see it, and journal/late-rather-than-refused.md has the reasons.
 
 mod brake;
 mod broker;

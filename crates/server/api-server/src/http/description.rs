@@ -57,7 +57,7 @@ fn describe_operations(paths: &mut Value) {
     }
 }
 
-/// What docs/transactions.md says of a transaction's field, beyond its type in the message.
+/// What docs/reference/transactions.md says of a transaction's field, beyond its type in the message.
 fn limits(operation: &str, field: &str) -> Value {
     let between = |least: u32, most: u32| json!({"format": "int32", "minimum": least, "maximum": most});
     let digits =
