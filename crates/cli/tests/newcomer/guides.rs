@@ -103,7 +103,8 @@ fn the_guide_for_issuers_works_as_written() {
 
 #[test]
 fn every_command_and_flag_that_a_guide_shows_exists() {
-    let guides = fs::read_dir(repository().join("docs")).unwrap().map(|entry| entry.unwrap().path());
+    let within = |folder| fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let guides = within(repository().join("docs")).flat_map(|path| within(path.clone()).chain([path]));
     let guides = guides.chain([repository().join("README.md")]);
     for guide in guides.filter(|path| path.extension().is_some_and(|extension| extension == "md")) {
         let text = fs::read_to_string(&guide).unwrap();

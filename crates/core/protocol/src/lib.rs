@@ -8,6 +8,7 @@ pub mod archive;
 pub mod chain;
 pub mod clocks;
 pub mod file_runs;
+mod formats;
 pub mod history;
 pub mod keys;
 pub mod ledger;
@@ -26,6 +27,7 @@ mod venue_clock;
 
 use serde::{Deserialize, Serialize};
 
+pub use formats::Formats;
 pub use keelhaul_public_types::{RequestId, api};
 pub use keelhaul_timing::{self as timing, Time};
 pub use node::{Fatal, Io, Node};

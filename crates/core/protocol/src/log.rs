@@ -50,6 +50,8 @@ pub enum Command {
     EndRange,
     /// A challenge of this batch was upheld: no later transaction is taken.
     Halt(BatchNumber),
+    /// From here on the venue writes the [`Formats`](crate::Formats) of 0.5. A leader that knows so begins its term with it.
+    SwitchFormats,
 }
 
 impl Command {
@@ -480,4 +482,6 @@ pub enum LogMessage {
     AskClock(Time),
     /// The answer, with that same uptime.
     Clock(Time, ClockReading),
+    /// From an archive of a venue that 0.4 began, each second: the log has switched to the formats of 0.5.
+    Switched,
 }

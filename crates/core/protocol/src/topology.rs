@@ -6,6 +6,8 @@ pub use keelhaul_clearing::Shard;
 pub use keelhaul_public_types::Role;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
+use crate::Formats;
+
 /// Names a node, as in `executor-7`, which is also how text formats write it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId {
@@ -68,6 +70,8 @@ pub struct Topology {
     pub slot: Duration,
     /// Where each node runs. It is empty if the whole cluster is in one site.
     pub sites: BTreeMap<NodeId, Site>,
+    /// Those with which this generation of the venue began. The log says whether they have changed since.
+    pub formats: Formats,
 }
 
 impl Topology {

@@ -19,12 +19,13 @@ mod paged_map;
 mod pages;
 mod recovery;
 mod streams;
+mod switch;
 
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Hash, Timestamp,
+    Formats, Hash, Timestamp,
     archive::Position,
     chain::{Fork, Link},
     clocks::Skew,
@@ -114,6 +115,8 @@ pub struct Registry {
     /// In pages too.
     #[serde(skip)]
     file_runs: FileRuns,
+    #[serde(skip)]
+    formats: Formats,
 }
 
 impl Registry {
@@ -134,6 +137,10 @@ impl Registry {
             }
             Command::Halt(batch) => {
                 self.halted.get_or_insert(*batch);
+                Admitted::Nothing
+            }
+            Command::SwitchFormats => {
+                self.formats = Formats::V0_5;
                 Admitted::Nothing
             }
             Command::Seal | Command::EndRange | Command::Nothing => Admitted::Nothing,
@@ -168,6 +175,7 @@ impl Registry {
                     return refusal;
                 }
                 self.position.seq.0 += u64::from(count);
+                self.switch_on_activation(reference.as_ref(), transactions);
                 Disposition::Sequenced { first, count }
             }
             Request::SetKey(change) => self.set_key(change),

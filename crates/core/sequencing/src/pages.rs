@@ -6,7 +6,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use keelhaul_clearing::{BrokerId, Seq};
-use keelhaul_protocol::{Hash, keys::KeyGrant};
+use keelhaul_protocol::{Formats, Hash, keys::KeyGrant};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -36,6 +36,8 @@ enum Page {
     OpenedByOrphans(Vec<(u64, ())>),
     ForgottenRuns(Vec<(Place, u64)>),
     LostRuns(Vec<(BrokerId, RangeInclusive<Seq>)>),
+    /// The switch is on.
+    Switched,
 }
 
 impl Registry {
@@ -53,6 +55,7 @@ impl Registry {
         let orphans = in_pages(std::mem::take(&mut self.streams.orphans.words).into_entries());
         let opened = in_pages(std::mem::take(&mut self.streams.orphans.opened).into_entries());
         let uses = in_pages(std::mem::take(&mut self.streams.orphans.uses).into_entries());
+        let switched = (!self.formats.is_old()).then_some(Page::Switched);
         let pages = std::iter::once(Page::Head(Box::new(self)))
             .chain(keys.map(Page::Keys))
             .chain(runs.map(|(broker, runs)| Page::FileRuns(broker, Arc::unwrap_or_clone(runs))))
@@ -62,7 +65,8 @@ impl Registry {
             .chain(uses.map(Page::UsesAfterOrphans))
             .chain(opened.map(Page::OpenedByOrphans))
             .chain(forgotten.map(Page::ForgottenRuns))
-            .chain(lost.map(Page::LostRuns));
+            .chain(lost.map(Page::LostRuns))
+            .chain(switched);
         pages.map(|page| postcard::to_stdvec(&page).expect("encoding into memory cannot fail").into())
     }
 
@@ -70,6 +74,7 @@ impl Registry {
     pub fn load_page(&mut self, page: &[u8]) -> postcard::Result<()> {
         match postcard::from_bytes(page)? {
             Page::Head(head) => *self = *head,
+            Page::Switched => self.formats = Formats::V0_5,
             Page::Keys(keys) => self.keys.extend(keys),
             Page::FileRuns(broker, runs) => _ = self.file_runs.lists.insert(broker, runs.into()),
             Page::ForgottenRuns(words) => {

@@ -21,6 +21,9 @@ impl Registry {
         if let Command::Halt(batch) = *command {
             self.halted.get_or_insert(batch);
         }
+        if *command == Command::SwitchFormats {
+            self.formats = keelhaul_protocol::Formats::V0_5;
+        }
         let Command::Bundle(bundle) = command else { return };
         let now = self.take_stamp(bundle.time, bundle.skew);
         // The tables have no stamps but the log's time, which stands still after a jump that was taken back.
@@ -35,6 +38,7 @@ impl Registry {
                     let count = transactions.len() as u32;
                     reference.iter().for_each(|reference| self.assume_used(reference, first, count));
                     self.file_runs.assume(reference.as_ref(), transactions, first);
+                    self.switch_on_activation(reference.as_ref(), transactions);
                     first.0 += u64::from(count);
                 }
                 // Its sender may have been told that it has expired.

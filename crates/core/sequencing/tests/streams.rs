@@ -257,3 +257,26 @@ fn a_late_copy_of_a_request_that_lost_its_stream_is_refused_though_the_stream_ha
     assert!(matches!(send(3, &[10, 3]), Sequenced { .. }), "no resend begins with a new one");
     assert!(matches!(send(5, &[3, 4]), Sequenced { .. }), "the gap cannot have used these numbers");
 }
+
+#[test]
+fn only_the_venues_activation_or_a_leaders_word_switches_the_formats() {
+    use keelhaul_clearing::FeatureLevel;
+    use keelhaul_protocol::Formats;
+    let activation = |by, level| {
+        vec![Transaction {
+            by: BrokerId(by),
+            operation: Operation::SetFeatureLevel { level: FeatureLevel(level) },
+        }]
+    };
+    let mut registry = Registry::default();
+    send_on(&mut registry, 0, "desk", 1, activation(7, 2));
+    send_on(&mut registry, 0, "desk", 2, activation(0, 1));
+    assert_eq!(send_on(&mut registry, 0, "desk", 9, activation(0, 2)), OutOfOrder { next: 3 });
+    assert_eq!(through_a_checkpoint(&registry).formats(), Formats::V0_4);
+    send_on(&mut registry, 0, "desk", 3, activation(0, 2));
+    assert_eq!(through_a_checkpoint(&registry).formats(), Formats::V0_5);
+
+    let mut registry = Registry::default();
+    admit(&mut registry, &Command::SwitchFormats);
+    assert_eq!(through_a_checkpoint(&registry).formats(), Formats::V0_5);
+}

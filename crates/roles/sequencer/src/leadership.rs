@@ -9,7 +9,7 @@ use std::{
 };
 
 use keelhaul_protocol::{
-    Io, NodeId, Time, Timestamp, Topology,
+    Formats, Io, NodeId, Time, Timestamp, Topology,
     chain::{ChainHash, ChainKey},
     clocks::Skew,
     log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal},
@@ -90,6 +90,8 @@ struct Cut {
 pub struct Leadership {
     term: u64,
     pub chain: ChainEnd,
+    /// What this term has said of them in the log.
+    formats: Formats,
     /// The ends of batches, and those of ranges.
     cuts: [Cut; 2],
     channels: BTreeMap<NodeId, OpenChannel>,
@@ -101,11 +103,18 @@ impl Leadership {
     pub fn new(term: u64, chain: ChainEnd, now: Time, topology: &Topology) -> Self {
         let cuts = [(Command::Seal, topology.batch_period()), (Command::EndRange, topology.slot)];
         let cuts = cuts.map(|(command, period)| Cut { command, period, due: now, is_owed: true });
-        Self { term, chain, cuts, channels: BTreeMap::new(), ahead: BTreeMap::new() }
+        Self { term, chain, formats: Formats::V0_4, cuts, channels: BTreeMap::new(), ahead: BTreeMap::new() }
     }
 
     pub fn term(&self) -> u64 {
         self.term
+    }
+
+    /// Appends [`Command::SwitchFormats`] once, if it is due. While the queue has no room for it, it has none for a bundle.
+    pub fn announce(&mut self, formats: Formats, replica: &mut Replica) {
+        if self.formats < formats && self.chain.append(&Command::SwitchFormats, replica).is_some() {
+            self.formats = formats;
+        }
     }
 
     /// Notes by which way a proposal came, and whether its gateway has missed any news.

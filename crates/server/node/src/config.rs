@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_clearing::{BrokerId, PARTITIONS};
 use keelhaul_protocol::{
-    Hash, NodeId, Role, Site, Topology,
+    Formats, Hash, NodeId, Role, Site, Topology,
     keys::{HaltKey, KeyGrant, Keyring, MemoKey},
 };
 use keelhaul_runtime::{ClusterView, Faults, Identity, Listing, NodeKey, Tls};
@@ -48,6 +48,9 @@ pub struct Config {
     /// For each earlier generation, the last transaction of its tables that the recoveries since have kept.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tables_kept: Vec<u64>,
+    /// Those with which this generation began. 0.4 cannot read a file that names them.
+    #[serde(default, skip_serializing_if = "Formats::is_old")]
+    pub formats: Formats,
     /// The object store's URL.
     pub store: String,
     /// For an archive or a sequencer: the secret by which the store's objects prove that they are this venue's.
@@ -201,6 +204,7 @@ impl Config {
             shards: self.shards,
             slot: Duration::from_millis(self.slot_ms),
             sites: sites.collect(),
+            formats: self.formats,
         }
     }
 

@@ -15,10 +15,9 @@ use crate::{
 };
 
 /// Raise it in each release that adds a message. docs/reference/formats.md says what else such a release must keep to.
-const WIRE_VERSION: u32 = 7;
-/// A release works with the one before and the one after, so that nodes can be upgraded one at a time. But 0.3, which
-/// spoke version 5 and accepted 6, has other messages. So it and this release refuse each other.
-const WIRE_VERSIONS_ACCEPTED: RangeInclusive<u32> = WIRE_VERSION..=WIRE_VERSION + 1;
+const WIRE_VERSION: u32 = 8;
+/// A release works with the one before and the one after, so that nodes can be upgraded one at a time.
+const WIRE_VERSIONS_ACCEPTED: RangeInclusive<u32> = WIRE_VERSION - 1..=WIRE_VERSION + 1;
 /// Room for a dozen terms.
 pub const HELLO_BYTES_MAX: usize = 512;
 

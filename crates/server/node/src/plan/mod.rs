@@ -21,7 +21,7 @@ use std::{
 use anyhow::{Context, ensure};
 use keelhaul_clearing::BrokerId;
 use keelhaul_manifest::{Manifest, NodeEntry};
-use keelhaul_protocol::{NodeId, Role, keys::KeyProof};
+use keelhaul_protocol::{Formats, NodeId, Role, keys::KeyProof};
 use keelhaul_runtime::Faults;
 use keelhaul_store::{Standing, VenueStore};
 use serde::{Deserialize, Serialize};
@@ -40,13 +40,13 @@ pub use rotation::{RotationStep, rotate};
 use secrets::Secrets;
 pub(crate) use sites::VOTING_ROLES;
 
-/// The plans of 0.2 named no format.
-const FORMAT: u32 = 4;
+/// The format of a plan whose venue this release began or recovered. One that 0.4 began keeps the one before.
+const FORMAT: u32 = 5;
 /// This file lies beside a plan from its making until its venue is bootstrapped. Only then does `up` bootstrap.
 const NEW_MARK: &str = "awaits-bootstrap";
 /// A new plan has this name until its store is marked. The marks are made with its secrets, so a second try needs the same.
 const DRAFT: &str = "plan.draft";
-/// The venue and this many brokers start with a key. More can be added while the cluster runs.
+/// By default the venue and this many brokers start with a key. More can be added while the cluster runs.
 const BROKERS_WITH_KEYS: u16 = 200;
 
 /// Where a node runs. It serves HTTP on `port`, and other nodes on the port after.
@@ -136,7 +136,7 @@ impl Plan {
     fn parse(text: &[u8]) -> anyhow::Result<Self> {
         let json: serde_json::Value = serde_json::from_slice(text)?;
         ensure!(
-            json["format"] == FORMAT,
+            json["format"] == FORMAT || json["format"] == FORMAT - 1,
             "it was written by a release of Keelhaul whose format {} cannot read; run that release, or use a new folder",
             env!("CARGO_PKG_VERSION")
         );
@@ -155,15 +155,44 @@ impl Plan {
     }
 
     fn blank() -> Self {
-        let key = |broker| (broker, format!("kh_{}", hex::encode(rand::random::<[u8; 20]>())));
-        let plan = Self {
+        let mut plan = Self {
             format: FORMAT,
             store_key: hex::encode(rand::random::<[u8; 32]>()),
             secrets: Secrets::generate(),
-            keys: (0..=BROKERS_WITH_KEYS).map(key).collect(),
             ..Self::default()
         };
-        Self { venue: venue_name(&plan.key_hashes(Role::Resolver)), ..plan }
+        plan.draw_keys(BROKERS_WITH_KEYS);
+        plan
+    }
+
+    /// Makes the first keys of the venue and of so many brokers, which name the venue.
+    fn draw_keys(&mut self, brokers: u16) {
+        let key = |broker| (broker, format!("kh_{}", hex::encode(rand::random::<[u8; 20]>())));
+        self.keys = (0..=brokers).map(key).collect();
+        self.venue = venue_name(&self.key_hashes(Role::Resolver));
+    }
+
+    /// Only a venue that has not marked its store yet can choose how many brokers it begins with.
+    fn begin_with_brokers(&mut self, brokers: u16) -> anyhow::Result<()> {
+        let had = self.keys.len() - 1;
+        if had != usize::from(brokers) {
+            ensure!(
+                self.is_new() && !self.dir.join(DRAFT).exists(),
+                "this venue began with {had} brokers, not {brokers}: add keys with `keelhaul keys add`"
+            );
+            self.draw_keys(brokers);
+        }
+        Ok(())
+    }
+
+    /// The formats with which this generation of the venue began.
+    pub(crate) fn formats(&self) -> Formats {
+        if self.format == FORMAT { Formats::V0_5 } else { Formats::V0_4 }
+    }
+
+    /// For a recovery, whose generation begins with this release's formats.
+    pub(crate) fn switch_formats(&mut self) {
+        self.format = FORMAT;
     }
 
     /// Whether the venue has yet to be bootstrapped.
@@ -304,6 +333,7 @@ impl Plan {
             venue: self.venue.clone(),
             generation: self.generation,
             tables_kept: self.tables_kept.clone(),
+            formats: self.formats(),
             store: self.store(),
             store_key: matches!(id.role, Role::Archive | Role::Sequencer).then(|| self.store_key.clone()),
             memo_key: (id.role == Role::Poster)

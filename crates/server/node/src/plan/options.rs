@@ -30,6 +30,9 @@ pub struct Options {
     /// The base ledger's slot, which also sets its latency and the batch period [default: 12000]
     #[arg(long, value_name = "MS")]
     pub slot_ms: Option<u64>,
+    /// How many brokers of a new venue get a key in cluster.json [default: 200]
+    #[arg(long, value_name = "N")]
+    pub brokers: Option<u16>,
     /// Use TLS even on loopback
     #[arg(long)]
     pub tls: bool,
@@ -56,6 +59,7 @@ impl Plan {
     /// come and go.
     pub(crate) fn tune(&mut self, options: &Options) -> anyhow::Result<()> {
         self.shards = Some(options.shards.unwrap_or(self.shards()));
+        options.brokers.into_iter().try_for_each(|brokers| self.begin_with_brokers(brokers))?;
         self.slot_ms = options.slot_ms.or(self.slot_ms);
         self.tls |= options.tls;
         if let Some(certificate) = &options.public_certificate {

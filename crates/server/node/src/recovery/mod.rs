@@ -102,6 +102,7 @@ pub fn recover(
         (with_others(report, &others), dir.join(format!("{RECORDS_PREFIX}{}", recovered.generation)));
     write_private(&records.join("report.txt"), &report.to_string()).context(unfinished)?;
     (plan.generation, plan.tables_kept) = (recovered.generation, recovered.tables_kept.clone());
+    plan.switch_formats();
     plan.write().context(unfinished)?;
     replace_folders(&plan, &sources.folders, &records, &recovered).context(unfinished)?;
     if is_ledger_stopped && plan.is_local {
