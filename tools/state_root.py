@@ -7,17 +7,19 @@
     pip install blake3
     tools/state_root.py tests/vectors/basic      # reads basic.jsonl, basic.results and basic.balances
 
-It executes nothing: the results say which transactions took effect, and the balances are given.
+It executes nothing: the results say which transactions took effect, and the balances are given. At feature
+level 2 it needs the legs file too.
 """
 
 import base64
-import datetime
 import json
 import sys
 from collections import Counter, defaultdict
+from functools import cache
 from struct import pack
 
 from blake3 import blake3
+from state_rows import Leg, Rows, days, encode
 
 ZEROS = bytes(32)
 NO_RULE = {"rule": 0, "param": 0, "cost_max": 10_000_000, "charge_max": 2**63 - 1}
@@ -27,19 +29,45 @@ def digest(data):
     return blake3(data).digest()
 
 
-def days(text):
-    return (datetime.date.fromisoformat(text) - datetime.date(1970, 1, 1)).days
-
-
-def encode_list(entries):
+def encode_list(entries, key_bytes=4, bucket=32):
     keys = sorted(entries)
-    if len(keys) <= 32:
-        return b"\0" + b"".join(pack("<I", key) + entries[key] for key in keys)
+    if len(keys) <= bucket:
+        return b"\0" + b"".join(key.to_bytes(key_bytes, "little") + entries[key] for key in keys)
     bit = (keys[0] ^ keys[-1]).bit_length() - 1
     pivot = keys[-1] >> bit << bit
     below = {key: entries[key] for key in keys if key < pivot}
     rest = {key: entries[key] for key in keys if key >= pivot}
-    return pack("<BI", 1, pivot) + digest(encode_list(below)) + digest(encode_list(rest))
+    halves = (digest(encode_list(half, key_bytes, bucket)) for half in (below, rest))
+    return b"\1" + pivot.to_bytes(key_bytes, "little") + b"".join(halves)
+
+
+def top(level: dict[int, bytes], height: int) -> bytes:
+    for _ in range(height):
+        parents = {place // 4 for place in level}
+        level = {n: digest(b"".join(level.get(4 * n + child, ZEROS) for child in range(4))) for n in parents}
+    return level[0]
+
+
+def hash_rows(rows: Rows) -> dict[int, bytes]:
+    """The hash of each partition that has rows."""
+    partitions: dict[int, bytes] = defaultdict(bytes)
+    for number, table in enumerate(rows.tables()):
+        lists: dict[int, dict[int, bytes]] = defaultdict(dict)
+        for (owner, major, minor), fields in table.items():
+            value = encode(fields)
+            lists[(owner >> 4) % 256][owner << 96 | major << 32 | minor] = bytes([len(value)]) + value
+        for partition, entries in lists.items():
+            partitions[partition] += bytes([number]) + digest(encode_list(entries, key_bytes=16, bucket=16))
+    return {partition: digest(tables) for partition, tables in partitions.items()}
+
+
+@cache
+def read_legs(stem: str) -> dict[int, list[Leg]]:
+    legs = defaultdict(list)
+    for seq, _, giver, receiver, asset, amount in map(str.split, open(f"{stem}.legs")):
+        accounts = (None if account == "-" else int(account) for account in (giver, receiver))
+        legs[int(seq)].append((*accounts, int(asset), int(amount)))
+    return legs
 
 
 def encode_asset(asset, supply):
@@ -72,6 +100,7 @@ class State:
         self.raised_level = b""
         self.accounts, self.frozen, self.authorities = {0: (0, 0)}, {}, defaultdict(dict)
         self.balances, self.supply = defaultdict(dict), Counter()
+        self.rows = Rows(lambda id: self.accounts[id][0], lambda id, name: int(self.assets[id][name]))
 
     def take_effect(self, tx, amount):
         def number(name, default=None):
@@ -83,6 +112,11 @@ class State:
                     self.accounts[account] = (number("broker"), number("class", 0))
             case "set_frozen":
                 self.frozen[number("account")] = tx["frozen"]
+            case "set_account":
+                broker, class_ = self.accounts[number("account")]
+                self.accounts[number("account")] = (number("broker", broker), number("class", class_))
+                if number("broker", broker) != broker:
+                    self.authorities[number("account")].clear()
             case "set_authority":
                 brokers = self.authorities[number("account")]
                 brokers.pop(number("broker"), None)
@@ -96,7 +130,7 @@ class State:
                         self.use_authorities(number("by"), member, self.due(member))
             case "list_asset":
                 self.assets[number("asset")] = {"band_bps": 10_000, "fee_bps": 0} | NO_RULE | tx
-            case "set_price":
+            case "set_price" | "strike" if number("by") == 0:
                 self.assets[number("asset")]["price"] = number("price")
             case "set_rule":
                 self.assets[number("asset")] |= {name: number(name, default) for name, default in NO_RULE.items()}
@@ -113,7 +147,7 @@ class State:
         """What a member of a group paid, which the results do not say. Accrued interest is left unknown."""
         value = int(trade["quantity"]) * int(trade["price"]) // 1_000_000
         asset = self.assets[int(trade["asset"])]
-        return None if int(asset.get("coupon_bps", 0)) else value
+        return None if int(asset.get("coupon_bps", 0)) or int(asset.get("coupon_hundredths", 0)) else value
 
     def use_authorities(self, by, trade, due):
         for account in (int(trade["buyer"]), int(trade["seller"])):
@@ -131,20 +165,22 @@ class State:
 
     def root(self):
         level = {(id >> 4) % 256 * 2**24 + (id >> 12) * 16 + id % 16: self.leaf(id) for id in self.accounts}
-        for _ in range(16):
-            parents = {place // 4 for place in level}
-            level = {n: digest(b"".join(level.get(4 * n + child, ZEROS) for child in range(4))) for n in parents}
         assets = {id: digest(encode_asset(asset, self.supply[id])) for id, asset in self.assets.items()}
         dates = pack("<IH", self.date, self.date_limit)
         catalog = digest(dates + digest(encode_list(assets)) + digest(encode_list(self.rules)) + self.raised_level)
-        return digest(level[0] + catalog)
+        rows = hash_rows(self.rows)
+        return digest(top(level, 16) + (digest(catalog + top(rows, 4)) if rows else catalog))
 
 
 def main(stem):
     state = State()
-    for line, result in zip(open(f"{stem}.jsonl"), open(f"{stem}.results"), strict=True):
-        if result.split()[1] == "ok":
-            state.take_effect(json.loads(line), int(result.split()[2]))
+    pairs = zip(map(json.loads, open(f"{stem}.jsonl")), map(str.split, open(f"{stem}.results")), strict=True)
+    done = [(int(seq), tx, int(amount)) for tx, (seq, status, amount) in pairs if status == "ok"]
+    has_rows = any(tx["op"] == "set_feature_level" for _, tx, _ in done)
+    for seq, tx, amount in done:
+        state.take_effect(tx, amount)
+        if has_rows:
+            state.rows.take_effect(tx, amount, read_legs(stem)[seq])
     for line in open(f"{stem}.balances"):
         account, asset, amount = map(int, line.split())
         state.balances[account][asset] = pack("<Q", amount)

@@ -47,6 +47,24 @@ type Transaction struct {
 	//	*Transaction_SetRule
 	//	*Transaction_SetDateLimit
 	//	*Transaction_SetFeatureLevel
+	//	*Transaction_SetAccount
+	//	*Transaction_SetAsset
+	//	*Transaction_SetOpenLimit
+	//	*Transaction_Reserve
+	//	*Transaction_Release
+	//	*Transaction_Capture
+	//	*Transaction_Instruct
+	//	*Transaction_SetHold
+	//	*Transaction_Cancel
+	//	*Transaction_Settle
+	//	*Transaction_Announce
+	//	*Transaction_Declare
+	//	*Transaction_PayHolders
+	//	*Transaction_Order
+	//	*Transaction_WithdrawOrder
+	//	*Transaction_CutOff
+	//	*Transaction_Strike
+	//	*Transaction_FillOrders
 	Operation     isTransaction_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -258,6 +276,168 @@ func (x *Transaction) GetSetFeatureLevel() *SetFeatureLevel {
 	return nil
 }
 
+func (x *Transaction) GetSetAccount() *SetAccount {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_SetAccount); ok {
+			return x.SetAccount
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetSetAsset() *SetAsset {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_SetAsset); ok {
+			return x.SetAsset
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetSetOpenLimit() *SetOpenLimit {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_SetOpenLimit); ok {
+			return x.SetOpenLimit
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetReserve() *Reserve {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Reserve); ok {
+			return x.Reserve
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetRelease() *Release {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetCapture() *Capture {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Capture); ok {
+			return x.Capture
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetInstruct() *Instruct {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Instruct); ok {
+			return x.Instruct
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetSetHold() *SetHold {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_SetHold); ok {
+			return x.SetHold
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetCancel() *Cancel {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Cancel); ok {
+			return x.Cancel
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetSettle() *Settle {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Settle); ok {
+			return x.Settle
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetAnnounce() *Announce {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Announce); ok {
+			return x.Announce
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetDeclare() *Declare {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Declare); ok {
+			return x.Declare
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetPayHolders() *PayHolders {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_PayHolders); ok {
+			return x.PayHolders
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetOrder() *Order {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Order); ok {
+			return x.Order
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetWithdrawOrder() *WithdrawOrder {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_WithdrawOrder); ok {
+			return x.WithdrawOrder
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetCutOff() *CutOff {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_CutOff); ok {
+			return x.CutOff
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetStrike() *Strike {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Strike); ok {
+			return x.Strike
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetFillOrders() *FillOrders {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_FillOrders); ok {
+			return x.FillOrders
+		}
+	}
+	return nil
+}
+
 type isTransaction_Operation interface {
 	isTransaction_Operation()
 }
@@ -334,6 +514,79 @@ type Transaction_SetFeatureLevel struct {
 	SetFeatureLevel *SetFeatureLevel `protobuf:"bytes,19,opt,name=set_feature_level,json=setFeatureLevel,proto3,oneof"`
 }
 
+type Transaction_SetAccount struct {
+	// The rest need feature level 2.
+	SetAccount *SetAccount `protobuf:"bytes,20,opt,name=set_account,json=setAccount,proto3,oneof"`
+}
+
+type Transaction_SetAsset struct {
+	SetAsset *SetAsset `protobuf:"bytes,21,opt,name=set_asset,json=setAsset,proto3,oneof"`
+}
+
+type Transaction_SetOpenLimit struct {
+	SetOpenLimit *SetOpenLimit `protobuf:"bytes,22,opt,name=set_open_limit,json=setOpenLimit,proto3,oneof"`
+}
+
+type Transaction_Reserve struct {
+	Reserve *Reserve `protobuf:"bytes,23,opt,name=reserve,proto3,oneof"`
+}
+
+type Transaction_Release struct {
+	Release *Release `protobuf:"bytes,24,opt,name=release,proto3,oneof"`
+}
+
+type Transaction_Capture struct {
+	Capture *Capture `protobuf:"bytes,25,opt,name=capture,proto3,oneof"`
+}
+
+type Transaction_Instruct struct {
+	Instruct *Instruct `protobuf:"bytes,26,opt,name=instruct,proto3,oneof"`
+}
+
+type Transaction_SetHold struct {
+	SetHold *SetHold `protobuf:"bytes,27,opt,name=set_hold,json=setHold,proto3,oneof"`
+}
+
+type Transaction_Cancel struct {
+	Cancel *Cancel `protobuf:"bytes,28,opt,name=cancel,proto3,oneof"`
+}
+
+type Transaction_Settle struct {
+	Settle *Settle `protobuf:"bytes,29,opt,name=settle,proto3,oneof"`
+}
+
+type Transaction_Announce struct {
+	Announce *Announce `protobuf:"bytes,30,opt,name=announce,proto3,oneof"`
+}
+
+type Transaction_Declare struct {
+	Declare *Declare `protobuf:"bytes,31,opt,name=declare,proto3,oneof"`
+}
+
+type Transaction_PayHolders struct {
+	PayHolders *PayHolders `protobuf:"bytes,32,opt,name=pay_holders,json=payHolders,proto3,oneof"`
+}
+
+type Transaction_Order struct {
+	Order *Order `protobuf:"bytes,33,opt,name=order,proto3,oneof"`
+}
+
+type Transaction_WithdrawOrder struct {
+	WithdrawOrder *WithdrawOrder `protobuf:"bytes,34,opt,name=withdraw_order,json=withdrawOrder,proto3,oneof"`
+}
+
+type Transaction_CutOff struct {
+	CutOff *CutOff `protobuf:"bytes,35,opt,name=cut_off,json=cutOff,proto3,oneof"`
+}
+
+type Transaction_Strike struct {
+	Strike *Strike `protobuf:"bytes,36,opt,name=strike,proto3,oneof"`
+}
+
+type Transaction_FillOrders struct {
+	FillOrders *FillOrders `protobuf:"bytes,37,opt,name=fill_orders,json=fillOrders,proto3,oneof"`
+}
+
 func (*Transaction_Transfer) isTransaction_Operation() {}
 
 func (*Transaction_Sweep) isTransaction_Operation() {}
@@ -369,6 +622,42 @@ func (*Transaction_SetRule) isTransaction_Operation() {}
 func (*Transaction_SetDateLimit) isTransaction_Operation() {}
 
 func (*Transaction_SetFeatureLevel) isTransaction_Operation() {}
+
+func (*Transaction_SetAccount) isTransaction_Operation() {}
+
+func (*Transaction_SetAsset) isTransaction_Operation() {}
+
+func (*Transaction_SetOpenLimit) isTransaction_Operation() {}
+
+func (*Transaction_Reserve) isTransaction_Operation() {}
+
+func (*Transaction_Release) isTransaction_Operation() {}
+
+func (*Transaction_Capture) isTransaction_Operation() {}
+
+func (*Transaction_Instruct) isTransaction_Operation() {}
+
+func (*Transaction_SetHold) isTransaction_Operation() {}
+
+func (*Transaction_Cancel) isTransaction_Operation() {}
+
+func (*Transaction_Settle) isTransaction_Operation() {}
+
+func (*Transaction_Announce) isTransaction_Operation() {}
+
+func (*Transaction_Declare) isTransaction_Operation() {}
+
+func (*Transaction_PayHolders) isTransaction_Operation() {}
+
+func (*Transaction_Order) isTransaction_Operation() {}
+
+func (*Transaction_WithdrawOrder) isTransaction_Operation() {}
+
+func (*Transaction_CutOff) isTransaction_Operation() {}
+
+func (*Transaction_Strike) isTransaction_Operation() {}
+
+func (*Transaction_FillOrders) isTransaction_Operation() {}
 
 // A member of an atomic group.
 type Movement struct {
@@ -1530,9 +1819,12 @@ type ListAsset struct {
 	EndOfMonth *bool   `protobuf:"varint,12,opt,name=end_of_month,json=endOfMonth,proto3,oneof" json:"end_of_month,omitempty"`
 	Dated      *string `protobuf:"bytes,13,opt,name=dated,proto3,oneof" json:"dated,omitempty"`
 	// `act_act` or `30_360`.
-	DayCount      *string `protobuf:"bytes,14,opt,name=day_count,json=dayCount,proto3,oneof" json:"day_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DayCount *string `protobuf:"bytes,14,opt,name=day_count,json=dayCount,proto3,oneof" json:"day_count,omitempty"`
+	// These two need feature level 2.
+	CouponHundredths *uint32 `protobuf:"varint,15,opt,name=coupon_hundredths,json=couponHundredths,proto3,oneof" json:"coupon_hundredths,omitempty"`
+	FirstCoupon      *string `protobuf:"bytes,16,opt,name=first_coupon,json=firstCoupon,proto3,oneof" json:"first_coupon,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListAsset) Reset() {
@@ -1663,11 +1955,1221 @@ func (x *ListAsset) GetDayCount() string {
 	return ""
 }
 
+func (x *ListAsset) GetCouponHundredths() uint32 {
+	if x != nil && x.CouponHundredths != nil {
+		return *x.CouponHundredths
+	}
+	return 0
+}
+
+func (x *ListAsset) GetFirstCoupon() string {
+	if x != nil && x.FirstCoupon != nil {
+		return *x.FirstCoupon
+	}
+	return ""
+}
+
+type SetAccount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Broker        *uint32                `protobuf:"varint,2,opt,name=broker,proto3,oneof" json:"broker,omitempty"`
+	Class         *uint32                `protobuf:"varint,3,opt,name=class,proto3,oneof" json:"class,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAccount) Reset() {
+	*x = SetAccount{}
+	mi := &file_transactions_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAccount) ProtoMessage() {}
+
+func (x *SetAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAccount.ProtoReflect.Descriptor instead.
+func (*SetAccount) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SetAccount) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *SetAccount) GetBroker() uint32 {
+	if x != nil && x.Broker != nil {
+		return *x.Broker
+	}
+	return 0
+}
+
+func (x *SetAccount) GetClass() uint32 {
+	if x != nil && x.Class != nil {
+		return *x.Class
+	}
+	return 0
+}
+
+type SetAsset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Suspended     *bool                  `protobuf:"varint,2,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
+	Forward       *bool                  `protobuf:"varint,3,opt,name=forward,proto3,oneof" json:"forward,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAsset) Reset() {
+	*x = SetAsset{}
+	mi := &file_transactions_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAsset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAsset) ProtoMessage() {}
+
+func (x *SetAsset) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAsset.ProtoReflect.Descriptor instead.
+func (*SetAsset) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetAsset) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *SetAsset) GetSuspended() bool {
+	if x != nil && x.Suspended != nil {
+		return *x.Suspended
+	}
+	return false
+}
+
+func (x *SetAsset) GetForward() bool {
+	if x != nil && x.Forward != nil {
+		return *x.Forward
+	}
+	return false
+}
+
+type SetOpenLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Broker        uint32                 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
+	Limit         uint64                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetOpenLimit) Reset() {
+	*x = SetOpenLimit{}
+	mi := &file_transactions_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetOpenLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetOpenLimit) ProtoMessage() {}
+
+func (x *SetOpenLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetOpenLimit.ProtoReflect.Descriptor instead.
+func (*SetOpenLimit) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SetOpenLimit) GetBroker() uint32 {
+	if x != nil {
+		return x.Broker
+	}
+	return 0
+}
+
+func (x *SetOpenLimit) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type Reserve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Ref           uint64                 `protobuf:"varint,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	To            uint32                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	Asset         uint32                 `protobuf:"varint,4,opt,name=asset,proto3" json:"asset,omitempty"`
+	Amount        uint64                 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	Until         *string                `protobuf:"bytes,6,opt,name=until,proto3,oneof" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reserve) Reset() {
+	*x = Reserve{}
+	mi := &file_transactions_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reserve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reserve) ProtoMessage() {}
+
+func (x *Reserve) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
+func (*Reserve) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Reserve) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Reserve) GetRef() uint64 {
+	if x != nil {
+		return x.Ref
+	}
+	return 0
+}
+
+func (x *Reserve) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Reserve) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Reserve) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Reserve) GetUntil() string {
+	if x != nil && x.Until != nil {
+		return *x.Until
+	}
+	return ""
+}
+
+type Release struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Ref           uint64                 `protobuf:"varint,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Amount        *uint64                `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_transactions_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Release) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Release) GetRef() uint64 {
+	if x != nil {
+		return x.Ref
+	}
+	return 0
+}
+
+func (x *Release) GetAmount() uint64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
+type Capture struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Ref           uint64                 `protobuf:"varint,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Amount        *uint64                `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Capture) Reset() {
+	*x = Capture{}
+	mi := &file_transactions_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Capture) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Capture) ProtoMessage() {}
+
+func (x *Capture) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Capture.ProtoReflect.Descriptor instead.
+func (*Capture) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Capture) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Capture) GetRef() uint64 {
+	if x != nil {
+		return x.Ref
+	}
+	return 0
+}
+
+func (x *Capture) GetAmount() uint64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
+type Instruct struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seller        uint32                 `protobuf:"varint,1,opt,name=seller,proto3" json:"seller,omitempty"`
+	Buyer         uint32                 `protobuf:"varint,2,opt,name=buyer,proto3" json:"buyer,omitempty"`
+	Ref           uint64                 `protobuf:"varint,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	Asset         uint32                 `protobuf:"varint,4,opt,name=asset,proto3" json:"asset,omitempty"`
+	Quantity      uint64                 `protobuf:"varint,5,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	CashAmount    *uint64                `protobuf:"varint,6,opt,name=cash_amount,json=cashAmount,proto3,oneof" json:"cash_amount,omitempty"`
+	SettleDate    string                 `protobuf:"bytes,7,opt,name=settle_date,json=settleDate,proto3" json:"settle_date,omitempty"`
+	Partial       *bool                  `protobuf:"varint,8,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
+	Held          *bool                  `protobuf:"varint,9,opt,name=held,proto3,oneof" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Instruct) Reset() {
+	*x = Instruct{}
+	mi := &file_transactions_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Instruct) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Instruct) ProtoMessage() {}
+
+func (x *Instruct) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Instruct.ProtoReflect.Descriptor instead.
+func (*Instruct) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Instruct) GetSeller() uint32 {
+	if x != nil {
+		return x.Seller
+	}
+	return 0
+}
+
+func (x *Instruct) GetBuyer() uint32 {
+	if x != nil {
+		return x.Buyer
+	}
+	return 0
+}
+
+func (x *Instruct) GetRef() uint64 {
+	if x != nil {
+		return x.Ref
+	}
+	return 0
+}
+
+func (x *Instruct) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Instruct) GetQuantity() uint64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *Instruct) GetCashAmount() uint64 {
+	if x != nil && x.CashAmount != nil {
+		return *x.CashAmount
+	}
+	return 0
+}
+
+func (x *Instruct) GetSettleDate() string {
+	if x != nil {
+		return x.SettleDate
+	}
+	return ""
+}
+
+func (x *Instruct) GetPartial() bool {
+	if x != nil && x.Partial != nil {
+		return *x.Partial
+	}
+	return false
+}
+
+func (x *Instruct) GetHeld() bool {
+	if x != nil && x.Held != nil {
+		return *x.Held
+	}
+	return false
+}
+
+type SetHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seller        uint32                 `protobuf:"varint,1,opt,name=seller,proto3" json:"seller,omitempty"`
+	Buyer         uint32                 `protobuf:"varint,2,opt,name=buyer,proto3" json:"buyer,omitempty"`
+	Ref           uint64                 `protobuf:"varint,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	Held          bool                   `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetHold) Reset() {
+	*x = SetHold{}
+	mi := &file_transactions_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetHold) ProtoMessage() {}
+
+func (x *SetHold) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetHold.ProtoReflect.Descriptor instead.
+func (*SetHold) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SetHold) GetSeller() uint32 {
+	if x != nil {
+		return x.Seller
+	}
+	return 0
+}
+
+func (x *SetHold) GetBuyer() uint32 {
+	if x != nil {
+		return x.Buyer
+	}
+	return 0
+}
+
+func (x *SetHold) GetRef() uint64 {
+	if x != nil {
+		return x.Ref
+	}
+	return 0
+}
+
+func (x *SetHold) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+type Cancel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seller        uint32                 `protobuf:"varint,1,opt,name=seller,proto3" json:"seller,omitempty"`
+	Buyer         uint32                 `protobuf:"varint,2,opt,name=buyer,proto3" json:"buyer,omitempty"`
+	Ref           uint64                 `protobuf:"varint,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancel) Reset() {
+	*x = Cancel{}
+	mi := &file_transactions_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancel) ProtoMessage() {}
+
+func (x *Cancel) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
+func (*Cancel) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Cancel) GetSeller() uint32 {
+	if x != nil {
+		return x.Seller
+	}
+	return 0
+}
+
+func (x *Cancel) GetBuyer() uint32 {
+	if x != nil {
+		return x.Buyer
+	}
+	return 0
+}
+
+func (x *Cancel) GetRef() uint64 {
+	if x != nil {
+		return x.Ref
+	}
+	return 0
+}
+
+type Settle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*SettleItem          `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settle) Reset() {
+	*x = Settle{}
+	mi := &file_transactions_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settle) ProtoMessage() {}
+
+func (x *Settle) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settle.ProtoReflect.Descriptor instead.
+func (*Settle) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Settle) GetItems() []*SettleItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+type SettleItem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seller        uint32                 `protobuf:"varint,1,opt,name=seller,proto3" json:"seller,omitempty"`
+	Buyer         uint32                 `protobuf:"varint,2,opt,name=buyer,proto3" json:"buyer,omitempty"`
+	Ref           uint64                 `protobuf:"varint,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	Quantity      *uint64                `protobuf:"varint,4,opt,name=quantity,proto3,oneof" json:"quantity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleItem) Reset() {
+	*x = SettleItem{}
+	mi := &file_transactions_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleItem) ProtoMessage() {}
+
+func (x *SettleItem) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleItem.ProtoReflect.Descriptor instead.
+func (*SettleItem) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SettleItem) GetSeller() uint32 {
+	if x != nil {
+		return x.Seller
+	}
+	return 0
+}
+
+func (x *SettleItem) GetBuyer() uint32 {
+	if x != nil {
+		return x.Buyer
+	}
+	return 0
+}
+
+func (x *SettleItem) GetRef() uint64 {
+	if x != nil {
+		return x.Ref
+	}
+	return 0
+}
+
+func (x *SettleItem) GetQuantity() uint64 {
+	if x != nil && x.Quantity != nil {
+		return *x.Quantity
+	}
+	return 0
+}
+
+type Announce struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	RecordDate    *string                `protobuf:"bytes,2,opt,name=record_date,json=recordDate,proto3,oneof" json:"record_date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announce) Reset() {
+	*x = Announce{}
+	mi := &file_transactions_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announce) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announce) ProtoMessage() {}
+
+func (x *Announce) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announce.ProtoReflect.Descriptor instead.
+func (*Announce) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Announce) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Announce) GetRecordDate() string {
+	if x != nil && x.RecordDate != nil {
+		return *x.RecordDate
+	}
+	return ""
+}
+
+type Declare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Rate          uint64                 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	RetirePpm     *uint32                `protobuf:"varint,3,opt,name=retire_ppm,json=retirePpm,proto3,oneof" json:"retire_ppm,omitempty"`
+	Next          *string                `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Declare) Reset() {
+	*x = Declare{}
+	mi := &file_transactions_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Declare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Declare) ProtoMessage() {}
+
+func (x *Declare) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Declare.ProtoReflect.Descriptor instead.
+func (*Declare) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Declare) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Declare) GetRate() uint64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Declare) GetRetirePpm() uint32 {
+	if x != nil && x.RetirePpm != nil {
+		return *x.RetirePpm
+	}
+	return 0
+}
+
+func (x *Declare) GetNext() string {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return ""
+}
+
+type PayHolders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	First         uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Count         *uint32                `protobuf:"varint,3,opt,name=count,proto3,oneof" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayHolders) Reset() {
+	*x = PayHolders{}
+	mi := &file_transactions_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayHolders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayHolders) ProtoMessage() {}
+
+func (x *PayHolders) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayHolders.ProtoReflect.Descriptor instead.
+func (*PayHolders) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *PayHolders) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *PayHolders) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *PayHolders) GetCount() uint32 {
+	if x != nil && x.Count != nil {
+		return *x.Count
+	}
+	return 0
+}
+
+type Order struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Asset         uint32                 `protobuf:"varint,2,opt,name=asset,proto3" json:"asset,omitempty"`
+	CashAmount    *uint64                `protobuf:"varint,3,opt,name=cash_amount,json=cashAmount,proto3,oneof" json:"cash_amount,omitempty"`
+	Units         *uint64                `protobuf:"varint,4,opt,name=units,proto3,oneof" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_transactions_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Order) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Order) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Order) GetCashAmount() uint64 {
+	if x != nil && x.CashAmount != nil {
+		return *x.CashAmount
+	}
+	return 0
+}
+
+func (x *Order) GetUnits() uint64 {
+	if x != nil && x.Units != nil {
+		return *x.Units
+	}
+	return 0
+}
+
+type WithdrawOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Asset         uint32                 `protobuf:"varint,2,opt,name=asset,proto3" json:"asset,omitempty"`
+	Closed        *bool                  `protobuf:"varint,3,opt,name=closed,proto3,oneof" json:"closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawOrder) Reset() {
+	*x = WithdrawOrder{}
+	mi := &file_transactions_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawOrder) ProtoMessage() {}
+
+func (x *WithdrawOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawOrder.ProtoReflect.Descriptor instead.
+func (*WithdrawOrder) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *WithdrawOrder) GetAccount() uint32 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *WithdrawOrder) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *WithdrawOrder) GetClosed() bool {
+	if x != nil && x.Closed != nil {
+		return *x.Closed
+	}
+	return false
+}
+
+type CutOff struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutOff) Reset() {
+	*x = CutOff{}
+	mi := &file_transactions_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutOff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutOff) ProtoMessage() {}
+
+func (x *CutOff) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
+func (*CutOff) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *CutOff) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+type Strike struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Price         uint64                 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
+	FillPpm       *uint32                `protobuf:"varint,3,opt,name=fill_ppm,json=fillPpm,proto3,oneof" json:"fill_ppm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Strike) Reset() {
+	*x = Strike{}
+	mi := &file_transactions_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Strike) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Strike) ProtoMessage() {}
+
+func (x *Strike) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Strike.ProtoReflect.Descriptor instead.
+func (*Strike) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Strike) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Strike) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *Strike) GetFillPpm() uint32 {
+	if x != nil && x.FillPpm != nil {
+		return *x.FillPpm
+	}
+	return 0
+}
+
+type FillOrders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	First         uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Count         *uint32                `protobuf:"varint,3,opt,name=count,proto3,oneof" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FillOrders) Reset() {
+	*x = FillOrders{}
+	mi := &file_transactions_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FillOrders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FillOrders) ProtoMessage() {}
+
+func (x *FillOrders) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FillOrders.ProtoReflect.Descriptor instead.
+func (*FillOrders) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *FillOrders) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *FillOrders) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *FillOrders) GetCount() uint32 {
+	if x != nil && x.Count != nil {
+		return *x.Count
+	}
+	return 0
+}
+
 var File_transactions_proto protoreflect.FileDescriptor
 
 const file_transactions_proto_rawDesc = "" +
 	"\n" +
-	"\x12transactions.proto\x12\vkeelhaul.v1\"\x94\b\n" +
+	"\x12transactions.proto\x12\vkeelhaul.v1\"\xd4\x0f\n" +
 	"\vTransaction\x12\x13\n" +
 	"\x02by\x18\x01 \x01(\rH\x01R\x02by\x88\x01\x01\x123\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.keelhaul.v1.TransferH\x00R\btransfer\x12*\n" +
@@ -1690,7 +3192,28 @@ const file_transactions_proto_rawDesc = "" +
 	"\finstall_rule\x18\x10 \x01(\v2\x18.keelhaul.v1.InstallRuleH\x00R\vinstallRule\x121\n" +
 	"\bset_rule\x18\x11 \x01(\v2\x14.keelhaul.v1.SetRuleH\x00R\asetRule\x12A\n" +
 	"\x0eset_date_limit\x18\x12 \x01(\v2\x19.keelhaul.v1.SetDateLimitH\x00R\fsetDateLimit\x12J\n" +
-	"\x11set_feature_level\x18\x13 \x01(\v2\x1c.keelhaul.v1.SetFeatureLevelH\x00R\x0fsetFeatureLevelB\v\n" +
+	"\x11set_feature_level\x18\x13 \x01(\v2\x1c.keelhaul.v1.SetFeatureLevelH\x00R\x0fsetFeatureLevel\x12:\n" +
+	"\vset_account\x18\x14 \x01(\v2\x17.keelhaul.v1.SetAccountH\x00R\n" +
+	"setAccount\x124\n" +
+	"\tset_asset\x18\x15 \x01(\v2\x15.keelhaul.v1.SetAssetH\x00R\bsetAsset\x12A\n" +
+	"\x0eset_open_limit\x18\x16 \x01(\v2\x19.keelhaul.v1.SetOpenLimitH\x00R\fsetOpenLimit\x120\n" +
+	"\areserve\x18\x17 \x01(\v2\x14.keelhaul.v1.ReserveH\x00R\areserve\x120\n" +
+	"\arelease\x18\x18 \x01(\v2\x14.keelhaul.v1.ReleaseH\x00R\arelease\x120\n" +
+	"\acapture\x18\x19 \x01(\v2\x14.keelhaul.v1.CaptureH\x00R\acapture\x123\n" +
+	"\binstruct\x18\x1a \x01(\v2\x15.keelhaul.v1.InstructH\x00R\binstruct\x121\n" +
+	"\bset_hold\x18\x1b \x01(\v2\x14.keelhaul.v1.SetHoldH\x00R\asetHold\x12-\n" +
+	"\x06cancel\x18\x1c \x01(\v2\x13.keelhaul.v1.CancelH\x00R\x06cancel\x12-\n" +
+	"\x06settle\x18\x1d \x01(\v2\x13.keelhaul.v1.SettleH\x00R\x06settle\x123\n" +
+	"\bannounce\x18\x1e \x01(\v2\x15.keelhaul.v1.AnnounceH\x00R\bannounce\x120\n" +
+	"\adeclare\x18\x1f \x01(\v2\x14.keelhaul.v1.DeclareH\x00R\adeclare\x12:\n" +
+	"\vpay_holders\x18  \x01(\v2\x17.keelhaul.v1.PayHoldersH\x00R\n" +
+	"payHolders\x12*\n" +
+	"\x05order\x18! \x01(\v2\x12.keelhaul.v1.OrderH\x00R\x05order\x12C\n" +
+	"\x0ewithdraw_order\x18\" \x01(\v2\x1a.keelhaul.v1.WithdrawOrderH\x00R\rwithdrawOrder\x12.\n" +
+	"\acut_off\x18# \x01(\v2\x13.keelhaul.v1.CutOffH\x00R\x06cutOff\x12-\n" +
+	"\x06strike\x18$ \x01(\v2\x13.keelhaul.v1.StrikeH\x00R\x06strike\x12:\n" +
+	"\vfill_orders\x18% \x01(\v2\x17.keelhaul.v1.FillOrdersH\x00R\n" +
+	"fillOrdersB\v\n" +
 	"\toperationB\x05\n" +
 	"\x03_by\"\x8b\x02\n" +
 	"\bMovement\x123\n" +
@@ -1776,7 +3299,7 @@ const file_transactions_proto_rawDesc = "" +
 	"charge_max\x18\x05 \x01(\x04H\x02R\tchargeMax\x88\x01\x01B\b\n" +
 	"\x06_paramB\v\n" +
 	"\t_cost_maxB\r\n" +
-	"\v_charge_max\"\xb2\x04\n" +
+	"\v_charge_max\"\xb3\x05\n" +
 	"\tListAsset\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x12\n" +
@@ -1795,7 +3318,9 @@ const file_transactions_proto_rawDesc = "" +
 	"endOfMonth\x88\x01\x01\x12\x19\n" +
 	"\x05dated\x18\r \x01(\tH\tR\x05dated\x88\x01\x01\x12 \n" +
 	"\tday_count\x18\x0e \x01(\tH\n" +
-	"R\bdayCount\x88\x01\x01B\a\n" +
+	"R\bdayCount\x88\x01\x01\x120\n" +
+	"\x11coupon_hundredths\x18\x0f \x01(\rH\vR\x10couponHundredths\x88\x01\x01\x12&\n" +
+	"\ffirst_coupon\x18\x10 \x01(\tH\fR\vfirstCoupon\x88\x01\x01B\a\n" +
 	"\x05_cashB\t\n" +
 	"\a_issuerB\b\n" +
 	"\x06_priceB\v\n" +
@@ -1809,7 +3334,124 @@ const file_transactions_proto_rawDesc = "" +
 	"\r_end_of_monthB\b\n" +
 	"\x06_datedB\f\n" +
 	"\n" +
-	"_day_countB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
+	"_day_countB\x14\n" +
+	"\x12_coupon_hundredthsB\x0f\n" +
+	"\r_first_coupon\"s\n" +
+	"\n" +
+	"SetAccount\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1b\n" +
+	"\x06broker\x18\x02 \x01(\rH\x00R\x06broker\x88\x01\x01\x12\x19\n" +
+	"\x05class\x18\x03 \x01(\rH\x01R\x05class\x88\x01\x01B\t\n" +
+	"\a_brokerB\b\n" +
+	"\x06_class\"|\n" +
+	"\bSetAsset\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12!\n" +
+	"\tsuspended\x18\x02 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12\x1d\n" +
+	"\aforward\x18\x03 \x01(\bH\x01R\aforward\x88\x01\x01B\f\n" +
+	"\n" +
+	"_suspendedB\n" +
+	"\n" +
+	"\b_forward\"<\n" +
+	"\fSetOpenLimit\x12\x16\n" +
+	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\x98\x01\n" +
+	"\aReserve\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
+	"\x03ref\x18\x02 \x01(\x04R\x03ref\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\rR\x02to\x12\x14\n" +
+	"\x05asset\x18\x04 \x01(\rR\x05asset\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x19\n" +
+	"\x05until\x18\x06 \x01(\tH\x00R\x05until\x88\x01\x01B\b\n" +
+	"\x06_until\"]\n" +
+	"\aRelease\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
+	"\x03ref\x18\x02 \x01(\x04R\x03ref\x12\x1b\n" +
+	"\x06amount\x18\x03 \x01(\x04H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\a_amount\"]\n" +
+	"\aCapture\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
+	"\x03ref\x18\x02 \x01(\x04R\x03ref\x12\x1b\n" +
+	"\x06amount\x18\x03 \x01(\x04H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\a_amount\"\xa0\x02\n" +
+	"\bInstruct\x12\x16\n" +
+	"\x06seller\x18\x01 \x01(\rR\x06seller\x12\x14\n" +
+	"\x05buyer\x18\x02 \x01(\rR\x05buyer\x12\x10\n" +
+	"\x03ref\x18\x03 \x01(\x04R\x03ref\x12\x14\n" +
+	"\x05asset\x18\x04 \x01(\rR\x05asset\x12\x1a\n" +
+	"\bquantity\x18\x05 \x01(\x04R\bquantity\x12$\n" +
+	"\vcash_amount\x18\x06 \x01(\x04H\x00R\n" +
+	"cashAmount\x88\x01\x01\x12\x1f\n" +
+	"\vsettle_date\x18\a \x01(\tR\n" +
+	"settleDate\x12\x1d\n" +
+	"\apartial\x18\b \x01(\bH\x01R\apartial\x88\x01\x01\x12\x17\n" +
+	"\x04held\x18\t \x01(\bH\x02R\x04held\x88\x01\x01B\x0e\n" +
+	"\f_cash_amountB\n" +
+	"\n" +
+	"\b_partialB\a\n" +
+	"\x05_held\"]\n" +
+	"\aSetHold\x12\x16\n" +
+	"\x06seller\x18\x01 \x01(\rR\x06seller\x12\x14\n" +
+	"\x05buyer\x18\x02 \x01(\rR\x05buyer\x12\x10\n" +
+	"\x03ref\x18\x03 \x01(\x04R\x03ref\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\bR\x04held\"H\n" +
+	"\x06Cancel\x12\x16\n" +
+	"\x06seller\x18\x01 \x01(\rR\x06seller\x12\x14\n" +
+	"\x05buyer\x18\x02 \x01(\rR\x05buyer\x12\x10\n" +
+	"\x03ref\x18\x03 \x01(\x04R\x03ref\"7\n" +
+	"\x06Settle\x12-\n" +
+	"\x05items\x18\x01 \x03(\v2\x17.keelhaul.v1.SettleItemR\x05items\"z\n" +
+	"\n" +
+	"SettleItem\x12\x16\n" +
+	"\x06seller\x18\x01 \x01(\rR\x06seller\x12\x14\n" +
+	"\x05buyer\x18\x02 \x01(\rR\x05buyer\x12\x10\n" +
+	"\x03ref\x18\x03 \x01(\x04R\x03ref\x12\x1f\n" +
+	"\bquantity\x18\x04 \x01(\x04H\x00R\bquantity\x88\x01\x01B\v\n" +
+	"\t_quantity\"V\n" +
+	"\bAnnounce\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12$\n" +
+	"\vrecord_date\x18\x02 \x01(\tH\x00R\n" +
+	"recordDate\x88\x01\x01B\x0e\n" +
+	"\f_record_date\"\x88\x01\n" +
+	"\aDeclare\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12\"\n" +
+	"\n" +
+	"retire_ppm\x18\x03 \x01(\rH\x00R\tretirePpm\x88\x01\x01\x12\x17\n" +
+	"\x04next\x18\x04 \x01(\tH\x01R\x04next\x88\x01\x01B\r\n" +
+	"\v_retire_ppmB\a\n" +
+	"\x05_next\"]\n" +
+	"\n" +
+	"PayHolders\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\rR\x05first\x12\x19\n" +
+	"\x05count\x18\x03 \x01(\rH\x00R\x05count\x88\x01\x01B\b\n" +
+	"\x06_count\"\x92\x01\n" +
+	"\x05Order\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
+	"\x05asset\x18\x02 \x01(\rR\x05asset\x12$\n" +
+	"\vcash_amount\x18\x03 \x01(\x04H\x00R\n" +
+	"cashAmount\x88\x01\x01\x12\x19\n" +
+	"\x05units\x18\x04 \x01(\x04H\x01R\x05units\x88\x01\x01B\x0e\n" +
+	"\f_cash_amountB\b\n" +
+	"\x06_units\"g\n" +
+	"\rWithdrawOrder\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
+	"\x05asset\x18\x02 \x01(\rR\x05asset\x12\x1b\n" +
+	"\x06closed\x18\x03 \x01(\bH\x00R\x06closed\x88\x01\x01B\t\n" +
+	"\a_closed\"\x1e\n" +
+	"\x06CutOff\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\"a\n" +
+	"\x06Strike\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x14\n" +
+	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x1e\n" +
+	"\bfill_ppm\x18\x03 \x01(\rH\x00R\afillPpm\x88\x01\x01B\v\n" +
+	"\t_fill_ppm\"]\n" +
+	"\n" +
+	"FillOrders\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\rR\x05first\x12\x19\n" +
+	"\x05count\x18\x03 \x01(\rH\x00R\x05count\x88\x01\x01B\b\n" +
+	"\x06_countB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
 
 var (
 	file_transactions_proto_rawDescOnce sync.Once
@@ -1823,7 +3465,7 @@ func file_transactions_proto_rawDescGZIP() []byte {
 	return file_transactions_proto_rawDescData
 }
 
-var file_transactions_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_transactions_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_transactions_proto_goTypes = []any{
 	(*Transaction)(nil),     // 0: keelhaul.v1.Transaction
 	(*Movement)(nil),        // 1: keelhaul.v1.Movement
@@ -1845,6 +3487,25 @@ var file_transactions_proto_goTypes = []any{
 	(*SetAuthority)(nil),    // 17: keelhaul.v1.SetAuthority
 	(*SetRule)(nil),         // 18: keelhaul.v1.SetRule
 	(*ListAsset)(nil),       // 19: keelhaul.v1.ListAsset
+	(*SetAccount)(nil),      // 20: keelhaul.v1.SetAccount
+	(*SetAsset)(nil),        // 21: keelhaul.v1.SetAsset
+	(*SetOpenLimit)(nil),    // 22: keelhaul.v1.SetOpenLimit
+	(*Reserve)(nil),         // 23: keelhaul.v1.Reserve
+	(*Release)(nil),         // 24: keelhaul.v1.Release
+	(*Capture)(nil),         // 25: keelhaul.v1.Capture
+	(*Instruct)(nil),        // 26: keelhaul.v1.Instruct
+	(*SetHold)(nil),         // 27: keelhaul.v1.SetHold
+	(*Cancel)(nil),          // 28: keelhaul.v1.Cancel
+	(*Settle)(nil),          // 29: keelhaul.v1.Settle
+	(*SettleItem)(nil),      // 30: keelhaul.v1.SettleItem
+	(*Announce)(nil),        // 31: keelhaul.v1.Announce
+	(*Declare)(nil),         // 32: keelhaul.v1.Declare
+	(*PayHolders)(nil),      // 33: keelhaul.v1.PayHolders
+	(*Order)(nil),           // 34: keelhaul.v1.Order
+	(*WithdrawOrder)(nil),   // 35: keelhaul.v1.WithdrawOrder
+	(*CutOff)(nil),          // 36: keelhaul.v1.CutOff
+	(*Strike)(nil),          // 37: keelhaul.v1.Strike
+	(*FillOrders)(nil),      // 38: keelhaul.v1.FillOrders
 }
 var file_transactions_proto_depIdxs = []int32{
 	2,  // 0: keelhaul.v1.Transaction.transfer:type_name -> keelhaul.v1.Transfer
@@ -1865,17 +3526,36 @@ var file_transactions_proto_depIdxs = []int32{
 	18, // 15: keelhaul.v1.Transaction.set_rule:type_name -> keelhaul.v1.SetRule
 	13, // 16: keelhaul.v1.Transaction.set_date_limit:type_name -> keelhaul.v1.SetDateLimit
 	14, // 17: keelhaul.v1.Transaction.set_feature_level:type_name -> keelhaul.v1.SetFeatureLevel
-	2,  // 18: keelhaul.v1.Movement.transfer:type_name -> keelhaul.v1.Transfer
-	3,  // 19: keelhaul.v1.Movement.sweep:type_name -> keelhaul.v1.Sweep
-	4,  // 20: keelhaul.v1.Movement.trade:type_name -> keelhaul.v1.Trade
-	5,  // 21: keelhaul.v1.Movement.subscribe:type_name -> keelhaul.v1.Subscribe
-	6,  // 22: keelhaul.v1.Movement.redeem:type_name -> keelhaul.v1.Redeem
-	1,  // 23: keelhaul.v1.Atomic.txs:type_name -> keelhaul.v1.Movement
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 18: keelhaul.v1.Transaction.set_account:type_name -> keelhaul.v1.SetAccount
+	21, // 19: keelhaul.v1.Transaction.set_asset:type_name -> keelhaul.v1.SetAsset
+	22, // 20: keelhaul.v1.Transaction.set_open_limit:type_name -> keelhaul.v1.SetOpenLimit
+	23, // 21: keelhaul.v1.Transaction.reserve:type_name -> keelhaul.v1.Reserve
+	24, // 22: keelhaul.v1.Transaction.release:type_name -> keelhaul.v1.Release
+	25, // 23: keelhaul.v1.Transaction.capture:type_name -> keelhaul.v1.Capture
+	26, // 24: keelhaul.v1.Transaction.instruct:type_name -> keelhaul.v1.Instruct
+	27, // 25: keelhaul.v1.Transaction.set_hold:type_name -> keelhaul.v1.SetHold
+	28, // 26: keelhaul.v1.Transaction.cancel:type_name -> keelhaul.v1.Cancel
+	29, // 27: keelhaul.v1.Transaction.settle:type_name -> keelhaul.v1.Settle
+	31, // 28: keelhaul.v1.Transaction.announce:type_name -> keelhaul.v1.Announce
+	32, // 29: keelhaul.v1.Transaction.declare:type_name -> keelhaul.v1.Declare
+	33, // 30: keelhaul.v1.Transaction.pay_holders:type_name -> keelhaul.v1.PayHolders
+	34, // 31: keelhaul.v1.Transaction.order:type_name -> keelhaul.v1.Order
+	35, // 32: keelhaul.v1.Transaction.withdraw_order:type_name -> keelhaul.v1.WithdrawOrder
+	36, // 33: keelhaul.v1.Transaction.cut_off:type_name -> keelhaul.v1.CutOff
+	37, // 34: keelhaul.v1.Transaction.strike:type_name -> keelhaul.v1.Strike
+	38, // 35: keelhaul.v1.Transaction.fill_orders:type_name -> keelhaul.v1.FillOrders
+	2,  // 36: keelhaul.v1.Movement.transfer:type_name -> keelhaul.v1.Transfer
+	3,  // 37: keelhaul.v1.Movement.sweep:type_name -> keelhaul.v1.Sweep
+	4,  // 38: keelhaul.v1.Movement.trade:type_name -> keelhaul.v1.Trade
+	5,  // 39: keelhaul.v1.Movement.subscribe:type_name -> keelhaul.v1.Subscribe
+	6,  // 40: keelhaul.v1.Movement.redeem:type_name -> keelhaul.v1.Redeem
+	1,  // 41: keelhaul.v1.Atomic.txs:type_name -> keelhaul.v1.Movement
+	30, // 42: keelhaul.v1.Settle.items:type_name -> keelhaul.v1.SettleItem
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_transactions_proto_init() }
@@ -1902,6 +3582,24 @@ func file_transactions_proto_init() {
 		(*Transaction_SetRule)(nil),
 		(*Transaction_SetDateLimit)(nil),
 		(*Transaction_SetFeatureLevel)(nil),
+		(*Transaction_SetAccount)(nil),
+		(*Transaction_SetAsset)(nil),
+		(*Transaction_SetOpenLimit)(nil),
+		(*Transaction_Reserve)(nil),
+		(*Transaction_Release)(nil),
+		(*Transaction_Capture)(nil),
+		(*Transaction_Instruct)(nil),
+		(*Transaction_SetHold)(nil),
+		(*Transaction_Cancel)(nil),
+		(*Transaction_Settle)(nil),
+		(*Transaction_Announce)(nil),
+		(*Transaction_Declare)(nil),
+		(*Transaction_PayHolders)(nil),
+		(*Transaction_Order)(nil),
+		(*Transaction_WithdrawOrder)(nil),
+		(*Transaction_CutOff)(nil),
+		(*Transaction_Strike)(nil),
+		(*Transaction_FillOrders)(nil),
 	}
 	file_transactions_proto_msgTypes[1].OneofWrappers = []any{
 		(*Movement_Transfer)(nil),
@@ -1915,13 +3613,27 @@ func file_transactions_proto_init() {
 	file_transactions_proto_msgTypes[17].OneofWrappers = []any{}
 	file_transactions_proto_msgTypes[18].OneofWrappers = []any{}
 	file_transactions_proto_msgTypes[19].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[20].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[21].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[23].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[24].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[25].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[26].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[30].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[31].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[32].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[33].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[34].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[35].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[37].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transactions_proto_rawDesc), len(file_transactions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

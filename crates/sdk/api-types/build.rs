@@ -25,6 +25,10 @@ const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing
 const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Issue.count SetRule.param
     ListAsset.cash ListAsset.issuer ListAsset.price ListAsset.band_bps ListAsset.fee_bps ListAsset.coupon_bps
     ListAsset.frequency ListAsset.maturity ListAsset.end_of_month ListAsset.dated ListAsset.day_count
+    ListAsset.coupon_hundredths ListAsset.first_coupon SetAccount.broker SetAccount.class SetAsset.suspended
+    SetAsset.forward Reserve.until Release.amount Capture.amount Instruct.cash_amount Instruct.partial
+    Instruct.held SettleItem.quantity Announce.record_date Declare.retire_ppm Declare.next PayHolders.count
+    Order.cash_amount Order.units WithdrawOrder.closed Strike.fill_ppm FillOrders.count
     SetRule.cost_max SetRule.charge_max SetAuthority.band_bps SetAuthority.limit
     Leg.from Leg.to LogEntry.stream LogEntry.number LogEntry.member StatementLine.counterparty AssetsReply.next
     AssetRecord.cash AssetRecord.issuer AssetRecord.band_bps AssetRecord.fee_bps AssetRecord.rule

@@ -16,7 +16,7 @@ use crate::{
 
 const PAGE_ENTRIES: u64 = 32_768;
 
-/// Write the transactions, their results, their legs or the balances, for everything executed so far
+/// Write the transactions, their results, their legs, the balances or what is reserved, for everything executed so far
 #[derive(clap::Args)]
 pub struct Args {
     /// Which file to write
@@ -37,6 +37,8 @@ enum What {
     Results,
     /// A line `ACCOUNT ASSET AMOUNT` for each balance above 0
     Balances,
+    /// The same for the part of each balance that is reserved
+    Reserved,
     /// A line `SEQ KIND FROM TO ASSET AMOUNT` for each leg
     Legs,
 }
@@ -47,9 +49,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // Not from the status, which is old on the small side of a partition.
         let mut last = Seq(client.query_at(&[], args.freshness.min_seq).await?.seq);
         let mut output = Output::replace(&args.out)?;
-        if args.what == What::Balances {
+        if matches!(args.what, What::Balances | What::Reserved) {
             let balances;
-            (last, balances) = client.balances(last).await?;
+            (last, balances) = if args.what == What::Reserved {
+                client.reserved(last).await?
+            } else {
+                client.balances(last).await?
+            };
             output.write_all(balances, |out, ((account, asset), amount)| {
                 files::write_balance(out, account, asset, amount)
             })?;

@@ -1,11 +1,18 @@
 //! `keelhaul replay`: the right answer for a file, with no cluster.
 
-use std::path::PathBuf;
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
 
-use keelhaul_clearing::{Outcome, Seq, Transaction, View, files};
+use anyhow::Context;
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, FeatureLevel, Outcome, Seq, Transaction, View,
+    files::{self, FileError},
+};
 use keelhaul_state::Serial;
 
-use crate::output::{Output, ensure_apart, read_transactions};
+use crate::output::{Output, ensure_apart, read_lines};
 
 /// Transactions parsed before any is executed, so that their accounts can be fetched ahead.
 const CHUNK_TRANSACTIONS: usize = 1024;
@@ -21,17 +28,21 @@ pub struct Args {
     /// Write the final balances here
     #[arg(long, value_name = "OUT")]
     balances: Option<PathBuf>,
+    /// Write what is reserved of the final balances here
+    #[arg(long, value_name = "OUT")]
+    reserved: Option<PathBuf>,
     /// Write every leg here: what moved, from whom to whom, and why
     #[arg(long, value_name = "OUT")]
     legs: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let outputs = [&args.results, &args.balances, &args.legs];
+    let outputs = [&args.results, &args.balances, &args.reserved, &args.legs];
     ensure_apart([&*args.file], outputs.into_iter().filter_map(Option::as_deref))?;
-    let mut transactions = read_transactions(&args.file)?;
+    let mut transactions = read_from_genesis(&args.file)?;
     let mut results = args.results.as_deref().map(Output::replace).transpose()?;
     let balances = args.balances.as_deref().map(Output::replace).transpose()?;
+    let reserved = args.reserved.as_deref().map(Output::replace).transpose()?;
     let mut legs = args.legs.as_deref().map(Output::replace).transpose()?;
 
     let mut serial = Serial::new();
@@ -50,17 +61,35 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         numbers.start += chunk.len() as u64;
     }
-    if let Some(mut balances) = balances {
-        let lines = serial.state().balances();
-        balances.write_all(lines, |out, (account, asset, amount)| {
-            files::write_balance(out, account, asset, amount)
-        })?;
-        balances.finish()?;
-    }
+    balances.map_or(Ok(()), |output| write_amounts(output, serial.state().balances()))?;
+    reserved.map_or(Ok(()), |output| write_amounts(output, serial.state().reserved()))?;
     results.map_or(Ok(()), Output::finish)?;
     legs.map_or(Ok(()), Output::finish)?;
     say!("{}", hex::encode(serial.root()));
     Ok(())
+}
+
+/// The transactions of a file, each of which must be of the feature level that the lines before it have set.
+fn read_from_genesis(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Transaction>>> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let mut level = FeatureLevel::FIRST;
+    Ok(read_lines(file, path).map(move |line| {
+        let (line, transaction) = line?;
+        let checked = transaction.check_level(level).map_err(|fault| FileError::Line { line, fault });
+        checked.with_context(|| path.display().to_string())?;
+        level = transaction.level_after(level);
+        Ok(transaction)
+    }))
+}
+
+fn write_amounts(
+    mut output: Output,
+    lines: impl Iterator<Item = (AccountId, AssetId, Amount)>,
+) -> anyhow::Result<()> {
+    output.write_all(lines, |out, (account, asset, amount)| {
+        files::write_balance(out, account, asset, amount)
+    })?;
+    output.finish()
 }
 
 fn execute_with_legs(

@@ -112,16 +112,41 @@ impl Coupon {
         self.period(date).map_or(0, |period| period.coupons_left)
     }
 
+    /// The first coupon date after `date`, unless the bond has matured.
+    pub fn next_after(&self, date: Date) -> Option<Date> {
+        self.period(date).map(|period| Date(period.next - EPOCH_DAYS))
+    }
+
     /// For how long interest has accrued on `date`, or `None` once the bond has matured.
-    pub(crate) fn accrual(&self, date: Date) -> Option<YearFraction> {
+    pub(crate) fn accrual(&self, date: Date, first_coupon: Option<Date>) -> Option<YearFraction> {
         let Period { previous, next, .. } = self.period(date)?;
         let today = date.0 + EPOCH_DAYS;
+        if first_coupon == Some(Date(next - EPOCH_DAYS))
+            && let Some(dated) = self.dated.filter(|dated| dated.0 + EPOCH_DAYS < previous)
+        {
+            return self.long_accrual(dated, today, next);
+        }
         // Before its dated date a bond accrues nothing, which is the same as starting today.
         let start = self.dated.map_or(previous, |dated| previous.max(dated.0 + EPOCH_DAYS)).min(today);
         Some(match self.day_count {
             DayCount::ActAct => YearFraction {
                 days: today - start,
                 days_a_year: u32::from(self.frequency) * (next - previous),
+            },
+            DayCount::Thirty360 => YearFraction { days: days_360(start, today), days_a_year: 360 },
+        })
+    }
+
+    /// The same in the second period of a long first coupon, which still owes the interest of the first.
+    #[cold]
+    fn long_accrual(&self, dated: Date, today: u32, next: u32) -> Option<YearFraction> {
+        let (Period { previous: before, next: previous, .. }, start) =
+            (self.period(dated)?, dated.0 + EPOCH_DAYS);
+        let (first_days, second_days) = (previous - before, next - previous);
+        Some(match self.day_count {
+            DayCount::ActAct => YearFraction {
+                days: (previous - start) * second_days + (today - previous) * first_days,
+                days_a_year: u32::from(self.frequency) * first_days * second_days,
             },
             DayCount::Thirty360 => YearFraction { days: days_360(start, today), days_a_year: 360 },
         })
@@ -212,16 +237,16 @@ mod tests {
             let coupon = Coupon { end_of_month, dated, ..Coupon::new(0, frequency, maturity) };
             let days = (today - start).num_days().max(0) as u32;
             let days_a_year = (next - previous).num_days() as u32 * u32::from(frequency);
-            prop_assert_eq!(coupon.accrual(date), Some(YearFraction { days, days_a_year }));
+            prop_assert_eq!(coupon.accrual(date, None), Some(YearFraction { days, days_a_year }));
             prop_assert_eq!(coupon.coupons_left(date), coupons_left);
-            prop_assert_eq!(coupon.accrual(maturity), None);
+            prop_assert_eq!(coupon.accrual(maturity, None), None);
 
             let d1 = if start.day() == 31 { 30 } else { start.day() };
             let d2 = if today.day() == 31 && d1 == 30 { 30 } else { today.day() };
             let ordinal = |day: NaiveDate, d: u32| 360 * day.year() as u32 + 30 * day.month() + d;
             let days = if today < start { 0 } else { ordinal(today, d2) - ordinal(start, d1) };
             let coupon = Coupon { day_count: DayCount::Thirty360, ..coupon };
-            prop_assert_eq!(coupon.accrual(date), Some(YearFraction { days, days_a_year: 360 }));
+            prop_assert_eq!(coupon.accrual(date, None), Some(YearFraction { days, days_a_year: 360 }));
         }
     }
 }

@@ -15,6 +15,8 @@ pub struct FeatureLevel(pub u16);
 impl FeatureLevel {
     /// The level of a new venue.
     pub const FIRST: Self = Self(1);
+    /// Brings reservations, instructions, events and orders.
+    pub const SECOND: Self = Self(2);
     /// The highest level that this release knows. It knows all below too.
     pub const SUPPORTED: Self = Self(1);
 

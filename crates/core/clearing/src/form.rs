@@ -8,14 +8,18 @@ use std::fmt::Display;
 use keelhaul_rules::limits::COST_MAX;
 
 use crate::{
-    AccountId, Amount, Date, Listing, Movement, Operation, RuleId, Security, Transaction,
-    calendar::DATE_FORM, units::WHOLE_BPS,
+    AccountId, Accrual, Amount, Date, FeatureLevel, InstructionId, Item, Listing, Movement, Operation,
+    RuleId, Security, Transaction,
+    calendar::DATE_FORM,
+    units::{WHOLE_BPS, WHOLE_PPM},
 };
 
-/// The most accounts in the range of one `open_accounts` or `issue`.
+/// The most accounts in the range of one operation.
 pub const RANGE_ACCOUNTS_MAX: u32 = 1_000;
 /// The most movements in one `atomic` group.
 pub const GROUP_MOVEMENTS_MAX: usize = 16;
+/// The most items in one `settle`.
+pub const SETTLE_ITEMS_MAX: usize = 256;
 const SYMBOL_BYTES_MAX: usize = 32;
 
 /// Why a transaction gets no sequence number.
@@ -34,10 +38,10 @@ impl Malformed {
         Self { field: Some(field.to_owned()), problem: problem.to_string() }
     }
 
-    /// The same fault, as that of a group's member.
-    pub(crate) fn in_member(self, index: usize) -> Self {
+    /// The same fault, as that of a member of a list.
+    pub(crate) fn in_member(self, list: &str, index: usize) -> Self {
         let field = self.field.map(|field| format!(".{field}")).unwrap_or_default();
-        Self::new(&format!("txs[{index}]{field}"), self.problem)
+        Self::new(&format!("{list}[{index}]{field}"), self.problem)
     }
 }
 
@@ -55,8 +59,14 @@ impl Transaction {
             }
             Operation::SetFrozen { .. }
             | Operation::SetDateLimit { .. }
+            | Operation::SetAccount { .. }
+            | Operation::SetAsset { .. }
+            | Operation::WithdrawOrder { .. }
+            | Operation::CutOff { .. }
             | Operation::SetFeatureLevel { .. } => Ok(()),
-            Operation::OpenAccounts { first, count, .. } => check_range(*first, *count),
+            Operation::OpenAccounts { first, count, .. }
+            | Operation::PayHolders { first, count, .. }
+            | Operation::FillOrders { first, count, .. } => check_range(*first, *count),
             Operation::ListAsset { listing, .. } => check_listing(listing),
             Operation::Issue { first, count, amount, .. } => {
                 check_range(*first, *count)?;
@@ -75,8 +85,108 @@ impl Transaction {
                 between("cost_max", (*cost_max).into(), 1, COST_MAX.into())?;
                 between("charge_max", charge_max.0, 0, Amount::MAX.0)
             }
+            Operation::ListBond { listing, accrual, .. } => {
+                check_listing(listing)?;
+                check_accrual(listing, *accrual)
+            }
+            Operation::SetOpenLimit { limit, .. } => in_range("limit", limit.0),
+            Operation::Reserve { account, reference, pledge } => {
+                in_range("ref", reference.0)?;
+                require(pledge.to != *account, "to", "must differ from `account`")?;
+                positive("amount", pledge.amount.0)?;
+                check_date("until", pledge.until)
+            }
+            Operation::Release { reference, amount, .. } | Operation::Capture { reference, amount, .. } => {
+                in_range("ref", reference.0)?;
+                amount.map_or(Ok(()), |amount| positive("amount", amount.0))
+            }
+            Operation::Instruct { id, deal, .. } => {
+                check_instruction(*id)?;
+                positive("quantity", deal.quantity.0)?;
+                in_range("cash_amount", deal.cash_amount.0)?;
+                check_date("settle_date", Some(deal.settle_date))
+            }
+            Operation::SetHold { id, .. } | Operation::Cancel { id } => check_instruction(*id),
+            Operation::Settle { items } => check_items(items),
+            Operation::Announce { record_date, .. } => check_date("record_date", *record_date),
+            Operation::Declare { rate, retire_ppm, next, .. } => {
+                in_range("rate", rate.0)?;
+                between("retire_ppm", (*retire_ppm).into(), 0, WHOLE_PPM.into())?;
+                check_date("next", *next)
+            }
+            Operation::Order { cash_amount, units, .. } => {
+                in_range("cash_amount", cash_amount.0)?;
+                in_range("units", units.0)?;
+                require(
+                    (cash_amount.0 > 0) != (units.0 > 0),
+                    "cash_amount",
+                    "or `units` must be above 0, but not both",
+                )
+            }
+            Operation::Strike { price, fill_ppm, .. } => {
+                positive("price", price.0)?;
+                between("fill_ppm", (*fill_ppm).into(), 0, WHOLE_PPM.into())
+            }
         }
     }
+
+    /// Checks that it has no operation or field of a feature level above the one in force.
+    #[inline]
+    pub fn check_level(&self, in_force: FeatureLevel) -> Checked {
+        if self.operation.level() <= in_force { Ok(()) } else { Err(self.too_early(in_force)) }
+    }
+
+    #[cold]
+    fn too_early(&self, in_force: FeatureLevel) -> Malformed {
+        let (field, subject) = match self.operation {
+            Operation::ListBond { accrual: Accrual { first_coupon: Some(_), .. }, .. } => {
+                ("first_coupon", String::new())
+            }
+            Operation::ListBond { .. } => ("coupon_hundredths", String::new()),
+            ref operation => ("op", format!("is `{}`, which ", operation.name())),
+        };
+        let needed = self.operation.level();
+        let problem = format_args!(
+            "{subject}needs feature level {needed}, but level {in_force} is in force: the venue must first activate it, \
+             with `keelhaul activate {needed}` or a `set_feature_level`"
+        );
+        Malformed::new(field, problem)
+    }
+}
+
+fn check_instruction(id: InstructionId) -> Checked {
+    require(id.buyer != id.seller, "seller", "must differ from `buyer`")?;
+    in_range("ref", id.reference.0)
+}
+
+fn check_items(items: &[Item]) -> Checked {
+    require((1..=SETTLE_ITEMS_MAX).contains(&items.len()), "items", "must hold 1 to 256 items")?;
+    for (index, &Item { id, quantity }) in items.iter().enumerate() {
+        check_instruction(id)
+            .and_then(|()| quantity.map_or(Ok(()), |quantity| positive("quantity", quantity.0)))
+            .map_err(|fault| fault.in_member("items", index))?;
+    }
+    let mut ids = Vec::from_iter(items.iter().map(|item| item.id));
+    ids.sort_unstable();
+    require(ids.is_sorted_by(|one, next| one < next), "items", "must name different instructions")
+}
+
+fn check_accrual(listing: &Listing, Accrual { coupon_hundredths, first_coupon }: Accrual) -> Checked {
+    let field = if first_coupon.is_some() { "first_coupon" } else { "coupon_hundredths" };
+    let coupon = listing.security.and_then(|security| security.coupon);
+    let coupon = coupon.ok_or_else(|| Malformed::new(field, "is only for a bond"))?;
+    between("coupon_hundredths", coupon_hundredths.into(), 0, 99)?;
+    let mut allowed = std::iter::successors(coupon.dated, |&date| coupon.next_after(date)).skip(1).take(2);
+    let is_allowed = first_coupon.is_none_or(|first| allowed.any(|date| date == first));
+    require(is_allowed, "first_coupon", "must be the first or second coupon date after a given `dated`")
+}
+
+fn check_date(field: &str, date: Option<Date>) -> Checked {
+    require(date.is_none_or(|date| date <= Date::MAX), field, DATE_FORM)
+}
+
+fn in_range(field: &str, value: u64) -> Checked {
+    between(field, value, 0, Amount::MAX.0)
 }
 
 fn check_movement(movement: &Movement) -> Checked {
@@ -101,7 +211,8 @@ fn check_movement(movement: &Movement) -> Checked {
 
 fn check_group(movements: &[Movement]) -> Checked {
     require((2..=GROUP_MOVEMENTS_MAX).contains(&movements.len()), "txs", "must hold 2 to 16 operations")?;
-    let check_member = |(index, movement)| check_movement(movement).map_err(|fault| fault.in_member(index));
+    let check_member =
+        |(index, movement)| check_movement(movement).map_err(|fault| fault.in_member("txs", index));
     movements.iter().enumerate().try_for_each(check_member)
 }
 

@@ -1,16 +1,16 @@
 //! The legs of a transaction: what moved, from whom to whom, and why.
 //!
-//! [`lay_out`] is the one place that says which legs an operation has. Execution calls it to learn what to try,
-//! and [`for_each_leg`] calls it again afterwards, to say what happened. So legs are never stored or sent between
-//! nodes. They follow from the transaction, its outcome, the [`Terms`] of its assets, which never change, and now
-//! and then a [`Detail`].
+//! [`lay_out`] is the one place that says which legs a movement has. Execution calls it to learn what to try,
+//! and [`for_each_leg`] calls it again afterwards, to say what happened. So a movement's legs are never stored or sent
+//! between nodes. They follow from the transaction, its outcome, the [`Terms`] of its assets, which never change, and
+//! now and then a [`Detail`]. The legs of an operation that depends on rows cannot be derived, so they are [`Recorded`].
 
 use serde::{Deserialize, Serialize};
 use strum::{EnumString, FromRepr, IntoStaticStr};
 
 use crate::{
-    AccountId, Amount, AssetId, Leg, Movement, Operation, Outcome, Reason, Security, Status, Transaction,
-    pricing,
+    AccountId, Amount, AssetId, BrokerId, Leg, Movement, Operation, Outcome, Reason, Security, Status,
+    Transaction, pricing,
 };
 
 /// Why a leg moved what it did.
@@ -31,6 +31,8 @@ pub enum LegKind {
     Issue,
     /// The venue destroyed the amount.
     Retire,
+    /// An issuer paid a holder, as for a coupon.
+    Payout,
 }
 
 impl LegKind {
@@ -53,6 +55,15 @@ pub struct SettledLeg {
     pub asset: AssetId,
     /// How much.
     pub amount: Amount,
+}
+
+impl Leg {
+    /// What it is once it has taken effect, unless it is of nothing.
+    #[inline]
+    pub(crate) fn settled(self, kind: LegKind) -> Option<SettledLeg> {
+        let Self { from, to, asset, amount } = self;
+        (amount.0 > 0).then_some(SettledLeg { kind, from: Some(from), to: Some(to), asset, amount })
+    }
 }
 
 impl SettledLeg {
@@ -88,13 +99,37 @@ pub enum Detail {
     Charge(Amount),
     /// A group settled: each member's `amount`, and what it was charged.
     Members(Vec<(Amount, Amount)>),
-    /// A group failed at this member, counted from 0.
+    /// A group or a `settle` failed at this member or item, counted from 0.
     FailedMember(u8),
     /// A rule stopped it for this reason, and if it is a group, at this member.
     Stopped(Reason, Option<u8>),
+    /// An operation on rows moved something, or concerned an account that it does not name.
+    Recorded(Box<Recorded>),
+    /// A `set_account` took the account away from this broker.
+    FormerBroker(BrokerId),
+}
+
+/// What an operation on rows did to accounts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recorded {
+    /// Its legs, in order.
+    pub legs: Vec<SettledLeg>,
+    /// The accounts that it concerned without naming them or moving anything of theirs: the beneficiary of what was
+    /// released, and those whose orders were dropped.
+    pub parties: Vec<AccountId>,
 }
 
 impl Detail {
+    pub(crate) fn recorded(legs: Vec<SettledLeg>, parties: Vec<AccountId>) -> Option<Self> {
+        (!legs.is_empty() || !parties.is_empty())
+            .then(|| Self::Recorded(Box::new(Recorded { legs, parties })))
+    }
+
+    /// The [`Recorded::parties`], if it has any.
+    pub fn parties(&self) -> &[AccountId] {
+        if let Self::Recorded(recorded) = self { &recorded.parties } else { &[] }
+    }
+
     /// Why a rule stopped the transaction, if one did.
     pub fn reason(&self) -> Option<Reason> {
         if let Self::Stopped(reason, _) = *self { Some(reason) } else { None }
@@ -164,9 +199,9 @@ pub fn for_each_leg(
         return;
     }
     let mut settle = |movement: &Movement, amount, charge: Amount| {
-        let mut leg = |kind, Leg { from, to, asset, amount }| {
-            if amount.0 > 0 {
-                visit(SettledLeg { kind, from: Some(from), to: Some(to), asset, amount });
+        let mut leg = |kind, leg: Leg| {
+            if let Some(settled) = leg.settled(kind) {
+                visit(settled);
             }
         };
         let terms = terms(movement.asset());
@@ -195,7 +230,48 @@ pub fn for_each_leg(
         (&Operation::Retire { asset, account, amount }, None) => {
             visit(SettledLeg { kind: LegKind::Retire, from: Some(account), to: None, asset, amount });
         }
-        (Operation::Atomic(_), _) | (_, Some(_)) => panic!("a transaction comes with its own detail"),
-        (_, None) => {}
+        (
+            Operation::Capture { .. }
+            | Operation::Settle { .. }
+            | Operation::PayHolders { .. }
+            | Operation::Order { .. }
+            | Operation::FillOrders { .. },
+            _,
+        ) => {
+            if let Some(Detail::Recorded(recorded)) = detail {
+                recorded.legs.iter().copied().for_each(visit);
+            }
+        }
+        (
+            Operation::Move(_) | Operation::Atomic(_) | Operation::Issue { .. } | Operation::Retire { .. },
+            _,
+        ) => panic!("a transaction comes with its own detail"),
+        (
+            Operation::SetAuthority { .. }
+            | Operation::OpenAccounts { .. }
+            | Operation::ListAsset { .. }
+            | Operation::ListBond { .. }
+            | Operation::SetPrice { .. }
+            | Operation::SetDate { .. }
+            | Operation::SetFrozen { .. }
+            | Operation::InstallRule { .. }
+            | Operation::SetRule { .. }
+            | Operation::SetDateLimit { .. }
+            | Operation::SetFeatureLevel { .. }
+            | Operation::SetAccount { .. }
+            | Operation::SetAsset { .. }
+            | Operation::SetOpenLimit { .. }
+            | Operation::Reserve { .. }
+            | Operation::Release { .. }
+            | Operation::Instruct { .. }
+            | Operation::SetHold { .. }
+            | Operation::Cancel { .. }
+            | Operation::Announce { .. }
+            | Operation::Declare { .. }
+            | Operation::WithdrawOrder { .. }
+            | Operation::CutOff { .. }
+            | Operation::Strike { .. },
+            _,
+        ) => {}
     }
 }

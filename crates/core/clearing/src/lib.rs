@@ -2,7 +2,7 @@
 //!
 //! A transaction arrives as JSON ([`json::parse`]) or in binary ([`Transaction::check`]), and either way
 //! may be refused as [`Malformed`]. Every other one has an [`Outcome`], which [`execute`] gives.
-//! docs/reference/transactions.md is the contract that this crate implements.
+//! docs/reference/transactions.md and level-2.md are the contract that this crate implements.
 
 mod calendar;
 mod execute;
@@ -13,21 +13,33 @@ pub mod json;
 mod legs;
 mod packed;
 mod pricing;
+mod profile;
 mod reason;
 mod records;
+mod row;
 mod shard;
+mod tables;
 mod transaction;
 mod units;
 mod view;
 
-pub use execute::{answer, execute, execute_in_detail};
+pub use execute::{
+    AllRules, Netting, SETTLE_COST_MAX, answer, call_rules, execute, execute_in_detail, execute_movements,
+};
 pub use feature_level::{FeatureLevel, TooOld};
-pub use form::{GROUP_MOVEMENTS_MAX, Malformed, RANGE_ACCOUNTS_MAX};
-pub use legs::{Detail, LegKind, SettledLeg, Terms, charge_leg, for_each_leg};
+pub use form::{GROUP_MOVEMENTS_MAX, Malformed, RANGE_ACCOUNTS_MAX, SETTLE_ITEMS_MAX};
+pub use legs::{Detail, LegKind, Recorded, SettledLeg, Terms, charge_leg, for_each_leg};
 pub use packed::{Packed, Packer};
 pub use reason::Reason;
-pub use records::{Account, Asset, Authority, Coupon, DayCount, Listing, Security, Write};
+pub use records::{Account, Accrual, Asset, Authority, Coupon, DayCount, Listing, Security, Write};
+pub use row::{Row, RowKey, RowValue, Table};
 pub use shard::{PARTITIONS, Shard};
-pub use transaction::{Movement, Operation, Outcome, Status, Transaction};
-pub use units::{AccountId, Amount, AssetId, BrokerId, Date, Price, RuleId, Seq, Symbol, WHOLE_BPS};
+pub use tables::{
+    Cycle, Entitlement, Event, Instruction, Lifecycle, OpenItems, Order, Record, Reservation, Reserved,
+    Sides, Strike,
+};
+pub use transaction::{Deal, InstructionId, Item, Movement, Operation, Outcome, Pledge, Status, Transaction};
+pub use units::{
+    AccountId, Amount, AssetId, BrokerId, Date, Price, Ref, RuleId, Seq, Symbol, WHOLE_BPS, WHOLE_PPM,
+};
 pub use view::{Leg, Rules, View};

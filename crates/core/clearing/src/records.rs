@@ -4,7 +4,9 @@ use keelhaul_rules::{Module, limits::COST_MAX};
 use serde::{Deserialize, Serialize};
 use strum::{EnumString, IntoStaticStr};
 
-use crate::{AccountId, Amount, AssetId, BrokerId, Date, Price, RuleId, Symbol, WHOLE_BPS};
+use crate::{
+    AccountId, Amount, AssetId, BrokerId, Date, Price, RuleId, Status, Symbol, WHOLE_BPS, transaction::ensure,
+};
 
 /// An account, without its balances.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,13 @@ pub struct Security {
     pub coupon: Option<Coupon>,
 }
 
+impl Security {
+    /// Checks that a bond matures after this date.
+    pub(crate) fn ensure_unmatured(&self, date: Date) -> Result<(), Status> {
+        ensure(self.coupon.is_none_or(|coupon| date < coupon.maturity), Status::Matured)
+    }
+}
+
 /// What makes a security a bond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coupon {
@@ -72,6 +81,15 @@ impl Coupon {
     pub fn new(rate_bps: u16, frequency: u8, maturity: Date) -> Self {
         Self { rate_bps, frequency, maturity, end_of_month: false, dated: None, day_count: DayCount::ActAct }
     }
+}
+
+/// The terms of a bond that level 2 adds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accrual {
+    /// Hundredths of a basis point, on top of the yearly rate.
+    pub coupon_hundredths: u8,
+    /// The first coupon that is paid. It is a long one if a coupon date lies between it and the dated date.
+    pub first_coupon: Option<Date>,
 }
 
 /// A day-count convention.
@@ -168,4 +186,8 @@ pub enum Write {
     DateLimit(u16),
     /// Raises the feature level.
     FeatureLevel(crate::FeatureLevel),
+    /// Makes, replaces or removes a row of any table.
+    Row(Box<crate::Row>),
 }
+
+const _: () = assert!(size_of::<Write>() == 24);

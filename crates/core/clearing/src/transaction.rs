@@ -9,7 +9,9 @@ use keelhaul_rules::{Module, limits::COST_MAX};
 use serde::{Deserialize, Serialize};
 use strum::{EnumString, IntoStaticStr, VariantArray};
 
-use crate::{AccountId, Amount, AssetId, BrokerId, Date, FeatureLevel, Listing, Price, RuleId, WHOLE_BPS};
+use crate::{
+    AccountId, Accrual, Amount, AssetId, BrokerId, Date, FeatureLevel, Listing, Price, Ref, RuleId, WHOLE_BPS,
+};
 
 /// An operation and the broker that submitted it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +23,7 @@ pub struct Transaction {
 /// What a transaction asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
+#[rustfmt::skip]
 pub enum Operation {
     Move(Movement),
     Atomic(Vec<Movement>),
@@ -36,6 +39,64 @@ pub enum Operation {
     SetRule { asset: AssetId, rule: RuleId, param: Amount, cost_max: u32, charge_max: Amount },
     SetDateLimit { days: u16 },
     SetFeatureLevel { level: FeatureLevel },
+    // A `list_asset` that states a field of level 2.
+    #[strum(serialize = "list_asset")]
+    ListBond { asset: AssetId, listing: Box<Listing>, accrual: Accrual },
+    SetAccount { account: AccountId, broker: Option<BrokerId>, class: Option<u8> },
+    SetAsset { asset: AssetId, suspended: Option<bool>, forward: Option<bool> },
+    SetOpenLimit { broker: BrokerId, limit: Amount },
+    Reserve { account: AccountId, reference: Ref, pledge: Box<Pledge> },
+    Release { account: AccountId, reference: Ref, amount: Option<Amount> },
+    Capture { account: AccountId, reference: Ref, amount: Option<Amount> },
+    Instruct { id: InstructionId, deal: Box<Deal>, held: bool },
+    SetHold { id: InstructionId, held: bool },
+    Cancel { id: InstructionId },
+    Settle { items: Vec<Item> },
+    Announce { asset: AssetId, record_date: Option<Date> },
+    Declare { asset: AssetId, rate: Amount, retire_ppm: u32, next: Option<Date> },
+    PayHolders { asset: AssetId, first: AccountId, count: u32 },
+    Order { account: AccountId, asset: AssetId, cash_amount: Amount, units: Amount },
+    WithdrawOrder { account: AccountId, asset: AssetId, closed: bool },
+    CutOff { asset: AssetId },
+    Strike { asset: AssetId, price: Price, fill_ppm: u32 },
+    FillOrders { asset: AssetId, first: AccountId, count: u32 },
+}
+
+// Resolvers queue transactions by the hundred thousand, so what is larger than a trade goes in a box.
+const _: () = assert!(size_of::<Transaction>() == 48);
+
+/// What a reservation sets aside, and for whom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pledge {
+    pub to: AccountId,
+    pub asset: AssetId,
+    pub amount: Amount,
+    pub until: Option<Date>,
+}
+
+/// Names an instruction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct InstructionId {
+    pub seller: AccountId,
+    pub buyer: AccountId,
+    pub reference: Ref,
+}
+
+/// The terms of an instruction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deal {
+    pub asset: AssetId,
+    pub quantity: Amount,
+    pub cash_amount: Amount,
+    pub settle_date: Date,
+    pub partial: bool,
+}
+
+/// One instruction in a `settle`, and how much of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    pub id: InstructionId,
+    pub quantity: Option<Amount>,
 }
 
 /// The five operations that move assets.
@@ -80,6 +141,17 @@ pub enum Status {
     RuleFailed,
     DateTooFar,
     OverLimit,
+    Suspended,
+    StillPaying,
+    UnknownRef,
+    TooMuch,
+    Lapsed,
+    Mismatch,
+    Unmatched,
+    NotDue,
+    OnHold,
+    NoPartial,
+    ShortOfSecurities,
 }
 
 impl Status {
@@ -96,9 +168,12 @@ pub(crate) fn ensure(holds: bool, otherwise: Status) -> Result<(), Status> {
 }
 
 impl Operation {
-    /// Whether it is one of the venue's operations, which end `not_permitted` for any other broker.
-    pub fn is_venue_only(&self) -> bool {
-        !matches!(self, Self::Move(_) | Self::Atomic(_) | Self::SetAuthority { .. })
+    /// The asset that it lists, if it is a `list_asset`.
+    pub fn listing(&self) -> Option<(AssetId, &Listing)> {
+        let (Self::ListAsset { asset, listing } | Self::ListBond { asset, listing, .. }) = self else {
+            return None;
+        };
+        Some((*asset, listing))
     }
 
     /// What its sender should know, though it is allowed.
@@ -119,19 +194,10 @@ impl Operation {
 }
 
 impl Transaction {
-    /// The accounts that it names, as ranges: the first, and how many.
-    pub fn named_accounts(&self) -> impl Iterator<Item = (AccountId, u32)> {
-        let named = match self.operation {
-            Operation::OpenAccounts { first, count, .. } | Operation::Issue { first, count, .. } => {
-                Some((first, count))
-            }
-            Operation::SetAuthority { account, .. }
-            | Operation::Retire { account, .. }
-            | Operation::SetFrozen { account, .. } => Some((account, 1)),
-            Operation::ListAsset { ref listing, .. } => listing.security.map(|security| (security.issuer, 1)),
-            _ => None,
-        };
-        self.movements().iter().flat_map(Movement::accounts).map(|account| (account, 1)).chain(named)
+    /// Its items, if it is a `settle`.
+    #[inline]
+    pub fn items(&self) -> &[Item] {
+        if let Operation::Settle { items } = &self.operation { items } else { &[] }
     }
 
     /// The movements that it makes: one, a group's, or none.

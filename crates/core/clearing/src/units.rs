@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// The basis points in a whole.
 pub const WHOLE_BPS: u16 = 10_000;
+/// The millionths in a whole.
+pub const WHOLE_PPM: u32 = 1_000_000;
 
 macro_rules! unit {
     ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
@@ -24,7 +26,10 @@ unit! {
     /// Names a broker.
     BrokerId(u16);
     /// A whole number of an asset's smallest unit, at most [`Amount::MAX`].
+    #[derive(derive_more::Add, derive_more::Sub)]
     Amount(u64);
+    /// The submitter's own number for a reservation or an instruction, at most [`Amount::MAX`].
+    Ref(u64);
     /// Cash units for 1,000,000 units of an asset.
     Price(u64);
     /// A transaction's place in the sequence, from 1. As a position, the state after that many.
@@ -49,11 +54,29 @@ impl RuleId {
 impl BrokerId {
     /// The venue itself.
     pub const VENUE: Self = Self(0);
+
+    /// Whether it carries an account. The venue counts as carrying all.
+    #[inline]
+    pub fn carries(self, account: crate::Account) -> bool {
+        self == account.broker || self == Self::VENUE
+    }
 }
 
 impl Amount {
     /// The largest amount, price and supply.
     pub const MAX: Self = Self(i64::MAX as u64);
+}
+
+impl std::ops::AddAssign for Amount {
+    fn add_assign(&mut self, other: Self) {
+        self.0 += other.0;
+    }
+}
+
+impl std::ops::SubAssign for Amount {
+    fn sub_assign(&mut self, other: Self) {
+        self.0 -= other.0;
+    }
 }
 
 /// Days since 1970-01-01.

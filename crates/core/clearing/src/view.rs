@@ -7,7 +7,8 @@
 use keelhaul_rules::{Arguments, Module, Verdict};
 
 use crate::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, RuleId, Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, RowKey, RuleId,
+    Write,
 };
 
 /// A movement of one asset between two accounts.
@@ -47,6 +48,12 @@ pub trait View {
     fn account(&self, account: AccountId) -> Option<Account>;
     /// The authority that `broker` was given to trade for `account`, if any.
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority>;
+    /// The brokers that have an authority over an account, in order.
+    fn authorized(&self, account: AccountId) -> Vec<BrokerId>;
+    /// The bytes of a row, if there is one.
+    fn row(&self, key: RowKey) -> Option<&[u8]>;
+    /// The first row at or after a key, among those of the same table and owner.
+    fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])>;
     /// An exact read.
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount;
     /// A predicate.
@@ -101,6 +108,19 @@ macro_rules! read_records_from {
             broker: $crate::BrokerId,
         ) -> Option<$crate::Authority> {
             self.$field.authority(account, broker)
+        }
+
+        fn authorized(&self, account: $crate::AccountId) -> Vec<$crate::BrokerId> {
+            self.$field.authorized(account)
+        }
+
+        #[inline]
+        fn row(&self, key: $crate::RowKey) -> Option<&[u8]> {
+            self.$field.row(key)
+        }
+
+        fn next_row(&self, from: $crate::RowKey) -> Option<($crate::RowKey, &[u8])> {
+            self.$field.next_row(from)
         }
     };
 }

@@ -1,12 +1,15 @@
 //! Parsing transactions: what is read, what is refused, and which field is blamed.
 
-use keelhaul_clearing::{Amount, BrokerId, Malformed, Movement, Transaction, files, json};
+use keelhaul_clearing::{Amount, BrokerId, FeatureLevel, Malformed, Movement, Transaction, files, json};
 use proptest::{prelude::*, sample::Index};
 
 const BASIC: &str = include_str!("../../../../tests/vectors/basic.jsonl");
 const TERMS: &str = include_str!("../../../../tests/vectors/terms.jsonl");
 const EXTREMES: &str = include_str!("../../../../tests/vectors/extremes.jsonl");
 const MALFORMED: &str = include_str!("../../../../tests/vectors/malformed.jsonl");
+const LEVEL_2: &str = include_str!("../../../../tests/vectors/level-2.jsonl");
+const LONG_COUPON: &str = include_str!("../../../../tests/vectors/level-2-long-coupon.jsonl");
+const LEVEL_2_MALFORMED: &str = include_str!("../../../../tests/vectors/level-2.malformed.jsonl");
 
 fn parse(text: &str) -> Result<Transaction, Malformed> {
     json::parse(text.as_bytes(), None)
@@ -43,8 +46,61 @@ fn every_malformed_vector_is_refused_for_its_own_fault() {
 }
 
 #[test]
+fn every_malformed_vector_of_level_2_is_refused_for_its_own_fault() {
+    let expected = "level account broker class broker frozen suspended forward limit limit broker coupon_hundredths \
+        forward coupon_hundredths to to amount ref ref ref ref until until amount asset amount amount to seller quantity \
+        cash_amount settle_date settle_date partial held price held seller ref seller items items items - items items \
+        items[0].seller items[0].quantity items[0].by items[0].ref ref items record_date record_date rate rate rate \
+        retire_ppm next first count count count cash_amount cash_amount cash_amount ref asset closed asset price price \
+        fill_ppm count count txs[1].op txs[1].op txs[1].op items[0].ref";
+    assert_eq!(Vec::from_iter(LEVEL_2_MALFORMED.lines().map(blamed)), Vec::from_iter(expected.split(' ')));
+}
+
+fn bond(more: &str) -> String {
+    format!(
+        r#"{{"op":"list_asset","by":0,"asset":2,"symbol":"B","kind":"bond","cash":1,"issuer":3,"price":9,"band_bps":5,
+            "fee_bps":5,"coupon_bps":7,"frequency":2,"maturity":"2030-06-30","end_of_month":true,"day_count":"30_360"{more}}}"#
+    )
+}
+
+#[test]
+fn a_first_coupon_is_one_of_the_two_coupon_dates_after_the_dated_date() {
+    let listing =
+        |dated, first| bond(&format!(r#","coupon_hundredths":1,"dated":"{dated}","first_coupon":"{first}""#));
+    for (dated, first) in
+        [("2028-06-29", "2028-06-30"), ("2028-06-30", "2029-06-30"), ("2030-01-01", "2030-06-30")]
+    {
+        assert_survives_writing(&parse(&listing(dated, first)).unwrap());
+    }
+    for (dated, first) in [
+        ("2028-06-30", "2028-06-30"),
+        ("2028-06-29", "2029-06-30"),
+        ("2028-07-01", "2028-12-30"),
+        ("2030-01-01", "2030-12-31"),
+    ] {
+        assert_eq!(blamed(&listing(dated, first)), "first_coupon");
+    }
+    assert_eq!(blamed(&bond(r#","first_coupon":"2030-06-30""#)), "first_coupon");
+}
+
+#[test]
+fn level_1_refuses_a_new_operation_and_a_new_field_even_at_its_default() {
+    let refusal =
+        |text: &str, level| parse(text).unwrap().check_level(level).err().map(|fault| fault.to_string());
+    assert_eq!(refusal(&bond(""), FeatureLevel::FIRST), None);
+    for (text, named) in [
+        (&*bond(r#","coupon_hundredths":0"#), "`coupon_hundredths`"),
+        (r#"{"op":"cut_off","by":1,"asset":2}"#, "`cut_off`"),
+    ] {
+        let message = refusal(text, FeatureLevel::FIRST).unwrap();
+        assert!(message.contains(named) && message.contains("`keelhaul activate 2`"), "{message}");
+        assert_eq!(refusal(text, FeatureLevel::SECOND), None);
+    }
+}
+
+#[test]
 fn what_is_written_is_read_back_the_same() {
-    [BASIC, TERMS, EXTREMES]
+    [BASIC, TERMS, EXTREMES, LEVEL_2, LONG_COUPON]
         .into_iter()
         .flat_map(str::lines)
         .for_each(|line| assert_survives_writing(&parse(line).unwrap()));
@@ -169,13 +225,13 @@ const TOKENS: &[&str] = &[
 ];
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(30_000))]
+    #![proptest_config(ProptestConfig::with_cases(90_000))]
     #[test]
     fn a_mutated_line_is_refused_or_is_json_that_survives_writing(
         line in any::<Index>(),
         edits in prop::collection::vec((any::<Index>(), 0..3usize, prop::sample::select(TOKENS), any::<u8>()), 1..4),
     ) {
-        let lines: Vec<_> = BASIC.lines().chain(MALFORMED.lines()).collect();
+        let lines: Vec<_> = [BASIC, MALFORMED, LEVEL_2].into_iter().flat_map(str::lines).collect();
         let mut text = line.get(&lines).as_bytes().to_vec();
         for (place, removed, token, byte) in edits {
             let start = place.index(text.len());

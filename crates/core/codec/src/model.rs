@@ -150,7 +150,9 @@ impl Model {
         let operation = self.verbatim.code(coder, &mut self.predictor, given)?;
         match operation {
             _ if by != BrokerId::VENUE => {}
-            Operation::ListAsset { asset, ref listing } => self.assets.note_listing(asset, listing),
+            Operation::ListAsset { asset, ref listing } | Operation::ListBond { asset, ref listing, .. } => {
+                self.assets.note_listing(asset, listing)
+            }
             Operation::Issue { asset, first, count, .. } => self.assets.note_issue(asset, first, count),
             _ => {}
         }

@@ -9,7 +9,9 @@
 
 use std::{borrow::Cow, cell::Cell, collections::HashMap};
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, Leg, RuleId, Rules, Transaction, View, Write, execute};
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, Leg, RuleId, Rules, Transaction, View, Write, execute_movements,
+};
 use keelhaul_protocol::speculation::Key;
 use keelhaul_rules::{Arguments, Verdict};
 use keelhaul_state::State;
@@ -64,10 +66,10 @@ impl Forecast {
         self.latest.clear();
     }
 
-    /// Goes through the next transaction, and guesses that its rules allow it.
+    /// Goes through the next transaction's movements, and guesses that their rules allow them.
     pub fn assume(&mut self, state: &State, transaction: &Transaction) {
         let mut view = Expected::new(state, Cow::Owned(std::mem::take(self)), Moment(usize::MAX));
-        execute(transaction, &mut view, &mut Guesses);
+        execute_movements(transaction, &mut view, &mut Guesses);
         *self = view.forecast.into_owned();
     }
 

@@ -28,7 +28,8 @@ enum Effect {
 }
 
 enum RareEffect {
-    Write(Write),
+    /// With the change that it made to the number of balances above 0.
+    Write(Write, i8),
     Detail(Detail),
 }
 
@@ -151,20 +152,20 @@ impl Journal {
     }
 
     /// Notes any other change.
-    pub fn push_write(&mut self, write: Write) {
-        self.push_rare(RareEffect::Write(write));
+    pub fn push_write(&mut self, write: Write, new_balances: i8) {
+        self.push_rare(RareEffect::Write(write, new_balances));
     }
 
     /// Ends the present transaction.
     #[inline]
-    pub fn end(&mut self, outcome: Outcome, detail: Option<&Detail>) {
+    pub fn end(&mut self, outcome: Outcome, detail: Option<Detail>) {
         if outcome.status != Status::Ok {
             self.discard();
         }
         match detail {
             None => {}
-            Some(&Detail::Charge(charge)) => self.effects.push(Effect::Charge(charge)),
-            Some(detail) => self.push_rare(RareEffect::Detail(detail.clone())),
+            Some(Detail::Charge(charge)) => self.effects.push(Effect::Charge(charge)),
+            Some(detail) => self.push_rare(RareEffect::Detail(detail)),
         }
         let end = Mark { effects: self.effects.len() as u32, rare: self.rare.len() as u32 };
         self.outcomes.push((outcome, end));
@@ -246,7 +247,8 @@ impl Journal {
                     Effect::Charge(charge) => packers.details.push(&(place, Detail::Charge(charge))),
                     Effect::Rare => match rare.next().expect("each rare effect is in both lists") {
                         RareEffect::Detail(detail) => packers.details.push_alike(&(place, detail)),
-                        RareEffect::Write(write) => {
+                        RareEffect::Write(write, new_balances) => {
+                            new_entries += i32::from(*new_balances);
                             if let Write::Date(date) = *write {
                                 new_date = Some(date);
                             }

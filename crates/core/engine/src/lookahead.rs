@@ -9,7 +9,8 @@
 //! while the workers run the calls between its earlier links.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, Movement, RuleId, Rules, Seq, Transaction, View, answer, charge_leg, execute,
+    AccountId, Amount, AssetId, Movement, RuleId, Rules, Seq, Transaction, View, answer, charge_leg,
+    execute_movements,
 };
 use keelhaul_protocol::speculation::{Key, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
@@ -79,7 +80,7 @@ impl Walk<'_> {
             let charged = movements.filter_map(|movement| charged_balances(self.state, movement)).flatten();
             finder.is_link = charged.clone().any(|key| self.contended.contains(&key));
             let calls_before = finder.calls.len();
-            execute(transaction, &mut view, &mut finder);
+            execute_movements(transaction, &mut view, &mut finder);
             if finder.calls[calls_before..].iter().any(|call| call.trace.is_none()) {
                 if finder.is_link && finder.runner.is_none() {
                     finder.calls.truncate(calls_before);

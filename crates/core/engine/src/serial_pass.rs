@@ -8,6 +8,9 @@ use crate::{
     verdicts::{BUDGET, LOOKUP_COST, Verdicts},
 };
 
+/// What each further member, item or account of a transaction takes, in a rule's instructions.
+const STEP_COST: u64 = 4 * LOOKUP_COST;
+
 /// How far a pass came.
 pub(crate) struct PassResult {
     /// The transactions that now have their outcomes.
@@ -38,7 +41,8 @@ pub(crate) fn serial_pass(
             exact.journal.discard();
             return PassResult { transactions: place, needs_rule: true };
         }
-        exact.journal.end(outcome, detail.as_ref());
+        exact.journal.end(outcome, detail);
+        exact.spent += STEP_COST * u64::from(transaction.operation.steps() - 1);
     }
     PassResult { transactions: transactions.len(), needs_rule: false }
 }
@@ -47,7 +51,7 @@ pub(crate) fn serial_pass(
 struct Exact<'a> {
     state: &'a mut State,
     journal: &'a mut Journal,
-    /// The work that writes to ranges of accounts have taken, in a rule's instructions.
+    /// The work that long transactions have taken, in a rule's instructions.
     spent: u64,
 }
 
@@ -74,7 +78,13 @@ impl View for Exact<'_> {
         if let Write::Credit { count, .. } | Write::Accounts { count, .. } = write {
             self.spent += LOOKUP_COST * u64::from(count);
         }
+        let new_balances = match write {
+            Write::Balance { account, asset, amount } => {
+                i8::from(amount.0 > 0) - i8::from(self.balance(account, asset).0 > 0)
+            }
+            _ => 0,
+        };
         self.state.apply(&write);
-        self.journal.push_write(write);
+        self.journal.push_write(write, new_balances);
     }
 }

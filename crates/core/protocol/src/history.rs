@@ -77,10 +77,7 @@ impl Entry<'_> {
     /// Who sees it.
     pub fn audience(&self) -> Audience {
         match (self.outcome.status, &self.transaction.operation) {
-            (
-                Status::Ok,
-                Operation::SetDate { .. } | Operation::ListAsset { .. } | Operation::SetRule { .. },
-            ) => Audience::Everyone,
+            (Status::Ok, operation) if operation.is_public() => Audience::Everyone,
             (status, _) if status == Status::Ok || self.transaction.by == BrokerId::VENUE => {
                 Audience::Parties
             }
@@ -108,12 +105,9 @@ impl Entry<'_> {
 
     /// The bond or fund that it listed, if any.
     pub fn listed(&self) -> Option<(AssetId, Terms)> {
-        match &self.transaction.operation {
-            Operation::ListAsset { asset, listing } if self.outcome.status == Status::Ok => {
-                Some((*asset, listing.security.as_ref()?.terms()))
-            }
-            _ => None,
-        }
+        let (asset, listing) =
+            self.transaction.operation.listing().filter(|_| self.outcome.status == Status::Ok)?;
+        Some((asset, listing.security.as_ref()?.terms()))
     }
 }
 

@@ -69,7 +69,7 @@ impl Catalog {
         self.rules_digest
     }
 
-    /// Makes a change, unless it is one to accounts.
+    /// Makes a change, unless it is one to accounts or rows.
     pub fn apply(&mut self, write: &Write) {
         match write {
             Write::Date(date) => self.date = *date,
@@ -84,7 +84,8 @@ impl Catalog {
             Write::Balance { .. }
             | Write::Credit { .. }
             | Write::Accounts { .. }
-            | Write::Authority { .. } => {}
+            | Write::Authority { .. }
+            | Write::Row(_) => {}
         }
     }
 }

@@ -11,6 +11,7 @@ mod commitment;
 mod page_table;
 mod prefetch;
 mod recording;
+mod rows;
 mod serial;
 mod slot;
 mod spill;

@@ -16,6 +16,8 @@ pub(crate) struct Slot {
     pub record: Option<Account>,
     /// Whether it has given any authority.
     pub has_authorities: bool,
+    /// A bit for each table in which it owns rows, which spares most accounts the search for them.
+    pub row_tables: u8,
     /// An asset named here is never in `spill`. Its place is free for another once its amount is 0.
     assets: [AssetId; INLINE_BALANCES],
     amounts: [Amount; INLINE_BALANCES],

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, PARTITIONS,
-    RuleId, Shard, Transaction, View, Write,
+    Reserved, Row, RowKey, RuleId, Shard, Table, Transaction, View, Write,
 };
 use keelhaul_rules::Module;
 
@@ -12,10 +12,11 @@ use crate::{
     catalog::Catalog,
     page_table::{PREFETCH_BATCH, PageTable},
     prefetch::prefetch,
+    rows::{RowMap, Rows},
     slot::Slot,
 };
 
-/// A shard's accounts, and the catalog. To a transaction, accounts outside the shard do not exist.
+/// A shard's accounts and rows, and the catalog. To a transaction, accounts outside the shard do not exist.
 #[derive(Clone, Debug)]
 pub struct State {
     shard: Shard,
@@ -23,6 +24,7 @@ pub struct State {
     accounts: PageTable,
     /// An account can give 65,536 of them. In a list of its own, each change would have to move all the rest.
     authorities: BTreeMap<(AccountId, BrokerId), Authority>,
+    rows: Rows,
 }
 
 impl State {
@@ -33,6 +35,7 @@ impl State {
             catalog: Catalog::default(),
             accounts: PageTable::default(),
             authorities: BTreeMap::new(),
+            rows: Rows::default(),
         };
         state.apply(&Write::Accounts { first: AccountId::FEES, count: 1, record: Account::default() });
         state
@@ -66,6 +69,7 @@ impl State {
             Write::Authority { account, broker, ref record } if shard.contains(account) => {
                 self.set_authority(account, broker, record.as_deref().copied());
             }
+            Write::Row(ref row) if shard.contains(row.key.home()) => self.set_row(row),
             // The catalog ignores what is left of the writes to accounts, which are those of other shards.
             _ => self.catalog.apply(write),
         }
@@ -127,6 +131,22 @@ impl State {
         })
     }
 
+    /// An owner's rows of one table, in order from a key on.
+    pub fn rows_from(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &[u8])> {
+        self.rows.range(first..=first.last())
+    }
+
+    /// What is reserved of an account's balances, in order of asset.
+    pub fn reserved_of(&self, account: AccountId) -> impl Iterator<Item = (AccountId, AssetId, Amount)> {
+        self.rows_from(RowKey::first(Table::Reserved, account.0)).map(Reserved::in_row)
+    }
+
+    /// All that is reserved, in the order of [`Self::balances`].
+    pub fn reserved(&self) -> impl Iterator<Item = (AccountId, AssetId, Amount)> {
+        let owners = self.accounts.open(0..PARTITIONS).filter(|(_, slot)| slot.row_tables != 0);
+        owners.flat_map(|(account, _)| self.reserved_of(account))
+    }
+
     /// Writes that rebuild the catalog from genesis.
     pub fn catalog_writes(&self) -> impl Iterator<Item = Write> {
         let rules =
@@ -144,9 +164,9 @@ impl State {
             .chain(assets)
     }
 
-    /// Writes that rebuild a partition's accounts. Each account's writes begin with its record.
+    /// Writes that rebuild a partition: its accounts, and then its rows. Each account's writes begin with its record.
     pub fn partition_writes(&self, partition: u16) -> impl Iterator<Item = Write> {
-        self.accounts.open(partition..partition + 1).flat_map(|(account, slot)| {
+        let accounts = self.accounts.open(partition..partition + 1).flat_map(|(account, slot)| {
             let record = slot.record.map(|record| Write::Accounts { first: account, count: 1, record });
             let brokers = slot.has_authorities.then(|| self.authorities(account)).into_iter().flatten();
             let authorities = brokers.map(move |(broker, record)| Write::Authority {
@@ -157,7 +177,9 @@ impl State {
             let balances = listed_balances(slot).into_iter();
             let balances = balances.map(move |(asset, amount)| Write::Balance { account, asset, amount });
             record.into_iter().chain(authorities).chain(balances)
-        })
+        });
+        let rows = Table::ALL.iter().flat_map(move |&table| self.rows.all(table, partition));
+        accounts.chain(rows.map(|(key, value)| Write::Row(Box::new(Row { key, value: value.into() }))))
     }
 
     /// Writes that rebuild all of it from genesis. Equal states give equal writes.
@@ -169,6 +191,10 @@ impl State {
     #[inline]
     pub(crate) fn slot(&self, account: AccountId) -> Option<&Slot> {
         self.accounts.slot(account)
+    }
+
+    pub(crate) fn rows(&self) -> &Rows {
+        &self.rows
     }
 
     /// Applies a leg if the payer holds enough, and returns the two balances as it left each.
@@ -193,6 +219,28 @@ impl State {
         let has_authorities = record.is_some() || self.authorities(account).next().is_some();
         self.accounts.opened(account).has_authorities = has_authorities;
     }
+
+    fn set_row(&mut self, row @ Row { key, value }: &Row) {
+        self.rows.apply(row);
+        if let Some(bit) = table_bit(key.table) {
+            let has_rows =
+                !value.is_empty() || self.rows_from(RowKey::first(key.table, key.owner)).next().is_some();
+            let tables = &mut self.accounts.opened(key.home()).row_tables;
+            *tables = if has_rows { *tables | bit } else { *tables & !bit };
+        }
+    }
+}
+
+/// A table's bit in [`Slot::row_tables`], if it has one.
+#[inline]
+fn table_bit(table: Table) -> Option<u8> {
+    1_u8.checked_shl(table as u32).filter(|_| table.is_by_account())
+}
+
+/// The search is kept out of the code of every leg, which seldom needs it.
+#[inline(never)]
+fn find_row(map: &RowMap, place: u128) -> Option<&[u8]> {
+    map.get(&place).map(|value| &**value)
 }
 
 fn listed_balances(slot: &Slot) -> Vec<(AssetId, Amount)> {
@@ -231,6 +279,23 @@ impl View for State {
 
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
         self.authorities.get(&(account, broker)).copied()
+    }
+
+    fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
+        self.authorities(account).map(|(broker, _)| broker).collect()
+    }
+
+    #[inline]
+    fn row(&self, key: RowKey) -> Option<&[u8]> {
+        let map = self.rows.map(key.table, key.home().partition())?;
+        match table_bit(key.table) {
+            Some(bit) if self.slot(key.home())?.row_tables & bit == 0 => None,
+            _ => find_row(map, key.place()),
+        }
+    }
+
+    fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])> {
+        self.rows_from(from).next()
     }
 
     #[inline]

@@ -119,7 +119,11 @@ impl Auditor {
     }
 
     fn execute(&mut self, header: &Header, seq: Seq, transaction: Transaction) -> Result<Executed, Defect> {
-        transaction.check().map_err(|_| Defect::Malformed(seq))?;
+        let level = self.serial.state().feature_level();
+        transaction
+            .check()
+            .and_then(|()| transaction.check_level(level))
+            .map_err(|_| Defect::Malformed(seq))?;
         let outcome = self.serial.execute(&transaction);
         self.outcomes.push(&outcome);
         let ends_batch = seq == header.last;

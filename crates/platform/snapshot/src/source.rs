@@ -99,6 +99,10 @@ fn is_sound(write: &Write, state: &State) -> bool {
             state.account(*account).is_some() && (record.limit.is_some() || is_unused)
         }
         Write::Asset { record, .. } => u8::try_from(record.listing.symbol.0.len()).is_ok(),
+        Write::Row(row) => {
+            row.is_well_formed()
+                && (!row.key.table.is_by_account() || state.account(row.key.home()).is_some())
+        }
         Write::Rule { .. } | Write::Date(_) | Write::DateLimit(_) | Write::FeatureLevel(_) => true,
         Write::Credit { .. } | Write::Authority { record: None, .. } => false,
     }

@@ -7,11 +7,11 @@
 //! For that very reason a transaction's legs are not shown to those after it. Otherwise a broker could make up any
 //! balance with a trade that it cannot pay for, and every call that read it would have to run again on the resolver.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, collections::BTreeMap};
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RuleId, Rules,
-    Seq, View, Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RowKey,
+    RowValue, RuleId, Rules, Seq, View, Write,
 };
 use keelhaul_protocol::speculation::{Cell, Key, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
@@ -26,6 +26,8 @@ pub(crate) struct KnownState {
     balances: FxHashMap<Key, Amount>,
     assets: FxHashMap<AssetId, Asset>,
     date: Option<Date>,
+    /// The rows that came with the chunk. Any other is taken not to exist.
+    pub rows: BTreeMap<RowKey, RowValue>,
 }
 
 impl KnownState {
@@ -110,6 +112,18 @@ impl View for SpeculativeView<'_> {
 
     fn authority(&self, _: AccountId, _: BrokerId) -> Option<Authority> {
         Some(Authority::UNLIMITED)
+    }
+
+    fn authorized(&self, _: AccountId) -> Vec<BrokerId> {
+        Vec::new()
+    }
+
+    fn row(&self, key: RowKey) -> Option<&[u8]> {
+        self.known.rows.get(&key).map(|value| &**value)
+    }
+
+    fn next_row(&self, _: RowKey) -> Option<(RowKey, &[u8])> {
+        None
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {

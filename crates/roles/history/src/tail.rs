@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use keelhaul_clearing::{AccountId, Operation, Seq};
+use keelhaul_clearing::{AccountId, Detail, Operation, Seq, SettledLeg};
 use keelhaul_protocol::{
     RequestId,
     history::{Entry, ExecutedBundle},
@@ -23,7 +23,7 @@ pub(crate) struct Unstored {
 
 #[derive(Debug, Default)]
 struct Digest {
-    /// The accounts that its movements name, sorted.
+    /// The accounts that its movements name or its recorded legs touch, sorted.
     named: Vec<AccountId>,
     is_administrative: bool,
     /// When the oldest of its ids was made.
@@ -36,10 +36,13 @@ impl Unstored {
             let mut digest = Digest::default();
             for transaction in self.bundle.transactions.iter() {
                 digest.named.extend(transaction.movements().iter().flat_map(|movement| movement.accounts()));
-                digest.is_administrative |= !matches!(
-                    transaction.operation,
-                    Operation::Move(_) | Operation::Atomic(_) | Operation::SetPrice { .. }
-                );
+                digest.is_administrative |= transaction.operation.is_venue_only()
+                    && !matches!(transaction.operation, Operation::SetPrice { .. });
+            }
+            for (_, detail) in self.bundle.particulars.details.iter() {
+                if let Detail::Recorded(recorded) = detail {
+                    digest.named.extend(recorded.legs.iter().flat_map(SettledLeg::accounts));
+                }
             }
             let ids = self.bundle.requests().filter_map(|(.., reference)| reference?.id());
             digest.oldest_id_ms = ids.map(RequestId::made_at_ms).min();
@@ -59,7 +62,7 @@ impl Unstored {
         self.digest().oldest_id_ms.is_some_and(|oldest| oldest <= time_ms)
     }
 
-    /// Whether one of its movements names an account.
+    /// Whether one of its movements names an account, or a recorded leg touches it.
     pub fn names(&self, account: AccountId) -> bool {
         self.digest().named.binary_search(&account).is_ok()
     }

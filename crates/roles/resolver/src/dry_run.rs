@@ -17,11 +17,12 @@ use crate::overlay::{Changes, Overlay};
 
 const TIME_MAX: Duration = Duration::from_millis(20);
 const WORK_MAX: u64 = 2 * COST_MAX as u64;
-/// For each account that a transaction names, and each byte of a rule that it installs.
+/// For each account that a transaction names or goes through, and each byte of a rule that it installs.
 const ACCOUNT_WORK: u64 = 400;
 const MODULE_BYTE_WORK: u64 = 50;
 
 struct MeteredRules<'a> {
+    exact: &'a State,
     runner: &'a mut Runner,
     /// For rules that only this dry run has installed. They must not crowd out those in use.
     passing_runner: Runner,
@@ -37,14 +38,14 @@ impl MeteredRules<'_> {
     }
 }
 
-impl Rules<Overlay<'_>> for MeteredRules<'_> {
-    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &Overlay<'_>) -> Verdict {
+impl<V: View> Rules<V> for MeteredRules<'_> {
+    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
         self.is_cut_short |= self.is_spent();
         if self.is_cut_short {
             return Run::ABANDONED.verdict;
         }
         let runner =
-            if view.exact.rule(rule).is_some() { &mut *self.runner } else { &mut self.passing_runner };
+            if self.exact.rule(rule).is_some() { &mut *self.runner } else { &mut self.passing_runner };
         let module = view.rule(rule).expect("an asset's rule is installed");
         let began = self.io.now();
         let run = runner.run(rule.0, module, arguments, &mut |asked| Some(answer(view, asked)));
@@ -68,6 +69,7 @@ pub(crate) fn rehearse(
 ) -> Vec<Rehearsed> {
     let mut view = Overlay { exact, changes: Changes::default() };
     let mut rules = MeteredRules {
+        exact,
         runner,
         passing_runner: Runner::new(),
         io,
@@ -83,6 +85,7 @@ pub(crate) fn rehearse(
             || found.len() == REQUEST_TRANSACTIONS_MAX
             || !is_allowed
             || transaction.check().is_err()
+            || transaction.check_level(view.feature_level()).is_err()
         {
             return false;
         }
@@ -106,7 +109,12 @@ fn work_besides_rules(transaction: &Transaction) -> u64 {
     match &transaction.operation {
         Operation::InstallRule { module, .. } => MODULE_BYTE_WORK * module.wasm().len() as u64,
         _ => {
-            ACCOUNT_WORK * transaction.named_accounts().map(|(_, count)| u64::from(count)).sum::<u64>().max(1)
+            ACCOUNT_WORK
+                * transaction
+                    .named_accounts()
+                    .map(|(_, count)| u64::from(count))
+                    .sum::<u64>()
+                    .max(transaction.operation.steps().into())
         }
     }
 }

@@ -1,8 +1,10 @@
 //! The exact state, with changes on top that have not happened, for a dry run.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RuleId, View,
-    Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RowKey,
+    RowValue, RuleId, View, Write,
 };
 use keelhaul_protocol::speculation::Key;
 use keelhaul_rules::Module;
@@ -13,9 +15,11 @@ use rustc_hash::FxHashMap;
 pub(crate) struct Changes {
     balances: FxHashMap<Key, Amount>,
     accounts: FxHashMap<AccountId, Account>,
-    authorities: FxHashMap<(AccountId, BrokerId), Option<Authority>>,
+    authorities: BTreeMap<(AccountId, BrokerId), Option<Authority>>,
     assets: FxHashMap<AssetId, Asset>,
     rules: FxHashMap<RuleId, Module>,
+    /// An empty value hides the exact state's row.
+    rows: BTreeMap<RowKey, RowValue>,
     date: Option<Date>,
     date_limit: Option<u16>,
     feature_level: Option<FeatureLevel>,
@@ -67,6 +71,25 @@ impl View for Overlay<'_> {
         changed.unwrap_or_else(|| self.exact.authority(account, broker))
     }
 
+    fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
+        let changed = self.changes.authorities.range((account, BrokerId(0))..=(account, BrokerId(u16::MAX)));
+        let ever = BTreeSet::from_iter(
+            changed.map(|(&(_, broker), _)| broker).chain(self.exact.authorized(account)),
+        );
+        ever.into_iter().filter(|&broker| self.authority(account, broker).is_some()).collect()
+    }
+
+    fn row(&self, key: RowKey) -> Option<&[u8]> {
+        let changed = self.changes.rows.get(&key).map(|value| &**value);
+        changed.or_else(|| self.exact.row(key)).filter(|value| !value.is_empty())
+    }
+
+    fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])> {
+        let changed = self.changes.rows.range(from..=from.last()).find(|(_, value)| !value.is_empty());
+        let unchanged = self.exact.rows_from(from).find(|(key, _)| !self.changes.rows.contains_key(key));
+        changed.map(|(&key, value)| (key, &**value)).into_iter().chain(unchanged).min()
+    }
+
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
         let changed = self.changes.balances.get(&(account, asset)).copied();
         changed.unwrap_or_else(|| self.exact.balance(account, asset))
@@ -97,6 +120,7 @@ impl View for Overlay<'_> {
             }
             Write::Asset { asset, record } => drop(changes.assets.insert(asset, *record)),
             Write::Rule { rule, module } => drop(changes.rules.insert(rule, *module)),
+            Write::Row(row) => drop(changes.rows.insert(row.key, row.value)),
             Write::Date(date) => changes.date = Some(date),
             Write::DateLimit(days) => changes.date_limit = Some(days),
             Write::FeatureLevel(level) => changes.feature_level = Some(level),

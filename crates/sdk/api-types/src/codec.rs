@@ -15,9 +15,9 @@ use crate::{Submission, Submissions, SubmitRequest, Transaction};
 
 /// The largest request has for each transaction a group and its 16 members. This leaves a little over.
 const PARTS_MAX: usize = 20 * REQUEST_TRANSACTIONS_MAX;
-/// The numbers of the fields that lead from `Submissions` to a group's members: `submissions`, `request`,
-/// `txs`, `atomic` and `txs`.
-const NESTING: [u32; 5] = [1, 3, 3, 7, 1];
+/// The numbers of the fields that lead from `Submissions` to the members of a group or a `settle`: `submissions`,
+/// `request`, `txs`, `atomic` or `settle`, and `txs` or `items`.
+const NESTING: [&[u32]; 5] = [&[1], &[3], &[3], &[7, 29], &[1]];
 
 /// Decodes a request. Its parts can take a hundred times what they did on the wire, so `make_room` is asked first.
 pub fn decode<In: Message + Default + 'static>(
@@ -38,14 +38,14 @@ pub fn decode<In: Message + Default + 'static>(
 }
 
 /// How many messages lie along a path of fields.
-fn parts(mut bytes: &[u8], nesting: &[u32]) -> Result<usize, DecodeError> {
+fn parts(mut bytes: &[u8], nesting: &[&[u32]]) -> Result<usize, DecodeError> {
     let Some((&wanted, deeper)) = nesting.split_first() else { return Ok(0) };
     let mut count = 0;
     while !bytes.is_empty() && count <= PARTS_MAX {
         let (field, kind) = decode_key(&mut bytes)?;
         let mut value = bytes;
         skip_field(kind, field, &mut bytes, DecodeContext::default())?;
-        if (field, kind) == (wanted, WireType::LengthDelimited) {
+        if wanted.contains(&field) && kind == WireType::LengthDelimited {
             let length = decode_varint(&mut value)? as usize;
             count += 1 + parts(&value[..length], deeper)?;
         }
@@ -77,6 +77,9 @@ mod tests {
             let submissions = vec![Submission { request: Some(request), ..Default::default() }];
             assert_eq!(refusal(&Submissions { submissions, ..Submissions::default() }), expected);
         }
+        let operation = Some(Operation::Settle(crate::Settle { items: vec![Default::default(); PARTS_MAX] }));
+        let swarm = SubmitRequest { txs: vec![Transaction { by: None, operation }], ..Default::default() };
+        assert_eq!(refusal(&swarm), Some(Code::TooLarge));
         let submissions = vec![Submission::default(); PARTS_MAX + 1];
         assert_eq!(refusal(&Submissions { submissions, ..Submissions::default() }), Some(Code::TooLarge));
     }

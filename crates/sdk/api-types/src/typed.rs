@@ -1,6 +1,6 @@
 //! Transactions and assets, as the API's typed messages.
 
-use keelhaul_clearing::{Asset, AssetId, Listing, Movement, Operation, Transaction};
+use keelhaul_clearing::{Asset, AssetId, Item, Listing, Movement, Operation, Transaction};
 
 use crate::{self as rpc, movement::Operation as Moving, transaction::Operation as Typed};
 
@@ -61,8 +61,105 @@ pub fn transaction(transaction: &Transaction) -> rpc::Transaction {
             cost_max: Some(cost_max),
             charge_max: Some(charge_max.0),
         }),
+        Operation::ListBond { asset, ref listing, accrual } => Typed::ListAsset(rpc::ListAsset {
+            coupon_hundredths: Some(accrual.coupon_hundredths.into()),
+            first_coupon: accrual.first_coupon.map(|date| date.to_string()),
+            ..list_asset(asset, listing)
+        }),
+        Operation::SetAccount { account, broker, class } => Typed::SetAccount(rpc::SetAccount {
+            account: account.0,
+            broker: broker.map(|broker| broker.0.into()),
+            class: class.map(u32::from),
+        }),
+        Operation::SetAsset { asset, suspended, forward } => {
+            Typed::SetAsset(rpc::SetAsset { asset: asset.0, suspended, forward })
+        }
+        Operation::SetOpenLimit { broker, limit } => {
+            Typed::SetOpenLimit(rpc::SetOpenLimit { broker: broker.0.into(), limit: limit.0 })
+        }
+        Operation::Reserve { account, reference, ref pledge } => Typed::Reserve(rpc::Reserve {
+            account: account.0,
+            r#ref: reference.0,
+            to: pledge.to.0,
+            asset: pledge.asset.0,
+            amount: pledge.amount.0,
+            until: pledge.until.map(|date| date.to_string()),
+        }),
+        Operation::Release { account, reference, amount } => Typed::Release(rpc::Release {
+            account: account.0,
+            r#ref: reference.0,
+            amount: amount.map(|it| it.0),
+        }),
+        Operation::Capture { account, reference, amount } => Typed::Capture(rpc::Capture {
+            account: account.0,
+            r#ref: reference.0,
+            amount: amount.map(|it| it.0),
+        }),
+        Operation::Instruct { id, ref deal, held } => Typed::Instruct(rpc::Instruct {
+            seller: id.seller.0,
+            buyer: id.buyer.0,
+            r#ref: id.reference.0,
+            asset: deal.asset.0,
+            quantity: deal.quantity.0,
+            cash_amount: Some(deal.cash_amount.0),
+            settle_date: deal.settle_date.to_string(),
+            partial: Some(deal.partial),
+            held: Some(held),
+        }),
+        Operation::SetHold { id, held } => Typed::SetHold(rpc::SetHold {
+            seller: id.seller.0,
+            buyer: id.buyer.0,
+            r#ref: id.reference.0,
+            held,
+        }),
+        Operation::Cancel { id } => {
+            Typed::Cancel(rpc::Cancel { seller: id.seller.0, buyer: id.buyer.0, r#ref: id.reference.0 })
+        }
+        Operation::Settle { ref items } => {
+            Typed::Settle(rpc::Settle { items: items.iter().map(settle_item).collect() })
+        }
+        Operation::Announce { asset, record_date } => Typed::Announce(rpc::Announce {
+            asset: asset.0,
+            record_date: record_date.map(|date| date.to_string()),
+        }),
+        Operation::Declare { asset, rate, retire_ppm, next } => Typed::Declare(rpc::Declare {
+            asset: asset.0,
+            rate: rate.0,
+            retire_ppm: Some(retire_ppm),
+            next: next.map(|date| date.to_string()),
+        }),
+        Operation::PayHolders { asset, first, count } => {
+            Typed::PayHolders(rpc::PayHolders { asset: asset.0, first: first.0, count: Some(count) })
+        }
+        Operation::Order { account, asset, cash_amount, units } => Typed::Order(rpc::Order {
+            account: account.0,
+            asset: asset.0,
+            cash_amount: Some(cash_amount.0),
+            units: Some(units.0),
+        }),
+        Operation::WithdrawOrder { account, asset, closed } => Typed::WithdrawOrder(rpc::WithdrawOrder {
+            account: account.0,
+            asset: asset.0,
+            closed: Some(closed),
+        }),
+        Operation::CutOff { asset } => Typed::CutOff(rpc::CutOff { asset: asset.0 }),
+        Operation::Strike { asset, price, fill_ppm } => {
+            Typed::Strike(rpc::Strike { asset: asset.0, price: price.0, fill_ppm: Some(fill_ppm) })
+        }
+        Operation::FillOrders { asset, first, count } => {
+            Typed::FillOrders(rpc::FillOrders { asset: asset.0, first: first.0, count: Some(count) })
+        }
     };
     rpc::Transaction { by: Some(transaction.by.0.into()), operation: Some(operation) }
+}
+
+fn settle_item(&Item { id, quantity }: &Item) -> rpc::SettleItem {
+    rpc::SettleItem {
+        seller: id.seller.0,
+        buyer: id.buyer.0,
+        r#ref: id.reference.0,
+        quantity: quantity.map(|it| it.0),
+    }
 }
 
 fn movement(movement: Movement) -> Moving {
@@ -107,6 +204,8 @@ fn list_asset(asset: AssetId, listing @ Listing { symbol, security }: &Listing) 
         end_of_month: coupon.map(|it| it.end_of_month),
         dated: coupon.and_then(|it| it.dated).map(|date| date.to_string()),
         day_count: coupon.map(|it| <&str>::from(it.day_count).to_owned()),
+        coupon_hundredths: None,
+        first_coupon: None,
     }
 }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Outcome, Packed, Seq, Status, Transaction, Write,
+    AccountId, Amount, AssetId, BrokerId, Outcome, Packed, Reserved, Seq, Status, Table, Transaction, Write,
 };
 use keelhaul_public_types::BatchNumber;
 use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
@@ -57,6 +57,9 @@ macro_rules! call {
     };
 }
 pub(crate) use call;
+
+/// An amount above 0 for some accounts and assets.
+type Amounts = BTreeMap<(AccountId, AssetId), Amount>;
 
 impl Client {
     /// Balances that include all that this client was acknowledged or has read. It needs no majority.
@@ -154,10 +157,36 @@ impl Client {
 
     /// For the venue: every balance above 0, after exactly the returned number of transactions, which is at
     /// least `min_seq`. They are the cluster's own: an archive's checkpoint and the changes since.
-    pub async fn balances(
+    pub async fn balances(&self, min_seq: Seq) -> Result<(Seq, Amounts), Failure> {
+        let apply = |balances: &mut Amounts, write| match write {
+            Write::Balance { account, asset, amount } => _ = balances.insert((account, asset), amount),
+            Write::Credit { first, count, asset, amount } => {
+                first
+                    .range(count)
+                    .for_each(|account| *balances.entry((account, asset)).or_default() += amount);
+            }
+            _ => {}
+        };
+        self.fold_state(min_seq, apply).await
+    }
+
+    /// The same for the part of each balance that is reserved.
+    pub async fn reserved(&self, min_seq: Seq) -> Result<(Seq, Amounts), Failure> {
+        let apply = |reserved: &mut Amounts, write| match write {
+            Write::Row(row) if row.key.table == Table::Reserved => {
+                let (account, asset, amount) = Reserved::in_row((row.key, &row.value));
+                reserved.insert((account, asset), amount);
+            }
+            _ => {}
+        };
+        self.fold_state(min_seq, apply).await
+    }
+
+    async fn fold_state(
         &self,
         min_seq: Seq,
-    ) -> Result<(Seq, BTreeMap<(AccountId, AssetId), Amount>), Failure> {
+        apply: impl Fn(&mut Amounts, Write),
+    ) -> Result<(Seq, Amounts), Failure> {
         let (mut balances, mut cursor) = (BTreeMap::new(), Bytes::new());
         loop {
             let page =
@@ -165,18 +194,7 @@ impl Client {
             if page.restart {
                 balances.clear();
             }
-            for write in Packed::<Write>::from_parts(page.count, page.writes).iter() {
-                match write {
-                    Write::Balance { account, asset, amount } => {
-                        balances.insert((account, asset), amount);
-                    }
-                    Write::Credit { first, count, asset, amount } => (0..count).for_each(|offset| {
-                        balances.entry((AccountId(first.0 + offset), asset)).or_insert(Amount(0)).0 +=
-                            amount.0;
-                    }),
-                    _ => {}
-                }
-            }
+            Packed::from_parts(page.count, page.writes).iter().for_each(|write| apply(&mut balances, write));
             if let Some(seq) = page.seq.map(Seq).filter(|&seq| seq >= min_seq) {
                 balances.retain(|_, amount| amount.0 > 0);
                 return Ok((seq, balances));

@@ -1,103 +1,181 @@
-//! The operations that have no legs: the venue's, and `set_authority`.
+//! The venue's operations, and `set_authority`.
 
+use keelhaul_rules::Module;
+
+use super::{
+    Done,
+    books::{ensure_available, opened, security, update_asset},
+    entitlements,
+};
 use crate::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Listing, Operation, RuleId, Status,
-    View, Write, pricing, transaction::ensure,
+    Account, AccountId, Accrual, Amount, Asset, AssetId, Authority, BrokerId, Date, Detail, Event,
+    FeatureLevel, Lifecycle, Listing, Price, RuleId, Security, Status, View, Write, pricing,
+    transaction::ensure,
 };
 
-pub(super) fn administer(operation: &Operation, by: BrokerId, view: &mut impl View) -> Result<(), Status> {
-    let open_to_brokers = matches!(operation, Operation::SetAuthority { .. });
-    ensure(by == BrokerId::VENUE || open_to_brokers, Status::NotPermitted)?;
+/// From level 2 on, what a date limit of 0 counts as once the date has been set.
+const DEFAULT_DATE_LIMIT: u16 = 31;
 
-    let write = match *operation {
-        Operation::SetAuthority { account, broker, allowed, band_bps, limit } => {
-            let carrier = opened(view, account)?.broker;
-            ensure(by == carrier || by == BrokerId::VENUE, Status::NotPermitted)?;
-            let record = allowed.then(|| Box::new(Authority::new(band_bps, limit)));
-            Write::Authority { account, broker, record }
-        }
-        Operation::OpenAccounts { first, count, broker, class } => {
-            ensure(first.range(count).all(|account| view.account(account).is_none()), Status::AlreadyExists)?;
-            Write::Accounts { first, count, record: Account { broker, class, frozen: false } }
-        }
-        Operation::ListAsset { asset, ref listing } => list_asset(view, asset, listing)?,
-        Operation::Issue { asset, first, count, amount } => return issue(view, asset, first, count, amount),
-        Operation::Retire { asset, account, amount } => return retire(view, asset, account, amount),
-        Operation::SetPrice { asset, price } => {
-            let mut record = listed(view, asset)?;
-            record.listing.security.as_mut().ok_or(Status::WrongKind)?.price = price;
-            Write::Asset { asset, record }
-        }
-        Operation::SetDate { date } => {
-            ensure(date >= view.date(), Status::DateInPast)?;
-            let limit = u32::from(view.date_limit());
-            ensure(limit == 0 || date.0 - view.date().0 <= limit, Status::DateTooFar)?;
-            Write::Date(date)
-        }
-        Operation::SetDateLimit { days } => Write::DateLimit(days),
-        Operation::SetFeatureLevel { level } => {
-            // Whether this release knows the level must not matter here, or two releases would give two results.
-            ensure(level > view.feature_level(), Status::AlreadyExists)?;
-            Write::FeatureLevel(level)
-        }
-        Operation::SetFrozen { account, frozen } => {
-            Write::Accounts { first: account, count: 1, record: Account { frozen, ..opened(view, account)? } }
-        }
-        Operation::InstallRule { rule, ref module } => {
-            ensure(view.rule(rule).is_none(), Status::AlreadyExists)?;
-            Write::Rule { rule, module: module.clone() }
-        }
-        Operation::SetRule { asset, rule, param, cost_max, charge_max } => {
-            let record = listed(view, asset)?;
-            ensure(record.listing.security.is_some(), Status::WrongKind)?;
-            ensure(rule == RuleId::NONE || view.rule(rule).is_some(), Status::UnknownRule)?;
-            Write::Asset { asset, record: Box::new(Asset { rule, param, cost_max, charge_max, ..*record }) }
-        }
-        Operation::Move(_) | Operation::Atomic(_) => unreachable!("movements are settled, not administered"),
-    };
-    view.write(write);
+type Checked = Result<(), Status>;
+
+pub(super) fn set_authority(
+    view: &mut impl View,
+    by: BrokerId,
+    account: AccountId,
+    broker: BrokerId,
+    record: Option<Authority>,
+) -> Checked {
+    ensure(by.carries(opened(view, account)?), Status::NotPermitted)?;
+    view.write(Write::Authority { account, broker, record: record.map(Box::new) });
     Ok(())
 }
 
-fn list_asset(view: &impl View, asset: AssetId, listing: &Listing) -> Result<Write, Status> {
-    ensure(view.asset(asset).is_none(), Status::AlreadyExists)?;
-    if let Some(security) = listing.security {
-        ensure(listed(view, security.cash)?.listing.security.is_none(), Status::WrongKind)?;
-        opened(view, security.issuer)?;
-    }
-    Ok(Write::Asset { asset, record: Box::new(Asset::new(listing.clone())) })
+pub(super) fn open_accounts(view: &mut impl View, first: AccountId, count: u32, record: Account) -> Checked {
+    ensure(first.range(count).all(|account| view.account(account).is_none()), Status::AlreadyExists)?;
+    view.write(Write::Accounts { first, count, record });
+    Ok(())
 }
 
-fn issue(
+pub(super) fn set_frozen(view: &mut impl View, account: AccountId, frozen: bool) -> Checked {
+    view.write(Write::Accounts {
+        first: account,
+        count: 1,
+        record: Account { frozen, ..opened(view, account)? },
+    });
+    Ok(())
+}
+
+pub(super) fn set_account(
+    view: &mut impl View,
+    account: AccountId,
+    broker: Option<BrokerId>,
+    class: Option<u8>,
+) -> Result<Done, Status> {
+    let before = opened(view, account)?;
+    let record =
+        Account { broker: broker.unwrap_or(before.broker), class: class.unwrap_or(before.class), ..before };
+    view.write(Write::Accounts { first: account, count: 1, record });
+    let has_moved = record.broker != before.broker;
+    if has_moved {
+        for broker in view.authorized(account) {
+            view.write(Write::Authority { account, broker, record: None });
+        }
+    }
+    Ok(Done { amount: Amount(0), detail: has_moved.then_some(Detail::FormerBroker(before.broker)) })
+}
+
+pub(super) fn list_asset(
+    view: &mut impl View,
+    asset: AssetId,
+    listing: &Listing,
+    accrual: Accrual,
+) -> Checked {
+    ensure(view.asset(asset).is_none(), Status::AlreadyExists)?;
+    if let Some(security) = listing.security {
+        let cash = view.asset(security.cash).ok_or(Status::UnknownAsset)?;
+        ensure(cash.listing.security.is_none(), Status::WrongKind)?;
+        opened(view, security.issuer)?;
+    }
+    view.write(Write::Asset { asset, record: Box::new(Asset::new(listing.clone())) });
+    if accrual != Accrual::default() {
+        Lifecycle { accrual, ..Lifecycle::default() }.save(view, asset);
+    }
+    Ok(())
+}
+
+pub(super) fn set_asset(
+    view: &mut impl View,
+    asset: AssetId,
+    suspended: Option<bool>,
+    forward: Option<bool>,
+) -> Checked {
+    security(view, asset)?;
+    let mut lifecycle = Lifecycle::of(view, asset);
+    lifecycle.suspended = suspended.unwrap_or(lifecycle.suspended);
+    lifecycle.forward = forward.unwrap_or(lifecycle.forward);
+    lifecycle.save(view, asset);
+    Ok(())
+}
+
+pub(super) fn issue(
     view: &mut impl View,
     asset: AssetId,
     first: AccountId,
     count: u32,
     amount: Amount,
-) -> Result<(), Status> {
-    let mut record = listed(view, asset)?;
+) -> Checked {
+    let (supply, event) = adjustable_supply(view, asset)?;
     ensure(first.range(count).all(|account| view.account(account).is_some()), Status::UnknownAccount)?;
-    record.supply = pricing::narrow(u128::from(record.supply.0) + u128::from(count) * u128::from(amount.0))?;
-    view.write(Write::Asset { asset, record });
+    let supply = pricing::narrow(u128::from(supply.0) + u128::from(count) * u128::from(amount.0))?;
+    if event.is_some() {
+        for account in first.range(count) {
+            entitlements::keep(view, asset, event, account, view.balance(account, asset));
+        }
+    }
+    update_asset(view, asset, |record| record.supply = supply);
     view.write(Write::Credit { first, count, asset, amount });
     Ok(())
 }
 
-fn retire(view: &mut impl View, asset: AssetId, account: AccountId, amount: Amount) -> Result<(), Status> {
-    let mut record = listed(view, asset)?;
+pub(super) fn retire(view: &mut impl View, asset: AssetId, account: AccountId, amount: Amount) -> Checked {
+    let (supply, event) = adjustable_supply(view, asset)?;
     opened(view, account)?;
-    let left = view.balance(account, asset).0.checked_sub(amount.0).ok_or(Status::InsufficientFunds)?;
-    record.supply.0 -= amount.0;
-    view.write(Write::Asset { asset, record });
-    view.write(Write::Balance { account, asset, amount: Amount(left) });
+    ensure_available(view, account, asset, amount)?;
+    let before = view.balance(account, asset);
+    entitlements::keep(view, asset, event, account, before);
+    update_asset(view, asset, |record| record.supply = supply - amount);
+    view.write(Write::Balance { account, asset, amount: before - amount });
     Ok(())
 }
 
-/// A copy of an asset's record, to change and write back.
-fn listed(view: &impl View, asset: AssetId) -> Result<Box<Asset>, Status> {
-    view.asset(asset).cloned().map(Box::new).ok_or(Status::UnknownAsset)
+/// The supply of an asset that may be issued and retired now, and its event.
+fn adjustable_supply(view: &impl View, asset: AssetId) -> Result<(Amount, Option<Event>), Status> {
+    let (record, lifecycle) = (view.asset(asset).ok_or(Status::UnknownAsset)?, Lifecycle::of(view, asset));
+    ensure(!lifecycle.is_retiring() && lifecycle.strike.is_none(), Status::StillPaying)?;
+    Ok((record.supply, lifecycle.event))
 }
 
-fn opened(view: &impl View, account: AccountId) -> Result<Account, Status> {
-    view.account(account).ok_or(Status::UnknownAccount)
+pub(super) fn set_price(view: &mut impl View, asset: AssetId, price: Price) -> Checked {
+    let (_, terms) = security(view, asset)?;
+    update_asset(view, asset, |record| record.listing.security = Some(Security { price, ..terms }));
+    Ok(())
+}
+
+pub(super) fn set_date(view: &mut impl View, date: Date) -> Checked {
+    ensure(date >= view.date(), Status::DateInPast)?;
+    let limit = match view.date_limit() {
+        0 if view.feature_level() >= FeatureLevel::SECOND && view.date() != Date(0) => DEFAULT_DATE_LIMIT,
+        limit => limit,
+    };
+    ensure(limit == 0 || date.0 - view.date().0 <= limit.into(), Status::DateTooFar)?;
+    view.write(Write::Date(date));
+    Ok(())
+}
+
+pub(super) fn set_feature_level(view: &mut impl View, level: FeatureLevel) -> Checked {
+    // Whether this release knows the level must not matter here, or two releases would give two results.
+    ensure(level > view.feature_level(), Status::AlreadyExists)?;
+    view.write(Write::FeatureLevel(level));
+    Ok(())
+}
+
+pub(super) fn install_rule(view: &mut impl View, rule: RuleId, module: &Module) -> Checked {
+    ensure(view.rule(rule).is_none(), Status::AlreadyExists)?;
+    view.write(Write::Rule { rule, module: Box::new(module.clone()) });
+    Ok(())
+}
+
+pub(super) fn set_rule(
+    view: &mut impl View,
+    asset: AssetId,
+    rule: RuleId,
+    param: Amount,
+    cost_max: u32,
+    charge_max: Amount,
+) -> Checked {
+    let (record, _) = security(view, asset)?;
+    ensure(rule == RuleId::NONE || view.rule(rule).is_some(), Status::UnknownRule)?;
+    let record = Box::new(Asset { rule, param, cost_max, charge_max, ..record.clone() });
+    view.write(Write::Asset { asset, record });
+    Ok(())
 }

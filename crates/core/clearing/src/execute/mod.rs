@@ -6,35 +6,88 @@
 
 mod administration;
 mod authorities;
+mod books;
+mod entitlements;
+mod events;
+mod foresight;
+mod gross;
 mod imports;
+mod instructions;
 mod movement;
+mod netting;
+mod orders;
+mod reservations;
+mod rule_call;
+mod settlement;
 
+pub use foresight::{call_rules, execute_movements};
 pub use imports::answer;
+pub use netting::Netting;
+pub use settlement::SETTLE_COST_MAX;
 
 use crate::{
-    Amount, BrokerId, Detail, Leg, Movement, Operation, Outcome, Reason, Rules, Status, Transaction, View,
+    Account, Accrual, Amount, Authority, BrokerId, Detail, Operation, Order, Outcome, Reason, Rules,
+    SettledLeg, Status, Transaction, View, Write, transaction::ensure,
 };
-use authorities::count_against_limits;
-use movement::Plan;
 
-/// Why a movement did not settle.
-struct Stop(Status, Option<Reason>);
+/// What a transaction that ends `ok` comes to.
+#[derive(Default)]
+struct Done {
+    amount: Amount,
+    detail: Option<Detail>,
+}
+
+impl Done {
+    fn with_legs(amount: Amount, legs: Vec<SettledLeg>) -> Self {
+        Self { amount, detail: Detail::recorded(legs, Vec::new()) }
+    }
+}
+
+impl From<()> for Done {
+    fn from((): ()) -> Self {
+        Self::default()
+    }
+}
+
+impl From<Amount> for Done {
+    fn from(amount: Amount) -> Self {
+        Self { amount, detail: None }
+    }
+}
+
+/// Why a transaction did not.
+struct Stop {
+    status: Status,
+    reason: Option<Reason>,
+    member: Option<u8>,
+}
+
+impl Stop {
+    fn at_member(self, place: usize) -> Self {
+        Self { member: Some(place as u8), ..self }
+    }
+}
 
 impl From<Status> for Stop {
     fn from(status: Status) -> Self {
-        Self(status, None)
+        Self { status, reason: None, member: None }
     }
 }
 
 impl From<Reason> for Stop {
     fn from(reason: Reason) -> Self {
-        Self(reason.status(), Some(reason))
+        Self { status: reason.status(), reason: Some(reason), member: None }
     }
 }
 
-/// Runs one transaction, which must have passed [`Transaction::check`].
+/// Gives verdicts both on a view and on legs that are netted on top of it, as every kind of transaction needs.
+pub trait AllRules<V: View>: Rules<V> + for<'a> Rules<Netting<'a>> {}
+
+impl<V: View, R: Rules<V> + for<'a> Rules<Netting<'a>>> AllRules<V> for R {}
+
+/// Runs one transaction, which must have passed [`Transaction::check`] and [`Transaction::check_level`].
 #[inline]
-pub fn execute<V: View>(transaction: &Transaction, view: &mut V, rules: &mut impl Rules<V>) -> Outcome {
+pub fn execute<V: View>(transaction: &Transaction, view: &mut V, rules: &mut impl AllRules<V>) -> Outcome {
     execute_in_detail(transaction, view, rules).0
 }
 
@@ -42,80 +95,102 @@ pub fn execute<V: View>(transaction: &Transaction, view: &mut V, rules: &mut imp
 pub fn execute_in_detail<V: View>(
     transaction: &Transaction,
     view: &mut V,
-    rules: &mut impl Rules<V>,
+    rules: &mut impl AllRules<V>,
 ) -> (Outcome, Option<Detail>) {
-    let by = transaction.by;
-    let ok = |amount| Outcome { status: Status::Ok, amount };
-    let failed = |status| Outcome { status, amount: Amount(0) };
-    let mut plan = Plan::new();
-    match &transaction.operation {
-        Operation::Move(movement) => match settle(movement, by, view, rules, &mut plan) {
-            Ok(()) => {
-                if plan.is_limited {
-                    count_against_limits(movement, plan.amount, by, view, &mut Vec::new());
-                }
-                (ok(plan.amount), (plan.charge.0 > 0).then_some(Detail::Charge(plan.charge)))
-            }
-            Err(Stop(status, reason)) => (failed(status), reason.map(|reason| Detail::Stopped(reason, None))),
-        },
-        Operation::Atomic(movements) => match settle_group(movements, by, view, rules) {
-            Ok(members) => (ok(Amount(0)), Some(Detail::Members(members))),
-            Err((member, Stop(status, None))) => (failed(status), Some(Detail::FailedMember(member))),
-            Err((member, Stop(status, Some(reason)))) => {
-                (failed(status), Some(Detail::Stopped(reason, Some(member))))
-            }
-        },
-        operation => {
-            (administration::administer(operation, by, view).map_or_else(failed, |()| ok(Amount(0))), None)
+    // Nearly all traffic is single movements, which are spared the large frame of `dispatch`.
+    let result = match &transaction.operation {
+        Operation::Move(movement) => gross::settle_one(movement, transaction.by, view, rules),
+        operation => dispatch(operation, transaction.by, view, rules),
+    };
+    match result {
+        Ok(Done { amount, detail }) => (Outcome { status: Status::Ok, amount }, detail),
+        Err(Stop { status, reason, member }) => {
+            let detail = reason.map(|reason| Detail::Stopped(reason, member));
+            (Outcome { status, amount: Amount(0) }, detail.or(member.map(Detail::FailedMember)))
         }
     }
 }
 
-/// Applies all of a movement's legs, or none.
-#[inline]
-fn settle<V: View>(
-    movement: &Movement,
+#[inline(never)]
+fn dispatch<V: View>(
+    operation: &Operation,
     by: BrokerId,
     view: &mut V,
-    rules: &mut impl Rules<V>,
-    plan: &mut Plan,
-) -> Result<(), Stop> {
-    movement::plan(movement, by, view, rules, plan)?;
-    for (applied, &leg) in plan.legs().iter().enumerate() {
-        if !view.try_leg(leg) {
-            undo(&plan.legs()[..applied], view);
-            return Err(Status::InsufficientFunds.into());
-        }
-    }
-    Ok(())
-}
+    rules: &mut impl AllRules<V>,
+) -> Result<Done, Stop> {
+    use Operation as Op;
+    use administration as admin;
 
-/// Gives each member's amount and charge, or else which member failed, and why.
-fn settle_group<V: View>(
-    movements: &[Movement],
-    by: BrokerId,
-    view: &mut V,
-    rules: &mut impl Rules<V>,
-) -> Result<Vec<(Amount, Amount)>, (u8, Stop)> {
-    let mut members = Vec::with_capacity(movements.len());
-    let mut applied = Vec::with_capacity(movements.len() * Plan::LEGS_MAX);
-    let mut earlier_authorities = Vec::new();
-    for movement in movements {
-        let mut plan = Plan::new();
-        settle(movement, by, view, rules, &mut plan).map_err(|stop| {
-            undo(&applied, view);
-            earlier_authorities.drain(..).rev().for_each(|write| view.write(write));
-            (members.len() as u8, stop)
-        })?;
-        members.push((plan.amount, plan.charge));
-        applied.extend_from_slice(plan.legs());
-        if plan.is_limited {
-            count_against_limits(movement, plan.amount, by, view, &mut earlier_authorities);
+    ensure(by == BrokerId::VENUE || !operation.is_venue_only(), Status::NotPermitted)?;
+    Ok(match *operation {
+        Op::Move(ref movement) => gross::settle_one(movement, by, view, rules)?,
+        Op::Atomic(ref movements) => gross::settle_group(movements, by, view, rules)?,
+        Op::SetAuthority { account, broker, allowed, band_bps, limit } => {
+            let record = allowed.then_some(Authority::new(band_bps, limit));
+            admin::set_authority(view, by, account, broker, record)?.into()
         }
-    }
-    Ok(members)
-}
 
-fn undo(applied: &[Leg], view: &mut impl View) {
-    applied.iter().rev().for_each(|&leg| view.undo_leg(leg));
+        Op::OpenAccounts { first, count, broker, class } => {
+            admin::open_accounts(view, first, count, Account { broker, class, frozen: false })?.into()
+        }
+        Op::SetFrozen { account, frozen } => admin::set_frozen(view, account, frozen)?.into(),
+        Op::SetAccount { account, broker, class } => admin::set_account(view, account, broker, class)?,
+        Op::ListAsset { asset, ref listing } => {
+            admin::list_asset(view, asset, listing, Accrual::default())?.into()
+        }
+        Op::ListBond { asset, ref listing, accrual } => {
+            admin::list_asset(view, asset, listing, accrual)?.into()
+        }
+        Op::SetAsset { asset, suspended, forward } => {
+            admin::set_asset(view, asset, suspended, forward)?.into()
+        }
+        Op::Issue { asset, first, count, amount } => admin::issue(view, asset, first, count, amount)?.into(),
+        Op::Retire { asset, account, amount } => admin::retire(view, asset, account, amount)?.into(),
+        Op::SetPrice { asset, price } => admin::set_price(view, asset, price)?.into(),
+        Op::SetDate { date } => admin::set_date(view, date)?.into(),
+        Op::SetDateLimit { days } => {
+            view.write(Write::DateLimit(days));
+            Done::default()
+        }
+        Op::SetOpenLimit { broker, limit } => {
+            books::update_open_items(view, broker, |items| items.limit = limit.0);
+            Done::default()
+        }
+        Op::SetFeatureLevel { level } => admin::set_feature_level(view, level)?.into(),
+        Op::InstallRule { rule, ref module } => admin::install_rule(view, rule, module)?.into(),
+        Op::SetRule { asset, rule, param, cost_max, charge_max } => {
+            admin::set_rule(view, asset, rule, param, cost_max, charge_max)?.into()
+        }
+
+        Op::Reserve { account, reference, ref pledge } => {
+            reservations::reserve(view, by, (account, reference), **pledge)?.into()
+        }
+        Op::Release { account, reference, amount } => {
+            reservations::release(view, by, (account, reference), amount)?
+        }
+        Op::Capture { account, reference, amount } => {
+            reservations::capture(view, by, (account, reference), amount, rules)?
+        }
+
+        Op::Instruct { id, ref deal, held } => instructions::instruct(view, by, id, **deal, held)?.into(),
+        Op::SetHold { id, held } => instructions::set_hold(view, by, id, held)?.into(),
+        Op::Cancel { id } => instructions::cancel(view, by, id)?.into(),
+        Op::Settle { ref items } => settlement::settle(view, by, items, rules)?,
+
+        Op::Announce { asset, record_date } => events::announce(view, by, asset, record_date)?.into(),
+        Op::Declare { asset, rate, retire_ppm, next } => {
+            events::declare(view, by, asset, rate, retire_ppm, next)?.into()
+        }
+        Op::PayHolders { asset, first, count } => events::pay_holders(view, by, asset, first, count)?,
+
+        Op::Order { account, asset, cash_amount, units } => {
+            orders::order(view, account, asset, Order { cash: cash_amount, units, maker: by }, rules)?
+        }
+        Op::WithdrawOrder { account, asset, closed } => {
+            orders::withdraw(view, by, account, asset, closed)?.into()
+        }
+        Op::CutOff { asset } => orders::cut_off(view, by, asset)?.into(),
+        Op::Strike { asset, price, fill_ppm } => orders::strike(view, by, asset, price, fill_ppm)?.into(),
+        Op::FillOrders { asset, first, count } => orders::fill(view, by, asset, first, count)?,
+    })
 }

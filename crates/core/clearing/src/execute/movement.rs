@@ -1,15 +1,40 @@
 //! Steps 1 to 6 of the five operations that move assets: all that only reads, ending in a list of legs.
 
-use keelhaul_rules::{Arguments, Verdict};
-
-use super::{Stop, authorities::Bounds};
+use super::{
+    Stop,
+    authorities::Bounds,
+    books::available,
+    rule_call::{self, Op},
+};
 use crate::{
-    AccountId, Amount, Asset, AssetId, BrokerId, Leg, Movement, Price, Reason, RuleId, Rules, Security,
-    Status, View,
+    AccountId, Accrual, Amount, AssetId, BrokerId, Date, Leg, Lifecycle, Movement, Price, Record, RuleId,
+    Rules, Security, Status, View,
     legs::{charge_leg, lay_out},
     pricing,
     transaction::ensure,
 };
+
+/// The little that a movement needs of its asset's [`Lifecycle`].
+#[derive(Clone, Copy, Default)]
+struct Standing {
+    accrual: Accrual,
+    is_forward: bool,
+    is_suspended: bool,
+    has_event: bool,
+}
+
+impl Standing {
+    #[inline(never)]
+    fn decode(row: &[u8], date: Date) -> Self {
+        let lifecycle @ Lifecycle { accrual, forward, event, .. } = Lifecycle::decode(row);
+        Self {
+            accrual,
+            is_forward: forward,
+            is_suspended: lifecycle.is_suspended(date),
+            has_event: event.is_some(),
+        }
+    }
+}
 
 /// The legs that a movement will try, and its `amount` if they all go through.
 pub(super) struct Plan {
@@ -18,6 +43,8 @@ pub(super) struct Plan {
     pub charge: Amount,
     /// Whether it is a trade that counts against the limit of an authority.
     pub is_limited: bool,
+    /// Whether its asset has an event, whose entitlements must outlast the legs.
+    pub has_event: bool,
     legs: [Leg; Self::LEGS_MAX],
     leg_count: usize,
 }
@@ -33,6 +60,7 @@ impl Plan {
             amount: Amount(0),
             charge: Amount(0),
             is_limited: false,
+            has_event: false,
             legs: [unused; Self::LEGS_MAX],
             leg_count: 0,
         }
@@ -62,33 +90,26 @@ pub(super) fn plan<V: View>(
 ) -> Result<(), Stop> {
     let record = view.asset(movement.asset()).ok_or(Status::UnknownAsset)?;
     let security = record.listing.security.as_ref();
+    let row = security.and_then(|_| view.row(Lifecycle::key(movement.asset())));
+    let standing = row.map_or_else(Standing::default, |row| Standing::decode(row, view.date()));
     let right_kind = match movement {
         Movement::Transfer { .. } | Movement::Sweep { .. } => true,
         Movement::Trade { .. } => security.is_some(),
         Movement::Subscribe { .. } | Movement::Redeem { .. } => {
-            security.is_some_and(|terms| terms.coupon.is_none())
+            security.is_some_and(|terms| terms.coupon.is_none()) && !standing.is_forward
         }
     };
     ensure(right_kind, Status::WrongKind)?;
     let bounds = check_accounts(movement, by, view)?;
+    ensure(!standing.is_suspended, Status::Suspended)?;
+    plan.has_event = standing.has_event;
 
-    own_legs(movement, security, bounds, view, plan)?;
-    match security {
-        Some(security) if record.rule != RuleId::NONE && !plan.legs().is_empty() => {
-            let arguments = rule_call(movement, plan, record, security.price);
-            match rules.verdict(record.rule, &arguments, view) {
-                Verdict::Charge(charge) if charge <= record.charge_max.0 => {
-                    plan.charge = Amount(charge);
-                    plan.push(charge_leg(movement, security.terms(), plan.charge));
-                    Ok(())
-                }
-                Verdict::Charge(_) => Err(Reason::OverChargeMax.into()),
-                Verdict::Denied(number) => Err(Reason::Returned(number).into()),
-                Verdict::Failed(failure) => Err(Reason::Failed(failure).into()),
-            }
-        }
-        _ => Ok(()),
+    own_legs(movement, security, standing.accrual, bounds, view, plan)?;
+    if let Some(security) = security.filter(|_| record.rule != RuleId::NONE && !plan.legs().is_empty()) {
+        plan.charge = rule_call::charge(record, call_of(movement, plan, security.price), view, rules)?;
+        plan.push(charge_leg(movement, security.terms(), plan.charge));
     }
+    Ok(())
 }
 
 /// Steps 2 to 4: the named accounts exist, the submitter may use them, and none is frozen.
@@ -123,6 +144,7 @@ fn check_accounts(movement: &Movement, by: BrokerId, view: &impl View) -> Result
 fn own_legs(
     movement: &Movement,
     security: Option<&Security>,
+    accrual: Accrual,
     bounds: Bounds,
     view: &impl View,
     plan: &mut Plan,
@@ -131,10 +153,10 @@ fn own_legs(
     let amount = match *movement {
         Movement::Transfer { amount, .. } => amount,
         Movement::Sweep { from, asset, keep, .. } => {
-            Amount(view.balance(from, asset).0.saturating_sub(keep.0))
+            Amount(available(view, from, asset).0.saturating_sub(keep.0))
         }
         Movement::Trade { quantity, price, .. } => {
-            let due = pricing::trade(terms(), quantity, price, bounds.band_bps, view.date())?;
+            let due = pricing::trade(terms(), accrual, quantity, price, bounds.band_bps, view.date())?;
             ensure(bounds.headroom.is_none_or(|headroom| due <= headroom), Status::OverLimit)?;
             plan.is_limited = bounds.headroom.is_some();
             due
@@ -149,21 +171,11 @@ fn own_legs(
 
 /// What the asset's rule is told.
 #[inline]
-fn rule_call(movement: &Movement, plan: &Plan, record: &Asset, mark: Price) -> Arguments {
-    let (op, delivery, price) = match *movement {
-        Movement::Transfer { .. } | Movement::Sweep { .. } => (1, plan.legs[0], mark),
-        Movement::Trade { price, .. } => (2, plan.legs[0], price),
-        Movement::Subscribe { .. } => (3, plan.legs[1], mark),
-        Movement::Redeem { .. } => (4, plan.legs[0], mark),
-    };
-    Arguments {
-        op,
-        from: delivery.from.0.into(),
-        to: delivery.to.0.into(),
-        asset: delivery.asset.0.into(),
-        quantity: delivery.amount.0.cast_signed(),
-        price: price.0.cast_signed(),
-        param: record.param.0.cast_signed(),
-        cost_max: record.cost_max,
+fn call_of(movement: &Movement, plan: &Plan, mark: Price) -> (Op, Leg, Price) {
+    match *movement {
+        Movement::Transfer { .. } | Movement::Sweep { .. } => (Op::Transfer, plan.legs[0], mark),
+        Movement::Trade { price, .. } => (Op::Trade, plan.legs[0], price),
+        Movement::Subscribe { .. } => (Op::Subscription, plan.legs[1], mark),
+        Movement::Redeem { .. } => (Op::Redemption, plan.legs[0], mark),
     }
 }

@@ -10,17 +10,19 @@ use smallvec::SmallVec;
 
 use super::{
     forms::{Form, digits},
-    operations::read_member,
+    operations::{read_item, read_member},
 };
-use crate::{GROUP_MOVEMENTS_MAX, Malformed, Movement};
+use crate::{GROUP_MOVEMENTS_MAX, Item, Malformed, Movement, SETTLE_ITEMS_MAX};
 
 /// Every field that any operation has, by which a misspelt name is told from a misplaced one.
 const NAMES: &str =
     "op by from to asset amount keep buyer seller quantity price account cash_amount units txs
     broker allowed first count class symbol kind cash issuer band_bps fee_bps coupon_bps frequency maturity
-    date frozen rule wasm param cost_max charge_max limit days end_of_month dated day_count level";
+    date frozen rule wasm param cost_max charge_max limit days end_of_month dated day_count level
+    coupon_hundredths first_coupon suspended forward ref until settle_date partial held items record_date rate
+    retire_ppm next closed fill_ppm";
 /// The most fields that an operation has: those of a bond's `list_asset`.
-const FIELDS_MAX: usize = 16;
+const FIELDS_MAX: usize = 18;
 /// An error repeats no more than this of a name that the sender made up.
 const ECHO_CHARACTERS_MAX: usize = 40;
 
@@ -30,7 +32,8 @@ pub(super) enum Value<'de> {
     Text(Cow<'de, str>),
     Flag(bool),
     Members(Vec<Result<Movement, Malformed>>),
-    /// What no field takes: a null, an object, or a number that is not digits only.
+    Items(Vec<Result<Item, Malformed>>),
+    /// What no field takes: a null, an object, any other list, or a number that is not digits only.
     Other,
 }
 
@@ -85,7 +88,7 @@ fn echo(name: &str) -> String {
 
 /// Reads an object, and gives what `make` makes of all its fields.
 pub(super) struct Object<T> {
-    /// Whether a list among them is read as a group's members. Groups do not nest.
+    /// Whether `txs` and `items` are read as lists. Lists do not nest.
     pub has_members: bool,
     pub make: fn(&mut Fields<'_>) -> Result<T, Malformed>,
 }
@@ -102,12 +105,13 @@ impl<'de, T> Visitor<'de> for Object<T> {
     type Value = Result<T, Malformed>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a transaction, as an object")
+        formatter.write_str(if self.has_members { "a transaction, as an object" } else { "an object" })
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let (mut fields, seed) = (Fields(SmallVec::new()), ValueVisitor { has_members: self.has_members });
-        while let Some(Value::Text(name)) = map.next_key_seed(seed)? {
+        let mut fields = Fields(SmallVec::new());
+        while let Some(Value::Text(name)) = map.next_key_seed(ValueVisitor { list: "" })? {
+            let seed = ValueVisitor { list: if self.has_members { &name } else { "" } };
             let name_it = |error| de::Error::custom(format_args!("in field `{}`: {error}", echo(&name)));
             let (value, is_repeated) = (map.next_value_seed(seed).map_err(name_it)?, fields.has(&name));
             if is_repeated || fields.0.len() == FIELDS_MAX {
@@ -127,11 +131,12 @@ impl<'de, T> Visitor<'de> for Object<T> {
 }
 
 #[derive(Clone, Copy)]
-struct ValueVisitor {
-    has_members: bool,
+struct ValueVisitor<'a> {
+    /// The field's name, if it may be a list.
+    list: &'a str,
 }
 
-impl<'de> DeserializeSeed<'de> for ValueVisitor {
+impl<'de> DeserializeSeed<'de> for ValueVisitor<'_> {
     type Value = Value<'de>;
 
     #[inline]
@@ -140,7 +145,7 @@ impl<'de> DeserializeSeed<'de> for ValueVisitor {
     }
 }
 
-impl<'de> Visitor<'de> for ValueVisitor {
+impl<'de> Visitor<'de> for ValueVisitor<'_> {
     type Value = Value<'de>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -163,15 +168,12 @@ impl<'de> Visitor<'de> for ValueVisitor {
         Ok(Value::Flag(flag))
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Value<'de>, A::Error> {
-        // One member too many is enough to refuse the group.
-        let mut members = Vec::new();
-        while self.has_members && members.len() <= GROUP_MOVEMENTS_MAX {
-            let member = list.next_element_seed(Object { has_members: false, make: read_member })?;
-            let Some(member) = member else { return Ok(Value::Members(members)) };
-            members.push(member);
+    fn visit_seq<A: SeqAccess<'de>>(self, list: A) -> Result<Value<'de>, A::Error> {
+        match self.list {
+            "txs" => read_list(list, GROUP_MOVEMENTS_MAX, read_member).map(Value::Members),
+            "items" => read_list(list, SETTLE_ITEMS_MAX, read_item).map(Value::Items),
+            _ => IgnoredAny.visit_seq(list).map(|_| Value::Other),
         }
-        IgnoredAny.visit_seq(list).map(|_| Value::Members(members))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Value<'de>, A::Error> {
@@ -190,4 +192,20 @@ impl<'de> Visitor<'de> for ValueVisitor {
     fn visit_unit<E>(self) -> Result<Value<'de>, E> {
         Ok(Value::Other)
     }
+}
+
+/// Reads a list of objects. One more than the `most` is enough to refuse it, so the rest are skipped.
+fn read_list<'de, A: SeqAccess<'de>, T>(
+    mut list: A,
+    most: usize,
+    make: fn(&mut Fields<'_>) -> Result<T, Malformed>,
+) -> Result<Vec<Result<T, Malformed>>, A::Error> {
+    let mut members = Vec::new();
+    while members.len() <= most {
+        let Some(member) = list.next_element_seed(Object { has_members: false, make })? else {
+            return Ok(members);
+        };
+        members.push(member);
+    }
+    IgnoredAny.visit_seq(list).map(|_| members)
 }

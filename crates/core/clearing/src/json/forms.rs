@@ -6,7 +6,9 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use keelhaul_rules::Module;
 
 use super::fields::{Fields, Value};
-use crate::{AccountId, Amount, AssetId, BrokerId, Date, DayCount, FeatureLevel, Malformed, Price, RuleId};
+use crate::{
+    AccountId, Amount, AssetId, BrokerId, Date, DayCount, FeatureLevel, Malformed, Price, Ref, RuleId,
+};
 
 /// A type that a field can have.
 pub(super) trait Form: Sized {
@@ -92,6 +94,17 @@ impl Form for DayCount {
 
     fn put(&self, name: &str, out: &mut Writer<'_>) {
         out.text(name, self.into());
+    }
+}
+
+/// Its field is always `ref`, which Rust keeps for itself.
+impl Form for Ref {
+    fn take(_: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
+        fields.get("ref").map(|Amount(number)| Self(number))
+    }
+
+    fn put(&self, _: &str, out: &mut Writer<'_>) {
+        out.put("ref", &Amount(self.0));
     }
 }
 

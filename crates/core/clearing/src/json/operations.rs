@@ -7,31 +7,69 @@ use super::{
     forms::{Form, Writer},
 };
 use crate::{
-    Amount, BrokerId, Coupon, DayCount, Listing, Malformed, Movement, Operation, Security, Symbol,
-    Transaction, WHOLE_BPS,
+    Accrual, Amount, BrokerId, Coupon, DayCount, Deal, InstructionId, Item, Listing, Malformed, Movement,
+    Operation, Pledge, Security, Symbol, Transaction, WHOLE_BPS, WHOLE_PPM,
 };
 
-/// Defines `take_fields` and `put_fields` from a row for each variant. What follows `=` is a field's default.
+/// Takes one field. What follows `=` is its default.
+macro_rules! take {
+    ($fields:ident, $field:ident) => {
+        $fields.get(stringify!($field))?
+    };
+    ($fields:ident, $field:ident = $default:expr) => {
+        $fields.get::<Option<_>>(stringify!($field))?.unwrap_or($default)
+    };
+}
+
+/// Defines `take_fields` and `put_fields` from a row for each variant. Those after `else` are read by [`read`].
 macro_rules! operations {
-    ($type:ident { $($op:literal => $variant:ident { $($field:ident $(= $default:expr)?),* },)* }) => {
+    (
+        $type:ident { $($op:literal => $variant:ident { $($field:ident $(= $default:expr)?),* },)* }
+        $(else |$out:ident, $other:pat_param| $put:expr;)*
+    ) => {
         impl $type {
             #[inline]
             fn take_fields(op: &str, fields: &mut Fields<'_>) -> Result<Option<Self>, Malformed> {
                 Ok(Some(match op {
-                    $($op => Self::$variant {
-                        $($field: fields.get(stringify!($field))$(.map(|it: Option<_>| it.unwrap_or($default)))??,)*
-                    },)*
+                    $($op => Self::$variant { $($field: take!(fields, $field $(= $default)?),)* },)*
                     _ => return Ok(None),
                 }))
             }
 
             fn put_fields(&self, out: &mut Writer<'_>) {
-                $(if let Self::$variant { $($field),* } = self {
-                    out$(.put(stringify!($field), $field))*;
-                })*
+                match self {
+                    $(Self::$variant { $($field),* } => _ = out$(.put(stringify!($field), $field))*,)*
+                    $($other => {
+                        let $out = out;
+                        $put;
+                    })*
+                }
             }
         }
     };
+}
+
+/// Gives a [`Form`] to structs whose fields stand among the operation's own.
+macro_rules! flattened {
+    ($($type:ty: $name:ident { $($field:ident $(= $default:expr)?),* };)*) => {$(
+        impl Form for $type {
+            fn take(_: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
+                Ok($name { $($field: take!(fields, $field $(= $default)?),)* }.into())
+            }
+
+            fn put(&self, _: &str, out: &mut Writer<'_>) {
+                out$(.put(stringify!($field), &self.$field))*;
+            }
+        }
+    )*};
+}
+
+flattened! {
+    Accrual: Accrual { coupon_hundredths = 0, first_coupon };
+    Box<Pledge>: Pledge { to, asset, amount, until };
+    InstructionId: InstructionId { seller, buyer, reference };
+    Box<Deal>: Deal { asset, quantity, cash_amount = Amount(0), settle_date, partial = false };
+    Item: Item { id, quantity };
 }
 
 operations!(Movement {
@@ -55,7 +93,29 @@ operations!(Operation {
     "set_frozen" => SetFrozen { account, frozen },
     "install_rule" => InstallRule { rule, module },
     "set_rule" => SetRule { asset, rule, param = Amount(0), cost_max = COST_MAX, charge_max = Amount::MAX },
-});
+    "set_account" => SetAccount { account, broker, class },
+    "set_asset" => SetAsset { asset, suspended, forward },
+    "set_open_limit" => SetOpenLimit { broker, limit },
+    "reserve" => Reserve { account, reference, pledge },
+    "release" => Release { account, reference, amount },
+    "capture" => Capture { account, reference, amount },
+    "instruct" => Instruct { id, deal, held = false },
+    "set_hold" => SetHold { id, held },
+    "cancel" => Cancel { id },
+    "settle" => Settle { items },
+    "announce" => Announce { asset, record_date },
+    "declare" => Declare { asset, rate, retire_ppm = 0, next },
+    "pay_holders" => PayHolders { asset, first, count = 1 },
+    "order" => Order { account, asset, cash_amount = Amount(0), units = Amount(0) },
+    "withdraw_order" => WithdrawOrder { account, asset, closed = false },
+    "cut_off" => CutOff { asset },
+    "strike" => Strike { asset, price, fill_ppm = WHOLE_PPM },
+    "fill_orders" => FillOrders { asset, first, count = 1 },
+}
+    else |out, Self::Move(movement)| movement.put_fields(out);
+    else |out, Self::Atomic(members)| out.put("txs", members);
+    else |out, Self::ListBond { asset, listing, accrual }| out.put("asset", asset).put("", listing).put("", accrual);
+);
 
 /// A transaction's operation, and its `by` if that is stated.
 pub(super) fn read(fields: &mut Fields<'_>) -> Result<(Operation, Option<BrokerId>), Malformed> {
@@ -63,6 +123,13 @@ pub(super) fn read(fields: &mut Fields<'_>) -> Result<(Operation, Option<BrokerI
     let operation = match Movement::take_fields(&op, fields)? {
         Some(movement) => Operation::Move(movement),
         None if op == "atomic" => Operation::Atomic(fields.get("txs")?),
+        None if op == "list_asset" && (fields.has("coupon_hundredths") || fields.has("first_coupon")) => {
+            Operation::ListBond {
+                asset: take!(fields, asset),
+                listing: take!(fields, listing),
+                accrual: take!(fields, accrual),
+            }
+        }
         None => Operation::take_fields(&op, fields)?
             .ok_or_else(|| Malformed::new("op", "is not a known operation"))?,
     };
@@ -74,13 +141,12 @@ pub(super) fn read_member(fields: &mut Fields<'_>) -> Result<Movement, Malformed
         .ok_or_else(|| Malformed::new("op", "must be transfer, sweep, trade, subscribe or redeem"))
 }
 
+pub(super) fn read_item(fields: &mut Fields<'_>) -> Result<Item, Malformed> {
+    fields.get("")
+}
+
 pub(super) fn write(Transaction { by, operation }: &Transaction, out: &mut Writer<'_>) {
-    out.open(operation.name()).put("by", by);
-    match operation {
-        Operation::Move(movement) => movement.put_fields(out),
-        Operation::Atomic(movements) => movements.put("txs", out),
-        other => other.put_fields(out),
-    }
+    operation.put_fields(out.open(operation.name()).put("by", by));
     out.raw("}");
 }
 
@@ -90,11 +156,7 @@ impl Form for Vec<Movement> {
         let Value::Members(members) = fields.take(name)? else {
             return Err(Malformed::new(name, "must be a list"));
         };
-        members
-            .into_iter()
-            .enumerate()
-            .map(|(index, member)| member.map_err(|fault| fault.in_member(index)))
-            .collect()
+        all_members(name, members)
     }
 
     fn put(&self, name: &str, out: &mut Writer<'_>) {
@@ -105,6 +167,30 @@ impl Form for Vec<Movement> {
         }
         out.raw("]");
     }
+}
+
+/// The items of a `settle`.
+impl Form for Vec<Item> {
+    fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
+        let Value::Items(items) = fields.take(name)? else {
+            return Err(Malformed::new(name, "must be a list"));
+        };
+        all_members(name, items)
+    }
+
+    fn put(&self, name: &str, out: &mut Writer<'_>) {
+        out.key(name).raw("[");
+        for (index, item) in self.iter().enumerate() {
+            // Every field is written with a comma before it, and the first one's becomes the brace.
+            let start = out.raw(if index == 0 { "" } else { "," }).out.len();
+            out.put("", item).raw("}").out[start] = b'{';
+        }
+        out.raw("]");
+    }
+}
+
+fn all_members<T>(list: &str, members: Vec<Result<T, Malformed>>) -> Result<Vec<T>, Malformed> {
+    (0..).zip(members).map(|(index, member)| member.map_err(|fault| fault.in_member(list, index))).collect()
 }
 
 /// A listing has no field of its own. Its terms stand among the operation's other fields.

@@ -12,8 +12,8 @@ use super::{Hash, hash};
 /// The longest list that is hashed whole: six blocks of balances. Only longer ones keep any hashes.
 pub(super) const BUCKET_ENTRIES_MAX: usize = 32;
 
-const BUCKET_TAG: u8 = 0;
-const SPLIT_TAG: u8 = 1;
+pub(super) const BUCKET_TAG: u8 = 0;
+pub(super) const SPLIT_TAG: u8 = 1;
 
 /// An item of a list.
 pub(super) trait Entry {

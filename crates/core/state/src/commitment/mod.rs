@@ -1,8 +1,9 @@
 //! The state root: a Merkle commitment to all of the state. docs/reference/state-root.md gives its bytes.
 //!
-//! Two kinds of tree make it up. Accounts are many and their ids dense, so they sit at fixed places in a
+//! Three kinds of tree make it up. Accounts are many and their ids dense, so they sit at fixed places in a
 //! `quad` tree, whose first four levels choose the partition. An account's balances, the assets and the
-//! rules are sorted lists, each hashed by a `list` tree.
+//! rules are sorted lists, each hashed by a `list` tree. Each partition's keyed `rows` have trees of their own, which are
+//! joined with the catalog and not with the accounts, so that a balance's proof is the same with and without them.
 
 mod catalog;
 mod leaf;
@@ -10,6 +11,7 @@ mod list;
 mod partition;
 mod proof;
 mod quad;
+mod rows;
 
 use keelhaul_clearing::{AccountId, AssetId, PARTITIONS, Shard, Write};
 pub use proof::{BalanceProof, PartitionPath};
@@ -17,6 +19,7 @@ pub use proof::{BalanceProof, PartitionPath};
 use crate::state::State;
 use catalog::CatalogTree;
 use partition::PartitionTree;
+use quad::EMPTY;
 
 /// A BLAKE3 digest.
 pub type Hash = [u8; 32];
@@ -53,12 +56,17 @@ impl Commitment {
             Write::Authority { account, .. } => self.touch_account(account, None),
             Write::Asset { asset, .. } => self.catalog.touch_asset(asset),
             Write::Rule { rule, .. } => self.catalog.touch_rule(rule),
+            Write::Row(ref row) => {
+                if let Some(partition) = &mut self.partitions[usize::from(row.key.home().partition())] {
+                    partition.rows.touch(row.key);
+                }
+            }
             // These are read anew at every update.
             Write::Date(_) | Write::DateLimit(_) | Write::FeatureLevel(_) => {}
         }
     }
 
-    /// Rehashes about `budget` changed accounts, at about a microsecond each, and says whether that was all.
+    /// Rehashes about `budget` changed accounts or rows, at about a microsecond each, and says whether that was all.
     /// More may be written and touched between calls.
     pub fn update(&mut self, state: &State, budget: usize) -> bool {
         let mut budget = budget.max(1);
@@ -69,12 +77,16 @@ impl Commitment {
         done
     }
 
-    /// The root of each of the shard's partitions, in order.
+    /// The root of each of the shard's partitions, in order. If the shard has any rows, the root of each partition's rows
+    /// follows, so that the list is twice as long.
     ///
     /// # Panics
     /// If anything is stale.
     pub fn partition_roots(&self) -> Vec<Hash> {
-        self.partitions.iter().flatten().map(PartitionTree::root).collect()
+        let partitions = self.partitions.iter().flatten();
+        let rows = Vec::from_iter(partitions.clone().map(|partition| partition.rows.root()));
+        let has_rows = rows.iter().any(|root| *root != EMPTY);
+        partitions.map(PartitionTree::root).chain(rows.into_iter().filter(|_| has_rows)).collect()
     }
 
     /// The root of the date, the assets and the rules, as of the last finished update.
@@ -106,10 +118,17 @@ impl Commitment {
 /// The state root, from the roots of all partitions and of the catalog.
 ///
 /// # Panics
-/// Unless there is one root for each partition.
+/// Unless `partitions` is as [`Commitment::partition_roots`] gives it for the whole state.
 pub fn state_root(partitions: &[Hash], catalog: &Hash) -> Hash {
-    let (accounts, _) = quad::over_partitions(partitions, 0);
-    join(&accounts, catalog)
+    let (accounts, rest) = beside_accounts(partitions, catalog);
+    join(&quad::over_partitions(accounts, 0).0, &rest)
+}
+
+/// The roots of the partitions' accounts, and one hash of all else.
+fn beside_accounts<'a>(partitions: &'a [Hash], catalog: &Hash) -> (&'a [Hash], Hash) {
+    let (accounts, rows) = partitions.split_at(PARTITIONS.into());
+    let has_rows = rows.iter().any(|root| *root != EMPTY);
+    (accounts, if has_rows { join(catalog, &quad::over_partitions(rows, 0).0) } else { *catalog })
 }
 
 /// The root of the state before the first transaction.

@@ -11,6 +11,7 @@ use super::{
     leaf::{LeafHasher, LeafProof},
     list::ListTree,
     quad::{self, EMPTY, PARTITION_LEVELS, Quad},
+    rows::RowTrees,
 };
 use crate::State;
 
@@ -53,6 +54,7 @@ pub(super) struct PartitionTree {
     touched: FxHashMap<u32, u64>,
     /// Stale groups in order, so that neighbours share the work on their ancestors.
     queue: Vec<u32>,
+    pub rows: Box<RowTrees>,
 }
 
 impl PartitionTree {
@@ -71,8 +73,12 @@ impl PartitionTree {
         }
     }
 
-    /// Rehashes groups while the budget lasts, and says whether none is left.
+    /// Rehashes while the budget lasts, and says whether nothing is left.
     pub fn update(&mut self, state: &State, budget: &mut usize) -> bool {
+        self.update_groups(state, budget) && self.rows.update(state.rows(), self.number, budget)
+    }
+
+    fn update_groups(&mut self, state: &State, budget: &mut usize) -> bool {
         let mut hasher = LeafHasher::default();
         let mut changed = Vec::new();
         if self.queue.is_empty() && !self.touched.is_empty() && *budget > 0 {
@@ -88,7 +94,7 @@ impl PartitionTree {
         if self.queue.is_empty() {
             self.queue.shrink_to(SPARE_GROUPS);
         }
-        self.is_fresh() || (*budget > 0 && self.update(state, budget))
+        self.is_fresh() || (*budget > 0 && self.update_groups(state, budget))
     }
 
     pub fn root(&self) -> Hash {

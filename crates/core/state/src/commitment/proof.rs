@@ -4,7 +4,7 @@ use keelhaul_clearing::{AccountId, Amount, AssetId};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Hash, join,
+    Hash, beside_accounts, join,
     leaf::LeafProof,
     quad::{self, EMPTY, PARTITION_LEVELS, Siblings, TOP_LEVELS},
 };
@@ -24,6 +24,7 @@ pub struct PartitionPath {
 pub struct BalanceProof {
     path: PartitionPath,
     siblings: [Siblings; TOP_LEVELS],
+    /// The hash of all but the accounts, which includes the rows if there are any.
     catalog: Hash,
 }
 
@@ -31,8 +32,9 @@ impl BalanceProof {
     /// Completes a path with the other roots of the same state.
     ///
     /// # Panics
-    /// Unless there is one root for each partition.
+    /// As [`state_root`](super::state_root) does.
     pub fn new(path: PartitionPath, partitions: &[Hash], catalog: Hash) -> Self {
+        let (partitions, catalog) = beside_accounts(partitions, &catalog);
         let (_, siblings) = quad::over_partitions(partitions, path.account.partition());
         Self { path, siblings, catalog }
     }

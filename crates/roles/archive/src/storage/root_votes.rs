@@ -23,11 +23,15 @@ const WINDOW_BATCHES: u64 = 256;
 /// The catalog is numbered after the partitions.
 const CATALOG: u16 = PARTITIONS;
 
+/// A part's root and, for a partition, that of its rows. A shard that has no rows sends none, which stands for zeros.
+type Roots = [Hash; 2];
+const NO_ROWS: Hash = [0; _];
+
 /// How the votes on one part stand.
 enum Tally {
     None,
-    Alone(NodeId, Hash),
-    Agreed(Hash),
+    Alone(NodeId, Roots),
+    Agreed(Roots),
     Disputed,
 }
 
@@ -121,9 +125,13 @@ impl RootVotes {
             Tally::Alone(voter, root) => is_enough(part, voter).then_some(root),
             Tally::None | Tally::Disputed => None,
         };
-        let partitions = (0..PARTITIONS).map(&mut winner).collect::<Option<_>>()?;
+        let (mut partitions, rows): (Vec<_>, Vec<_>) =
+            (0..PARTITIONS).map(|part| winner(part).map(<(Hash, Hash)>::from)).collect::<Option<_>>()?;
+        if rows.iter().any(|root| *root != NO_ROWS) {
+            partitions.extend(rows);
+        }
         let log_hash = self.votes.get(&batch)?.values().next()?.log_hash;
-        Some(ShardRoots { batch, log_hash, shard: Shard::WHOLE, partitions, catalog: winner(CATALOG)? })
+        Some(ShardRoots { batch, log_hash, shard: Shard::WHOLE, partitions, catalog: winner(CATALOG)?[0] })
     }
 
     fn tally(&self, batch: BatchNumber, part: u16) -> Tally {
@@ -143,11 +151,15 @@ impl RootVotes {
 }
 
 /// What a vote says of a part, if its shard has that.
-fn root_of(roots: &ShardRoots, part: u16) -> Option<Hash> {
+fn root_of(roots: &ShardRoots, part: u16) -> Option<Roots> {
     let Shard { index, count } = roots.shard;
     match part {
-        CATALOG => Some(roots.catalog),
-        _ if part % count == index => roots.partitions.get(usize::from(part / count)).copied(),
+        CATALOG => Some([roots.catalog, NO_ROWS]),
+        _ if part % count == index => {
+            let place = usize::from(part / count);
+            let rows = roots.partitions.get(usize::from((PARTITIONS - index).div_ceil(count)) + place);
+            Some([*roots.partitions.get(place)?, rows.copied().unwrap_or(NO_ROWS)])
+        }
         _ => None,
     }
 }

@@ -68,6 +68,7 @@ impl<'a> Splitter<'a> {
         match write {
             Write::Balance { .. } => unreachable!("a balance begins with its tag"),
             Write::Authority { account, .. } => self.shard(account).push(&write),
+            Write::Row(ref row) => self.shard(row.key.home()).push(&write),
             Write::Credit { first, count, asset, amount } => {
                 self.flush_balances();
                 self.split_range(first, count, |first, count| Write::Credit { first, count, asset, amount });

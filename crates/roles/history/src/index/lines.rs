@@ -54,7 +54,9 @@ impl Table<WIDTH> for Lines {
             // Clearing costs as much as the table is large, and a busy account may have made it very large.
             if self.sums.capacity() > 64 { self.sums = Sums::default() } else { self.sums.clear() }
         }
-        *self.sums.entry(AssetId(asset as u32)).or_default() += amount;
+        // Within a `settle` it may pass either end of the range, and come back.
+        let sum = self.sums.entry(AssetId(asset as u32)).or_default();
+        *sum = sum.wrapping_add(amount);
     }
 
     fn preamble(&self, &[account, seq, time, ..]: &Row) -> Vec<Row> {

@@ -3,6 +3,7 @@
 //! Each has one file for each range of the sequence, named after the range's first transaction. A file is never
 //! changed, merged or deleted, so whoever lists the folder at any moment finds no row twice.
 
+mod findings;
 pub(crate) mod legs;
 pub(crate) mod transactions;
 

@@ -18,7 +18,7 @@ use keelhaul_protocol::{
 use keelhaul_store::VenueStore;
 use parquet::data_type::ByteArray;
 
-use super::{file_key, word};
+use super::{file_key, findings::Findings, word};
 use crate::{
     index::Span,
     parquet_file::{Column, FileReader, FileWriter, Kind, NULL, ParquetFiles, Rows, damaged},
@@ -48,7 +48,7 @@ const COLUMNS: &[Column] = &[
     Column::new("status", Kind::Text),
     Column::nullable("stream", Kind::Text),
     Column::nullable("tx", Kind::Text),
-    // For a group that settled, `[amount, charge]` for each member, as JSON.
+    // What else execution found: see `Findings`.
     Column::nullable("members", Kind::Text),
     Column::nullable("id", Kind::UniqueText),
     // Why a rule stopped it.
@@ -123,11 +123,11 @@ impl Writer {
             Some(Detail::FailedMember(member)) => (i64::from(*member), NULL, None),
             Some(Detail::Stopped(_, member)) => (member.map_or(NULL, i64::from), NULL, None),
             Some(Detail::Charge(charge)) => (NULL, charge.0.cast_signed(), None),
-            Some(Detail::Members(members)) => (
-                NULL,
-                NULL,
-                Some(serde_json::to_vec(members).expect("encoding into memory cannot fail").into()),
-            ),
+            Some(Detail::Members(members)) => (NULL, NULL, Findings::Members(members.clone()).to_text()),
+            Some(Detail::Recorded(recorded)) => (NULL, NULL, Findings::of(recorded).to_text()),
+            &Some(Detail::FormerBroker(former_broker)) => {
+                (NULL, NULL, Findings::Moved { former_broker }.to_text())
+            }
         };
         let [asset, from, to, quantity, price] = movement;
         let numbers = [
@@ -210,7 +210,7 @@ fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
             Some(Detail::Stopped(Reason::from_text(reason?)?, (member != NULL).then_some(member as u8)))
         }
         (NULL, NULL, None) => None,
-        (NULL, NULL, Some(members)) => Some(Detail::Members(serde_json::from_str(members).ok()?)),
+        (NULL, NULL, Some(members)) => Some(serde_json::from_str::<Findings>(members).ok()?.into_detail()?),
         (NULL, charge, _) => Some(Detail::Charge(Amount(charge.cast_unsigned()))),
         (member, ..) => Some(Detail::FailedMember(member as u8)),
     };

@@ -1,0 +1,116 @@
+//! Payments to all holders: `announce`, `declare` and `pay_holders`.
+
+use super::{
+    Done,
+    books::{Postings, as_agent, available, ensure_available, reserve, security, unreserve},
+    entitlements,
+};
+use crate::{
+    AccountId, Amount, AssetId, BrokerId, Date, Entitlement, Event, Leg, LegKind, Record, Security, Status,
+    View, pricing, transaction::ensure,
+};
+
+impl Event {
+    /// How much it retires of a holding.
+    fn called(&self, quantity: Amount) -> Amount {
+        pricing::millionths(quantity, self.retire_ppm)
+    }
+
+    /// What it pays for a holding.
+    fn pay(&self, quantity: Amount) -> Result<Amount, Status> {
+        pricing::payout(if self.retire_ppm > 0 { self.called(quantity) } else { quantity }, self.rate)
+    }
+}
+
+pub(super) fn announce(
+    view: &mut impl View,
+    by: BrokerId,
+    asset: AssetId,
+    record_date: Option<Date>,
+) -> Result<(), Status> {
+    let (_, mut lifecycle) = as_agent(view, asset, by)?;
+    let (today, is_venue) = (view.date(), by == BrokerId::VENUE);
+    ensure(is_venue || lifecycle.record_date.is_none_or(|date| date > today), Status::NotPermitted)?;
+    ensure(record_date.is_none_or(|date| date > today || (is_venue && date == today)), Status::DateInPast)?;
+    lifecycle.record_date = record_date;
+    lifecycle.save(view, asset);
+    Ok(())
+}
+
+pub(super) fn declare(
+    view: &mut impl View,
+    by: BrokerId,
+    asset: AssetId,
+    rate: Amount,
+    retire_ppm: u32,
+    next: Option<Date>,
+) -> Result<Amount, Status> {
+    let (Security { issuer, cash, .. }, mut lifecycle) = as_agent(view, asset, by)?;
+    ensure(retire_ppm == 0 || by == BrokerId::VENUE, Status::NotPermitted)?;
+    ensure(lifecycle.event.is_none() && lifecycle.strike.is_none(), Status::StillPaying)?;
+    ensure(lifecycle.record_date.is_some_and(|date| date <= view.date()), Status::NotDue)?;
+    ensure(next.is_none_or(|date| date > view.date()), Status::DateInPast)?;
+    let entitled = security(view, asset)?.0.supply - view.balance(issuer, asset);
+    let number = entitlements::next_event(view, asset);
+    let mut event = Event { number, rate, retire_ppm, entitled, pot: Amount(0) };
+    event.pot = event.pay(entitled)?;
+    ensure_available(view, issuer, cash, event.pot)?;
+
+    reserve(view, issuer, cash, event.pot);
+    (lifecycle.event, lifecycle.record_date) = ((entitled.0 > 0).then_some(event), next);
+    lifecycle.save(view, asset);
+    Ok(event.pot)
+}
+
+pub(super) fn pay_holders(
+    view: &mut impl View,
+    by: BrokerId,
+    asset: AssetId,
+    first: AccountId,
+    count: u32,
+) -> Result<Done, Status> {
+    let (Security { issuer, cash, .. }, mut lifecycle) = as_agent(view, asset, by)?;
+    let mut event = lifecycle.event.ok_or(Status::NotDue)?;
+
+    let paid_before =
+        entitlements::mark_paid(view, asset, event.number, first..=AccountId(first.0 + (count - 1)));
+    let mut paid_before = paid_before.iter().peekable();
+    let (mut postings, mut paid) = (Postings::default(), Amount(0));
+    for account in first.range(count).filter(|&account| account != issuer) {
+        while paid_before.next_if(|range| *range.end() < account).is_some() {}
+        let kept = Entitlement::read(view, (account, asset));
+        let quantity = match kept {
+            Some(Entitlement(quantity)) => quantity,
+            None if paid_before.peek().is_some_and(|range| range.contains(&account)) => continue,
+            None => view.balance(account, asset),
+        };
+        if quantity.0 == 0 {
+            continue;
+        }
+        let called = event.called(quantity);
+        if called.0 > 0 && available(view, account, asset) < called {
+            // It now lies in a paid range, so only a row keeps it entitled.
+            Entitlement(quantity).store(view, (account, asset));
+            continue;
+        }
+        if kept.is_some() {
+            Entitlement::remove(view, (account, asset));
+        }
+        let amount = event.pay(quantity).expect("no payment is more than the pot");
+        postings.transfer(view, LegKind::Payout, Leg { from: issuer, to: account, asset: cash, amount });
+        postings.retire(view, account, asset, called);
+        event.entitled -= quantity;
+        paid += amount;
+    }
+
+    let is_over = event.entitled.0 == 0;
+    unreserve(view, issuer, cash, if is_over { event.pot } else { paid });
+    event.pot -= paid;
+    lifecycle.event = (!is_over).then_some(event);
+    lifecycle.save(view, asset);
+    if is_over {
+        entitlements::discard(view, asset, event.number);
+    }
+    entitlements::collect_garbage(view);
+    Ok(Done::with_legs(paid, postings.finish(view, asset)))
+}

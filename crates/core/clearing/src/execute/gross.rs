@@ -1,0 +1,81 @@
+//! Step 7 of movements, alone or in a group: each leg in turn must be covered.
+
+use super::{
+    Done, Stop,
+    authorities::count_against_limits,
+    entitlements,
+    movement::{self, Plan},
+};
+use crate::{Amount, BrokerId, Detail, Leg, Movement, Reserved, Rules, Status, View};
+
+#[inline(always)]
+pub(super) fn settle_one<V: View>(
+    movement: &Movement,
+    by: BrokerId,
+    view: &mut V,
+    rules: &mut impl Rules<V>,
+) -> Result<Done, Stop> {
+    let mut plan = Plan::new();
+    settle(movement, by, view, rules, &mut plan)?;
+    if plan.is_limited {
+        count_against_limits(movement, plan.amount, by, view, &mut Vec::new());
+    }
+    if plan.has_event {
+        entitlements::keep_after(view, plan.legs());
+    }
+    Ok(Done { amount: plan.amount, detail: (plan.charge.0 > 0).then_some(Detail::Charge(plan.charge)) })
+}
+
+pub(super) fn settle_group<V: View>(
+    movements: &[Movement],
+    by: BrokerId,
+    view: &mut V,
+    rules: &mut impl Rules<V>,
+) -> Result<Done, Stop> {
+    let mut members = Vec::with_capacity(movements.len());
+    let mut applied = Vec::with_capacity(movements.len() * Plan::LEGS_MAX);
+    let (mut earlier_authorities, mut has_event) = (Vec::new(), false);
+    for movement in movements {
+        let mut plan = Plan::new();
+        settle(movement, by, view, rules, &mut plan).map_err(|stop| {
+            undo(&applied, view);
+            earlier_authorities.drain(..).rev().for_each(|write| view.write(write));
+            stop.at_member(members.len())
+        })?;
+        members.push((plan.amount, plan.charge));
+        applied.extend_from_slice(plan.legs());
+        has_event |= plan.has_event;
+        if plan.is_limited {
+            count_against_limits(movement, plan.amount, by, view, &mut earlier_authorities);
+        }
+    }
+    if has_event {
+        entitlements::keep_after(view, &applied);
+    }
+    Ok(Done { amount: Amount(0), detail: Some(Detail::Members(members)) })
+}
+
+/// Applies all of a movement's legs, or none.
+#[inline]
+fn settle<V: View>(
+    movement: &Movement,
+    by: BrokerId,
+    view: &mut V,
+    rules: &mut impl Rules<V>,
+    plan: &mut Plan,
+) -> Result<(), Stop> {
+    movement::plan(movement, by, view, rules, plan)?;
+    for (applied, &leg) in plan.legs().iter().enumerate() {
+        let reserved = Reserved::of(view, leg.from, leg.asset);
+        let spares_reserved = reserved.0 == 0 || view.holds(leg.from, leg.asset, reserved + leg.amount);
+        if !(spares_reserved && view.try_leg(leg)) {
+            undo(&plan.legs()[..applied], view);
+            return Err(Status::InsufficientFunds.into());
+        }
+    }
+    Ok(())
+}
+
+fn undo(applied: &[Leg], view: &mut impl View) {
+    applied.iter().rev().for_each(|&leg| view.undo_leg(leg));
+}

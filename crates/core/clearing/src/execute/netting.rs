@@ -1,0 +1,48 @@
+//! Balances as they would be after legs that have not been applied.
+
+use std::collections::BTreeMap;
+
+use crate::{AccountId, Amount, AssetId, Leg, View, Write};
+
+/// A view with running sums of legs on top, which may pass either end of an amount's range. Rules see the balances
+/// held to that range.
+pub struct Netting<'a> {
+    before: &'a dyn View,
+    nets: Nets,
+}
+
+/// What each account gets of each asset, less what it gives.
+pub(super) type Nets = BTreeMap<(AssetId, AccountId), i128>;
+
+impl<'a> Netting<'a> {
+    pub(super) fn new(before: &'a dyn View) -> Self {
+        Self { before, nets: Nets::new() }
+    }
+
+    pub(super) fn add(&mut self, account: AccountId, asset: AssetId, change: i128) {
+        *self.nets.entry((asset, account)).or_default() += change;
+    }
+
+    pub(super) fn into_nets(self) -> Nets {
+        self.nets
+    }
+}
+
+impl View for Netting<'_> {
+    crate::read_records_from!(before);
+
+    fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
+        let net = self.nets.get(&(asset, account)).copied().unwrap_or(0);
+        Amount((i128::from(self.before.balance(account, asset).0) + net).clamp(0, Amount::MAX.0.into()) as u64)
+    }
+
+    fn try_leg(&mut self, leg: Leg) -> bool {
+        self.add(leg.from, leg.asset, -i128::from(leg.amount.0));
+        self.add(leg.to, leg.asset, leg.amount.0.into());
+        true
+    }
+
+    fn write(&mut self, _: Write) {
+        unreachable!("only legs are netted");
+    }
+}

@@ -1,0 +1,128 @@
+//! `settle`: instructions settle together, and only the net of their legs must be covered.
+
+use super::{
+    Done, Netting, Stop,
+    books::{available, ensure_movable, security},
+    entitlements,
+    instructions::acting,
+    netting::Nets,
+    rule_call::{self, Op},
+};
+use crate::{
+    AccountId, Amount, BrokerId, Instruction, Item, Leg, LegKind, Lifecycle, Record, RuleId, Rules,
+    SettledLeg, Sides, Status, View, Write, pricing, transaction::ensure,
+};
+
+/// The most that `cost_max` may add up to, over the items of one `settle` whose assets have rules.
+pub const SETTLE_COST_MAX: u64 = 160_000_000;
+
+/// What the items so far would do.
+pub(super) struct Settlement<'a> {
+    netting: Netting<'a>,
+    legs: Vec<SettledLeg>,
+    /// What would be left of each one's instruction.
+    left: Vec<Instruction>,
+    cost_max: u64,
+}
+
+pub(super) fn settle(
+    view: &mut impl View,
+    by: BrokerId,
+    items: &[Item],
+    rules: &mut impl for<'a> Rules<Netting<'a>>,
+) -> Result<Done, Stop> {
+    let Settlement { netting, legs, left, .. } = plan(view, by, items, rules)?;
+    let nets = netting.into_nets();
+    ensure_covered(view, &nets)?;
+
+    for (&(asset, account), &net) in nets.iter().filter(|&(_, &net)| net != 0) {
+        let before = view.balance(account, asset);
+        entitlements::keep(view, asset, Lifecycle::of(view, asset).event, account, before);
+        view.write(Write::Balance { account, asset, amount: Amount((i128::from(before.0) + net) as u64) });
+    }
+    for (item, instruction) in items.iter().zip(left) {
+        instruction.keep_unless(instruction.deal.quantity.0 == 0, view, item.id);
+    }
+    Ok(Done::with_legs(Amount(0), legs))
+}
+
+/// Steps 1 to 5 of every item, which only read.
+pub(super) fn plan<'a>(
+    view: &'a impl View,
+    by: BrokerId,
+    items: &[Item],
+    rules: &mut impl Rules<Netting<'a>>,
+) -> Result<Settlement<'a>, Stop> {
+    let (legs, left) = (Vec::with_capacity(3 * items.len()), Vec::with_capacity(items.len()));
+    let mut settlement = Settlement { netting: Netting::new(view), legs, left, cost_max: 0 };
+    for (place, item) in items.iter().enumerate() {
+        settlement.add(view, by, item, rules).map_err(|stop| stop.at_member(place))?;
+    }
+    Ok(settlement)
+}
+
+impl<'a> Settlement<'a> {
+    fn add(
+        &mut self,
+        view: &impl View,
+        by: BrokerId,
+        &Item { id, quantity }: &Item,
+        rules: &mut impl Rules<Netting<'a>>,
+    ) -> Result<(), Stop> {
+        let mut instruction = Instruction::read(view, id).ok_or(Status::UnknownRef)?;
+        let (deal, (sides, accounts)) = (instruction.deal, acting(view, id, by)?);
+        ensure(instruction.is_matched(), Status::Unmatched)?;
+        ensure(deal.settle_date <= view.date(), Status::NotDue)?;
+        ensure(instruction.held == Sides::NEITHER, Status::OnHold)?;
+
+        ensure_movable(view, deal.asset, &accounts)?;
+        let (record, terms) = security(view, deal.asset)?;
+        terms.ensure_unmatured(view.date())?;
+        let quantity = quantity.unwrap_or(deal.quantity);
+        ensure(quantity <= deal.quantity, Status::TooMuch)?;
+        ensure(
+            quantity == deal.quantity || (deal.partial && sides.contains(Sides::SELLER)),
+            Status::NoPartial,
+        )?;
+
+        let due = pricing::share(deal.cash_amount, quantity.0, deal.quantity.0);
+        self.cost_max += if record.rule == RuleId::NONE { 0 } else { record.cost_max.into() };
+        ensure(self.cost_max <= SETTLE_COST_MAX, Status::OverLimit)?;
+
+        let delivery = Leg { from: id.seller, to: id.buyer, asset: deal.asset, amount: quantity };
+        let call = match due {
+            Amount(0) => (Op::Transfer, delivery, terms.price),
+            _ => (Op::Trade, delivery, pricing::implied_price(due, quantity)),
+        };
+        let charge = rule_call::charge(record, call, &self.netting, rules)?;
+
+        let cash = |from, to, amount| Leg { from, to, asset: terms.cash, amount };
+        for (kind, leg) in [
+            (LegKind::Delivery, delivery),
+            (LegKind::Cash, cash(id.buyer, id.seller, due)),
+            (LegKind::Fee, cash(id.seller, AccountId::FEES, pricing::fee_on(due, terms.fee_bps))),
+            (LegKind::Charge, cash(id.seller, terms.issuer, charge)),
+        ] {
+            if let Some(settled) = leg.settled(kind) {
+                self.netting.try_leg(leg);
+                self.legs.push(settled);
+            }
+        }
+        instruction.deal.quantity -= quantity;
+        instruction.deal.cash_amount -= due;
+        self.left.push(instruction);
+        Ok(())
+    }
+}
+
+/// Checks that what each account gives on balance is available. A lack of securities is named before one of cash.
+fn ensure_covered(view: &impl View, nets: &Nets) -> Result<(), Status> {
+    let mut has_cash = true;
+    for (&(asset, account), &net) in nets {
+        if net < 0 && -net > available(view, account, asset).0.into() {
+            ensure(security(view, asset).is_err(), Status::ShortOfSecurities)?;
+            has_cash = false;
+        }
+    }
+    ensure(has_cash, Status::InsufficientFunds)
+}
