@@ -14,7 +14,7 @@ use keelhaul_ledger_format::{Cursor, Payload, Frame, Watermarks};
 /// An entry that is right as far as the codec's block, so that the block is decoded and executed.
 fn wrapped(block: &[u8]) -> Vec<u8> {
     let mut body = Vec::new();
-    Frame { opens_segment: true, block }.write(&mut body);
+    Frame { opens_segment: true, is_annex: false, block }.write(&mut body);
     let header = Header {
         number: BatchNumber(1),
         first: Seq(1),

@@ -1,8 +1,8 @@
-//! The body stream: every batch's transactions, compressed, as one row of bytes.
+//! The body stream: every batch's annex and then its transactions, compressed, as one row of bytes.
 //!
-//! Where frames and segments end depends on the transactions alone, so every poster makes the same bytes,
+//! Where frames and segments end depends on the transactions alone, so every archive makes the same bytes,
 //! and may continue in the middle of another's frame. The codec's model spans a *segment*. A longer one
-//! compresses better, and takes a restarted poster longer to make again.
+//! compresses better, and takes a restarted archive longer to make again.
 //!
 //! Every frame is decoded again, and a batch's bytes are held back until what was decoded has the hash in its
 //! header. Only frames that are final on the ledger already are not decoded.
@@ -16,7 +16,7 @@ use keelhaul_protocol::{
     settlement::{BatchNumber, Header},
 };
 
-use crate::{BatchEnd, CodecSegment, Cursor, Frame, frame_checker::FrameChecker};
+use crate::{BatchEnd, CodecSegment, Cursor, Frame, frame::BLOCK_BYTES_MAX, frame_checker::FrameChecker};
 
 /// A frame is some milliseconds of work, and its few bytes of overhead vanish.
 const FRAME_TRANSACTIONS_MAX: usize = 1024;
@@ -88,7 +88,7 @@ impl BodyEncoder {
         Self { segment, done, done_offset: start.offset, start, end: start, ..Self::default() }
     }
 
-    /// Ends segments at another canonical size. All the posters of one ledger must always use the same.
+    /// Ends segments at another canonical size. All who write to one ledger must always use the same.
     #[must_use]
     pub fn with_segment_bytes(self, segment_bytes_max: u64) -> Self {
         Self { segment_bytes_max, ..self }
@@ -97,6 +97,17 @@ impl BodyEncoder {
     /// Forgets everything but its settings, and starts again at the start of a segment.
     pub fn restart(&mut self, segment: CodecSegment) {
         *self = Self::new(segment).with_segment_bytes(self.segment_bytes_max);
+    }
+
+    /// Whether the next batch has not begun.
+    pub fn is_between_batches(&self) -> bool {
+        self.taken == 0 && self.end.offset == self.done_offset
+    }
+
+    /// Begins the next batch with its annex. An empty one adds nothing.
+    pub fn push_annex(&mut self, annex: &[u8]) {
+        assert!(self.is_between_batches(), "an annex comes first in its body");
+        annex.chunks(BLOCK_BYTES_MAX).for_each(|piece| self.write_frame(true, piece, piece.len()));
     }
 
     /// Takes the next transaction, which belongs to the batch with this header. Says if it ended a frame.
@@ -129,16 +140,8 @@ impl BodyEncoder {
         }
         let block = self.encoder.encode(&self.gathered);
         self.hasher.update(self.gathered.iter().collect::<Packed<Transaction>>().bytes());
-        let written = self.bytes.len();
-        Frame { opens_segment: self.end == self.segment.start, block: &block }.write(&mut self.bytes);
-        self.end = self.end.past(&self.bytes[written..]);
-        if self.recent_frame_bytes > RATIO_WINDOW_BYTES {
-            self.recent_frame_bytes /= 2;
-            self.recent_canonical_bytes /= 2;
-        }
-        self.recent_frame_bytes += (self.bytes.len() - written) as u64;
-        self.recent_canonical_bytes += self.gathered_bytes as u64;
-        self.segment_bytes += std::mem::take(&mut self.gathered_bytes) as u64;
+        let canonical_bytes = std::mem::take(&mut self.gathered_bytes);
+        self.write_frame(false, &block, canonical_bytes);
         let transactions = std::mem::take(&mut self.gathered);
         let may_be_posted = ends_batch || self.ready() == self.end.offset;
         match &mut self.checker {
@@ -149,6 +152,19 @@ impl BodyEncoder {
             None => {}
         }
         Ok(())
+    }
+
+    fn write_frame(&mut self, is_annex: bool, block: &[u8], canonical_bytes: usize) {
+        let written = self.bytes.len();
+        Frame { opens_segment: self.end == self.segment.start, is_annex, block }.write(&mut self.bytes);
+        self.end = self.end.past(&self.bytes[written..]);
+        if self.recent_frame_bytes > RATIO_WINDOW_BYTES {
+            self.recent_frame_bytes /= 2;
+            self.recent_canonical_bytes /= 2;
+        }
+        self.recent_frame_bytes += (self.bytes.len() - written) as u64;
+        self.recent_canonical_bytes += canonical_bytes as u64;
+        self.segment_bytes += canonical_bytes as u64;
     }
 
     fn end_batch(&mut self, header: &Header) -> Result<(), BodyMismatch> {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use keelhaul_protocol::{ledger::ENTRY_BYTES_MAX, settlement::Header};
 
-use crate::{BatchEnd, BodyEncoder, Payload, Watermarks};
+use crate::{BatchEnd, BodyEncoder, Payload, Watermarks, payload::SIGNING_BYTES};
 
 /// The most by which the watermarks' encoding can grow as a body is added: seven varints.
 const WATERMARKS_GROWTH_BYTES: usize = 64;
@@ -23,7 +23,7 @@ pub fn compose(tip: &Watermarks, waiting: &[Header], encoder: &BodyEncoder) -> O
         payload.watermarks.header_hash = header.hash();
         payload.headers.push(*header);
     }
-    let room = ENTRY_BYTES_MAX - WATERMARKS_GROWTH_BYTES - payload.encode().len();
+    let room = ENTRY_BYTES_MAX - SIGNING_BYTES - WATERMARKS_GROWTH_BYTES - payload.encode().len();
     // An encoder that has not caught up with the ledger yet gives nothing, and the headers go alone.
     let ready = encoder.following(tip.cursor, payload.watermarks.anchored.batch).unwrap_or_default();
     payload.body = Bytes::copy_from_slice(&ready[..ready.len().min(room)]);

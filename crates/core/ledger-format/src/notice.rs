@@ -1,4 +1,4 @@
-//! Challenges and verdicts, as JSON notes on the base ledger's notice board.
+//! The archives' key, challenges and verdicts, as JSON notes on the base ledger's notice board.
 
 use bytes::Bytes;
 use keelhaul_protocol::{
@@ -7,6 +7,8 @@ use keelhaul_protocol::{
     settlement::BatchNumber,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::{PublicKey, PublishedKey};
 
 /// The referee's decision on a challenge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +33,13 @@ pub enum Notice {
     Challenge(BatchNumber),
     /// The referee has decided.
     Verdict(Verdict),
+    /// The venue signs its entries with this key. Only the first such note counts.
+    Key {
+        /// The key.
+        key: PublicKey,
+        /// See [`PublishedKey::has_unsigned_past`].
+        has_unsigned_past: bool,
+    },
 }
 
 impl Notice {
@@ -39,9 +48,18 @@ impl Notice {
         serde_json::to_vec(self).expect("encoding into memory cannot fail").into()
     }
 
-    /// What a note says, if it is a challenge from anyone or a verdict from the referee.
+    /// What a note says, if its author may say that.
     pub fn read(note: &Note) -> Option<Self> {
-        let notice = serde_json::from_slice(&note.body).ok()?;
-        (matches!(notice, Self::Challenge(_)) || note.author == Author::Referee).then_some(notice)
+        serde_json::from_slice(&note.body).ok().filter(|notice| match notice {
+            Self::Challenge(_) => true,
+            Self::Verdict(_) => note.author == Author::Referee,
+            Self::Key { .. } => note.author == Author::Archive,
+        })
+    }
+
+    /// The key that a note publishes, if it does.
+    pub fn published_key(note: &Note) -> Option<PublishedKey> {
+        let Self::Key { key, has_unsigned_past } = Self::read(note)? else { return None };
+        Some(PublishedKey { key, has_unsigned_past, slot: note.slot })
     }
 }

@@ -1,15 +1,21 @@
-//! What the venue writes into one entry of the base ledger. docs/auditors/settlement.md gives the bytes.
+//! What the venue writes into one entry of the base ledger. docs/reference/ledger-entries.md gives the bytes.
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Hash,
-    settlement::{BatchNumber, Header},
+    ledger::{Append, EntryRef, LedgerEntry},
+    settlement::{BatchNumber, GenerationName, Header},
 };
 use serde::{Deserialize, Serialize};
 
-/// How every entry begins. The last byte is the version of the format.
-const MAGIC: &[u8] = b"KEEL\x02";
+use crate::{PublicKey, SigningKey, signing::Signature};
+
+/// How an entry begins. The last byte is the version of the format.
+const SIGNED_MAGIC: &[u8] = b"KEEL\x03";
+const UNSIGNED_MAGIC: &[u8] = b"KEEL\x02";
+/// How much longer a payload is when it is signed: the signature, the generation and the kind.
+pub(crate) const SIGNING_BYTES: usize = size_of::<Signature>() + size_of::<GenerationName>() + 1;
 
 /// The end of a batch. The default is the start of the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -133,29 +139,36 @@ impl Successor {
     }
 }
 
-/// All that comes between the magic and the body.
+/// The headers and the watermarks.
 type Front = (Option<(Header, Vec<Successor>)>, Watermarks);
 
 impl Payload {
-    /// The payload for the ledger.
+    /// The unsigned entry of 0.2 to 0.4.
     ///
     /// # Panics
     /// If a header does not follow from the one before.
     pub fn encode(&self) -> Bytes {
-        let successors = self.headers.windows(2).map(|pair| Successor::of(&pair[1], &pair[0])).collect();
-        let front: Front = (self.headers.first().map(|&first| (first, successors)), self.watermarks);
-        let mut payload =
-            postcard::to_extend(&front, MAGIC.to_vec()).expect("encoding into memory cannot fail");
-        payload.extend_from_slice(&self.body);
-        payload.into()
+        self.encode_after(UNSIGNED_MAGIC.to_vec()).into()
     }
 
-    /// Reads a payload, whatever it holds.
+    fn encode_after(&self, start: Vec<u8>) -> Vec<u8> {
+        let successors = self.headers.windows(2).map(|pair| Successor::of(&pair[1], &pair[0])).collect();
+        let front: Front = (self.headers.first().map(|&first| (first, successors)), self.watermarks);
+        let mut payload = postcard::to_extend(&front, start).expect("encoding into memory cannot fail");
+        payload.extend_from_slice(&self.body);
+        payload
+    }
+
+    /// Reads an unsigned entry, whatever it holds.
     pub fn decode(payload: &Bytes) -> Result<Self, DecodeError> {
-        let rest = payload.strip_prefix(MAGIC).ok_or(match payload[..] {
+        let rest = payload.strip_prefix(UNSIGNED_MAGIC).ok_or(match payload[..] {
             [b'K', b'E', b'E', b'L', version, ..] => DecodeError::Version(version),
             _ => DecodeError::Foreign,
         })?;
+        Self::decode_rest(payload, rest)
+    }
+
+    fn decode_rest(payload: &Bytes, rest: &[u8]) -> Result<Self, DecodeError> {
         let ((written, watermarks), body) =
             postcard::take_from_bytes::<Front>(rest).map_err(|_| DecodeError::Foreign)?;
         let mut headers = Vec::new();
@@ -170,9 +183,89 @@ impl Payload {
     }
 }
 
+/// One generation of the venue takes over from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Succession {
+    /// The one that ends.
+    pub previous: GenerationName,
+    /// The one that begins.
+    pub name: GenerationName,
+    /// The end of what the new one has kept.
+    pub cut: BatchEnd,
+}
+
+/// What a signed entry is for. Every kind ends in a [`Payload`], so that it says where the chain stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// It carries headers and bodies.
+    Batches,
+    /// It is a [`Succession`], and the entry's generation is the new one.
+    Succession {
+        /// The one that ends.
+        previous: GenerationName,
+        /// The end of what the new one has kept.
+        cut: BatchEnd,
+    },
+}
+
+/// All that a signature vouches for, apart from the entry's place.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Signed {
+    /// Whose it is.
+    pub generation: GenerationName,
+    /// What it is for.
+    pub kind: Kind,
+    /// What it adds to the chain.
+    pub payload: Payload,
+}
+
+impl Signed {
+    /// The entry for a succession, which repeats the watermarks before it.
+    pub fn succession(Succession { previous, name, cut }: Succession, watermarks: Watermarks) -> Self {
+        let payload = Payload { headers: Vec::new(), watermarks, body: Bytes::new() };
+        Self { generation: name, kind: Kind::Succession { previous, cut }, payload }
+    }
+
+    /// Signs it as the child of `parent`. Anywhere else it counts for nothing, so it cannot be replayed.
+    pub fn sign(&self, key: &SigningKey, parent: EntryRef) -> Append {
+        let start = postcard::to_stdvec(&(self.generation, self.kind));
+        let contents = self.payload.encode_after(start.expect("encoding into memory cannot fail"));
+        let signature = key.sign(&message(&parent.hash, &contents));
+        let payload = [SIGNED_MAGIC, &signature, &contents].concat().into();
+        Append { height: parent.height.next(), parent: parent.hash, payload }
+    }
+
+    /// Reads an entry, if this key has signed it.
+    pub(crate) fn verify(entry: &LedgerEntry, key: &PublicKey) -> Option<Result<Self, DecodeError>> {
+        let (signature, contents) = entry.payload.strip_prefix(SIGNED_MAGIC)?.split_first_chunk()?;
+        key.has_signed(&message(&entry.parent, contents), signature).then(|| {
+            let ((generation, kind), rest) =
+                postcard::take_from_bytes(contents).map_err(|_| DecodeError::Foreign)?;
+            Ok(Self { generation, kind, payload: Payload::decode_rest(&entry.payload, rest)? })
+        })
+    }
+
+    /// The generation that must be the chain's for this entry to count.
+    pub(crate) fn generation_before(&self) -> GenerationName {
+        match self.kind {
+            Kind::Batches => self.generation,
+            Kind::Succession { previous, .. } => previous,
+        }
+    }
+}
+
+fn message(parent: &Hash, contents: &[u8]) -> Vec<u8> {
+    [SIGNED_MAGIC, parent, contents].concat()
+}
+
+pub(crate) fn has_signed_form(payload: &[u8]) -> bool {
+    payload.starts_with(SIGNED_MAGIC)
+}
+
 #[test]
 fn the_format_is_pinned() {
     keelhaul_golden::Schema::default()
+        .with::<(GenerationName, Kind)>("what follows a signature")
         .with::<Front>("what precedes the body")
         .assert_pinned("ledger-payload");
 }

@@ -39,6 +39,8 @@ pub enum Author {
     Referee,
     /// Anybody else. The filler entries that a rewrite brings are theirs.
     Public,
+    /// An archive, or the operator. Only they can publish the key that signs the venue's entries.
+    Archive,
 }
 
 /// Offers the venue's next entry. It is accepted only as the child of [`Head::tip`].

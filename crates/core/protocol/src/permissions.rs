@@ -188,9 +188,14 @@ fn permits_ledger(message: &LedgerMessage, link: Link) -> bool {
         LedgerMessage::Request {
             request: Request::Head | Request::Entries { .. } | Request::Notes { .. },
             ..
-        } => link.is(&[Poster, Referee, Gateway], &[Ledger]),
+        } => link.is(&[Poster, Referee, Gateway, Archive, Sequencer], &[Ledger]),
+        LedgerMessage::Request { request: Request::Post { .. }, .. } => {
+            link.is(&[Poster, Referee, Archive], &[Ledger])
+        }
         LedgerMessage::Request { .. } => link.is(&[Poster, Referee], &[Ledger]),
-        LedgerMessage::Response { .. } => link.is(&[Ledger], &[Poster, Referee, Ledger, Gateway]),
+        LedgerMessage::Response { .. } => {
+            link.is(&[Ledger], &[Poster, Referee, Ledger, Gateway, Archive, Sequencer])
+        }
         LedgerMessage::Forward { .. }
         | LedgerMessage::ConfirmLeader { .. }
         | LedgerMessage::LeaderConfirmed { .. } => link.is(&[Ledger], &[Ledger]),

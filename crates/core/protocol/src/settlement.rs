@@ -1,8 +1,10 @@
 //! Batches, and how far they have come on the base ledger.
 
+use std::{fmt, str::FromStr};
+
 use keelhaul_clearing::Seq;
 pub use keelhaul_public_types::BatchNumber;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::Hash;
 
@@ -36,6 +38,41 @@ impl Header {
     /// Plain BLAKE3 of its canonical encoding.
     pub fn hash(&self) -> Hash {
         blake3::hash(&postcard::to_stdvec(self).expect("encoding into memory cannot fail")).into()
+    }
+}
+
+/// Tells one generation of a venue from every other. Each recovery draws one, and until the first it is zeros. Text
+/// formats write it in hexadecimal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GenerationName(pub [u8; 16]);
+
+impl fmt::Display for GenerationName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for GenerationName {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
+impl Serialize for GenerationName {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(self) } else { self.0.serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for GenerationName {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            String::deserialize(from)?.parse().map_err(D::Error::custom)
+        } else {
+            Deserialize::deserialize(from).map(Self)
+        }
     }
 }
 

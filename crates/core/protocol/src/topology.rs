@@ -70,6 +70,8 @@ pub struct Topology {
     pub slot: Duration,
     /// Where each node runs. It is empty if the whole cluster is in one site.
     pub sites: BTreeMap<NodeId, Site>,
+    /// What the base ledger calls this generation of the venue.
+    pub generation_name: crate::settlement::GenerationName,
     /// Those with which this generation of the venue began. The log says whether they have changed since.
     pub formats: Formats,
 }

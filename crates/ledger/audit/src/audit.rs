@@ -5,7 +5,7 @@
 use std::{fs, io::Write as _, path::Path};
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, View};
-use keelhaul_ledger_format::Watermarks;
+use keelhaul_ledger_format::{PublicKey, Watermarks};
 use keelhaul_protocol::{
     ledger::{self, Height},
     settlement::BatchNumber,
@@ -18,7 +18,7 @@ use crate::{
     Error, Executed, LedgerSource, Outline,
     auditor::Auditor,
     seek,
-    source::{FinalEntries, unchecked},
+    source::{FinalEntries, unchecked, watermarks_at},
     state_file,
 };
 
@@ -43,6 +43,10 @@ pub struct Summary {
     pub anchored_transactions: u64,
     /// The first batch whose body stays unpublished while the ledger has room for it.
     pub withheld_batch: Option<BatchNumber>,
+    /// How many of the entries up to `height` were appended in the venue's name, and do not count.
+    pub skipped_entries: u64,
+    /// The key that the venue's entries are signed with, once it is published.
+    pub archives_key: Option<PublicKey>,
 }
 
 /// Yields every final transaction with its result, and stops at the first batch that is wrong.
@@ -139,13 +143,20 @@ impl<'a> Audit<'a> {
         if self.revision == Some(head.revision) {
             return Ok(());
         }
+        if self.auditor.reader.state.key.is_none() {
+            self.auditor.learn_key(self.source.published_key()?);
+        }
+        let key = self.auditor.reader.state.key;
         if head.finalized.height > self.goal {
-            self.finalized = self.source.watermarks_at(head.finalized.height)?;
+            self.finalized = watermarks_at(self.source, key, head.finalized.height)?;
             self.goal = head.finalized.height;
         }
         let is_settled = head.included().height <= self.goal;
-        self.included =
-            if is_settled { self.finalized } else { self.source.watermarks_at(head.included().height)? };
+        self.included = if is_settled {
+            self.finalized
+        } else {
+            watermarks_at(self.source, key, head.included().height)?
+        };
         self.withheld = self.source.withheld()?.map(|withheld| withheld.batch);
         self.revision = Some(head.revision);
         Ok(())
@@ -226,6 +237,8 @@ impl<'a> Audit<'a> {
             anchored_batches: self.included.anchored.batch.0,
             anchored_transactions: self.included.anchored.seq.0,
             withheld_batch: self.withheld,
+            skipped_entries: reader.state.chain.skipped_count,
+            archives_key: reader.state.key.map(|published| published.key),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Re-execution, one transaction at a time.
 
 use keelhaul_clearing::{Outcome, Packer, Seq, TooOld, Transaction, View};
-use keelhaul_ledger_format::BatchEnd;
+use keelhaul_ledger_format::{BatchEnd, PublishedKey};
 use keelhaul_protocol::{
     Hash, ledger,
     settlement::{BatchNumber, Header},
@@ -48,7 +48,7 @@ pub(crate) struct Auditor {
 
 impl Auditor {
     pub fn genesis() -> Self {
-        Self::resume(Reader::genesis(), Serial::new(), BatchEnd::default())
+        Self::resume(Reader::genesis(None), Serial::new(), BatchEnd::default())
     }
 
     /// Goes on after a batch whose state `serial` holds, with a reader that has not passed its end.
@@ -62,6 +62,16 @@ impl Auditor {
             open: None,
             outcomes: Packer::default(),
             hasher: blake3::Hasher::new(),
+        }
+    }
+
+    /// Learns what key the notice board gives. If that voids what was read, it starts again from the first entry.
+    pub fn learn_key(&mut self, key: Option<PublishedKey>) {
+        if self.reader.state.key.is_none() {
+            if self.reader.state.is_voided_by(key) {
+                *self = Self::genesis();
+            }
+            self.reader.state.key = key;
         }
     }
 

@@ -30,5 +30,6 @@ pub use gateway_snapshots::GatewaySnapshots;
 pub use outline::{Anchored, Outline};
 pub use publication::{Published, confirm_published};
 pub use ranges::audit_ranges;
+pub use reader::DecodedFrame;
 pub use referee::Referee;
 pub use source::{LedgerSource, Withheld};

@@ -4,16 +4,16 @@
 //! to a second one. Only the entries before it show that a header is the first of its number. So all of those are
 //! read, and held to each other. No body is decoded for that, and nothing is executed.
 
-use keelhaul_ledger_format::{CodecSegment, Watermarks};
+use keelhaul_ledger_format::{ChainState, Claim, CodecSegment, Payload, PublishedKey, Watermarks};
 use keelhaul_protocol::{
-    ledger::{self, Author, EntryRef, Height, PAGE_ENTRIES_MAX},
-    settlement::{BatchNumber, Header},
+    ledger::{self, EntryRef, Height, PAGE_ENTRIES_MAX},
+    settlement::{BatchNumber, GenerationName, Header},
 };
 
 use crate::{
     Error, InvalidBatch, LedgerSource,
     reader::ReaderState,
-    source::{VenueEntry, not_served, read_venue_entry},
+    source::{VenueEntry, not_served},
 };
 
 /// A header, and where the ledger has it.
@@ -37,6 +37,9 @@ pub(crate) struct Milestone {
     pub published: BatchNumber,
     pub offset: u64,
     segment: CodecSegment,
+    generation: GenerationName,
+    is_signed: bool,
+    skipped_count: u64,
 }
 
 /// The one chain of headers that starts at the first entry, as far as it has been read.
@@ -48,7 +51,7 @@ pub struct Outline {
 
 impl Default for Outline {
     fn default() -> Self {
-        Self { state: ReaderState::genesis(), milestones: Vec::new(), flaw: None }
+        Self { state: ReaderState::genesis(None), milestones: Vec::new(), flaw: None }
     }
 }
 
@@ -107,6 +110,13 @@ impl Outline {
         top: Height,
         is_enough: impl Fn(&Self) -> bool,
     ) -> Result<bool, Error> {
+        if self.state.key.is_none() && self.state.link.height < top {
+            let key = source.published_key()?;
+            if self.state.is_voided_by(key) {
+                *self = Self::default();
+            }
+            self.state.key = key;
+        }
         let goes_on = |outline: &Self| outline.state.link.height < top && !is_enough(outline);
         while goes_on(self) {
             let from = self.state.link.height.next();
@@ -123,22 +133,22 @@ impl Outline {
     }
 
     fn take(&mut self, entry: &ledger::LedgerEntry) {
-        self.state.link = entry.link();
-        if entry.author != Author::Venue {
-            return;
-        }
         match self.state.skim(entry) {
-            Ok(state) => {
-                let Watermarks { anchored, published, segment, cursor, .. } = state.watermarks;
+            Ok(true) => {
+                let Watermarks { anchored, published, segment, cursor, .. } = self.state.watermarks;
+                let ChainState { generation, is_signed, skipped_count, .. } = self.state.chain;
                 self.milestones.push(Milestone {
-                    entry: state.link,
+                    entry: self.state.link,
                     anchored: anchored.batch,
                     published: published.batch,
                     offset: cursor.offset,
                     segment,
+                    generation,
+                    is_signed,
+                    skipped_count,
                 });
-                self.state = state;
             }
+            Ok(false) => {}
             Err(flaw) => _ = self.flaw.get_or_insert(flaw),
         }
     }
@@ -168,7 +178,27 @@ impl Outline {
         let first = self.milestones.partition_point(|milestone| !has_reached(milestone));
         let Some(&Milestone { entry: link, .. }) = self.milestones.get(first) else { return Ok(None) };
         let entry = source.entries(link.height, 1)?.1.pop();
-        Ok(entry.filter(|entry| entry.hash() == link.hash).and_then(read_venue_entry))
+        Ok(entry.and_then(|entry| self.payload_of(&entry).map(|payload| (entry, payload))))
+    }
+
+    pub(crate) fn key(&self) -> Option<PublishedKey> {
+        self.state.key
+    }
+
+    fn milestone_of(&self, entry: &ledger::LedgerEntry) -> Option<&Milestone> {
+        let place = self.milestones.binary_search_by_key(&entry.height, |at| at.entry.height).ok()?;
+        Some(&self.milestones[place]).filter(|at| at.entry.hash == entry.hash())
+    }
+
+    /// What an entry says, if it continued the chain.
+    pub(crate) fn payload_of(&self, entry: &ledger::LedgerEntry) -> Option<Payload> {
+        self.milestone_of(entry).and_then(|_| Claim::of(entry, self.state.key.as_ref()).into_payload())
+    }
+
+    /// The fold after an entry that continued the chain.
+    pub(crate) fn state_after(&self, (entry, payload): &VenueEntry) -> Option<ChainState> {
+        let &Milestone { generation, is_signed, skipped_count, .. } = self.milestone_of(entry)?;
+        Some(ChainState { generation, is_signed, watermarks: payload.watermarks, skipped_count })
     }
 
     /// A batch's header, and the height of its entry.

@@ -1,6 +1,5 @@
 //! Reading what is published, without taking the venue's word for it and without executing it.
 
-use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_protocol::{
     ledger::{Reply, Request},
     settlement::BatchNumber,
@@ -8,7 +7,7 @@ use keelhaul_protocol::{
 
 use crate::{
     Error, LedgerSource, Outline,
-    reader::Reader,
+    reader::{DecodedFrame, Reader},
     seek::{read_through, reader_before},
     source::unchecked,
 };
@@ -42,7 +41,7 @@ impl Published {
     /// Begins after a batch, unless that is not published itself.
     pub fn after(source: &mut dyn LedgerSource, batch: BatchNumber) -> Result<Option<Self>, Error> {
         if batch == BatchNumber(0) {
-            return Ok(Some(Self(Reader::genesis())));
+            return Ok(Some(Self(Reader::genesis(source.published_key()?))));
         }
         let (mut outline, top) = (Outline::default(), source.head()?.included().height);
         // Posters step over an entry that they cannot read, so a flaw does not end the search.
@@ -57,21 +56,18 @@ impl Published {
         }
     }
 
-    /// The next transactions, and the number of the first. They are of one batch.
-    pub fn next_frame(
-        &mut self,
-        source: &mut dyn LedgerSource,
-    ) -> Result<Option<(Seq, Vec<Transaction>)>, Error> {
+    /// The next transactions. They are of one batch.
+    pub fn next_frame(&mut self, source: &mut dyn LedgerSource) -> Result<Option<DecodedFrame>, Error> {
         loop {
             if let Some(frame) = self.0.next_frame() {
-                return Ok(Some((frame.first, frame.transactions)));
+                return Ok(Some(frame));
             }
             let link = self.0.state.link;
             match source.ask(Request::Entries { from: link.height.next(), limit: 1, pending: true })?.reply {
                 Reply::Entries(entries)
                     if !self.0.is_stopped() && entries.first().is_some_and(|it| it.parent == link.hash) =>
                 {
-                    self.0.take(&entries[0])
+                    self.0.take(&entries[0]);
                 }
                 _ => return Ok(None),
             }

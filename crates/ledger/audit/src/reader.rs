@@ -8,15 +8,23 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes};
 use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_codec::Decoder;
-use keelhaul_ledger_format::{BatchEnd, CodecSegment, Cursor, DecodeError, Frame, Payload, Watermarks};
+use keelhaul_ledger_format::{
+    BatchEnd, ChainState, Claim, CodecSegment, Cursor, DecodeError, Frame, Payload, PublishedKey, Ruling,
+    Watermarks,
+};
 use keelhaul_protocol::{
     Hash,
-    ledger::{self, Author, EntryRef},
+    ledger::{self, EntryRef},
     settlement::{BatchNumber, Header},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{Defect, InvalidBatch, source::VenueEntry};
+
+/// Nobody outside can read an annex. Without a bound, one could fill the ledger for ever in the place of a body. An honest
+/// one has about a hundred bytes for a transaction that opens a stream, and far less for any other.
+const ANNEX_BYTES_MAX: u64 = 64 << 20;
+const ANNEX_BYTES_PER_TRANSACTION_MAX: u64 = 1 << 10;
 
 /// All of a reader but its codec. Taken at the start of a segment, it is enough to read on from there.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,14 +45,25 @@ pub(crate) struct ReaderState {
     pub read: Cursor,
     pub segment: Option<CodecSegment>,
     pub invalid: Option<InvalidBatch>,
+    /// The fold that says which entries count. A state file has it apart, as those of 0.4 lack it.
+    #[serde(skip)]
+    pub chain: ChainState,
+    /// It is read from the ledger anew at each start.
+    #[serde(skip)]
+    pub key: Option<PublishedKey>,
 }
 
 /// The transactions of one frame.
 #[derive(Debug)]
-pub(crate) struct DecodedFrame {
+pub struct DecodedFrame {
+    /// Their batch's header.
     pub header: Header,
+    /// The number of the first.
     pub first: Seq,
+    /// The transactions.
     pub transactions: Vec<Transaction>,
+    /// If they are the batch's first, its annex.
+    pub annex: Bytes,
 }
 
 #[derive(Debug, Default)]
@@ -56,11 +75,34 @@ pub(crate) struct Reader {
     /// How many transactions of the open batch were decoded, and their hash.
     decoded: u64,
     hasher: blake3::Hasher,
+    /// The open batch's annex, until its first transactions come.
+    annex: Vec<u8>,
 }
 
 impl ReaderState {
-    pub fn genesis() -> Self {
-        Self { root: keelhaul_state::genesis_root(), ..Self::default() }
+    pub fn genesis(key: Option<PublishedKey>) -> Self {
+        Self { root: keelhaul_state::genesis_root(), key, ..Self::default() }
+    }
+
+    /// Whether it has taken entries for the venue's that do not count under a key which has been published since.
+    pub fn is_voided_by(&self, key: Option<PublishedKey>) -> bool {
+        self.bytes > 0 && !self.chain.is_signed && key.is_some_and(|key| !key.has_unsigned_past)
+    }
+
+    /// Puts the next entry through the fold, and gives its payload if it counts.
+    fn admit(&mut self, entry: &ledger::LedgerEntry) -> Result<Option<Payload>, Defect> {
+        self.link = entry.link();
+        let claim = Claim::of(entry, self.key.as_ref());
+        let ruling = self.chain.step(&claim);
+        self.bytes += if ruling == Ruling::Skipped { 0 } else { entry.payload.len() as u64 };
+        match ruling {
+            Ruling::Counts => Ok(claim.into_payload()),
+            Ruling::Skipped => Ok(None),
+            Ruling::Unreadable(DecodeError::Version(version)) => {
+                Err(Defect::OtherVersion(entry.height, version))
+            }
+            Ruling::Unreadable(DecodeError::Foreign) => Err(Defect::UnreadableEntry(entry.height)),
+        }
     }
 
     /// The state at the start of a segment, which begins in this entry. The headers after `before` are yet to be anchored.
@@ -106,11 +148,14 @@ impl ReaderState {
         }
     }
 
-    /// The state after the venue's next entry, if that passes every check that takes no decoding. Which bodies have
-    /// ended is then only its claim.
-    pub fn skim(&self, entry: &ledger::LedgerEntry) -> Result<Self, InvalidBatch> {
-        let wrong = |defect| InvalidBatch { batch: self.watermarks.published.next_batch(), defect };
-        let Payload { headers, watermarks: claimed, body } = read_payload(entry).map_err(wrong)?;
+    /// Goes past the next entry, and says whether it counts. It moves the watermarks only if it passes every check that
+    /// takes no decoding. Which bodies have ended is then only its claim.
+    pub fn skim(&mut self, entry: &ledger::LedgerEntry) -> Result<bool, InvalidBatch> {
+        let batch = self.watermarks.published.next_batch();
+        let wrong = |defect| InvalidBatch { batch, defect };
+        let Some(Payload { headers, watermarks: claimed, body }) = self.admit(entry).map_err(wrong)? else {
+            return Ok(false);
+        };
         let mut next = self.clone();
         next.anchor_all(headers);
         next.headers.clear();
@@ -122,7 +167,8 @@ impl ReaderState {
         if claimed != next.watermarks || !may_be_published.contains(&published.batch) {
             return Err(wrong(Defect::FalseWatermarks(entry.height)));
         }
-        Ok(next)
+        *self = next;
+        Ok(true)
     }
 
     fn anchor(&mut self, header: Header) -> Result<(), Defect> {
@@ -151,8 +197,8 @@ impl Reader {
         Self { segment_start: state.clone(), state, ..Self::default() }
     }
 
-    pub fn genesis() -> Self {
-        Self::new(ReaderState::genesis())
+    pub fn genesis(key: Option<PublishedKey>) -> Self {
+        Self::new(ReaderState::genesis(key))
     }
 
     /// Whether no further entry can change the verdict.
@@ -162,25 +208,26 @@ impl Reader {
             .is_some_and(|invalid| invalid.batch <= self.state.watermarks.published.next_batch())
     }
 
-    /// Takes the next final entry, once `next_frame` has no more to give.
-    pub fn take(&mut self, entry: &ledger::LedgerEntry) {
-        let state = &mut self.state;
-        state.link = entry.link();
-        if entry.author != Author::Venue {
-            return;
+    /// Takes the next final entry, once `next_frame` has no more to give. It gives the entry's headers if it counts, even
+    /// after the reader has stopped.
+    pub fn take(&mut self, entry: &ledger::LedgerEntry) -> Vec<Header> {
+        let admitted = self.state.admit(entry).inspect_err(|&defect| self.state.reject_open_batch(defect));
+        let Ok(Some(payload)) = admitted else { return Vec::new() };
+        if !self.is_stopped() {
+            self.take_payload(&payload);
         }
-        state.bytes += entry.payload.len() as u64;
-        let Payload { headers, watermarks, body } = match read_payload(entry) {
-            Ok(payload) => payload,
-            Err(defect) => return state.reject_open_batch(defect),
-        };
-        state.anchor_all(headers);
-        state.watermarks.cursor = state.watermarks.cursor.past(&body);
+        payload.headers
+    }
+
+    fn take_payload(&mut self, Payload { headers, watermarks, body }: &Payload) {
+        let state = &mut self.state;
+        state.anchor_all(headers.iter().copied());
+        state.watermarks.cursor = state.watermarks.cursor.past(body);
         if state.watermarks.cursor != watermarks.cursor {
-            return state.reject_open_batch(Defect::FalseWatermarks(entry.height));
+            return state.reject_open_batch(Defect::FalseWatermarks(state.link.height));
         }
         state.unread = [&state.unread[..], &body[..]].concat().into();
-        state.claimed = Some(watermarks);
+        state.claimed = Some(*watermarks);
     }
 
     /// Decodes a frame. `None` if it takes another entry, or the reader has stopped.
@@ -195,40 +242,52 @@ impl Reader {
     }
 
     fn read_frame(&mut self) -> Result<Option<DecodedFrame>, Defect> {
-        let unread = self.state.unread.clone();
-        let Some((frame, size)) = Frame::read(&unread).map_err(|_| Defect::Undecodable)? else {
-            // After a bad header the watermarks cannot agree, and that header is the better explanation.
-            let is_false = self.state.claimed.take().is_some_and(|claimed| claimed != self.state.watermarks)
-                && self.state.invalid.is_none();
-            return if is_false { Err(Defect::FalseWatermarks(self.state.link.height)) } else { Ok(None) };
-        };
-        let due = self.state.watermarks.published.next_batch();
-        let header =
-            *self.state.headers.front().filter(|header| header.number == due).ok_or(Defect::Unanchored)?;
-        if frame.opens_segment {
-            self.open_segment()?;
+        while let unread = self.state.unread.clone()
+            && let Some((frame, size)) = Frame::read(&unread).map_err(|_| Defect::Undecodable)?
+        {
+            let due = self.state.watermarks.published.next_batch();
+            let header = *self
+                .state
+                .headers
+                .front()
+                .filter(|header| header.number == due)
+                .ok_or(Defect::Unanchored)?;
+            if frame.opens_segment {
+                self.open_segment()?;
+            }
+            self.state.read = self.state.read.past(&unread[..size]);
+            self.state.unread.advance(size);
+            if frame.is_annex {
+                self.extend_annex(&header, frame.block)?;
+                continue;
+            }
+            let transactions = self.decode(frame.block)?;
+            let first = Seq(header.first.0 + self.decoded);
+            self.count(&header, &transactions)?;
+            let annex = std::mem::take(&mut self.annex).into();
+            return Ok(Some(DecodedFrame { header, first, transactions, annex }));
         }
-        let transactions = self.decode(frame, size)?;
-        let first = Seq(header.first.0 + self.decoded);
-        self.count(&header, &transactions)?;
-        Ok(Some(DecodedFrame { header, first, transactions }))
+        // After a bad header the watermarks cannot agree, and that header is the better explanation.
+        let is_false = self.state.claimed.take().is_some_and(|claimed| claimed != self.state.watermarks)
+            && self.state.invalid.is_none();
+        if is_false { Err(Defect::FalseWatermarks(self.state.link.height)) } else { Ok(None) }
     }
 
-    /// Decodes the first unread frame, which has this size, and moves past it.
-    fn decode(&mut self, frame: Frame, size: usize) -> Result<Vec<Transaction>, Defect> {
+    fn extend_annex(&mut self, header: &Header, piece: &[u8]) -> Result<(), Defect> {
+        self.annex.extend_from_slice(piece);
+        let allowance = (header.last.0 - header.first.0).saturating_mul(ANNEX_BYTES_PER_TRANSACTION_MAX);
+        let fits = self.annex.len() as u64 <= allowance.saturating_add(ANNEX_BYTES_MAX);
+        (fits && self.decoded == 0 && !piece.is_empty()).then_some(()).ok_or(Defect::Undecodable)
+    }
+
+    fn decode(&mut self, block: &[u8]) -> Result<Vec<Transaction>, Defect> {
         let decoder = self.decoder.as_mut().ok_or(Defect::Undecodable)?;
-        let transactions = decoder.decode(frame.block).map_err(|_| Defect::Undecodable)?;
         // Empty frames would let a venue fill the ledger for ever, and so seem to have no room for the bodies.
-        if transactions.is_empty() {
-            return Err(Defect::Undecodable);
-        }
-        self.state.read = self.state.read.past(&self.state.unread[..size]);
-        self.state.unread.advance(size);
-        Ok(transactions)
+        decoder.decode(block).ok().filter(|transactions| !transactions.is_empty()).ok_or(Defect::Undecodable)
     }
 
     fn open_segment(&mut self) -> Result<(), Defect> {
-        if self.decoded > 0 {
+        if self.decoded > 0 || !self.annex.is_empty() {
             return Err(Defect::Undecodable);
         }
         self.segment_start = self.state.clone();
@@ -260,13 +319,6 @@ impl Reader {
             self.state.segment.expect("a frame was decoded, so a segment is open");
         Ok(())
     }
-}
-
-fn read_payload(entry: &ledger::LedgerEntry) -> Result<Payload, Defect> {
-    Payload::decode(&entry.payload).map_err(|error| match error {
-        DecodeError::Version(version) => Defect::OtherVersion(entry.height, version),
-        DecodeError::Foreign => Defect::UnreadableEntry(entry.height),
-    })
 }
 
 #[test]

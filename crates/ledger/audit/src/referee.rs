@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use keelhaul_clearing::TooOld;
 use keelhaul_disk::Disk;
-use keelhaul_ledger_format::{Notice, Verdict};
+use keelhaul_ledger_format::{Notice, PublishedKey, Verdict};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
     keys::{HaltKeys, HaltOrder},
@@ -19,7 +19,7 @@ use keelhaul_protocol::{
     timing::CatchUp,
 };
 
-use crate::{InvalidBatch, auditor::Auditor, checkpointer::Checkpointer, source::read_venue_entry};
+use crate::{InvalidBatch, auditor::Auditor, checkpointer::Checkpointer};
 
 /// A few milliseconds of work, at tens of microseconds for a rule.
 const TRANSACTIONS_PER_SLICE: usize = 128;
@@ -31,6 +31,11 @@ pub struct Referee {
     ledger_contact: CatchUp<()>,
     head: Option<Head>,
     notes_read: u64,
+    key: Option<PublishedKey>,
+    /// Whether the key is known to come before any entry of the venue's, so that none is judged without it.
+    awaits_key: bool,
+    /// The wrong batch that it last logged.
+    logged_wrong: Option<InvalidBatch>,
     /// The batches with a challenge and no verdict.
     open: BTreeSet<BatchNumber>,
     /// The batches with a verdict, and whether it upheld the challenge. The board bounds both.
@@ -60,6 +65,9 @@ impl Referee {
             ledger_contact: CatchUp::default(),
             head: None,
             notes_read: 0,
+            key: None,
+            awaits_key: false,
+            logged_wrong: None,
             open: BTreeSet::new(),
             decided: BTreeMap::new(),
             halt_orders: Vec::new(),
@@ -78,7 +86,9 @@ impl Referee {
         match reply {
             Reply::Notes(notes) => notes.iter().for_each(|note| self.read_note(note)),
             Reply::Entries(entries) if self.unconfirmed.is_some() => self.confirm(entries.first()),
-            Reply::Entries(entries) if entries.first().is_some_and(|first| self.wants(first)) => {
+            Reply::Entries(entries)
+                if self.can_judge(&head) && entries.first().is_some_and(|first| self.wants(first)) =>
+            {
                 self.page
                     .extend(entries.into_iter().take_while(|entry| entry.height <= head.finalized.height));
             }
@@ -98,6 +108,11 @@ impl Referee {
         }
     }
 
+    /// Whether it has the key, or knows that there was none under this head.
+    fn can_judge(&self, head: &Head) -> bool {
+        self.key.is_some() || !self.awaits_key && head.notes <= self.notes_read
+    }
+
     fn wants(&self, entry: &ledger::LedgerEntry) -> bool {
         self.page.is_empty() && self.auditor.follows(entry)
     }
@@ -107,6 +122,7 @@ impl Referee {
             return;
         }
         self.notes_read = note.number;
+        self.key = self.key.or(Notice::published_key(note));
         match Notice::read(note) {
             Some(Notice::Challenge(batch))
                 if !self.decided.contains_key(&batch) && self.open.insert(batch) =>
@@ -142,6 +158,7 @@ impl Referee {
         if self.checkpointer.step(&self.auditor) {
             return Ok(true);
         }
+        self.auditor.learn_key(self.key);
         for _ in 0..TRANSACTIONS_PER_SLICE {
             match self.auditor.step()? {
                 Some(executed) if executed.ends_batch => {
@@ -165,14 +182,16 @@ impl Referee {
     /// Takes the next final entry. Past a wrong batch, it only looks for a second history of those before.
     fn take(&mut self, entry: ledger::LedgerEntry) {
         let reader = &mut self.auditor.reader;
-        let before = reader.state.watermarks;
-        if reader.is_stopped() {
-            reader.state.link = entry.link();
-        } else {
-            reader.take(&entry);
+        let (before, skipped_before) = (reader.state.watermarks, reader.state.chain.skipped_count);
+        let headers = reader.take(&entry);
+        if reader.state.chain.skipped_count > skipped_before {
+            tracing::error!(
+                height = entry.height.0,
+                "skipping an entry that the venue's archives did not sign"
+            );
         }
-        let headers = read_venue_entry(entry).into_iter().flat_map(|(_, payload)| payload.headers);
         let restated = headers
+            .into_iter()
             .filter(|header| header.number <= before.anchored.batch && header.hash() != before.header_hash);
         self.restated = restated.map(|header| header.number).chain(self.restated).min();
     }
@@ -220,7 +239,10 @@ impl Referee {
     fn next_request(&self, is_executing: bool) -> Request {
         if let Some(last_read) = self.unconfirmed {
             Request::Entries { from: last_read.height, limit: 1, pending: false }
-        } else if self.page.is_empty() && self.has_unread_entries() {
+        } else if self.page.is_empty()
+            && self.has_unread_entries()
+            && self.head.iter().all(|it| self.can_judge(it))
+        {
             let from = self.auditor.reader.state.link.height.next();
             Request::Entries { from, limit: PAGE_ENTRIES_MAX, pending: false }
         } else if self.has_unread_notes() {
@@ -231,6 +253,11 @@ impl Referee {
             Request::Head
         }
     }
+}
+
+fn alert(invalid: InvalidBatch) -> String {
+    let batch = invalid.batch.0;
+    format!("{invalid}; if `keelhaul audit` agrees, halt the venue with `keelhaul challenge --batch {batch}`")
 }
 
 impl Node for Referee {
@@ -251,6 +278,11 @@ impl Node for Referee {
             }
             false
         });
+        let wrong = self.auditor.invalid().filter(|_| self.unconfirmed.is_none());
+        if let Some(invalid) = wrong.filter(|_| wrong != self.logged_wrong) {
+            tracing::error!(batch = invalid.batch.0, "{}", alert(invalid));
+        }
+        self.logged_wrong = wrong;
         let now = io.now();
         self.ledger_contact.review(now, |()| true);
         if self.ledger.is_due(now) {
@@ -277,6 +309,7 @@ impl Node for Referee {
         let obstacle = self.too_old.filter(|_| self.open.last() > Some(&self.auditor.verified.batch));
         let upheld = self.decided.values().filter(|&&is_upheld| is_upheld).count();
         Report::healthy()
+            .not_ready_if(self.logged_wrong.is_some(), self.logged_wrong.map(alert).unwrap_or_default())
             .not_ready_if(obstacle.is_some(), obstacle.map(|too_old| too_old.to_string()).unwrap_or_default())
             .not_ready_if(!self.ledger_contact.is_current(), "the base ledger does not answer it")
             .gauge("challenges_open", "Challenges that wait for a verdict.", self.open.len())
@@ -289,6 +322,11 @@ impl Node for Referee {
                 "wrong_batch",
                 "A batch that it has found to be wrong, or 0.",
                 self.auditor.invalid().map_or(0, |it| it.batch.0),
+            )
+            .counter(
+                "entries_skipped_total",
+                "Entries on the base ledger that bear the venue's name and do not count.",
+                self.auditor.reader.state.chain.skipped_count,
             )
             .counter("verdicts_total", "Challenges decided.", self.decided.len())
             .counter("challenges_upheld_total", "Challenges that showed a wrong state root.", upheld)

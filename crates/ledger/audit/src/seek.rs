@@ -18,7 +18,7 @@ use crate::{
     Error, LedgerSource, Outline,
     auditor::Auditor,
     reader::{Reader, ReaderState},
-    source::{not_served, read_venue_entry},
+    source::not_served,
 };
 
 /// Loads a snapshot and hashes it, which are the slow parts of starting from one.
@@ -55,7 +55,7 @@ pub(crate) fn reader_before(
     last: Option<BatchNumber>,
 ) -> Result<Reader, Error> {
     let state = find_segment(source, outline, outline.segment_before(batch), last)?;
-    Ok(state.map_or_else(Reader::genesis, Reader::new))
+    Ok(state.map_or_else(|| Reader::genesis(outline.key()), Reader::new))
 }
 
 /// Decodes up to the end of a batch, and gives its header. A fault shows that the chain is wrong, but not where it first is.
@@ -95,13 +95,15 @@ fn find_segment(
         return Ok(None);
     };
     let Some(mut state) = ReaderState::at_segment(&entry, &before, start) else { return Ok(None) };
+    let Some(chain) = outline.state_after(&entry) else { return Ok(None) };
+    (state.chain, state.key) = (chain, outline.key());
     let needed = match last {
         Some(last) => outline.first_entry_where(source, |at| at.published >= last)?,
         None => None,
     };
     // The entry that ends `last` may also begin the batch after those that it completes.
     let needed = needed.map(|(_, payload)| payload.watermarks.published.next_batch());
-    let is_complete = read_headers(source, &mut state, from, entry.0.height, needed)?;
+    let is_complete = read_headers(source, outline, &mut state, from, entry.0.height, needed)?;
     if !is_complete && state.invalid.is_none() {
         let anchored = entry.1.watermarks.anchored.batch;
         let Some((_, newest)) = outline.find_header(source, anchored)? else { return Ok(None) };
@@ -114,6 +116,7 @@ fn find_segment(
 /// Says whether it came that far, as it stops early once it has the batch `needed`.
 fn read_headers(
     source: &mut dyn LedgerSource,
+    outline: &Outline,
     state: &mut ReaderState,
     from: Height,
     through: Height,
@@ -130,7 +133,7 @@ fn read_headers(
             return Err(not_served(next));
         }
         next.0 += entries.len() as u64;
-        for (entry, payload) in entries.into_iter().filter_map(read_venue_entry) {
+        for (entry, payload) in entries.iter().filter_map(|entry| Some((entry, outline.payload_of(entry)?))) {
             let known = state.watermarks.anchored.batch;
             let is_known = |header: &Header| entry.height == from && header.number <= known;
             state.anchor_all(payload.headers.into_iter().skip_while(is_known));

@@ -3,13 +3,16 @@
 use std::collections::VecDeque;
 
 use keelhaul_base_ledger::{Chain, http::Client};
-use keelhaul_ledger_format::{Notice, Payload, Verdict, Watermarks};
+use keelhaul_ledger_format::{
+    ChainState, ChainTail, Claim, Notice, Payload, PublishedKey, Ruling, Signed, SigningKey, Standing,
+    Succession, Verdict, Watermarks,
+};
 use keelhaul_protocol::{
     ledger::{
-        self, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply,
-        Request, Response,
+        self, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Rejection,
+        Reply, Request, Response,
     },
-    settlement::BatchNumber,
+    settlement::{BatchNumber, Header},
 };
 
 use crate::{Anchored, Error, Outline};
@@ -49,7 +52,84 @@ pub trait LedgerSource {
 
     /// What the venue claims to have settled by a height. Only an audit shows that it is so.
     fn watermarks_at(&mut self, height: Height) -> Result<Watermarks, Error> {
-        Ok(venue_entry_by(self, height)?.map_or_else(Watermarks::default, |(_, payload)| payload.watermarks))
+        let key = self.published_key()?;
+        watermarks_at(self, key, height)
+    }
+
+    /// Where the venue's chain stands now.
+    fn standing(&mut self) -> Result<Standing, Error> {
+        let (mut tail, mut last_asked) = (ChainTail::default(), None);
+        while let Some(request) = tail.next_request() {
+            let response = self.ask(request.clone())?;
+            let asked = Some((request, response.head.revision));
+            if asked == last_asked {
+                return Err(unchecked("the ledger does not serve all that its head names"));
+            }
+            last_asked = asked;
+            tail.receive(&response);
+        }
+        Ok(tail.standing().expect("nothing is left to read").clone())
+    }
+
+    /// The headers from that of `oldest` on, pending ones too. If there are none so late, the newest.
+    fn headers_from(&mut self, oldest: BatchNumber) -> Result<Vec<Header>, Error> {
+        let Standing { head, tip, .. } = self.standing()?;
+        let (key, oldest) = (self.published_key()?, oldest.min(tip.watermarks.anchored.batch));
+        let is_before = |state: &ChainState| state.watermarks.anchored.batch < oldest;
+        let (_, mut headers) = fold_up_to(self, key, head.tip().height, is_before)?;
+        headers.retain(|header| header.number >= oldest);
+        Ok(headers)
+    }
+
+    /// The archives' key, if the notice board has it.
+    fn published_key(&mut self) -> Result<Option<PublishedKey>, Error> {
+        let mut from = 1;
+        loop {
+            let notes = notes_from(self, from)?;
+            let key = notes.iter().find_map(Notice::published_key);
+            if key.is_some() || notes.len() < PAGE_NOTES_MAX as usize {
+                return Ok(key);
+            }
+            from += notes.len() as u64;
+        }
+    }
+
+    /// Publishes the archives' key, unless that is done. The source must speak as the operator.
+    fn publish_key(&mut self, key: &SigningKey, has_unsigned_past: bool) -> Result<(), Error> {
+        if self.published_key()?.is_none() {
+            let body = Notice::Key { key: key.public(), has_unsigned_past }.encode();
+            self.ask(Request::Post { body, stamp: 0 })?;
+        }
+        match self.published_key()? {
+            Some(published) if published.key == key.public() => Ok(()),
+            Some(_) => Err(unchecked("the base ledger has published another venue's key")),
+            None => Err(unchecked(
+                "the base ledger did not take the archives' key: it must run 0.5 or later, with this plan's files",
+            )),
+        }
+    }
+
+    /// Appends a succession just after the standing's tip. False if that is no longer the tip, or too much is pending.
+    fn append_succession(
+        &mut self,
+        key: &SigningKey,
+        Standing { head, tip, .. }: &Standing,
+        succession: Succession,
+    ) -> Result<bool, Error> {
+        // A reader that begins at this entry takes these two on trust.
+        if succession.previous != tip.generation {
+            return Err(unchecked(format!("generation {} has a successor already", succession.previous)));
+        }
+        if succession.cut.seq < tip.watermarks.anchored.seq {
+            return Err(unchecked("the base ledger holds headers beyond the cut"));
+        }
+        let append = Signed::succession(succession, tip.watermarks).sign(key, head.tip());
+        match self.ask(Request::Append(append))?.reply {
+            Reply::Accepted(_) => Ok(true),
+            Reply::Rejected(Rejection::Stale | Rejection::QueueFull) => Ok(false),
+            Reply::Rejected(rejection) => Err(unchecked(rejection)),
+            _ => Err(unchecked("the ledger did not answer the append")),
+        }
     }
 
     /// A batch's header, if it is anchored. Whoever asks more than once should keep an [`Outline`].
@@ -65,7 +145,8 @@ pub trait LedgerSource {
     /// Only final watermarks are believed: a false one there fails the audit, where a later one can be taken back.
     fn withheld(&mut self) -> Result<Option<Withheld>, Error> {
         let head = self.head()?;
-        let latest = self.watermarks_at(head.finalized.height)?;
+        let key = self.published_key()?;
+        let latest = watermarks_at(self, key, head.finalized.height)?;
         if latest.published == latest.anchored {
             return Ok(None);
         }
@@ -79,7 +160,7 @@ pub trait LedgerSource {
         {
             height.0 -= 1;
         }
-        let earlier = self.watermarks_at(height)?;
+        let earlier = watermarks_at(self, key, height)?;
         let recent = self.entries(head.finalized.height.next(), PAGE_ENTRIES_MAX)?.1;
         let recent_bytes: usize = recent.iter().map(|entry| entry.payload.len()).sum();
         let posted_bytes =
@@ -106,9 +187,7 @@ pub trait LedgerSource {
     fn read_notes(&mut self, read: &mut dyn FnMut(&ledger::Note)) -> Result<(), Error> {
         let mut from = 1;
         loop {
-            let Reply::Notes(notes) = self.ask(Request::Notes { from, limit: PAGE_NOTES_MAX })?.reply else {
-                return Err(unchecked("the ledger did not answer with notes"));
-            };
+            let notes = notes_from(self, from)?;
             if notes.is_empty() {
                 return Ok(());
             }
@@ -118,17 +197,47 @@ pub trait LedgerSource {
     }
 }
 
-/// The venue's last readable entry at or before a height.
-fn venue_entry_by(
-    source: &mut (impl LedgerSource + ?Sized),
-    top: Height,
-) -> Result<Option<VenueEntry>, Error> {
-    for height in (1..=top.0).rev().map(Height) {
-        if let Some(found) = source.entries(height, 1)?.1.pop().and_then(read_venue_entry) {
-            return Ok(Some(found));
-        }
+fn notes_from(source: &mut (impl LedgerSource + ?Sized), from: u64) -> Result<Vec<ledger::Note>, Error> {
+    match source.ask(Request::Notes { from, limit: PAGE_NOTES_MAX })?.reply {
+        Reply::Notes(notes) => Ok(notes),
+        _ => Err(unchecked("the ledger did not answer with notes")),
     }
-    Ok(None)
+}
+
+pub(crate) fn watermarks_at(
+    source: &mut (impl LedgerSource + ?Sized),
+    key: Option<PublishedKey>,
+    height: Height,
+) -> Result<Watermarks, Error> {
+    Ok(fold_up_to(source, key, height, |_| true)?.0.watermarks)
+}
+
+/// Folds the entries up to `top`, from the last whose state is implied and `is_early` enough. It also gives the headers
+/// that counted after that one.
+fn fold_up_to(
+    source: &mut (impl LedgerSource + ?Sized),
+    key: Option<PublishedKey>,
+    top: Height,
+    is_early: impl Fn(&ChainState) -> bool,
+) -> Result<(ChainState, Vec<Header>), Error> {
+    let (mut state, mut claims) = (ChainState::default(), Vec::new());
+    for from in (1..=top.0).rev().map(Height) {
+        let Reply::Entries(entries) = source.ask(Request::Entries { from, limit: 1, pending: true })?.reply
+        else {
+            return Err(unchecked("the ledger did not answer with entries"));
+        };
+        // A rewrite may have taken it.
+        let Some(entry) = entries.first() else { continue };
+        let claim = Claim::of(entry, key.as_ref());
+        if let Some(implied) = claim.implied_state(entry, key.as_ref()).filter(&is_early) {
+            state = implied;
+            break;
+        }
+        claims.push(claim.without_body());
+    }
+    let counted = claims.into_iter().rev().filter(|claim| state.step(claim) == Ruling::Counts);
+    let headers = counted.filter_map(Claim::into_payload).flat_map(|payload| payload.headers).collect();
+    Ok((state, headers))
 }
 
 /// Reads final entries in order, a page at a time.
@@ -154,11 +263,6 @@ impl FinalEntries {
 
 /// An entry of the venue's, and what it says.
 pub(crate) type VenueEntry = (ledger::LedgerEntry, Payload);
-
-pub(crate) fn read_venue_entry(entry: ledger::LedgerEntry) -> Option<VenueEntry> {
-    let payload = Payload::decode(&entry.payload).ok()?;
-    (entry.author == Author::Venue).then_some((entry, payload))
-}
 
 impl LedgerSource for Chain {
     fn ask(&mut self, request: Request) -> Result<Response, Error> {

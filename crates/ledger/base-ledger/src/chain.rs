@@ -52,7 +52,7 @@ impl Chain {
             Request::Entries { from, limit, pending } => Ok(Reply::Entries(self.page(from, limit, pending))),
             Request::Notes { from, limit } => Ok(Reply::Notes(self.board.page(from, limit))),
             Request::Memos { from, limit } => Ok(Reply::Memos(self.memos.page(from, limit))),
-            Request::Append(_) | Request::Rewrite(_) | Request::Memo(_) if author != Author::Venue => {
+            Request::Append(_) | Request::Rewrite(_) | Request::Memo(_) if !may_write(author) => {
                 Err(Rejection::Forbidden)
             }
             Request::Memo(body) => self.memos.add(self.slot, body).map(Reply::Posted),
@@ -133,7 +133,7 @@ impl Chain {
     pub(crate) fn would_change(&self, author: Author, request: &Request) -> bool {
         match request {
             Request::Head | Request::Entries { .. } | Request::Notes { .. } | Request::Memos { .. } => false,
-            Request::Append(_) | Request::Rewrite(_) | Request::Memo(_) if author != Author::Venue => false,
+            Request::Append(_) | Request::Rewrite(_) | Request::Memo(_) if !may_write(author) => false,
             Request::Memo(body) => self.memos.check(body) == Ok(None),
             Request::Append(append) => self.check_append(append).is_ok(),
             Request::Rewrite(rewrite) => check_depth(*rewrite).is_ok() && !self.head().recent.is_empty(),
@@ -188,6 +188,10 @@ impl Chain {
         self.entries.push_back((link, entry));
         link
     }
+}
+
+fn may_write(author: Author) -> bool {
+    matches!(author, Author::Venue | Author::Archive)
 }
 
 fn check_depth(rewrite: Rewrite) -> Result<(), Rejection> {

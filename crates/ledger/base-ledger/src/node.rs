@@ -353,6 +353,7 @@ impl Node for Ledger {
                 let author = match role {
                     Role::Poster => Author::Venue,
                     Role::Referee => Author::Referee,
+                    Role::Archive => Author::Archive,
                     _ => Author::Public,
                 };
                 self.route(author, request, Caller::Node(from, id), io);

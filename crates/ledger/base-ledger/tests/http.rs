@@ -58,7 +58,10 @@ fn start_replicas(slot: Duration) -> Vec<(String, Handle<Ledger>)> {
         let public = server.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         replicas.push((format!("http://{}", public.local_addr().unwrap()), handle.clone()));
         let token_hashes = tokio::sync::watch::channel(vec![blake3::hash(TOKEN.as_bytes()).into()]).1;
-        let serve = axum::serve(public, http::router(handle, token_hashes));
+        let serve = axum::serve(
+            public,
+            http::router(handle, token_hashes, tokio::sync::watch::channel(Vec::new()).1),
+        );
         std::thread::spawn(move || server.block_on(serve.into_future()));
     }
     replicas

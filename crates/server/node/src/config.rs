@@ -205,6 +205,7 @@ impl Config {
             slot: Duration::from_millis(self.slot_ms),
             sites: sites.collect(),
             formats: self.formats,
+            generation_name: Default::default(),
         }
     }
 

@@ -7,16 +7,16 @@ use std::{
     time::Duration,
 };
 
-use anyhow::bail;
-use keelhaul_audit::{Error, LedgerSource, Published};
+use bytes::Bytes;
+use keelhaul_audit::{DecodedFrame, Error, LedgerSource, Published};
 use keelhaul_base_ledger::Ledger;
 use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_disk::{Disk, OverlayDisk};
-use keelhaul_ledger_format::{Memo, Payload};
+use keelhaul_ledger_format::Memo;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Time, Timestamp, Topology,
     keys::MemoKey,
-    ledger::{Author, Height, PAGE_NOTES_MAX, Reply, Request, Response},
+    ledger::{Author, PAGE_NOTES_MAX, Reply, Request, Response},
     settlement::{BatchNumber, Header},
 };
 use keelhaul_replicated_log::StoppedLog;
@@ -39,10 +39,7 @@ impl Anchors {
     pub fn read(ledger: &mut dyn LedgerSource) -> anyhow::Result<Self> {
         let finalized = ledger.head()?.finalized.height;
         let needed_after = ledger.watermarks_at(finalized)?.segment.after.seq;
-        Ok(Self {
-            newest: newest_headers(ledger, BatchNumber(u64::MAX))?.into_values().next_back(),
-            needed_after,
-        })
+        Ok(Self { newest: ledger.headers_from(BatchNumber(u64::MAX))?.pop(), needed_after })
     }
 
     /// The last transaction that has a header.
@@ -57,31 +54,9 @@ impl Anchors {
         ledger: &mut dyn LedgerSource,
     ) -> anyhow::Result<Vec<Header>> {
         let Some(newest) = self.newest else { return Ok(Vec::new()) };
-        let earlier = if oldest < newest.number { newest_headers(ledger, oldest)? } else { BTreeMap::new() };
-        Ok(earlier.into_values().filter(|header| header.number < newest.number).chain([newest]).collect())
+        let earlier = if oldest < newest.number { ledger.headers_from(oldest)? } else { Vec::new() };
+        Ok(earlier.into_iter().filter(|header| header.number < newest.number).chain([newest]).collect())
     }
-}
-
-fn newest_headers(
-    ledger: &mut dyn LedgerSource,
-    oldest: BatchNumber,
-) -> anyhow::Result<BTreeMap<BatchNumber, Header>> {
-    let mut headers = BTreeMap::new();
-    for from in (1..=ledger.head()?.tip().height.0).rev().map(Height) {
-        let Reply::Entries(entries) = ledger.ask(Request::Entries { from, limit: 1, pending: true })?.reply
-        else {
-            bail!("the base ledger did not answer with entries");
-        };
-        for entry in entries.iter().filter(|entry| entry.author == Author::Venue) {
-            // Posters step over an entry that they cannot read, so it anchors nothing.
-            let anchored = Payload::decode(&entry.payload).map(|payload| payload.headers).unwrap_or_default();
-            headers.extend(anchored.into_iter().map(|header| (header.number, header)));
-        }
-        if headers.first_key_value().is_some_and(|(&first, _)| first <= oldest) {
-            break;
-        }
-    }
-    Ok(headers)
 }
 
 /// What some memos say, of which any may be the latest that is true. The first tells of the latest transaction.
@@ -197,8 +172,8 @@ fn read_memos(
 #[derive(Default)]
 pub(crate) struct Bodies {
     published: Option<Published>,
-    /// The last that were decoded, and the number of the one before them.
-    frame: (Seq, Vec<Transaction>),
+    /// The last that were decoded, with their batch's annex.
+    frame: Option<DecodedFrame>,
 }
 
 impl Bodies {
@@ -211,21 +186,46 @@ impl Bodies {
         after: Seq,
         last: Seq,
     ) -> Result<Packed<Transaction>, Error> {
-        if self.published.is_none() {
-            self.published = Published::after(ledger, sealed)?;
-        }
-        while self.frame.0.0 + self.frame.1.len() as u64 <= after.0 {
-            let Some(published) = &mut self.published else { return Ok(Packed::default()) };
-            let Some((first, transactions)) = published.next_frame(ledger)? else {
-                return Ok(Packed::default());
-            };
-            self.frame = (Seq(first.0 - 1), transactions);
-        }
-        let numbered = self.frame.1.iter().zip(self.frame.0.0 + 1..);
+        let goes_beyond =
+            |frame: &DecodedFrame| frame.first.0 + frame.transactions.len() as u64 > after.0 + 1;
+        let Some(frame) = self.seek(ledger, sealed, goes_beyond)? else { return Ok(Packed::default()) };
+        let numbered = frame.transactions.iter().zip(frame.first.0..);
         Ok(numbered
             .filter(|(_, seq)| (after.0 + 1..=last.0).contains(seq))
             .map(|(transaction, _)| transaction)
             .collect())
+    }
+
+    /// The annex of the batch after `sealed`, unless the ledger lacks it. It is empty if that batch has none.
+    #[allow(dead_code)]
+    pub fn annex(
+        &mut self,
+        ledger: &mut dyn LedgerSource,
+        sealed: BatchNumber,
+    ) -> Result<Option<Bytes>, Error> {
+        let frame = self.seek(ledger, sealed, |frame| frame.header.number > sealed)?;
+        Ok(frame.filter(|frame| frame.header.number.0 == sealed.0 + 1).map(|frame| frame.annex.clone()))
+    }
+
+    /// Reads on to the first frame that is wanted, which must follow the batch `sealed`.
+    fn seek(
+        &mut self,
+        ledger: &mut dyn LedgerSource,
+        sealed: BatchNumber,
+        is_wanted: impl Fn(&DecodedFrame) -> bool,
+    ) -> Result<Option<&DecodedFrame>, Error> {
+        if self.published.is_none() {
+            self.published = Published::after(ledger, sealed)?;
+        }
+        while !self.frame.as_ref().is_some_and(&is_wanted) {
+            let Some(published) = &mut self.published else { return Ok(None) };
+            let Some(mut frame) = published.next_frame(ledger)? else { return Ok(None) };
+            if let Some(before) = self.frame.take().filter(|before| before.header == frame.header) {
+                frame.annex = before.annex;
+            }
+            self.frame = Some(frame);
+        }
+        Ok(self.frame.as_ref())
     }
 }
 

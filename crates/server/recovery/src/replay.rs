@@ -223,6 +223,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             outcomes,
             particulars,
             revocation_count: self.registry.revocation_count(),
+            annex: Default::default(),
         };
         record.execute(&mut self.serial)?;
         self.take(record)?;
@@ -386,7 +387,10 @@ impl<'a, 'b> Replay<'a, 'b> {
         let batch = self.open.seal(self.last_seq).finished(self.sealed.last(), root);
         self.sealed.push(batch);
         self.survey.ensure_agrees(&batch.header)?;
-        self.output.as_mut().map_or(Ok(()), |output| output.seal(batch)).context("cannot write to the store")
+        self.output
+            .as_mut()
+            .map_or(Ok(()), |output| output.seal(batch, Default::default()))
+            .context("cannot write to the store")
     }
 
     fn finish(mut self) -> anyhow::Result<Rebuilt> {

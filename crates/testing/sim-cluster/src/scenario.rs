@@ -147,6 +147,7 @@ fn topology(rng: &mut SeededRng) -> Topology {
         shards: 1 << shards.ilog2(),
         slot: Duration::from_millis(pick(rng, &[300, 600, 1_200])),
         formats: keelhaul_protocol::Formats::V0_5,
+        generation_name: Default::default(),
         ..Topology::default()
     }
 }

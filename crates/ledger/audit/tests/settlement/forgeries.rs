@@ -256,7 +256,7 @@ fn a_false_start_of_a_segment_hides_no_wrong_body_from_those_who_start_there() {
         let first = fresh_segment(anchoring, 0, 1);
         let (mut watermarks, second) = fresh_segment(first.0, 1, 2);
         let mut garbage = Vec::new();
-        Frame { opens_segment: false, block: b"garbage" }.write(&mut garbage);
+        Frame { opens_segment: false, is_annex: false, block: b"garbage" }.write(&mut garbage);
         watermarks.cursor = watermarks.cursor.past(&garbage);
         let (watermarks, rest) = fresh_segment(watermarks, 2, 4);
         vec![first, (watermarks, [&second[..], &garbage, &rest].concat().into())]
@@ -289,7 +289,7 @@ fn random_bodies(mut truth: Watermarks, rng: &mut ChaCha8Rng) -> Vec<(Watermarks
     while done < 4 {
         let mut body = Vec::new();
         if rng.random_ratio(1, 12) {
-            Frame { opens_segment: rng.random(), block: b"garbage" }.write(&mut body);
+            Frame { opens_segment: rng.random(), is_annex: false, block: b"garbage" }.write(&mut body);
             truth.cursor = truth.cursor.past(&body);
         }
         while done < 4 && rng.random_ratio(3, 5) {
@@ -342,7 +342,8 @@ fn first_header_alone() -> Payload {
 #[test]
 fn empty_frames_cannot_stand_in_for_a_withheld_body() {
     let (mut entry, mut body) = (first_header_alone(), Vec::new());
-    Frame { opens_segment: true, block: &keelhaul_codec::Encoder::new().encode(&[]) }.write(&mut body);
+    Frame { opens_segment: true, is_annex: false, block: &keelhaul_codec::Encoder::new().encode(&[]) }
+        .write(&mut body);
     entry.watermarks.cursor = entry.watermarks.cursor.past(&body);
     entry.body = body.into();
     let invalid = InvalidBatch { batch: BatchNumber(1), defect: Defect::Undecodable };

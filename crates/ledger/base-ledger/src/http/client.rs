@@ -34,7 +34,8 @@ pub struct Client {
     urls: Vec<String>,
     /// Counts failures, and so picks the URL.
     failures: Cell<usize>,
-    token: Option<String>,
+    /// One for each URL, or none.
+    tokens: Vec<String>,
     timeout: Duration,
 }
 
@@ -45,7 +46,7 @@ impl Client {
             http: connect(authority, READ_TIMEOUT)?,
             urls: urls.into_iter().map(|url| url.as_ref().trim_end_matches('/').to_owned()).collect(),
             failures: Cell::new(0),
-            token: None,
+            tokens: Vec::new(),
             timeout: REQUEST_TIMEOUT,
         })
     }
@@ -53,7 +54,13 @@ impl Client {
     /// Speaks as the venue.
     #[must_use]
     pub fn with_token(self, token: impl Into<String>) -> Self {
-        Self { token: Some(token.into()), ..self }
+        Self { tokens: vec![token.into(); self.urls.len()], ..self }
+    }
+
+    /// Speaks as the operator, who has a token for each replica. They are in the order of the URLs.
+    #[must_use]
+    pub fn with_tokens(self, tokens: impl IntoIterator<Item = String>) -> Self {
+        Self { tokens: tokens.into_iter().collect(), ..self }
     }
 
     /// Goes on trying for this long, though always until every replica has been tried.
@@ -69,8 +76,11 @@ impl Client {
         let mut failure = "no URL was given".to_owned();
         while !self.urls.is_empty() {
             for _ in 0..self.urls.len() {
-                let url = &self.urls[self.failures.get() % self.urls.len()];
-                match fetch(self.prepare(url, &request), ANSWER_BYTES_MAX).and_then(parse) {
+                let replica = self.failures.get() % self.urls.len();
+                let url = &self.urls[replica];
+                match fetch(self.prepare(url, self.tokens.get(replica), &request), ANSWER_BYTES_MAX)
+                    .and_then(parse)
+                {
                     Ok(response) => return Ok(response),
                     Err(reason) => failure = format!("{url}: {reason}"),
                 }
@@ -98,11 +108,10 @@ impl Client {
         }
     }
 
-    fn prepare(&self, url: &str, request: &Request) -> RequestBuilder {
+    fn prepare(&self, url: &str, token: Option<&String>, request: &Request) -> RequestBuilder {
         let get = |path| self.http.get(format!("{url}{path}"));
-        let post = |path| {
-            self.token.iter().fold(self.http.post(format!("{url}{path}")), RequestBuilder::bearer_auth)
-        };
+        let post =
+            |path| token.iter().fold(self.http.post(format!("{url}{path}")), RequestBuilder::bearer_auth);
         match request.clone() {
             Request::Head => get(HEAD_PATH),
             Request::Entries { from, limit, pending } => {

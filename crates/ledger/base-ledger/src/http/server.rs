@@ -33,14 +33,20 @@ const PUBLIC_REQUESTS_MAX: usize = 8;
 struct Server {
     ledger: Handle<Ledger>,
     token_hashes: watch::Receiver<Vec<Hash>>,
+    operator_hashes: watch::Receiver<Vec<Hash>>,
     public_permits: Arc<Semaphore>,
 }
 
 type Shared = State<Arc<Server>>;
 type Handled = Result<HttpResponse, Failure>;
 
-/// The public API of one replica. Whoever shows a token with one of these BLAKE3 hashes speaks as the venue.
-pub fn router(ledger: Handle<Ledger>, token_hashes: watch::Receiver<Vec<Hash>>) -> Router {
+/// The public API of one replica. Whoever shows a token whose BLAKE3 is among the `token_hashes` speaks as the venue, and
+/// among the `operator_hashes` as an archive.
+pub fn router(
+    ledger: Handle<Ledger>,
+    token_hashes: watch::Receiver<Vec<Hash>>,
+    operator_hashes: watch::Receiver<Vec<Hash>>,
+) -> Router {
     let public_permits = Arc::new(Semaphore::new(PUBLIC_REQUESTS_MAX));
     Router::new()
         .route(HEAD_PATH, get(head))
@@ -50,7 +56,7 @@ pub fn router(ledger: Handle<Ledger>, token_hashes: watch::Receiver<Vec<Hash>>) 
         .route(APPEND_PATH, post(append))
         .route(REWRITE_PATH, post(rewrite))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
-        .with_state(Arc::new(Server { ledger, token_hashes, public_permits }))
+        .with_state(Arc::new(Server { ledger, token_hashes, operator_hashes, public_permits }))
 }
 
 /// Whether a request shows a bearer token that has one of these BLAKE3 hashes, which compare in constant time.
@@ -101,6 +107,9 @@ async fn rewrite(
 
 impl Server {
     fn author(&self, headers: &HeaderMap) -> Author {
+        if shows_token(headers, &self.operator_hashes.borrow()) {
+            return Author::Archive;
+        }
         if shows_token(headers, &self.token_hashes.borrow()) { Author::Venue } else { Author::Public }
     }
 

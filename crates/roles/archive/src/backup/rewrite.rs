@@ -106,9 +106,9 @@ impl NewBackup {
         );
     }
 
-    /// Ends a batch.
-    pub fn seal(&mut self, batch: Batch) -> io::Result<()> {
-        self.push(HistoryRecord::of_command(Command::Seal, self.time));
+    /// Ends a batch. If that was ever sealed before, it must get the same annex, which is part of its body on the base ledger.
+    pub fn seal(&mut self, batch: Batch, annex: bytes::Bytes) -> io::Result<()> {
+        self.push(HistoryRecord { annex, ..HistoryRecord::of_command(Command::Seal, self.time) });
         assert_eq!(self.tail.segment.end.position.seq, batch.header.last, "the batch ends here");
         batches::save(&mut self.files, &[batch])?;
         self.last_batch = Some(batch);

@@ -327,6 +327,7 @@ impl Storage {
             outcomes,
             particulars,
             revocation_count: self.registry.revocation_count(),
+            annex: bytes::Bytes::new(),
         };
         let sealed = end.batch > before.batch;
         let (change, bytes_before) =

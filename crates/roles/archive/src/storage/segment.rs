@@ -7,6 +7,7 @@
 
 use std::{collections::BTreeMap, io};
 
+use bytes::Bytes;
 use keelhaul_clearing::{Outcome, Packed, Packer, Seq, Transaction, Write};
 use keelhaul_protocol::{
     Time, Timestamp,
@@ -16,7 +17,7 @@ use keelhaul_protocol::{
     log::{Command, LogIndex, Reference, StreamId},
 };
 use keelhaul_sequencing::StreamKey;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
     files::Files,
@@ -52,6 +53,13 @@ pub struct HistoryRecord {
     pub particulars: Particulars,
     /// How many API keys had been revoked by its end.
     pub revocation_count: u64,
+    /// If it seals a batch that has an annex, that. Without one, the record ends before it, as those of 0.4 do.
+    #[serde(skip_serializing_if = "Bytes::is_empty", deserialize_with = "bytes_or_end")]
+    pub annex: Bytes,
+}
+
+fn bytes_or_end<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
+    Ok(Bytes::deserialize(from).unwrap_or_default())
 }
 
 impl HistoryRecord {

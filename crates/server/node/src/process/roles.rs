@@ -72,7 +72,11 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     data.generations(),
                     process.watcher.operator_hashes.subscribe(),
                 ))
-                .fallback_service(keelhaul_base_ledger::http::router(handle, venue))
+                .fallback_service(keelhaul_base_ledger::http::router(
+                    handle,
+                    venue,
+                    process.watcher.operator_hashes.subscribe(),
+                ))
             };
             process.host(move || Ledger::new(id, &topology, settings, disk), api)
         }

@@ -1,0 +1,152 @@
+//! Folds only the end of the chain, for whoever must know where it stands without reading years of it.
+//!
+//! Entries are remembered by hash and reached from the head by their parents, so a rewrite needs no
+//! handling: what it took is simply never reached again.
+
+use std::collections::BTreeMap;
+
+use keelhaul_protocol::{
+    Hash,
+    ledger::{
+        EntryRef, Head, Height, LedgerEntry, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response,
+    },
+};
+
+use crate::{ChainState, Claim, Notice, PublishedKey};
+
+/// A head, and where the venue's chain stands at each of its three ends.
+#[derive(Clone, Debug)]
+pub struct Standing {
+    /// The head.
+    pub head: Head,
+    /// After the last final entry.
+    pub finalized: ChainState,
+    /// After the last included one.
+    pub included: ChainState,
+    /// After the last pending one.
+    pub tip: ChainState,
+}
+
+#[derive(Debug)]
+struct KnownEntry {
+    parent: Hash,
+    claim: Claim,
+    /// The state after it, if the entry implies that.
+    implied: Option<ChainState>,
+}
+
+/// Follows the end of the chain. It does no I/O: ask the ledger its [`Self::next_request`], and give it every answer.
+#[derive(Debug, Default)]
+pub struct ChainTail {
+    head: Option<Head>,
+    key: Option<PublishedKey>,
+    awaits_key: bool,
+    notes_read: u64,
+    entries: BTreeMap<(Height, Hash), KnownEntry>,
+    /// The hash of the last final entry that was folded, and the state after it. It stands in for all before.
+    base: Option<(Hash, ChainState)>,
+    /// The entry that the fold needs next, and whether it lies below the last final one.
+    wanted: Option<(Height, bool)>,
+    standing: Option<Standing>,
+}
+
+impl ChainTail {
+    /// For a node that knows its chain to be signed from the start. Nothing counts until the key is published.
+    pub fn awaiting_key() -> Self {
+        Self { awaits_key: true, ..Self::default() }
+    }
+
+    /// Takes in any answer, however late.
+    pub fn receive(&mut self, Response { head, reply }: &Response) {
+        match reply {
+            Reply::Entries(entries) => entries.iter().for_each(|entry| self.remember(entry)),
+            Reply::Notes(notes) => notes.iter().for_each(|note| self.read_note(note)),
+            _ => {}
+        }
+        let head = self.head.take().filter(|known| known.revision > head.revision).unwrap_or(head.clone());
+        self.head = Some(head.clone());
+        (self.standing, self.wanted) = (None, None);
+        if !self.may_lack_key() {
+            let finalized = head.finalized.height;
+            match self.fold(head) {
+                Ok(standing) => self.standing = Some(standing),
+                Err(height) => self.wanted = Some((height, height < finalized)),
+            }
+        }
+    }
+
+    /// What must be read before there is a standing. With none, ask for the head now and then.
+    pub fn next_request(&self) -> Option<Request> {
+        if self.head.is_none() {
+            return Some(Request::Head);
+        }
+        if self.may_lack_key() {
+            return Some(Request::Notes { from: self.notes_read + 1, limit: PAGE_NOTES_MAX });
+        }
+        let (height, goes_back) = self.wanted?;
+        let back = if goes_back { u64::from(PAGE_ENTRIES_MAX) - 1 } else { 0 };
+        let from = Height(height.0.saturating_sub(back).max(1));
+        Some(Request::Entries { from, limit: PAGE_ENTRIES_MAX, pending: true })
+    }
+
+    /// That of the newest head, unless something of it is still to be read.
+    pub fn standing(&self) -> Option<&Standing> {
+        self.standing.as_ref()
+    }
+
+    /// The archives' key, once it has been seen on the notice board.
+    pub fn key(&self) -> Option<PublishedKey> {
+        self.key
+    }
+
+    fn may_lack_key(&self) -> bool {
+        self.key.is_none() && self.head.as_ref().is_some_and(|head| head.notes > self.notes_read)
+    }
+
+    fn read_note(&mut self, note: &Note) {
+        if self.key.is_none() && note.number == self.notes_read + 1 {
+            (self.notes_read, self.key) = (note.number, Notice::published_key(note));
+            if self.key.is_some() {
+                (self.entries, self.base) = Default::default();
+            }
+        }
+    }
+
+    fn remember(&mut self, entry: &LedgerEntry) {
+        let key = self.key.or(self.awaits_key.then_some(PublishedKey::AWAITED));
+        self.entries.entry((entry.height, entry.hash())).or_insert_with(|| {
+            let claim = Claim::of(entry, key.as_ref()).without_body();
+            KnownEntry { parent: entry.parent, implied: claim.implied_state(entry, key.as_ref()), claim }
+        });
+    }
+
+    fn fold(&mut self, head: Head) -> Result<Standing, Height> {
+        let finalized = self.state_at(head.finalized)?;
+        self.base = Some((head.finalized.hash, finalized));
+        self.entries.retain(|&(height, _), _| height > head.finalized.height);
+        Ok(Standing {
+            finalized,
+            included: self.state_at(head.included())?,
+            tip: self.state_at(head.tip())?,
+            head,
+        })
+    }
+
+    /// The state after an entry, or the height to read to find it. It is folded from as far back as is known.
+    fn state_at(&self, link: EntryRef) -> Result<ChainState, Height> {
+        let (mut height, mut hash, mut path) = (link.height, link.hash, Vec::new());
+        while let Some(known) = self.entries.get(&(height, hash))
+            && self.base.is_none_or(|(base, _)| base != hash)
+        {
+            path.push(known);
+            (height, hash) = (Height(height.0.saturating_sub(1)), known.parent);
+        }
+        let mut state = match self.base {
+            Some((base, state)) if base == hash => state,
+            _ if height == Height(0) => ChainState::default(),
+            _ => std::iter::from_fn(|| path.pop()).find_map(|known| known.implied).ok_or(height)?,
+        };
+        path.iter().rev().for_each(|known| _ = state.step(&known.claim));
+        Ok(state)
+    }
+}
