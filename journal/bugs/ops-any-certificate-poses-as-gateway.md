@@ -7,11 +7,14 @@
 **Fix.** [The gateways have an authority to themselves](../../crates/server/node/src/plan/authority.rs), which is all that `ca.pem` holds, and all that the commands and the four clients take from `cluster.json`. The ledgers have another.
 Every other node has its own, which ends when it leaves the list. `monitoring_ca` in `cluster.json` has them all. Off loopback, `ca` has only the gateways', so a program that was written for 0.3 is safe too.
 
-**What remains.** On loopback `ca` still vouches for every node, since outside checks reach each node's `/health` by it, under the same host as the gateway. No set of certificates gives both:
-a client's verdict follows from its authorities, the host and the certificate, and never from the port, so what passes at the executor's URL passes at the gateway's. Nor has an address a second name that all clients resolve and keep apart, and those checks find a node by the host in its `url`.
-A key usage cannot part them either, as one client, set up in one way, must accept both.
-A certificate for a loopback address is of use only to a program on the same machine, and by default those ports have no TLS at all.
+**On loopback.** There `ca` vouches for every node, since programs reach each node's `/health` by it. A client's verdict follows from its authorities, the host and the certificate, and never from the port, so in 0.4
+what passed at the executor's URL passed at the gateway's. We had written that no address has a second name which all clients resolve and keep apart. That was wrong for the one address that `up` uses:
+the gateways are now `localhost`, and the other nodes `127.0.0.1`. A gateway's certificate names both, so a URL that a broker has kept still works. A plan from 0.4 keeps its URLs until its certificates are made anew, which `up`, `init` and `rotate` do.
+An operator's own certificate is chosen by the name that the client asks for, and may well be for `localhost`, so with one the names change places.
 
-**Test.** `brokers_trust_only_gateways_and_auditors_only_ledgers_and_nobody_a_node_that_has_left` in [the plan's tests](../../crates/server/node/src/plan/tests.rs).
+**What remains.** A list that puts a gateway and another node on some other loopback address, such as `127.0.0.2`, has no second name. There `ca` either vouches for both or cannot reach one, and it vouches for both.
+The four clients and the commands use `gateway_ca`.
+
+**Test.** `brokers_trust_only_gateways_and_auditors_only_ledgers_and_nobody_a_node_that_has_left` and `on_loopback_ca_reaches_every_node_and_takes_only_a_gateway_for_a_gateway` in [the plan's tests](../../crates/server/node/src/plan/tests.rs).
 
 **Cost.** Auditors need `ledger-ca.pem` in place of `ca.pem`. Whatever asks other nodes for `/health` off loopback needs `monitoring_ca` from `cluster.json`, and needs it anew when such a node is added or replaced.

@@ -57,7 +57,7 @@ impl Terminal {
         // still has it open.
         let version = env!("CARGO_PKG_RUST_VERSION");
         terminal.succeed(&format!("cargo() {{ echo cargo {version}; }}; export -f cargo"));
-        terminal.succeed("export no_proxy=127.0.0.1,$no_proxy; set -o pipefail");
+        terminal.succeed("export no_proxy=127.0.0.1,localhost,$no_proxy; set -o pipefail");
         terminal
     }
 

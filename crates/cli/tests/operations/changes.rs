@@ -24,9 +24,25 @@ fn every_node_can_be_restarted_in_turn() {
 }
 
 #[test]
+fn a_node_that_a_second_up_adds_gets_the_next_ports_and_moves_no_other() {
+    let dir = TempDir::new().unwrap();
+    let ports = |options| {
+        let port = |url: &str| url.rsplit(':').next().unwrap().parse::<u16>().unwrap();
+        Vec::from_iter(start(&dir, options).manifest().nodes.into_iter().map(|it| (it.name, port(&it.url))))
+    };
+    let before = ports(Options::default());
+    let mut added = ports(Options { counts: [(Role::Gateway, 3)].into(), ..Options::default() });
+    added.retain(|node| !before.contains(node));
+    let last = before.iter().map(|(_, port)| *port).max().unwrap();
+    assert!(matches!(added[..], [(_, port)] if port.abs_diff(last) < 50), "{added:?} after {last}");
+}
+
+#[test]
 fn a_new_executor_takes_over_from_one_that_is_removed() {
     let dir = TempDir::new().unwrap();
-    let mut cluster = start(&dir, Options { counts: [(Role::Executor, 1)].into(), ..Options::default() });
+    // By default a lone executor is given no work.
+    let settings = vec!["resolver.cross_check=false".into()];
+    let mut cluster = start(&dir, Options { counts: [(Role::Executor, 1)].into(), settings, ..Options::default() });
     let watcher = Connection::new(&cluster.manifest());
     Broker::new(&cluster.manifest()).trade_during(|_| {
         let newcomer = cluster.add(Role::Executor).unwrap();

@@ -118,7 +118,7 @@ fn a_gateway_shows_the_operators_certificate_to_those_who_ask_for_its_name_and_f
         (manifest(&dir), ["chain.pem", "key.pem"].map(|name| dir.path().join(name)));
     let watcher = Connection::new(&manifest);
     let address: std::net::SocketAddr =
-        manifest.gateways[0].strip_prefix("https://").unwrap().parse().unwrap();
+        manifest.gateways[0].replace("https://localhost", "127.0.0.1").parse().unwrap();
     let is_trusted = |authority: &str, host: &str| {
         let client = trusting(authority).resolve(NAME, address).build().unwrap();
         let request = client.get(format!("https://{host}:{}/health", address.port()));

@@ -33,6 +33,7 @@ pub struct Manifest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub monitoring_ca: Option<String>,
     /// The gateways' authority, and those of the nodes on loopback, whose certificates pass for nothing across a network.
+    /// On `127.0.0.1` or `localhost`, those do not pass at the gateways' URLs either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<String>,
     /// Every node.

@@ -68,7 +68,7 @@ impl LocalCluster {
         ensure!(is_local, "{} holds a cluster for other machines; use another folder", dir.display());
         or_missing(fs::remove_file(plan.manifest_path()))?;
         reaper::kill_all(&dir);
-        let mut ports = Ports::new(options.base_port);
+        let mut ports = Ports::new(options.base_port.or(plan.base_port));
         options.apply(&mut plan, &mut ports)?;
         if plan.is_new() {
             plan.found_store()?;

@@ -21,17 +21,21 @@ impl Options {
     /// Applies these options to a plan, and puts every node on ports that were claimed for it.
     pub(super) fn apply(&self, plan: &mut Plan, ports: &mut Ports) -> anyhow::Result<()> {
         let before = plan.endpoints();
-        let mut endpoints = BTreeMap::new();
+        let mut nodes = Vec::new();
         for role in Role::ALL {
             let numbered = |count| (0..count).map(|index| NodeId { role, index }).collect::<Vec<_>>();
-            let nodes = match self.counts.get(&role) {
+            nodes.extend(match self.counts.get(&role) {
                 Some(&wanted) if wanted != count(&before, role) => numbered(wanted),
                 None if before.is_empty() => numbered(default_count(role)),
                 _ => before.keys().copied().filter(|id| id.role == role).collect(),
-            };
-            for id in nodes {
-                endpoints.insert(id, ports.claim(before.get(&id).filter(|_| self.base_port.is_none()))?);
-            }
+            });
+        }
+        let place_before = |id: &NodeId| before.get(id).filter(|_| self.base_port.is_none());
+        // Those that stay come first, so that no newcomer takes their ports.
+        nodes.sort_by_key(|id| place_before(id).is_none());
+        let mut endpoints = BTreeMap::new();
+        for id in nodes {
+            endpoints.insert(id, ports.claim(place_before(&id))?);
         }
         if count(&endpoints, Role::Executor) != count(&before, Role::Executor) {
             plan.shards = None;

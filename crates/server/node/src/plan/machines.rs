@@ -39,8 +39,11 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     let store_before = (!plan.is_new()).then(|| plan.store());
     let executors = list.nodes.iter().filter(|(_, role)| *role == Role::Executor).count();
     let shards = options.shards.unwrap_or(plan.shards_for(executors as u16));
-    let endpoints =
-        assign(&list, plan.endpoints(), options.base_port.unwrap_or(DEFAULT_BASE_PORT), shards.max(1))?;
+    // A plan that names no base port shows it by its lowest.
+    let lowest_port = plan.members.values().map(|member| member.place.port).min();
+    let base_port = options.base_port.or(plan.base_port).or(lowest_port).unwrap_or(DEFAULT_BASE_PORT);
+    plan.base_port = Some(base_port);
+    let endpoints = assign(&list, plan.endpoints(), base_port, shards.max(1))?;
     plan.sites = list.sites.members(endpoints.iter().map(|(&id, place)| (id, place.host.as_str())))?;
     plan.place(endpoints)?;
     plan.tune(options)?;

@@ -31,7 +31,7 @@ use crate::{
     config::{Certificates, End, PublicCertificate, SiteMembers, is_loopback, venue_name},
     files::write_private,
 };
-use authority::{Credential, authority_of};
+use authority::{Credential, authority_of, tls_host};
 pub(crate) use authority::{DAY, RENEWAL_PERIOD};
 pub use machines::init;
 pub use options::Options;
@@ -85,6 +85,8 @@ pub struct Plan {
     pub(crate) faults: Faults,
     format: u32,
     tls: bool,
+    /// Where the ports of nodes that are added later begin.
+    pub(crate) base_port: Option<u16>,
     /// Settled once the nodes are placed. It then stays as executors come and go.
     pub(crate) shards: Option<u16>,
     slot_ms: Option<u64>,
@@ -405,7 +407,7 @@ impl Plan {
     /// What clients need to know, with the plainest command for each node.
     pub fn manifest(&self) -> Manifest {
         let nodes: Vec<NodeEntry> =
-            self.members.iter().map(|(&id, member)| self.entry(id, &member.place)).collect();
+            self.members.iter().map(|(&id, member)| self.entry(id, member)).collect();
         let urls =
             |role| nodes.iter().filter(|node| node.role == role).map(|node| node.url.clone()).collect();
         Manifest {
@@ -423,7 +425,11 @@ impl Plan {
         }
     }
 
-    fn entry(&self, id: NodeId, place: &Endpoint) -> NodeEntry {
+    fn entry(&self, id: NodeId, Member { place, credential }: &Member) -> NodeEntry {
+        let host = Some(tls_host(id, &place.host, self.public_certificate.is_some()));
+        // A certificate from 0.4 lacks that name until `init`, `up` or `rotate` renews it.
+        let host = host.filter(|host| self.tls && credential.names(host)).unwrap_or(&place.host);
+        let public = Endpoint { host: host.to_owned(), port: place.port };
         let config = self.config_path(id);
         NodeEntry {
             name: id.to_string(),
@@ -431,7 +437,7 @@ impl Plan {
             pid: None,
             data_dir: Config::default_data_dir(&config),
             command: ["keelhaul", "node", "--config", &config.to_string_lossy()].map(String::from).into(),
-            url: format!("{}://{}", if self.tls { "https" } else { "http" }, place.with_port(place.port)),
+            url: format!("{}://{}", if self.tls { "https" } else { "http" }, public.with_port(place.port)),
             address: place.peer_address(),
         }
     }

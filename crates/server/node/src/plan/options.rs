@@ -60,11 +60,13 @@ impl Plan {
     pub(crate) fn tune(&mut self, options: &Options) -> anyhow::Result<()> {
         self.shards = Some(options.shards.unwrap_or(self.shards()));
         options.brokers.into_iter().try_for_each(|brokers| self.begin_with_brokers(brokers))?;
+        self.base_port = options.base_port.or(self.base_port);
         self.slot_ms = options.slot_ms.or(self.slot_ms);
         self.tls |= options.tls;
         if let Some(certificate) = &options.public_certificate {
             self.public_certificate = Some(certificate.clone());
             self.tls = true;
+            self.provide_for_members(None)?;
         }
         if let Some(store) = &options.store {
             self.store = Some(store.to_string());

@@ -6,12 +6,13 @@
 use std::{collections::BTreeSet, iter, mem, path::Path};
 
 use anyhow::Context;
-use keelhaul_manifest::Manifest;
+use keelhaul_manifest::{Manifest, NodeEntry};
+use keelhaul_protocol::Role;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Plan,
-    authority::{CERTIFICATE_DAYS, RENEWAL_PERIOD, authority_of},
+    authority::{CERTIFICATE_DAYS, RENEWAL_PERIOD, authority_of, tls_host},
     secrets::Secrets,
 };
 
@@ -80,9 +81,13 @@ impl Plan {
     fn write_for_rotation(&self) -> anyhow::Result<()> {
         self.write()?;
         // `up` has put its processes into the manifest, so those are kept.
-        let manifest = self.manifest();
-        let nodes = Manifest::read(&self.manifest_path()).map_or(manifest.nodes.clone(), |known| known.nodes);
-        self.write_manifest(&Manifest { nodes, ..manifest })
+        let mut manifest = self.manifest();
+        for known in Manifest::read(&self.manifest_path()).map_or(Vec::new(), |known| known.nodes) {
+            if let Some(node) = manifest.nodes.iter_mut().find(|node| node.name == known.name) {
+                *node = NodeEntry { url: mem::take(&mut node.url), ..known };
+            }
+        }
+        self.write_manifest(&manifest)
     }
 
     /// Gives each node what it lacks, and renews what has expired or soon will. With `days`, it renews every certificate.
@@ -96,13 +101,16 @@ impl Plan {
             if self.secrets.provide_for(id)? {
                 new_authorities.insert(name.clone());
             }
+            let host = tls_host(id, &member.place.host, self.public_certificate.is_some());
             if days.is_some()
+                || !member.credential.names(host)
                 || new_authorities.contains(&name)
                 || member.credential.expires_within(RENEWAL_PERIOD)
             {
                 let authority = &self.secrets.authorities[&name];
-                member.credential =
-                    authority.issue(id, &member.place.host, days.unwrap_or(CERTIFICATE_DAYS))?;
+                let mut hosts = BTreeSet::from([host]);
+                hosts.extend((id.role == Role::Gateway).then_some(member.place.host.as_str()));
+                member.credential = authority.issue(id, &hosts, days.unwrap_or(CERTIFICATE_DAYS))?;
             }
         }
         Ok(())

@@ -214,18 +214,86 @@ fn brokers_trust_only_gateways_and_auditors_only_ledgers_and_nobody_a_node_that_
     assert_eq!((later.gateway_ca, later.ca), (manifest.gateway_ca, manifest.ca));
 }
 
-/// Outside checks reach every node of a venue on loopback by `ca`, and TLS cannot tell one port from another.
+const ONE_OF_EACH: &str = "gateway sequencer resolver executor archive poster ledger referee";
+
+fn init_with(dir: &TempDir, machines: &str, options: Options) -> Plan {
+    let list = dir.path().join("machines.txt");
+    fs::write(&list, machines).unwrap();
+    let store = keelhaul_store::Location::Folder(dir.path().join("store"));
+    let store = Plan::open(dir.path()).unwrap().is_new().then_some(store);
+    init(&list, dir.path(), &Options { store, ..options }).unwrap()
+}
+
+fn host_of(url: &str) -> &str {
+    url.strip_prefix("https://").unwrap().rsplit_once(':').unwrap().0
+}
+
 #[test]
-#[should_panic(expected = "it passes for the gateway")]
-fn known_issue_on_loopback_too_ca_vouches_for_no_executor() {
+fn on_loopback_ca_reaches_every_node_and_takes_only_a_gateway_for_a_gateway() {
+    let own = PublicCertificate { chain_file: "chain.pem".into(), key_file: "key.pem".into() };
+    for host in ["127.0.0.1", "localhost"] {
+        let dir = TempDir::new().unwrap();
+        for public_certificate in [None, Some(own.clone())] {
+            let options = Options { tls: true, public_certificate, ..Options::default() };
+            let plan = init_with(&dir, &format!("{host} {ONE_OF_EACH}"), options);
+            let Manifest { ca, gateways, nodes, .. } = plan.manifest();
+            for (node, member) in nodes.iter().zip(plan.members.values()) {
+                let passes_at =
+                    |url| is_trusted(ca.as_ref().unwrap(), &member.credential.certificate, host_of(url));
+                assert!(passes_at(&node.url), "{} is out of reach", node.name);
+                assert_eq!(passes_at(&gateways[0]), node.role == Role::Gateway, "{}", node.name);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_gateway_with_an_older_certificate_keeps_its_url_until_init_gives_it_another() {
+    let (dir, id) = (TempDir::new().unwrap(), "gateway-0".parse().unwrap());
+    let list = format!("127.0.0.1 {ONE_OF_EACH}");
+    let mut plan = init_with(&dir, &list, Options { tls: true, ..Options::default() });
+    let older = plan.secrets.authorities["gateway"].issue(id, &["127.0.0.1"].into(), 300).unwrap();
+    plan.members.get_mut(&id).unwrap().credential = older;
+    plan.save().unwrap();
+    assert_eq!(plan.manifest().gateways, ["https://127.0.0.1:7400"]);
+
+    let plan = init_with(&dir, &list, Options::default());
+    assert_eq!(plan.manifest().gateways, ["https://localhost:7400"]);
+    assert!(plan.members[&id].credential.names("127.0.0.1"), "brokers may have kept that URL");
+}
+
+#[test]
+fn a_second_init_keeps_every_option_that_it_leaves_out() {
     let dir = TempDir::new().unwrap();
-    let mut plan =
-        try_init(&dir, "127.0.0.1 gateway sequencer resolver executor archive poster ledger", &[]).unwrap();
-    plan.tls = true;
-    plan.provide_for_members(None).unwrap();
-    let (ca, stolen) =
-        (plan.manifest().ca.unwrap(), plan.config("executor-0".parse().unwrap()).tls.unwrap().certificate);
-    assert!(!is_trusted(&ca, &stolen, "127.0.0.1"), "it passes for the gateway");
+    // Every field is named, so that a new option must be tried here too.
+    let options = Options {
+        base_port: Some(9000),
+        brokers: Some(5),
+        shards: Some(3),
+        slot_ms: Some(700),
+        tls: true,
+        store: None,
+        settings: vec!["sequencer.election_ms=500".into()],
+        public_certificate: Some(PublicCertificate { chain_file: "a".into(), key_file: "b".into() }),
+        counts: BTreeMap::new(),
+        interrupted: Default::default(),
+    };
+    let saved = || fs::read_to_string(dir.path().join("plan.json")).unwrap();
+    init_with(&dir, MACHINES, options);
+    let first = saved();
+    init_with(&dir, MACHINES, Options::default());
+    assert!(saved() == first);
+
+    let move_to = |hosts| {
+        let plan = init_with(&dir, &MACHINES.replace("seq[1-3]", hosts), Options::default());
+        address(&plan.config("archive-0".parse().unwrap()), "sequencer-0")
+    };
+    assert_eq!(move_to("seq[2-4]"), "seq4.example.com:9001");
+
+    let mut older: serde_json::Value = serde_json::from_str(&saved()).unwrap();
+    older.as_object_mut().unwrap().remove("base_port");
+    fs::write(dir.path().join("plan.json"), older.to_string()).unwrap();
+    assert_eq!(move_to("seq[5-7]"), "seq5.example.com:9001", "the plans of 0.4 name no base port");
 }
 
 /// Runs `rotate`, and gives the step that it announced.
