@@ -26,8 +26,22 @@ wait of 25 ms. With the check on they confirmed 80,000, at 109 ms. We did not fi
 
 ## The default
 
-It is off. The venue is sized by its executors, and the promised rate on expensive rules cannot be had with half of them. And the check closes one hole of
-several: a bit can flip on a resolver too, and a rule that escapes on every executor fools both. A venue whose executors are less than half busy at its peak,
-as on `close`, should turn it on.
+It is on. Through 0.4 it was off, since the venue is sized by its executors, and since the check closes only one hole of several: a bit can flip on a resolver too, and a
+rule that escapes on every executor fools both. But there are 64 executors and two resolvers, and a wrong result cannot be taken back. A venue that needs the rate can buy executors.
+
+We expected the change to be one line. With it, 8 of the resolver's 59 tests failed, and three of those showed faults that nobody had met while the setting was rare.
+All waits here are on the simulated clock, where the tests allow 50 ms.
+
+| test | with only the default changed | cause |
+|---|---|---|
+| a balance that hovers at its threshold | 1,076 re-runs, where under 1,049 are allowed | Each executor's copy of a chunk was filled in separately, and the first could use up a *doubt* that the second then lacked. Traces of different questions confirm nothing. |
+| a site is lost, link by link | a wait of 56 ms in 2 seeds of 40 | A resolver that had heard from only one of a chunk's executors waited for that chunk's deadline, and then for all of its patience. |
+| a resolver hears only half the executors | a wait of 57 ms | the same |
+
+A chunk is now filled in once, which also halves the resolver's look-ups of balances. One that lacks a second executor waits no longer than a gap between two chunks. We made both changes at once, so each
+cause above is read from the code, and was not shown alone. The three tests then passed unchanged. Three others counted executions, and now expect two for each call.
+The last two measure the pool without the check, and still do. With it, their load is 1.8 times the capacity, and the p99 was 1.1 s. At half that load it is under the same 60 ms.
+
+With one executor nothing can be confirmed, so it gets no chunks and the resolvers run every rule. Believing a lone executor would let the loss of the others switch the check off.
 
 Checking only while executors are idle would cost nothing. We did not build it, because a check that anyone can switch off by sending more is not a promise.

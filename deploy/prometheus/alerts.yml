@@ -62,6 +62,11 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The sequencers keep electing new leaders." }
 
+      - alert: KeelhaulExecutorsDisagree
+        expr: max(increase(keelhaul_verdicts_contradicted_total[1h])) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "An executor gives wrong verdicts." }
+
       - alert: KeelhaulSettlementStalled
         expr: max(delta(keelhaul_final_height[5m])) == 0 and max(keelhaul_backlog_bytes) > 0
         for: 1m

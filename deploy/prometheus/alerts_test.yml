@@ -118,6 +118,17 @@ tests:
 
   - interval: 15s
     input_series:
+      - { series: 'keelhaul_verdicts_contradicted_total{node="resolver-0"}', values: 0x40 1x40 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulExecutorsDisagree, exp_alerts: [] }
+      - eval_time: 12m
+        alertname: KeelhaulExecutorsDisagree
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "An executor gives wrong verdicts." }
+
+  - interval: 15s
+    input_series:
       - { series: 'keelhaul_final_height{node="ledger-0"}', values: 0+1x40 40x40 }
       - { series: 'keelhaul_backlog_bytes{node="archive-0"}', values: 900x80 }
     alert_rule_test:

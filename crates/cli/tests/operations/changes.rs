@@ -42,7 +42,8 @@ fn a_new_executor_takes_over_from_one_that_is_removed() {
     let dir = TempDir::new().unwrap();
     // By default a lone executor is given no work.
     let settings = vec!["resolver.cross_check=false".into()];
-    let mut cluster = start(&dir, Options { counts: [(Role::Executor, 1)].into(), settings, ..Options::default() });
+    let mut cluster =
+        start(&dir, Options { counts: [(Role::Executor, 1)].into(), settings, ..Options::default() });
     let watcher = Connection::new(&cluster.manifest());
     Broker::new(&cluster.manifest()).trade_during(|_| {
         let newcomer = cluster.add(Role::Executor).unwrap();

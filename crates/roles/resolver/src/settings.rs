@@ -41,7 +41,9 @@ pub struct Settings {
     /// Whether an entry's chunks go out while it is still being replicated.
     #[default(true)]
     pub early_dispatch: bool,
-    /// Whether each chunk runs on two executors, and a verdict is believed only if both give it.
+    /// Whether each chunk runs on two executors, and a verdict is believed only if both give it. Without it the executors
+    /// carry twice as much, and one faulty executor gives a wrong result. See journal/running-rules-twice.md.
+    #[default(true)]
     pub cross_check: bool,
     /// How many cores it uses. By default it is all that the machine has, up to 8.
     pub cores: Option<NonZero<usize>>,

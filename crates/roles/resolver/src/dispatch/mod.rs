@@ -204,6 +204,9 @@ impl Dispatcher {
                 && self.open.seqs.is_empty()
                 && self.sender.pool.usable() >= URGENT_HEDGE_POOL_MIN;
             let due = if is_urgent { flight.deadline } else { self.put_off(flight.deadline) };
+            // No second executor is known to have it, so it waits no longer than a gap between two chunks would.
+            let lacks_second = flight.unconfirmed.is_some() && flight.attempts.is_empty();
+            let due = if lacks_second { due.min(flight.known_since + PATIENCE) } else { due };
             if now < due {
                 next = next.min(due);
                 continue;

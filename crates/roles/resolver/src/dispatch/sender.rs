@@ -32,9 +32,10 @@ pub(super) struct Sender {
     outbox: Vec<Unsent>,
 }
 
-/// A chunk that is booked with an executor, and still lacks its transactions and their reads.
+/// A chunk that is booked with its executors, and still lacks its transactions and their reads. All get the same, or their
+/// traces could not confirm each other.
 struct Unsent {
-    executor: NodeId,
+    executors: Vec<NodeId>,
     seen: Seen,
     seqs: Vec<Seq>,
     /// Those of its reads that are in doubt.
@@ -93,23 +94,19 @@ impl Sender {
         let seqs = &flight.seqs;
         self.counters.dispatched_early +=
             (seqs.len() - seqs.partition_point(|&seq| seq <= pipeline.sequenced())) as u64;
+        let mut seen = Seen { changes: Seq(u64::MAX), installs: Seq(u64::MAX) };
         for &executor in executors {
-            let (transactions, predictions, doubts, doubted) = Default::default();
-            let (header, sources) = (flight.header, self.pool.sources(executor));
-            let chunk = Chunk { header, transactions, predictions, doubts, sources };
-            self.outbox.push(Unsent {
-                executor,
-                seen: self.pool.brief(executor, self.catalog_changes.last_install()),
-                seqs: seqs.clone(),
-                doubted,
-                chunk,
-            });
+            let Seen { changes, installs } = self.pool.brief(executor, self.catalog_changes.last_install());
+            seen = Seen { changes: seen.changes.min(changes), installs: seen.installs.min(installs) };
             let booked = self.pool.book(executor, flight.header.cost, true, now);
             let (attempt, usual) = booked.expect("it was picked from the pool");
             flight.attempts.push(attempt);
             flight.deadline = flight.deadline.max(usual);
             self.counters.chunks += 1;
         }
+        let (transactions, predictions, doubts, doubted, sources) = Default::default();
+        let chunk = Chunk { header: flight.header, transactions, predictions, doubts, sources };
+        self.outbox.push(Unsent { executors: executors.to_vec(), seen, seqs: seqs.clone(), doubted, chunk });
     }
 
     /// Fills in the chunks that are booked, and sends them. Looking up the balances that go with a chunk takes
@@ -132,10 +129,13 @@ impl Sender {
         };
         let size = self.outbox.iter().map(|unsent| unsent.seqs.len()).sum();
         validator.engine.workers.for_each(size, self.outbox.iter_mut(), fill);
-        for Unsent { executor, doubted, mut chunk, .. } in self.outbox.drain(..) {
+        for Unsent { executors, doubted, mut chunk, .. } in self.outbox.drain(..) {
             chunk.doubts = doubted.into_iter().filter_map(|key| validator.doubts.spend(key)).collect();
-            self.counters.reads_inlined += chunk.predictions.len() as u64;
-            io.send(executor, SpeculationMessage::Chunk(chunk).into());
+            for executor in executors {
+                self.counters.reads_inlined += chunk.predictions.len() as u64;
+                let chunk = Chunk { sources: self.pool.sources(executor), ..chunk.clone() };
+                io.send(executor, SpeculationMessage::Chunk(chunk).into());
+            }
         }
     }
 

@@ -96,9 +96,10 @@ impl Node for Timed {
 
 /// Offers `count` transactions in each millisecond, and gives the 99th percentile of the waits and the number of
 /// executions that were repeated. Each executor stalls about twice a second, for 20 ms on average.
-fn offer_with_stalls(seed: u64, executors: u16, count: usize) -> (Duration, u64) {
+fn offer_with_stalls(seed: u64, executors: u16, count: usize, cross_check: bool) -> (Duration, u64) {
     let mut rig = Rig::with(2 * seed, executors, |settings| {
         let usual = Settings::default();
+        settings.cross_check = cross_check;
         settings.chunk_cost_min = usual.chunk_cost_min / SCALE;
         settings.chunk_cost_max = usual.chunk_cost_max / SCALE;
     });
@@ -139,13 +140,19 @@ fn offer_with_stalls(seed: u64, executors: u16, count: usize) -> (Duration, u64)
 #[test]
 fn a_stalled_executor_holds_up_the_rest_only_briefly_at_nine_tenths_of_the_capacity() {
     // It is 63 ms if chunks grow to their full size sooner, and 79 if the sender puts off every hedge.
-    let (p99, _) = offer_with_stalls(2, 64, 195);
+    let (p99, _) = offer_with_stalls(2, 64, 195, false);
+    assert!(p99 < Duration::from_millis(60), "{p99:?}");
+}
+
+#[test]
+fn a_stalled_executor_holds_up_the_rest_only_briefly_at_nine_tenths_of_the_cross_checked_capacity() {
+    let (p99, _) = offer_with_stalls(2, 64, 97, true);
     assert!(p99 < Duration::from_millis(60), "{p99:?}");
 }
 
 #[test]
 fn a_few_busy_executors_seldom_run_a_chunk_twice() {
     // It is 118 if they are hedged as early as many are.
-    let (_, repeated) = offer_with_stalls(1, 4, 10);
+    let (_, repeated) = offer_with_stalls(1, 4, 10, false);
     assert!(repeated < 75, "{repeated}");
 }

@@ -5,6 +5,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time,
     speculation::{SpeculationMessage, Trace},
 };
+use keelhaul_resolver::Settings;
 use keelhaul_rules::Verdict;
 use keelhaul_sim_world::NetworkConditions;
 use keelhaul_workload::Params;
@@ -55,8 +56,13 @@ impl Node for Liar {
 }
 
 /// Trades with one liar among the executors, and holds the results against serial execution.
-fn trade_with_a_liar(seed: u64, executors: u16, cross_check: bool, network: NetworkConditions) -> Rig {
-    let mut rig = Rig::with(seed, executors, |settings| settings.cross_check = cross_check);
+fn trade_with_a_liar(
+    seed: u64,
+    executors: u16,
+    adjust: fn(&mut Settings),
+    network: NetworkConditions,
+) -> Rig {
+    let mut rig = Rig::with(seed, executors, adjust);
     let liar = node(Role::Executor, 0);
     rig.world.start(liar, Liar(Executor::new(liar, &rig.topology)));
     let (mut rig, workload) = set_up(rig, Params { param: Some(20), ..Params::named("close", 2000, seed) });
@@ -69,20 +75,23 @@ fn trade_with_a_liar(seed: u64, executors: u16, cross_check: bool, network: Netw
 #[test]
 #[should_panic = "the results are not the serial ones"]
 fn without_the_cross_check_one_executor_is_believed() {
-    trade_with_a_liar(2, 4, false, NetworkConditions::RELIABLE);
+    trade_with_a_liar(2, 4, |settings| settings.cross_check = false, NetworkConditions::RELIABLE);
 }
 
 #[test]
-fn with_it_no_wrong_verdict_is_used_and_each_is_counted() {
+fn by_default_no_wrong_verdict_is_used_and_each_is_counted() {
     for (seed, network) in
         (0..8).zip([NetworkConditions::RELIABLE, NetworkConditions::LOSSY].into_iter().cycle())
     {
-        let rig = trade_with_a_liar(seed / 2, 4, true, network);
+        let rig = trade_with_a_liar(seed / 2, 4, |_| {}, network);
         assert!(rig.total("verdicts_contradicted_total") > 0 && rig.total("traces_validated_total") > 0);
     }
 }
 
 #[test]
 fn a_lone_executor_confirms_nothing() {
-    assert_eq!(trade_with_a_liar(2, 1, true, NetworkConditions::RELIABLE).total("traces_validated_total"), 0);
+    assert_eq!(
+        trade_with_a_liar(2, 1, |_| {}, NetworkConditions::RELIABLE).total("traces_validated_total"),
+        0
+    );
 }

@@ -61,7 +61,7 @@ fn requests_that_the_log_turns_down_waste_few_chunks_and_change_no_result() {
     }
     rig.check();
     let [speculated, validated, wrong] = [0, 1, 2].map(|place| counts(&rig)[place] - before[place]);
-    assert!(wrong > 0 && validated * 100 >= 2 * speculated * 95, "{wrong}: {validated} of 2 x {speculated}");
+    assert!(wrong > 0 && validated * 100 >= speculated * 95, "{wrong}: {validated} of {speculated}");
 }
 
 #[test]

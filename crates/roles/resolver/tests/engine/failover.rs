@@ -116,7 +116,7 @@ fn on_either_resolver(what: &str, fault: impl Fn(&mut Market, NodeId)) {
 }
 
 #[test]
-fn both_resolvers_execute_everything_and_each_rule_runs_once() {
+fn both_resolvers_execute_everything_and_each_rule_runs_on_two_executors() {
     let mut market = Market::open(2);
     let counts = |rig: &Rig| {
         ["transactions_total", "traces_validated_total", "speculated_total", "dispatch_leads_total"]
@@ -129,7 +129,7 @@ fn both_resolvers_execute_everything_and_each_rule_runs_once() {
         [0, 1, 2, 3].map(|place| counts(&market.rig)[place] - before[place]);
     assert_eq!((executed, leads), (2 * 2_000, 0));
     assert!(
-        speculated > 500 && validated * 100 >= 2 * speculated * 95,
+        speculated > 1_000 && validated * 100 >= speculated * 95,
         "{speculated} ran, and {validated} were used"
     );
 }

@@ -249,6 +249,6 @@ fn a_resolver_that_has_just_taken_the_lead_sends_only_small_chunks() {
     let (mut rig, workload) = venue(Params::named("close", 2000, 2), 4);
     rig.send(workload.traffic().take(2000), 500);
     rig.wait_for("every executor to have its fill", |rig| rig.total("chunks_total") >= 8);
-    assert_eq!(rig.total("dispatched_total"), rig.total("chunks_total"));
+    assert_eq!(2 * rig.total("dispatched_total"), rig.total("chunks_total"), "each goes to two executors");
     rig.check();
 }

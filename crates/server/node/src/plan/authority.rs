@@ -6,7 +6,10 @@
 //!
 //! On loopback, `ca` in `cluster.json` has every authority, so there the gateways also have a host's name to themselves.
 
-use std::{collections::BTreeSet, time::{Duration, SystemTime}};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, SystemTime},
+};
 
 use keelhaul_protocol::{NodeId, Role};
 use keelhaul_runtime::{Tls, certificate_expiry};

@@ -406,8 +406,7 @@ impl Plan {
 
     /// What clients need to know, with the plainest command for each node.
     pub fn manifest(&self) -> Manifest {
-        let nodes: Vec<NodeEntry> =
-            self.members.iter().map(|(&id, member)| self.entry(id, member)).collect();
+        let nodes: Vec<NodeEntry> = self.members.iter().map(|(&id, member)| self.entry(id, member)).collect();
         let urls =
             |role| nodes.iter().filter(|node| node.role == role).map(|node| node.url.clone()).collect();
         Manifest {
