@@ -41,7 +41,7 @@ pub use crate::{
     ledger::StoppedLedger,
     lineage::unused_generation,
     logs::write_log,
-    report::{Bridged, Condition, Kept, Report, Source},
+    report::{Bridged, Condition, Kept, LeftOut, Report, Source},
 };
 use crate::{replay::Rebuilt, survey::Survey};
 

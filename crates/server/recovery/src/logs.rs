@@ -1,8 +1,9 @@
 //! The sequencers' logs, which alone may hold the last entries, and alone may hold entries that were never committed.
 //!
 //! They are read along the history that is being kept. A log that leaves it is dropped there, since Raft has overruled
-//! the rest. Beyond what the archives executed, the history follows the most up-to-date log that is left. Its last
-//! entries may not have been committed, but they may have been acknowledged, so they are kept.
+//! the rest. An entry is taken only if it is known to be committed, because a leader whose disk is lost may have
+//! overruled it, and called its ids `expired`. But if most logs survive, no such leader can have committed anything that
+//! the most up-to-date of them lacks. That one is then followed to its end, as an election would have it.
 
 use std::{collections::BTreeSet, io};
 
@@ -17,7 +18,7 @@ use keelhaul_protocol::{
 use keelhaul_replicated_log::StoppedLog;
 use keelhaul_sequencer::payload;
 
-use crate::{Folder, Recovered};
+use crate::{Folder, LeftOut, Recovered};
 
 /// Begins the log of a recovered venue on an empty disk. Every sequencer must be given the same.
 pub fn write_log(mut disk: Box<dyn Disk>, &Recovered { start, time, .. }: &Recovered) -> io::Result<()> {
@@ -113,31 +114,37 @@ impl Logs {
         Ok(())
     }
 
-    /// The entry that continues the history from a position, if any log has one.
-    pub fn entry_after(&mut self, position: Position) -> anyhow::Result<Option<(Link, Command)>> {
-        let (index, mut term) = (position.index.next(), None);
-        for log in self.following() {
-            let Some(own_term) = log.stopped.term_of(index) else { continue };
-            // Another log may stand in for a damaged entry only with the very same entry.
-            if term.is_some_and(|term| term != own_term) {
-                continue;
+    /// The entry that continues the history from a position, if the logs have one that cannot have been overruled.
+    ///
+    /// If another source `shows_more` transactions, the logs may be old copies, whose ends prove nothing.
+    pub fn entry_after(
+        &mut self,
+        position: Position,
+        shows_more: bool,
+    ) -> anyhow::Result<Option<(Link, Command)>> {
+        let index = position.index.next();
+        let mut vouching = self.knowing_committed(index).chain(self.elected().filter(|_| !shows_more));
+        let Some(term) = vouching.find_map(|log| log.stopped.term_of(index)) else { return Ok(None) };
+        drop(vouching);
+        // An index and a term name one entry, so any log that has it may stand in for a damaged one.
+        for log in self.following().filter(|log| log.stopped.term_of(index) == Some(term)) {
+            let Some(LogEntry { link, command }) = log.entry(index)? else { continue };
+            let link = link.unwrap_or(Link::unchanged(position.hash));
+            if link.previous == position.hash {
+                return Ok(Some((link, command)));
             }
-            match log.entry(index)? {
-                None => term = Some(own_term),
-                Some(LogEntry { link: Some(link), .. }) if link.previous != position.hash => {
-                    log.leave(position.index)?
-                }
-                Some(LogEntry { link, command }) => {
-                    return Ok(Some((link.unwrap_or(Link::unchanged(position.hash)), command)));
-                }
-            }
+            log.leave(position.index)?;
         }
         Ok(None)
     }
 
     /// Whether the history's entry at an index is known to have been committed.
     pub fn is_committed(&self, index: LogIndex) -> bool {
-        self.logs.iter().any(|log| log.left_after.is_none() && index <= self.committed_in(log))
+        self.knowing_committed(index).next().is_some()
+    }
+
+    fn knowing_committed(&self, index: LogIndex) -> impl Iterator<Item = &Log> {
+        self.logs.iter().filter(move |log| log.left_after.is_none() && index <= self.committed_in(log))
     }
 
     /// The last of a log's entries that is known to have been committed.
@@ -155,14 +162,31 @@ impl Logs {
         log.stopped.committed().max(shortest.map_or(LogIndex(0), |it| it.stopped.last().1.min(last)))
     }
 
-    /// Whether nothing can have been acknowledged after an entry: most logs survive, and the best of them ends there.
-    pub fn end_at(&self, last: LogIndex) -> bool {
+    /// The log that holds all that was ever committed: the most up-to-date one, if most of them survive.
+    fn elected(&self) -> Option<&Log> {
         let sound = self.logs.iter().filter(|log| log.is_intact && log.stopped.is_whole());
-        sound.map(|log| log.node).collect::<BTreeSet<_>>().len() >= self.majority
-            && self
-                .logs
-                .first()
-                .is_some_and(|best| best.left_after.is_none() && best.stopped.last().1 == last)
+        let is_majority = sound.map(|log| log.node).collect::<BTreeSet<_>>().len() >= self.majority;
+        self.logs.first().filter(|best| is_majority && best.left_after.is_none())
+    }
+
+    /// Whether nothing can have been acknowledged after an entry.
+    pub fn end_at(&self, last: LogIndex) -> bool {
+        self.elected().is_some_and(|log| log.stopped.last().1 == last)
+    }
+
+    /// The requests that the logs hold after the last entry that is kept, each once.
+    pub fn left_out_after(&mut self, last: LogIndex) -> io::Result<Vec<LeftOut>> {
+        let (mut seen, mut left_out) = (BTreeSet::new(), Vec::new());
+        for log in self.following() {
+            for index in (last.0 + 1..=log.stopped.last().1.0).map(LogIndex) {
+                if let Some(entry) = log.entry(index)?
+                    && seen.insert((index, log.stopped.term_of(index)))
+                {
+                    left_out.extend(entry.command.requests().iter().filter_map(LeftOut::of));
+                }
+            }
+        }
+        Ok(left_out)
     }
 
     /// Fails if the logs show that a request was committed after the last entry that is kept.

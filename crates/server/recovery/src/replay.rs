@@ -170,10 +170,10 @@ impl<'a, 'b> Replay<'a, 'b> {
                     self.take_record(record)?;
                 }
                 later => {
-                    // An entry that may have been overruled must give way to whatever is known to be committed.
-                    let is_last = later.is_none() && self.survey.last_shown().1 <= self.last_seq;
-                    let may_follow = self.is_exact && (is_last || self.survey.logs.is_committed(next));
-                    let entry = if may_follow { self.survey.logs.entry_after(self.reached)? } else { None };
+                    let shows_more = later.is_some() || self.survey.last_shown().1 > self.last_seq;
+                    let logs = &mut self.survey.logs;
+                    let entry =
+                        if self.is_exact { logs.entry_after(self.reached, shows_more)? } else { None };
                     if let Some((link, command)) = entry {
                         self.take_entry(link, command)?;
                     } else if !self.adopt_registry()? && !self.bridge(later)? {
@@ -399,6 +399,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let last = self.last_seq;
         assert!(last >= self.survey.last_shown().1, "the pass ends only when no source shows more");
         self.kept.is_end_known = self.survey.logs.end_at(self.reached.index);
+        self.kept.left_out = self.survey.logs.left_out_after(self.reached.index)?;
         self.survey.ensure_store_ends_by(last, self.kept.is_end_known)?;
 
         let Self { survey, mut registry, mut serial, sealed, .. } = self;

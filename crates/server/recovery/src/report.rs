@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use keelhaul_protocol::log::{Reference, Request};
 use serde::Serialize;
 
 /// What was found, and what would be kept or why nothing can be.
@@ -22,7 +23,7 @@ pub struct Report {
 pub struct Kept {
     /// The last transaction.
     pub kept_through: u64,
-    /// The last that is known to have been committed. Those after it come from the end of a sequencer's log.
+    /// The last that is known to have been committed. Any later ones are kept only because the log's end is known.
     pub certain_through: u64,
     /// Whether most sequencers' logs end there too. If not, later transactions may have been acknowledged.
     pub is_end_known: bool,
@@ -34,6 +35,8 @@ pub struct Kept {
     pub root: String,
     /// The stretches that neither the backup nor any disk had.
     pub bridged: Vec<Bridged>,
+    /// The requests that a sequencer holds after the last transaction.
+    pub left_out: Vec<LeftOut>,
 }
 
 impl Kept {
@@ -52,6 +55,35 @@ pub struct Bridged {
     pub last: u64,
     /// Whether they came from the base ledger, and not from the Parquet tables.
     pub from_ledger: bool,
+}
+
+/// A request at the end of a sequencer's log, which may have been acknowledged or overruled.
+#[derive(Clone, Debug, Serialize)]
+pub struct LeftOut {
+    /// Whose id or stream it has, if it has either.
+    pub broker: Option<u16>,
+    /// Its id.
+    pub id: Option<String>,
+    /// Its stream.
+    pub stream: Option<String>,
+    /// The number of its first transaction in that stream.
+    pub first: Option<u64>,
+    /// How many transactions it has.
+    pub transactions: usize,
+}
+
+impl LeftOut {
+    pub(crate) fn of(request: &Request) -> Option<Self> {
+        let (reference, transactions) = request.submission()?;
+        let (stream, first) = reference.and_then(Reference::stream).unzip();
+        Some(Self {
+            broker: reference.map(|it| it.broker().0),
+            id: reference.and_then(Reference::id).map(|id| id.to_string()),
+            stream: stream.map(|stream| stream.name.clone()),
+            first,
+            transactions: transactions.len(),
+        })
+    }
 }
 
 /// One place that may hold some of the history.
@@ -111,7 +143,7 @@ impl fmt::Display for Report {
 
 impl fmt::Display for Kept {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let &Self { kept_through, certain_through, anchored_through, executed_after, .. } = self;
+        let &Self { kept_through, anchored_through, executed_after, .. } = self;
         writeln!(
             formatter,
             "The history has no gap up to transaction {kept_through}, with the state root {}.",
@@ -128,11 +160,12 @@ impl fmt::Display for Kept {
                 "Without most sequencers' logs, nothing shows where it ended. Later transactions may have been acknowledged. So may a revocation in the last moments, so look through the keys."
             )?;
         }
-        if certain_through < kept_through {
+        if !self.left_out.is_empty() {
             writeln!(
                 formatter,
-                "Only those up to {certain_through} are known to have been committed. A broker may have been told of \
-                 other transactions under the later numbers."
+                "It leaves out {} requests at the end of a sequencer's log, which may have been acknowledged or \
+                 overruled. With --json, `left_out` lists them.",
+                self.left_out.len()
             )?;
         }
         for Bridged { first, last, from_ledger } in &self.bridged {

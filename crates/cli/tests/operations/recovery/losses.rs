@@ -86,7 +86,7 @@ fn folders_are_found_under_their_default_names_and_none_is_passed_over_in_silenc
 
 /// A leader that is cut off appends many requests, and the others commit one request in their place.
 #[test]
-fn an_overruled_tail_gives_way_to_a_newer_log_and_is_never_called_certain() {
+fn an_overruled_tail_gives_way_to_a_newer_log_and_is_left_out_without_one() {
     const COMMON: usize = 3_000;
     const OVERRULED_REQUESTS: usize = 40;
     let (venue, mut deposed) = (Venue::new(), Venue::new());
@@ -144,6 +144,7 @@ fn an_overruled_tail_gives_way_to_a_newer_log_and_is_never_called_certain() {
 
     deposed.destroy(&SEQUENCERS.into_iter().filter(|name| node(name) != leader).collect::<Vec<_>>());
     let report = deposed.recover();
-    assert!(kept(&report) > acknowledged && report["certain_through"] == COMMON);
+    assert!(kept(&report) == COMMON as u64 && report["certain_through"] == COMMON);
+    assert!(report["left_out"][0]["stream"] == "desk" && report["left_out"][0]["first"] == COMMON + 1);
     deposed.check(kept(&report));
 }

@@ -9,6 +9,8 @@ mod disaster;
 mod gaps;
 mod mistakes;
 #[cfg(test)]
+mod prefix;
+#[cfg(test)]
 mod remains;
 #[cfg(test)]
 mod tests;

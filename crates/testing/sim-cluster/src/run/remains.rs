@@ -13,11 +13,11 @@ const ARCHIVE: NodeId = NodeId { role: Role::Archive, index: 0 };
 /// The backup gains its first page of headers with this batch.
 const PAGE_HEADERS: u64 = 256;
 
-type Objects = BTreeMap<String, Vec<u8>>;
+pub(super) type Objects = BTreeMap<String, Vec<u8>>;
 
 impl Run {
     /// A venue without faults, whose archives prune all that they may.
-    fn forgetful() -> Result<Self, Violation> {
+    pub(super) fn forgetful() -> Result<Self, Violation> {
         let mut run = Self::new(0);
         let scenario = &mut run.cluster.scenario;
         (scenario.topology.slot, scenario.request_gap) =
@@ -33,7 +33,7 @@ impl Run {
     }
 
     /// Trades until a metric has reached a value, lets the store catch up, and says where the log ends.
-    fn trade_until(&mut self, metric: &str, value: u64) -> Result<u64, Violation> {
+    pub(super) fn trade_until(&mut self, metric: &str, value: u64) -> Result<u64, Violation> {
         self.is_trading = true;
         self.wait(|run| (run.highest(metric) < value).then(|| format!("{metric} lags")))?;
         self.is_trading = false;
@@ -41,31 +41,31 @@ impl Run {
         Ok(self.highest("executed_seq"))
     }
 
-    fn stop_roles(&mut self, is_meant: impl Fn(Role) -> bool) -> Result<(), Violation> {
+    pub(super) fn stop_roles(&mut self, is_meant: impl Fn(Role) -> bool) -> Result<(), Violation> {
         let nodes: Vec<_> = self.cluster.nodes().into_iter().filter(|id| is_meant(id.role)).collect();
         self.nemesis.keep_down(&nodes, &mut self.cluster);
         self.pass(POLL_PERIOD)
     }
 
-    fn stock(&self) -> Objects {
+    pub(super) fn stock(&self) -> Objects {
         let store = &self.cluster.store;
         let listed = store.list("").unwrap().into_iter();
         listed.map(|it| (it.key.clone(), store.get(&it.key).unwrap().into())).collect()
     }
 
     /// Replaces the store with one that holds these objects.
-    fn restock<'a>(&mut self, objects: impl IntoIterator<Item = (&'a String, &'a Vec<u8>)>) {
+    pub(super) fn restock<'a>(&mut self, objects: impl IntoIterator<Item = (&'a String, &'a Vec<u8>)>) {
         self.cluster.store = MemoryStore::default();
         for (key, bytes) in objects {
             self.cluster.store.put(key, bytes.clone().into()).unwrap();
         }
     }
 
-    fn rehearse(&mut self, survivors: &[NodeId]) -> Report {
+    pub(super) fn rehearse(&mut self, survivors: &[NodeId]) -> Report {
         self.with_sources(survivors, |sources| keelhaul_recovery::rehearse(sources).report)
     }
 
-    fn recover_in_store(&mut self, survivors: &[NodeId]) -> Report {
+    pub(super) fn recover_in_store(&mut self, survivors: &[NodeId]) -> Report {
         self.with_sources(survivors, |sources| {
             let rehearsal = keelhaul_recovery::rehearse(sources);
             keelhaul_recovery::recover(sources, rehearsal).unwrap().1
@@ -159,7 +159,7 @@ const WITNESSES: [Trace; 14] = [
     Trace::Named("state-"),
 ];
 
-fn subsets<T: Copy>(all: &[T]) -> impl Iterator<Item = Vec<T>> {
+pub(super) fn subsets<T: Copy>(all: &[T]) -> impl Iterator<Item = Vec<T>> {
     let members = |bits: u32| all.iter().zip(0..).filter(move |(_, place)| bits >> place & 1 == 1);
     (0..1 << all.len()).map(move |bits| members(bits).map(|(&it, _)| it).collect())
 }
