@@ -157,7 +157,9 @@ type StatementRequest struct {
 	// Only this business day, as YYYY-MM-DD.
 	Date *string `protobuf:"bytes,4,opt,name=date,proto3,oneof" json:"date,omitempty"`
 	// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000.
-	Limit         *uint64 `protobuf:"varint,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	Limit *uint64 `protobuf:"varint,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+	Generation    *string `protobuf:"bytes,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *StatementRequest) GetLimit() uint64 {
 		return *x.Limit
 	}
 	return 0
+}
+
+func (x *StatementRequest) GetGeneration() string {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return ""
 }
 
 // A page of an account's statement. `opening` plus `lines` is `closing`.
@@ -976,17 +985,21 @@ const file_books_proto_rawDesc = "" +
 	"\x05_fromB\x05\n" +
 	"\x03_to\",\n" +
 	"\x04Legs\x12$\n" +
-	"\x04legs\x18\x01 \x03(\v2\x10.keelhaul.v1.LegR\x04legs\"\xb1\x01\n" +
+	"\x04legs\x18\x01 \x03(\v2\x10.keelhaul.v1.LegR\x04legs\"\xe5\x01\n" +
 	"\x10StatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
 	"\x02to\x18\x03 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x17\n" +
 	"\x04date\x18\x04 \x01(\tH\x02R\x04date\x88\x01\x01\x12\x19\n" +
-	"\x05limit\x18\x05 \x01(\x04H\x03R\x05limit\x88\x01\x01B\a\n" +
+	"\x05limit\x18\x05 \x01(\x04H\x03R\x05limit\x88\x01\x01\x12#\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\tH\x04R\n" +
+	"generation\x88\x01\x01B\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\a\n" +
 	"\x05_dateB\b\n" +
-	"\x06_limit\"\xf9\x02\n" +
+	"\x06_limitB\r\n" +
+	"\v_generation\"\xf9\x02\n" +
 	"\tStatement\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12=\n" +

@@ -37,7 +37,11 @@ type Error struct {
 	// How long to wait before trying again, if that is known.
 	RetryAfterMs *uint32 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3,oneof" json:"retry_after_ms,omitempty"`
 	// Set if the request's contents alone are at fault, so that no copy of it was or will be applied.
-	Final         *bool `protobuf:"varint,7,opt,name=final,proto3,oneof" json:"final,omitempty"`
+	Final *bool `protobuf:"varint,7,opt,name=final,proto3,oneof" json:"final,omitempty"`
+	// With `recovered`: the name of the venue's present generation.
+	Generation *string `protobuf:"bytes,8,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	// With `recovered`: the last transaction that is as the caller saw it. Later numbers are given out again.
+	KeptThrough   *uint64 `protobuf:"varint,9,opt,name=kept_through,json=keptThrough,proto3,oneof" json:"kept_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +123,20 @@ func (x *Error) GetFinal() bool {
 		return *x.Final
 	}
 	return false
+}
+
+func (x *Error) GetGeneration() string {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return ""
+}
+
+func (x *Error) GetKeptThrough() uint64 {
+	if x != nil && x.KeptThrough != nil {
+		return *x.KeptThrough
+	}
+	return 0
 }
 
 // Up to 8,000 transactions.
@@ -871,7 +889,9 @@ type QueryRequest struct {
 	Accounts []uint32               `protobuf:"varint,1,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
 	// With it, the answer covers at least this sequence number, and needs no majority. Without, it covers
 	// all that was acknowledged before.
-	MinSeq        *uint64 `protobuf:"varint,2,opt,name=min_seq,json=minSeq,proto3,oneof" json:"min_seq,omitempty"`
+	MinSeq *uint64 `protobuf:"varint,2,opt,name=min_seq,json=minSeq,proto3,oneof" json:"min_seq,omitempty"`
+	// The generation in which `min_seq` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+	Generation    *string `protobuf:"bytes,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +938,13 @@ func (x *QueryRequest) GetMinSeq() uint64 {
 		return *x.MinSeq
 	}
 	return 0
+}
+
+func (x *QueryRequest) GetGeneration() string {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return ""
 }
 
 // The state after exactly `seq` transactions.
@@ -1262,7 +1289,9 @@ type LogRequest struct {
 	// Whether to give each transaction in its canonical encoding, rather than in JSON.
 	Packed bool `protobuf:"varint,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	// Whether to give only each transaction and its result, which is several times quicker.
-	Brief         bool `protobuf:"varint,4,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,4,opt,name=brief,proto3" json:"brief,omitempty"`
+	// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+	Generation    *string `protobuf:"bytes,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1325,12 +1354,21 @@ func (x *LogRequest) GetBrief() bool {
 	return false
 }
 
+func (x *LogRequest) GetGeneration() string {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return ""
+}
+
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first sequence number.
 	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	// As in `LogRequest`.
-	Packed        bool `protobuf:"varint,2,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed bool `protobuf:"varint,2,opt,name=packed,proto3" json:"packed,omitempty"`
+	// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+	Generation    *string `protobuf:"bytes,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1377,6 +1415,13 @@ func (x *FeedRequest) GetPacked() bool {
 		return x.Packed
 	}
 	return false
+}
+
+func (x *FeedRequest) GetGeneration() string {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return ""
 }
 
 type LogReply struct {
@@ -3012,10 +3057,15 @@ func (*ListKeysRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListKeysReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys in force.
+	Keys []*Key `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Brokers' keys from before a recovery that have yet to be renewed. They can be revoked like any other.
+	Renewable []*Key `protobuf:"bytes,2,rep,name=renewable,proto3" json:"renewable,omitempty"`
+	// Whether those are renewed only once the venue has approved them, as one of them may have been revoked.
+	AwaitsApproval bool `protobuf:"varint,3,opt,name=awaits_approval,json=awaitsApproval,proto3" json:"awaits_approval,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListKeysReply) Reset() {
@@ -3055,6 +3105,110 @@ func (x *ListKeysReply) GetKeys() []*Key {
 	return nil
 }
 
+func (x *ListKeysReply) GetRenewable() []*Key {
+	if x != nil {
+		return x.Renewable
+	}
+	return nil
+}
+
+func (x *ListKeysReply) GetAwaitsApproval() bool {
+	if x != nil {
+		return x.AwaitsApproval
+	}
+	return false
+}
+
+type RenewKeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation that the error `recovered` named.
+	Generation    string `protobuf:"bytes,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewKeyRequest) Reset() {
+	*x = RenewKeyRequest{}
+	mi := &file_keelhaul_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewKeyRequest) ProtoMessage() {}
+
+func (x *RenewKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewKeyRequest.ProtoReflect.Descriptor instead.
+func (*RenewKeyRequest) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *RenewKeyRequest) GetGeneration() string {
+	if x != nil {
+		return x.Generation
+	}
+	return ""
+}
+
+type ApproveKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation in which the list was read.
+	Generation    string `protobuf:"bytes,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveKeysRequest) Reset() {
+	*x = ApproveKeysRequest{}
+	mi := &file_keelhaul_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveKeysRequest) ProtoMessage() {}
+
+func (x *ApproveKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveKeysRequest.ProtoReflect.Descriptor instead.
+func (*ApproveKeysRequest) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ApproveKeysRequest) GetGeneration() string {
+	if x != nil {
+		return x.Generation
+	}
+	return ""
+}
+
 type Key struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its hash, in hexadecimal.
@@ -3071,7 +3225,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_keelhaul_proto_msgTypes[43]
+	mi := &file_keelhaul_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3237,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[43]
+	mi := &file_keelhaul_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3250,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{43}
+	return file_keelhaul_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Key) GetId() string {
@@ -3138,7 +3292,7 @@ var File_keelhaul_proto protoreflect.FileDescriptor
 
 const file_keelhaul_proto_rawDesc = "" +
 	"\n" +
-	"\x0ekeelhaul.proto\x12\vkeelhaul.v1\x1a\vbooks.proto\x1a\x12transactions.proto\"\x81\x02\n" +
+	"\x0ekeelhaul.proto\x12\vkeelhaul.v1\x1a\vbooks.proto\x1a\x12transactions.proto\"\xee\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x17\n" +
@@ -3146,12 +3300,18 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x04fits\x18\x04 \x01(\rH\x01R\x04fits\x88\x01\x01\x12\x19\n" +
 	"\x05share\x18\x05 \x01(\tH\x02R\x05share\x88\x01\x01\x12)\n" +
 	"\x0eretry_after_ms\x18\x06 \x01(\rH\x03R\fretryAfterMs\x88\x01\x01\x12\x19\n" +
-	"\x05final\x18\a \x01(\bH\x04R\x05final\x88\x01\x01B\a\n" +
+	"\x05final\x18\a \x01(\bH\x04R\x05final\x88\x01\x01\x12#\n" +
+	"\n" +
+	"generation\x18\b \x01(\tH\x05R\n" +
+	"generation\x88\x01\x01\x12&\n" +
+	"\fkept_through\x18\t \x01(\x04H\x06R\vkeptThrough\x88\x01\x01B\a\n" +
 	"\x05_nextB\a\n" +
 	"\x05_fitsB\b\n" +
 	"\x06_shareB\x11\n" +
 	"\x0f_retry_after_msB\b\n" +
-	"\x06_final\"\xd7\x02\n" +
+	"\x06_finalB\r\n" +
+	"\v_generationB\x0f\n" +
+	"\r_kept_through\"\xd7\x02\n" +
 	"\rSubmitRequest\x12\x1b\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x88\x01\x01\x12\x19\n" +
 	"\x05first\x18\x02 \x01(\x04H\x01R\x05first\x88\x01\x01\x12*\n" +
@@ -3226,12 +3386,16 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05reply\x18\x02 \x01(\v2\x18.keelhaul.v1.SubmitReplyH\x00R\x05reply\x12*\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.keelhaul.v1.ErrorH\x00R\x05errorB\b\n" +
-	"\x06result\"T\n" +
+	"\x06result\"\x88\x01\n" +
 	"\fQueryRequest\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x1c\n" +
-	"\amin_seq\x18\x02 \x01(\x04H\x00R\x06minSeq\x88\x01\x01B\n" +
+	"\amin_seq\x18\x02 \x01(\x04H\x00R\x06minSeq\x88\x01\x01\x12#\n" +
 	"\n" +
-	"\b_min_seq\"X\n" +
+	"generation\x18\x0f \x01(\tH\x01R\n" +
+	"generation\x88\x01\x01B\n" +
+	"\n" +
+	"\b_min_seqB\r\n" +
+	"\v_generation\"X\n" +
 	"\n" +
 	"QueryReply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x128\n" +
@@ -3252,17 +3416,25 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\rRequestLookup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"A\n" +
 	"\x0eRequestEntries\x12/\n" +
-	"\aentries\x18\x01 \x03(\v2\x15.keelhaul.v1.LogEntryR\aentries\"s\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.keelhaul.v1.LogEntryR\aentries\"\xa7\x01\n" +
 	"\n" +
 	"LogRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x19\n" +
 	"\x05limit\x18\x02 \x01(\x04H\x00R\x05limit\x88\x01\x01\x12\x16\n" +
 	"\x06packed\x18\x03 \x01(\bR\x06packed\x12\x14\n" +
-	"\x05brief\x18\x04 \x01(\bR\x05briefB\b\n" +
-	"\x06_limit\"9\n" +
+	"\x05brief\x18\x04 \x01(\bR\x05brief\x12#\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\tH\x01R\n" +
+	"generation\x88\x01\x01B\b\n" +
+	"\x06_limitB\r\n" +
+	"\v_generation\"m\n" +
 	"\vFeedRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
-	"\x06packed\x18\x02 \x01(\bR\x06packed\"\x7f\n" +
+	"\x06packed\x18\x02 \x01(\bR\x06packed\x12#\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\tH\x00R\n" +
+	"generation\x88\x01\x01B\r\n" +
+	"\v_generation\"\x7f\n" +
 	"\bLogReply\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.keelhaul.v1.LogEntryR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12 \n" +
@@ -3411,9 +3583,19 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x12_valid_for_seconds\"\"\n" +
 	"\x10RevokeKeyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x11\n" +
-	"\x0fListKeysRequest\"5\n" +
+	"\x0fListKeysRequest\"\x8e\x01\n" +
 	"\rListKeysReply\x12$\n" +
-	"\x04keys\x18\x01 \x03(\v2\x10.keelhaul.v1.KeyR\x04keys\"\x94\x01\n" +
+	"\x04keys\x18\x01 \x03(\v2\x10.keelhaul.v1.KeyR\x04keys\x12.\n" +
+	"\trenewable\x18\x02 \x03(\v2\x10.keelhaul.v1.KeyR\trenewable\x12'\n" +
+	"\x0fawaits_approval\x18\x03 \x01(\bR\x0eawaitsApproval\"1\n" +
+	"\x0fRenewKeyRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\tR\n" +
+	"generation\"4\n" +
+	"\x12ApproveKeysRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\tR\n" +
+	"generation\"\x94\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06broker\x18\x02 \x01(\rR\x06broker\x12\x15\n" +
@@ -3422,7 +3604,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\aexpires\x18\x05 \x01(\tH\x01R\aexpires\x88\x01\x01B\x06\n" +
 	"\x04_keyB\n" +
 	"\n" +
-	"\b_expires2\xb7\v\n" +
+	"\b_expires2\xbf\f\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12=\n" +
 	"\aSession\x12\x18.keelhaul.v1.Submissions\x1a\x14.keelhaul.v1.Answers(\x010\x01\x12;\n" +
@@ -3448,7 +3630,9 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\rRecordFileRun\x12\x1a.keelhaul.v1.FileRunChange\x1a\x1c.keelhaul.v1.FileRunRecorded\x126\n" +
 	"\x06AddKey\x12\x1a.keelhaul.v1.AddKeyRequest\x1a\x10.keelhaul.v1.Key\x12<\n" +
 	"\tRevokeKey\x12\x1d.keelhaul.v1.RevokeKeyRequest\x1a\x10.keelhaul.v1.Key\x12D\n" +
-	"\bListKeys\x12\x1c.keelhaul.v1.ListKeysRequest\x1a\x1a.keelhaul.v1.ListKeysReplyB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
+	"\bListKeys\x12\x1c.keelhaul.v1.ListKeysRequest\x1a\x1a.keelhaul.v1.ListKeysReply\x12:\n" +
+	"\bRenewKey\x12\x1c.keelhaul.v1.RenewKeyRequest\x1a\x10.keelhaul.v1.Key\x12J\n" +
+	"\vApproveKeys\x12\x1f.keelhaul.v1.ApproveKeysRequest\x1a\x1a.keelhaul.v1.ListKeysReplyB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
 
 var (
 	file_keelhaul_proto_rawDescOnce sync.Once
@@ -3462,7 +3646,7 @@ func file_keelhaul_proto_rawDescGZIP() []byte {
 	return file_keelhaul_proto_rawDescData
 }
 
-var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_keelhaul_proto_goTypes = []any{
 	(*Error)(nil),              // 0: keelhaul.v1.Error
 	(*SubmitRequest)(nil),      // 1: keelhaul.v1.SubmitRequest
@@ -3507,99 +3691,106 @@ var file_keelhaul_proto_goTypes = []any{
 	(*RevokeKeyRequest)(nil),   // 40: keelhaul.v1.RevokeKeyRequest
 	(*ListKeysRequest)(nil),    // 41: keelhaul.v1.ListKeysRequest
 	(*ListKeysReply)(nil),      // 42: keelhaul.v1.ListKeysReply
-	(*Key)(nil),                // 43: keelhaul.v1.Key
-	nil,                        // 44: keelhaul.v1.PackedResults.ReasonsEntry
-	nil,                        // 45: keelhaul.v1.AccountBalances.BalancesEntry
-	nil,                        // 46: keelhaul.v1.NodeStatus.MetricsEntry
-	(*Transaction)(nil),        // 47: keelhaul.v1.Transaction
-	(*Legs)(nil),               // 48: keelhaul.v1.Legs
-	(*Leg)(nil),                // 49: keelhaul.v1.Leg
-	(*StatementRequest)(nil),   // 50: keelhaul.v1.StatementRequest
-	(*AccountRequest)(nil),     // 51: keelhaul.v1.AccountRequest
-	(*AssetRequest)(nil),       // 52: keelhaul.v1.AssetRequest
-	(*AssetsRequest)(nil),      // 53: keelhaul.v1.AssetsRequest
-	(*Statement)(nil),          // 54: keelhaul.v1.Statement
-	(*AccountRecord)(nil),      // 55: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),        // 56: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),        // 57: keelhaul.v1.AssetsReply
+	(*RenewKeyRequest)(nil),    // 43: keelhaul.v1.RenewKeyRequest
+	(*ApproveKeysRequest)(nil), // 44: keelhaul.v1.ApproveKeysRequest
+	(*Key)(nil),                // 45: keelhaul.v1.Key
+	nil,                        // 46: keelhaul.v1.PackedResults.ReasonsEntry
+	nil,                        // 47: keelhaul.v1.AccountBalances.BalancesEntry
+	nil,                        // 48: keelhaul.v1.NodeStatus.MetricsEntry
+	(*Transaction)(nil),        // 49: keelhaul.v1.Transaction
+	(*Legs)(nil),               // 50: keelhaul.v1.Legs
+	(*Leg)(nil),                // 51: keelhaul.v1.Leg
+	(*StatementRequest)(nil),   // 52: keelhaul.v1.StatementRequest
+	(*AccountRequest)(nil),     // 53: keelhaul.v1.AccountRequest
+	(*AssetRequest)(nil),       // 54: keelhaul.v1.AssetRequest
+	(*AssetsRequest)(nil),      // 55: keelhaul.v1.AssetsRequest
+	(*Statement)(nil),          // 56: keelhaul.v1.Statement
+	(*AccountRecord)(nil),      // 57: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),        // 58: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),        // 59: keelhaul.v1.AssetsReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
-	47, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
+	49, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
 	4,  // 1: keelhaul.v1.SubmitReply.results:type_name -> keelhaul.v1.TransactionResult
 	5,  // 2: keelhaul.v1.SubmitReply.packed:type_name -> keelhaul.v1.PackedResults
 	3,  // 3: keelhaul.v1.SubmitReply.timing:type_name -> keelhaul.v1.RequestTiming
-	48, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
-	44, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
+	50, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
+	46, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
 	7,  // 6: keelhaul.v1.Submissions.submissions:type_name -> keelhaul.v1.Submission
 	1,  // 7: keelhaul.v1.Submission.request:type_name -> keelhaul.v1.SubmitRequest
 	9,  // 8: keelhaul.v1.Answers.answers:type_name -> keelhaul.v1.Answer
 	2,  // 9: keelhaul.v1.Answer.reply:type_name -> keelhaul.v1.SubmitReply
 	0,  // 10: keelhaul.v1.Answer.error:type_name -> keelhaul.v1.Error
 	12, // 11: keelhaul.v1.QueryReply.accounts:type_name -> keelhaul.v1.AccountBalances
-	45, // 12: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
+	47, // 12: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
 	21, // 13: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
 	21, // 14: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
-	47, // 15: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
-	49, // 16: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
+	49, // 15: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
+	51, // 16: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
 	24, // 17: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
 	29, // 18: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
 	25, // 19: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
-	46, // 20: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
+	48, // 20: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
 	21, // 21: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
 	29, // 22: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
 	34, // 23: keelhaul.v1.FileRunChange.begin:type_name -> keelhaul.v1.FileRun
 	34, // 24: keelhaul.v1.FileRunChange.finish:type_name -> keelhaul.v1.FileRun
 	37, // 25: keelhaul.v1.EarlierRuns.runs:type_name -> keelhaul.v1.EarlierRun
-	43, // 26: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
-	1,  // 27: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
-	6,  // 28: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
-	10, // 29: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
-	13, // 30: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
-	18, // 31: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
-	15, // 32: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
-	16, // 33: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
-	19, // 34: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
-	50, // 35: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
-	51, // 36: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
-	52, // 37: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
-	53, // 38: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
-	22, // 39: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	26, // 40: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	28, // 41: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	30, // 42: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	32, // 43: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	34, // 44: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
-	35, // 45: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
-	39, // 46: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	40, // 47: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	41, // 48: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	2,  // 49: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	8,  // 50: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	11, // 51: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	14, // 52: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	20, // 53: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	21, // 54: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	17, // 55: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	20, // 56: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	54, // 57: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	55, // 58: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	56, // 59: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	57, // 60: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	23, // 61: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	27, // 62: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	29, // 63: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	31, // 64: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	33, // 65: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	38, // 66: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
-	36, // 67: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
-	43, // 68: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	43, // 69: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	42, // 70: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	49, // [49:71] is the sub-list for method output_type
-	27, // [27:49] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	45, // 26: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
+	45, // 27: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
+	1,  // 28: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
+	6,  // 29: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
+	10, // 30: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
+	13, // 31: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
+	18, // 32: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
+	15, // 33: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
+	16, // 34: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
+	19, // 35: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
+	52, // 36: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
+	53, // 37: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
+	54, // 38: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
+	55, // 39: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
+	22, // 40: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	26, // 41: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	28, // 42: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	30, // 43: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	32, // 44: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	34, // 45: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
+	35, // 46: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
+	39, // 47: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	40, // 48: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	41, // 49: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	43, // 50: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
+	44, // 51: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
+	2,  // 52: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	8,  // 53: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	11, // 54: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	14, // 55: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	20, // 56: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	21, // 57: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	17, // 58: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	20, // 59: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	56, // 60: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	57, // 61: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	58, // 62: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	59, // 63: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	23, // 64: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	27, // 65: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	29, // 66: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	31, // 67: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	33, // 68: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	38, // 69: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
+	36, // 70: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
+	45, // 71: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	45, // 72: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	42, // 73: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	45, // 74: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
+	42, // 75: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
+	52, // [52:76] is the sub-list for method output_type
+	28, // [28:52] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_proto_init() }
@@ -3620,6 +3811,7 @@ func file_keelhaul_proto_init() {
 	}
 	file_keelhaul_proto_msgTypes[10].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[18].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[19].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[20].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[21].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[23].OneofWrappers = []any{}
@@ -3632,14 +3824,14 @@ func file_keelhaul_proto_init() {
 		(*FileRunChange_Abandon)(nil),
 	}
 	file_keelhaul_proto_msgTypes[39].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[43].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_proto_rawDesc), len(file_keelhaul_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,6 +42,8 @@ const (
 	Keelhaul_AddKey_FullMethodName         = "/keelhaul.v1.Keelhaul/AddKey"
 	Keelhaul_RevokeKey_FullMethodName      = "/keelhaul.v1.Keelhaul/RevokeKey"
 	Keelhaul_ListKeys_FullMethodName       = "/keelhaul.v1.Keelhaul/ListKeys"
+	Keelhaul_RenewKey_FullMethodName       = "/keelhaul.v1.Keelhaul/RenewKey"
+	Keelhaul_ApproveKeys_FullMethodName    = "/keelhaul.v1.Keelhaul/ApproveKeys"
 )
 
 // KeelhaulClient is the client API for Keelhaul service.
@@ -49,7 +51,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Calls carry `authorization: Bearer KEY`. A failed one has the trailers `keelhaul-code` and perhaps
-// `keelhaul-next`, `keelhaul-fits`, `keelhaul-share`, `keelhaul-retry-after-ms`.
+// `keelhaul-next`, `keelhaul-fits`, `keelhaul-share`, `keelhaul-retry-after-ms`, `keelhaul-kept-through`. Every answer
+// names the venue's generation in the header `keelhaul-generation`. In a call, that header may stand for the field `generation`.
 type KeelhaulClient interface {
 	// Sequences transactions, all or none, and answers with their durable results.
 	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitReply, error)
@@ -96,6 +99,10 @@ type KeelhaulClient interface {
 	RevokeKey(ctx context.Context, in *RevokeKeyRequest, opts ...grpc.CallOption) (*Key, error)
 	// For the venue: every key in force, without its secret.
 	ListKeys(ctx context.Context, in *ListKeysRequest, opts ...grpc.CallOption) (*ListKeysReply, error)
+	// With a key that gets `recovered`: gives the one that replaces it. Reconcile your books first.
+	RenewKey(ctx context.Context, in *RenewKeyRequest, opts ...grpc.CallOption) (*Key, error)
+	// For the venue, after a recovery that may have lost revocations: lets the keys that are listed as `renewable` be renewed.
+	ApproveKeys(ctx context.Context, in *ApproveKeysRequest, opts ...grpc.CallOption) (*ListKeysReply, error)
 }
 
 type keelhaulClient struct {
@@ -338,12 +345,33 @@ func (c *keelhaulClient) ListKeys(ctx context.Context, in *ListKeysRequest, opts
 	return out, nil
 }
 
+func (c *keelhaulClient) RenewKey(ctx context.Context, in *RenewKeyRequest, opts ...grpc.CallOption) (*Key, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Key)
+	err := c.cc.Invoke(ctx, Keelhaul_RenewKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keelhaulClient) ApproveKeys(ctx context.Context, in *ApproveKeysRequest, opts ...grpc.CallOption) (*ListKeysReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListKeysReply)
+	err := c.cc.Invoke(ctx, Keelhaul_ApproveKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // KeelhaulServer is the server API for Keelhaul service.
 // All implementations must embed UnimplementedKeelhaulServer
 // for forward compatibility.
 //
 // Calls carry `authorization: Bearer KEY`. A failed one has the trailers `keelhaul-code` and perhaps
-// `keelhaul-next`, `keelhaul-fits`, `keelhaul-share`, `keelhaul-retry-after-ms`.
+// `keelhaul-next`, `keelhaul-fits`, `keelhaul-share`, `keelhaul-retry-after-ms`, `keelhaul-kept-through`. Every answer
+// names the venue's generation in the header `keelhaul-generation`. In a call, that header may stand for the field `generation`.
 type KeelhaulServer interface {
 	// Sequences transactions, all or none, and answers with their durable results.
 	Submit(context.Context, *SubmitRequest) (*SubmitReply, error)
@@ -390,6 +418,10 @@ type KeelhaulServer interface {
 	RevokeKey(context.Context, *RevokeKeyRequest) (*Key, error)
 	// For the venue: every key in force, without its secret.
 	ListKeys(context.Context, *ListKeysRequest) (*ListKeysReply, error)
+	// With a key that gets `recovered`: gives the one that replaces it. Reconcile your books first.
+	RenewKey(context.Context, *RenewKeyRequest) (*Key, error)
+	// For the venue, after a recovery that may have lost revocations: lets the keys that are listed as `renewable` be renewed.
+	ApproveKeys(context.Context, *ApproveKeysRequest) (*ListKeysReply, error)
 	mustEmbedUnimplementedKeelhaulServer()
 }
 
@@ -465,6 +497,12 @@ func (UnimplementedKeelhaulServer) RevokeKey(context.Context, *RevokeKeyRequest)
 }
 func (UnimplementedKeelhaulServer) ListKeys(context.Context, *ListKeysRequest) (*ListKeysReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListKeys not implemented")
+}
+func (UnimplementedKeelhaulServer) RenewKey(context.Context, *RenewKeyRequest) (*Key, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewKey not implemented")
+}
+func (UnimplementedKeelhaulServer) ApproveKeys(context.Context, *ApproveKeysRequest) (*ListKeysReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ApproveKeys not implemented")
 }
 func (UnimplementedKeelhaulServer) mustEmbedUnimplementedKeelhaulServer() {}
 func (UnimplementedKeelhaulServer) testEmbeddedByValue()                  {}
@@ -865,6 +903,42 @@ func _Keelhaul_ListKeys_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Keelhaul_RenewKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RenewKeyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).RenewKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_RenewKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).RenewKey(ctx, req.(*RenewKeyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_ApproveKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ApproveKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).ApproveKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_ApproveKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).ApproveKeys(ctx, req.(*ApproveKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Keelhaul_ServiceDesc is the grpc.ServiceDesc for Keelhaul service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -951,6 +1025,14 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListKeys",
 			Handler:    _Keelhaul_ListKeys_Handler,
+		},
+		{
+			MethodName: "RenewKey",
+			Handler:    _Keelhaul_RenewKey_Handler,
+		},
+		{
+			MethodName: "ApproveKeys",
+			Handler:    _Keelhaul_ApproveKeys_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

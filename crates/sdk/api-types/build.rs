@@ -15,7 +15,7 @@ const DECIMALS: &str = "TransactionResult.amount QueryReply.seq LogReply.next
 /// The same, for those that are left out when absent.
 const OPTIONAL_DECIMALS: &str =
     "Statement.next AuthorityRecord.limit AssetRecord.price AssetRecord.param AssetRecord.charge_max
-    StatusReply.anchored StatusReply.published StatusReply.final";
+    StatusReply.anchored StatusReply.published StatusReply.final Error.kept_through";
 
 /// What only gRPC carries.
 const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed
@@ -35,7 +35,8 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     AssetRecord.cost_max AssetRecord.coupon_bps AssetRecord.frequency AssetRecord.maturity
     AssetRecord.end_of_month AssetRecord.dated AssetRecord.day_count
     TransactionResult.reason LogEntry.reason SubmitReply.warning LogReply.caught_up Error.final
-    LogEntry.id Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
+    LogEntry.id Error.generation
+    Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
 
 const FIELDS: [(&str, &str); 10] = [
     (

@@ -37,7 +37,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         let date = args.date.map(|date| date.to_string());
         let mut request =
-            StatementRequest { account: args.account, from: args.from, to: Some(to), date, limit: None };
+            StatementRequest { account: args.account, from: args.from, to: Some(to), date, ..Default::default() };
         let assets = if args.json { Vec::new() } else { client.assets().await? };
         let symbols = assets.into_iter().map(|record| (record.asset, record.symbol)).collect();
         let (mut is_first, mut separator) = (true, "");

@@ -242,7 +242,7 @@ async fn a_read_that_no_node_can_serve_is_refused_with_time_to_spare() {
         assert_refused(broker.call_once(Method::POST, "/v1/query", query).await, 503, "unavailable");
     };
     let by_grpc = async || {
-        let query = broker.grpc(QueryRequest { accounts: vec![10], min_seq: Some(99) });
+        let query = broker.grpc(QueryRequest { accounts: vec![10], min_seq: Some(99), ..Default::default() });
         assert_eq!(client.clone().query(query).await.unwrap_err().code(), tonic::Code::Unavailable);
     };
     until(async || {

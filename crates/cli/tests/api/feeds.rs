@@ -24,7 +24,7 @@ async fn a_listener_that_stops_reading_amid_a_fetch_holds_up_no_other() {
     let (deaf, other) = (venue.broker(1, 0), venue.broker(2, 0));
     // While anybody listens, the gateway knows where the log ends, and a new feed's first step is to fetch the past.
     let mut client = KeelhaulClient::connect(other.url.clone()).await.unwrap();
-    let from = |from| FeedRequest { from, packed: false };
+    let from = |from| FeedRequest { from, ..Default::default() };
     let mut live = until(async || client.feed(other.grpc(from(5))).await.ok()).await.into_inner();
     live.message().await.unwrap();
     live.message().await.unwrap();
@@ -50,7 +50,7 @@ async fn a_gateway_that_cannot_hear_of_a_revocation_gives_no_feed_an_entry() {
     payer.submit("desk", 1, json!([transfer(10, 11, 5)])).await.unwrap();
     until(async || poll(&revoked, 5).await).await;
     let mut client = KeelhaulClient::connect(revoked.url.clone()).await.unwrap();
-    let request = || revoked.grpc(FeedRequest { from: 6, packed: false });
+    let request = || revoked.grpc(FeedRequest { from: 6, ..Default::default() });
     let mut open = until(async || client.feed(request()).await.ok()).await.into_inner();
 
     let gateway = NodeId { role: Role::Gateway, index: 1 };

@@ -3,17 +3,111 @@
 //! A key is hashed twice. The first hash is its [`KeyProof`], which a gateway can make only when a client shows it
 //! the key, and which goes with each request into the log. The second is its id, and is all that any configuration
 //! holds. So whoever steals a gateway's files can make no proof, and whoever reads a sequencer's log learns no key.
+//!
+//! A key from after a recovery names its [`Epoch`] and its [`family`], and both hashes leave those bytes as they are:
+//!
+//! | bytes of a proof or an id | hold |
+//! |---|---|
+//! | 0 to 7 | the family |
+//! | 8 to 23 | the hash |
+//! | 24 to 31 | a constant, and the epoch |
+//!
+//! So a recovery voids the older keys without changing the registry, and an id alone shows which key it replaces.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
+use hex::FromHex;
 use keelhaul_clearing::BrokerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{Hash, Timestamp, settlement::BatchNumber};
 
-/// Each key in force, by its id.
+/// Keys that are not revoked, by their ids. Those of an earlier epoch are good only for being renewed.
 pub type Keyring = BTreeMap<Hash, KeyGrant>;
+
+const FAMILY_BYTES: usize = 8;
+const TAG_AT: usize = 24;
+/// The last 16 bits are the epoch's. A plain hash has the other 48 once in 10^14 keys.
+const TAG: u64 = u64::from_be_bytes(*b"epoch:\0\0");
+
+/// Which recovery a key was made after, or 0 for none. Only keys of the [latest](crate::recoveries) are in force.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Epoch(pub u16);
+
+impl Epoch {
+    /// That of a key, or `None` if no key has such a form.
+    pub fn of_key(key: &str) -> Option<Self> {
+        let is_plain = || match key.strip_prefix("kh_") {
+            Some(digits) => <[u8; 20]>::from_hex(digits).is_ok(),
+            None => <[u8; 24]>::from_hex(key).is_ok(),
+        };
+        Self::parse(key).map(|(epoch, _)| epoch).or_else(|| is_plain().then_some(Self(0)))
+    }
+
+    /// That of the key with this id.
+    pub fn of_id(id: &Hash) -> Self {
+        let tag = u64::from_be_bytes(*id.last_chunk().expect("a hash has 32 bytes"));
+        Self((tag ^ TAG).try_into().unwrap_or(0))
+    }
+
+    /// The latest of some keys.
+    pub fn of_keyring(keys: &Keyring) -> Self {
+        keys.keys().map(Self::of_id).max().unwrap_or_default()
+    }
+
+    /// The key of this epoch that is made of these random bytes.
+    pub fn key(self, secret: Hash) -> String {
+        match self.0 {
+            0 => hex::encode(&secret[..24]),
+            epoch => format!("kh{epoch}_{}", hex::encode(secret)),
+        }
+    }
+
+    /// The id of the *hold*, which is listed among the initial keys while those from before this epoch await the venue's
+    /// approval. No key has that id. The approval revokes it, and so is logged, stored and recovered as any revocation is.
+    pub fn hold(self) -> Hash {
+        let hash = blake3::derive_key("keelhaul hold on renewals", &self.0.to_le_bytes());
+        self.mark(hash, &hash)
+    }
+
+    pub(crate) fn successor_of(self, key: &str, generation: &str) -> String {
+        let mut secret = blake3::derive_key("keelhaul renewed key", format!("{key} {generation}").as_bytes());
+        secret[..FAMILY_BYTES].copy_from_slice(&KeyProof::of(key).key_id()[..FAMILY_BYTES]);
+        self.key(secret)
+    }
+
+    fn parse(key: &str) -> Option<(Self, Hash)> {
+        let (epoch, secret) = key.strip_prefix("kh")?.split_once('_')?;
+        Some((Self(epoch.parse().ok()?), Hash::from_hex(secret).ok()?))
+    }
+
+    /// Writes this epoch into a hash, with the family of `relative`.
+    fn mark(self, mut hash: Hash, relative: &Hash) -> Hash {
+        if self.0 > 0 {
+            hash[..FAMILY_BYTES].copy_from_slice(&relative[..FAMILY_BYTES]);
+            hash[TAG_AT..].copy_from_slice(&(TAG | u64::from(self.0)).to_be_bytes());
+        }
+        hash
+    }
+}
+
+/// The ids that a key, those that it replaces and those that replace it can have.
+pub fn family(id: &Hash) -> RangeInclusive<Hash> {
+    let [first, last] = [0, u8::MAX].map(|filler| {
+        let mut bound = *id;
+        bound[FAMILY_BYTES..].fill(filler);
+        bound
+    });
+    first..=last
+}
+
+/// The venue's own among the initial keys, as a change of keys must list them.
+pub fn initial_venue_keys(initial_keys: &Keyring) -> Vec<Hash> {
+    let (epoch, venues) = (Epoch::of_keyring(initial_keys), KeyGrant::full(BrokerId::VENUE));
+    let ids = initial_keys.iter().filter(|&(id, &grant)| grant == venues && Epoch::of_id(id) == epoch);
+    ids.map(|(&id, _)| id).collect()
+}
 
 /// Shows that a request came with an API key. It is a secret, and must not reach a node's log.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, derive_more::Debug)]
@@ -22,12 +116,18 @@ pub struct KeyProof(#[debug(skip)] Hash);
 impl KeyProof {
     /// Keys are long and random, so a fast hash is enough.
     pub fn of(key: &str) -> Self {
-        Self(*blake3::hash(key.as_bytes()).as_bytes())
+        let (epoch, secret) = Epoch::parse(key).unwrap_or_default();
+        Self(epoch.mark(blake3::hash(key.as_bytes()).into(), &secret))
+    }
+
+    /// The epoch of its key.
+    pub fn epoch(&self) -> Epoch {
+        Epoch::of_id(&self.0)
     }
 
     /// The id of its key.
     pub fn key_id(&self) -> Hash {
-        blake3::hash(&self.0).into()
+        self.epoch().mark(blake3::hash(&self.0).into(), &self.0)
     }
 }
 
@@ -43,6 +143,9 @@ pub struct KeyGrant {
 }
 
 impl KeyGrant {
+    /// What a [hold](Epoch::hold) is listed with. It allows nothing.
+    pub const HOLD: Self = Self { broker: BrokerId::VENUE, is_read_only: true, expires: Some(Timestamp(0)) };
+
     /// All that a broker may do, until the key is revoked.
     pub const fn full(broker: BrokerId) -> Self {
         Self { broker, is_read_only: false, expires: None }

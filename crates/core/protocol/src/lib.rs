@@ -15,6 +15,7 @@ pub mod ledger;
 pub mod log;
 mod node;
 mod permissions;
+pub mod recoveries;
 mod replica_client;
 mod report;
 pub mod results;

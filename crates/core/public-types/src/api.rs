@@ -16,6 +16,8 @@ pub const REQUEST_BYTES_MAX: usize = 6 << 20;
 pub const QUERY_BALANCES_MAX: usize = 1_000_000;
 /// The same for a broker. A resolver copies this many in a few milliseconds.
 pub const BROKER_QUERY_BALANCES_MAX: usize = 100_000;
+/// The header in which every answer names the venue's generation. In a request it names that of `from` or `min_seq`.
+pub const GENERATION_HEADER: &str = "keelhaul-generation";
 
 /// Why a request failed. Every code but [`Code::OutcomeUnknown`] means that the request added nothing to
 /// the sequence, and never will.
@@ -55,6 +57,7 @@ pub enum Code {
     Halted,
     OutcomeUnknown,
     StorageFull,
+    Recovered,
 }
 
 impl Code {
@@ -75,7 +78,7 @@ impl Code {
             Self::Unauthenticated => 401,
             Self::Forbidden => 403,
             Self::NotFound => 404,
-            Self::OutOfOrder | Self::StreamConflict | Self::AlreadyApplied | Self::IdConflict => 409,
+            Self::OutOfOrder | Self::StreamConflict | Self::AlreadyApplied | Self::IdConflict | Self::Recovered => 409,
             Self::Pruned | Self::Expired => 410,
             Self::TooLarge => 413,
             Self::Overloaded | Self::SettlementBacklog => 429,
@@ -108,6 +111,7 @@ impl Code {
             retry_after: None,
             is_final: false,
             progress: None,
+            recovered: None,
         }
     }
 }
@@ -155,6 +159,17 @@ pub struct Failure {
     pub is_final: bool,
     /// What a client adds to [`Code::OutcomeUnknown`] for a request with an id.
     pub progress: Option<Box<Progress>>,
+    /// What goes with [`Code::Recovered`].
+    pub recovered: Option<Box<Recovered>>,
+}
+
+/// What a broker must know of a recovery, to reconcile its books.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recovered {
+    /// The name of the venue's present generation.
+    pub generation: String,
+    /// The last transaction that is as the caller saw it. Later ones are lost, and their numbers are given out again.
+    pub kept_through: u64,
 }
 
 /// How far a request with an id has come.

@@ -7,9 +7,10 @@
 
 use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use keelhaul_protocol::{
+    Hash, Timestamp,
     api::REQUEST_TRANSACTIONS_MAX,
-    keys::{KeyGrant, KeyProof, Keyring},
-    log::{Bundle, Reference, Request, STREAM_NAME_BYTES_MAX},
+    keys::{self, Epoch, KeyGrant, KeyProof, Keyring},
+    log::{Bundle, KeyChange, Reference, Request, STREAM_NAME_BYTES_MAX},
 };
 
 use crate::Registry;
@@ -62,16 +63,25 @@ impl Submitter {
     }
 }
 
-/// Knows the keys that the cluster began with. The registry knows the changes since.
+/// Knows the initial keys, which are in no log. The registry knows the changes to them.
 #[derive(Clone, Debug, Default)]
 pub struct Authorizer {
     initial_keys: Keyring,
+    initial_venue_keys: Vec<Hash>,
+    epoch: Epoch,
+    /// The id of the hold on renewals, if a recovery has left one.
+    hold: Option<Hash>,
 }
 
 impl Authorizer {
     /// Every resolver must be given the same keys.
     pub fn new(initial_keys: Keyring) -> Self {
-        Self { initial_keys }
+        Self {
+            initial_venue_keys: keys::initial_venue_keys(&initial_keys),
+            epoch: Epoch::of_keyring(&initial_keys),
+            hold: initial_keys.iter().find(|(_, grant)| **grant == KeyGrant::HOLD).map(|(&id, _)| id),
+            initial_keys,
+        }
     }
 
     /// Takes the proofs out of the bundle that `registry` will be given next, and puts [`Request::Unauthorized`] in
@@ -83,13 +93,8 @@ impl Authorizer {
         let now = registry.key_time().max(bundle.time);
         let mut replaced = 0;
         for (request, &submitter) in bundle.requests.iter_mut().zip(submitters) {
-            let is_allowed = proofs.next().is_some_and(|proof| {
-                self.grant(&proof, registry).is_some_and(|grant| {
-                    !grant.is_read_only
-                        && !grant.has_expired(now)
-                        && self.allows(grant, &proof, submitter, request)
-                })
-            });
+            let is_allowed =
+                proofs.next().is_some_and(|proof| self.allows(&proof, request, submitter, registry, now));
             if !is_allowed {
                 *request = Request::Unauthorized;
                 replaced += 1;
@@ -98,21 +103,38 @@ impl Authorizer {
         replaced
     }
 
-    fn grant(&self, proof: &KeyProof, registry: &Registry) -> Option<KeyGrant> {
+    fn allows(
+        &self,
+        proof: &KeyProof,
+        request: &Request,
+        submitter: Submitter,
+        registry: &Registry,
+        now: Timestamp,
+    ) -> bool {
         let id = proof.key_id();
-        registry.key_change(&id).unwrap_or_else(|| self.initial_keys.get(&id).copied())
+        let grant = registry.key_change(&id).unwrap_or_else(|| self.initial_keys.get(&id).copied());
+        let Some(grant) = grant.filter(|grant| !grant.has_expired(now)) else { return false };
+        let Submitter::Broker(broker) = submitter else { return false };
+        if let Request::SetKey(change) = request {
+            // The registry decides on the change by these two fields, which the gateway filled in.
+            let is_true = change.author == id && change.initial_venue_keys == self.initial_venue_keys;
+            if !is_true || change.grant.is_some() && Epoch::of_id(&change.key) != self.epoch {
+                return false;
+            }
+            if proof.epoch() < self.epoch {
+                return self.allows_renewal(change, grant, registry);
+            }
+        }
+        proof.epoch() == self.epoch && !grant.is_read_only && [broker, BrokerId::VENUE].contains(&grant.broker)
     }
 
-    fn allows(&self, grant: KeyGrant, proof: &KeyProof, submitter: Submitter, request: &Request) -> bool {
-        let Submitter::Broker(broker) = submitter else { return false };
-        let tells_the_truth = match request {
-            // The registry decides on the change by these two fields, which the gateway filled in.
-            Request::SetKey(change) => {
-                let venues = self.initial_keys.iter().filter(|(_, grant)| grant.broker == BrokerId::VENUE);
-                change.author == proof.key_id() && venues.map(|(id, _)| id).eq(&change.initial_venue_keys)
-            }
-            Request::Submit { .. } | Request::FileRun(_) | Request::Unauthorized => true,
-        };
-        tells_the_truth && (grant.broker == broker || grant.broker == BrokerId::VENUE)
+    /// All that a key of an earlier epoch may do is to add one of its family that has the same grant.
+    fn allows_renewal(&self, change: &KeyChange, grant: KeyGrant, registry: &Registry) -> bool {
+        let holds_it =
+            |hold: Hash| Epoch::of_id(&change.author) < Epoch::of_id(&hold) && registry.key_change(&hold).is_none();
+        grant.broker != BrokerId::VENUE
+            && change.grant == Some(grant)
+            && keys::family(&change.author).contains(&change.key)
+            && !self.hold.is_some_and(holds_it)
     }
 }

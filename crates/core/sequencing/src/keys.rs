@@ -1,14 +1,14 @@
 //! Changes to the API keys.
 //!
-//! The registry forgets no key, so nothing can add one again that has expired or was revoked. Only the venue adds keys, so
-//! no broker can make that grow. What must stay small is the message in which gateways are told of them at each change.
+//! The registry forgets no key, so nothing can add one again that has expired or was revoked. A broker can add only one for
+//! each of its own after a recovery. What must stay small is the message in which gateways are told of them at each change.
 
 use std::cmp::Reverse;
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
     Hash, Timestamp,
-    keys::{KeyGrant, Keyring},
+    keys::{Epoch, KeyGrant, Keyring, family},
     log::KeyChange,
     results::Disposition,
 };
@@ -35,13 +35,33 @@ impl Registry {
         if self.key_change(&change.key).is_some_and(|known| known.is_none() || change.grant.is_some()) {
             return Disposition::KeySet;
         }
+        if change.grant.is_some() && Epoch::of_id(&change.author) < Epoch::of_id(&change.key) {
+            return self.renew_key(change);
+        }
         if change.grant != LASTING && self.lasting_venue_keys(change).eq([&change.key]) {
             return Disposition::LastVenueKey;
         }
         // There is always room to revoke a key, and to add the one without which the venue cannot revoke its last.
         let is_successor = change.grant == LASTING && self.lasting_venue_keys(change).nth(1).is_none();
-        if change.grant.is_some() && !is_successor && self.is_full_of_keys() {
+        if change.grant.is_some() && !is_successor && self.is_full_of_keys(Epoch::of_id(&change.key)) {
             return Disposition::TooManyKeys;
+        }
+        self.change_key(change.key, change.grant);
+        if change.grant.is_none() {
+            // Its holder may have renewed it before the venue could revoke it.
+            let relatives = self.keys.range(family(&change.key)).filter(|(_, grant)| grant.is_some());
+            for id in Vec::from_iter(relatives.map(|(&id, _)| id)) {
+                self.change_key(id, None);
+            }
+        }
+        Disposition::KeySet
+    }
+
+    /// A family has at most one key in each epoch, and ends when any of its keys is revoked.
+    fn renew_key(&mut self, change: &KeyChange) -> Disposition {
+        let epoch = Epoch::of_id(&change.key);
+        if self.keys.range(family(&change.key)).any(|(id, grant)| grant.is_none() || Epoch::of_id(id) == epoch) {
+            return Disposition::AuthorRevoked;
         }
         self.change_key(change.key, change.grant);
         Disposition::KeySet
@@ -49,12 +69,14 @@ impl Registry {
 
     fn lasting_venue_keys<'a>(&'a self, change: &'a KeyChange) -> impl Iterator<Item = &'a Hash> {
         let unchanged = change.initial_venue_keys.iter().filter(|key| !self.keys.contains_key(*key));
-        unchanged.chain(self.keys.iter().filter(|(_, grant)| **grant == LASTING).map(|(key, _)| key))
+        let added = self.keys.iter().filter(|(_, grant)| **grant == LASTING).map(|(key, _)| key);
+        unchanged.chain(added.filter(|key| Epoch::of_id(key) == Epoch::of_id(&change.author)))
     }
 
-    fn is_full_of_keys(&self) -> bool {
+    fn is_full_of_keys(&self, epoch: Epoch) -> bool {
+        let grants = self.standing_keys().filter(|(id, _)| Epoch::of_id(id) == epoch).filter_map(|it| it.1);
         self.keys.len() >= KEYS_MAX
-            && self.standing_keys().filter_map(|it| it.1).filter(|it| !it.has_expired(self.key_time)).count()
+            && grants.filter(|it| !it.has_expired(self.key_time)).count()
                 >= KEYS_MAX
     }
 
@@ -96,7 +118,7 @@ impl Registry {
                 _ if initial_keys.contains_key(&id) => changes.push((id, change)),
                 Some(grant) if grant.has_expired(self.key_time) => expired.push((Reverse(grant.expires), id)),
                 Some(_) => changes.push((id, change)),
-                None => {}
+                None => changes.extend(initial_keys.range(family(&id)).map(|(&first, _)| (first, None))),
             }
         }
         if expired.len() > EXPIRED_KEYS_SHOWN {

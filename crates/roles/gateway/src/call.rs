@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     file_runs::RunChange,
     keys::{KeyGrant, KeyProof},
-    log::{Reference, StreamId},
+    log::{LogIndex, Reference, StreamId},
     results::{Read, ReadResult, Reasons},
     settlement::BatchNumber,
 };
@@ -68,7 +68,7 @@ pub struct Provenance {
 pub enum Call {
     /// `Results`.
     Submit(Submission),
-    /// Grants a key or revokes it, as asked by the venue's key `author`: `Reached`.
+    /// Grants a key or revokes it, as asked by `author`, which is the venue's key or the one to renew: `Reached`.
     SetKey { key: Hash, grant: Option<KeyGrant>, author: KeyProof },
     /// Records that a run begins or ends, as asked with this key: `Reached`.
     FileRun(RunChange, KeyProof),
@@ -93,8 +93,8 @@ pub enum Call {
 pub enum Reply {
     /// The acknowledgement.
     Results(Results, Provenance),
-    /// The last sequence number given out when the call passed through the log.
-    Reached(Seq),
+    /// The last sequence number given out when the call passed through the log, and its entry there.
+    Reached(Seq, LogIndex),
     /// What a resolver read, after exactly this many transactions.
     Found(Seq, ReadResult),
     /// What an archive looked up.

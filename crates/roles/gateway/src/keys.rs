@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
     Hash, Timestamp,
-    keys::{KeyGrant, Keyring},
+    keys::{KeyGrant, Keyring, initial_venue_keys},
+    log::LogIndex,
 };
 use tracing::info;
 
@@ -14,8 +14,19 @@ fn short_id(key: &Hash) -> String {
     blake3::Hash::from_bytes(*key).to_hex()[..12].to_owned()
 }
 
+/// How far the changes to the keys have come, in entries of the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KeyProgress {
+    /// The gateway's keys include every change up to here.
+    pub known_through: LogIndex,
+    /// The backup in the store holds every change up to here.
+    pub backed_up_through: LogIndex,
+}
+
 pub(crate) struct Keys {
     first: Keyring,
+    pub initial_venue_keys: Vec<Hash>,
+    pub progress: KeyProgress,
     /// The version and the keys, once a resolver has told of the changes.
     current: Option<(u64, Arc<Keyring>)>,
     pub is_asking: bool,
@@ -25,11 +36,7 @@ pub(crate) struct Keys {
 
 impl Keys {
     pub fn new(first: Keyring) -> Self {
-        Self { first, current: None, is_asking: false, time: Timestamp::default() }
-    }
-
-    pub fn initial_venue_keys(&self) -> Vec<Hash> {
-        self.first.iter().filter(|(_, grant)| grant.broker == BrokerId::VENUE).map(|(&key, _)| key).collect()
+        Self { initial_venue_keys: initial_venue_keys(&first), progress: KeyProgress::default(), first, current: None, is_asking: false, time: Timestamp::default() }
     }
 
     pub fn keyring(&self) -> Option<&Arc<Keyring>> {

@@ -35,6 +35,7 @@ mod state_export;
 pub use admission::stops_abuse;
 pub use call::{Call, Provenance, Reply, Results, Submission};
 pub use gateway::Gateway;
+pub use keys::KeyProgress;
 pub use overview::{NodeView, Overview};
 pub use settings::Settings;
 pub use stages::{RequestName, Timing};

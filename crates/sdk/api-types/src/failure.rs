@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_public_types::api::{Code, Failure};
+use keelhaul_public_types::api::{Code, Failure, GENERATION_HEADER, Recovered};
 use tonic::{Status, metadata::MetadataValue};
 
 use crate::Error;
@@ -13,6 +13,7 @@ const FINAL_TRAILER: &str = "keelhaul-final";
 const FITS_TRAILER: &str = "keelhaul-fits";
 const SHARE_TRAILER: &str = "keelhaul-share";
 const RETRY_AFTER_TRAILER: &str = "keelhaul-retry-after-ms";
+const KEPT_THROUGH_TRAILER: &str = "keelhaul-kept-through";
 
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
@@ -24,6 +25,8 @@ impl From<Failure> for Error {
             share: failure.share.map(|share| share.name().to_owned()),
             retry_after_ms: failure.retry_after.map(|wait| wait.as_millis() as u32),
             r#final: failure.is_final.then_some(true),
+            kept_through: failure.recovered.as_ref().map(|it| it.kept_through),
+            generation: failure.recovered.map(|it| it.generation),
         }
     }
 }
@@ -41,8 +44,13 @@ impl From<Error> for Failure {
             retry_after: error.retry_after_ms.map(|wait| Duration::from_millis(wait.into())),
             is_final: error.r#final == Some(true),
             progress: None,
+            recovered: recovered(error.generation, error.kept_through),
         }
     }
+}
+
+fn recovered(generation: Option<String>, kept_through: Option<u64>) -> Option<Box<Recovered>> {
+    Some(Box::new(Recovered { generation: generation?, kept_through: kept_through? }))
 }
 
 /// The gRPC status that reports a failure.
@@ -53,7 +61,7 @@ pub fn status_of(failure: Failure) -> Status {
         Code::Forbidden => tonic::Code::PermissionDenied,
         Code::NotFound => tonic::Code::NotFound,
         Code::Pruned => tonic::Code::OutOfRange,
-        Code::OutOfOrder | Code::StreamConflict | Code::IdConflict | Code::Expired | Code::Halted => {
+        Code::OutOfOrder | Code::StreamConflict | Code::IdConflict | Code::Expired | Code::Halted | Code::Recovered => {
             tonic::Code::FailedPrecondition
         }
         Code::AlreadyApplied => tonic::Code::AlreadyExists,
@@ -69,7 +77,11 @@ pub fn status_of(failure: Failure) -> Status {
     if failure.is_final {
         status.metadata_mut().insert(FINAL_TRAILER, MetadataValue::from_static("true"));
     }
+    if let Some(name) = failure.recovered.as_ref().and_then(|it| it.generation.parse().ok()) {
+        status.metadata_mut().insert(GENERATION_HEADER, name);
+    }
     let numbers = [
+        (KEPT_THROUGH_TRAILER, failure.recovered.map(|it| it.kept_through)),
         (NEXT_TRAILER, failure.next),
         (FITS_TRAILER, failure.fits.map(u64::from)),
         (RETRY_AFTER_TRAILER, failure.retry_after.map(|wait| wait.as_millis() as u64)),
@@ -96,5 +108,9 @@ pub fn failure_of(status: &Status) -> Option<Failure> {
             .map(Duration::from_millis),
         is_final: trailer(FINAL_TRAILER) == Some("true"),
         progress: None,
+        recovered: recovered(
+            trailer(GENERATION_HEADER).map(str::to_owned),
+            trailer(KEPT_THROUGH_TRAILER).and_then(|seq| seq.parse().ok()),
+        ),
     })
 }

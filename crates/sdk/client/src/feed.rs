@@ -78,7 +78,7 @@ impl Feed {
         if let Some(replies) = &mut self.replies {
             return replies.message().await.map_err(failed)?.ok_or(None);
         }
-        let request = with_key(rpc::FeedRequest { from: self.next.0, packed: false }, &self.client.key);
+        let request = with_key(rpc::FeedRequest { from: self.next.0, ..Default::default() }, &self.client.key);
         let mut gateway = self.client.shared.gateways[self.gateway].clone();
         let replies = self.replies.insert(gateway.feed(request).await.map_err(failed)?.into_inner());
         replies.message().await.map_err(failed)?.ok_or(None)

@@ -78,7 +78,7 @@ impl Client {
             self,
             HEDGE_DELAY,
             query,
-            rpc::QueryRequest { accounts, min_seq: min_seq.map(|seq| seq.0) }
+            rpc::QueryRequest { accounts, min_seq: min_seq.map(|seq| seq.0), ..Default::default() }
         )?;
         self.shared.seen.fetch_max(reply.seq, Ordering::Release);
         Ok(reply)
@@ -113,7 +113,7 @@ impl Client {
 
     /// Up to `limit` entries of the log, perhaps fewer.
     pub async fn log(&self, from: Seq, limit: u64) -> Result<LogPage, Failure> {
-        let request = rpc::LogRequest { from: from.0, limit: Some(limit), packed: true, brief: true };
+        let request = rpc::LogRequest { from: from.0, limit: Some(limit), packed: true, brief: true, generation: None };
         let reply = call!(self, SLOW_CALL_HEDGE_DELAY, get_log, request)?;
         let decode = |entry: &rpc::LogEntry| {
             let outcome =

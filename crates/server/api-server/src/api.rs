@@ -9,7 +9,7 @@ use std::{
 use axum::{
     Router,
     body::{Body, HttpBody},
-    http::{Method, Request, header::AUTHORIZATION},
+    http::{HeaderMap, HeaderName, Method, Request, header::AUTHORIZATION},
     response::{IntoResponse, Response},
 };
 use futures_util::{FutureExt, future::BoxFuture};
@@ -22,8 +22,9 @@ use keelhaul_http_server::{
 };
 use keelhaul_protocol::{
     Fatal,
-    api::{Code, Failure},
+    api::{Code, Failure, GENERATION_HEADER},
     keys::{KeyGrant, KeyProof},
+    recoveries::Recoveries,
 };
 use keelhaul_runtime::Runtime;
 use keelhaul_store::SharedStore;
@@ -39,7 +40,7 @@ use crate::{
     error_response::ErrorResponse,
     follower,
     gateway_node::Ticket,
-    grpc, grpc_health, http,
+    grpc, grpc_health, http, key_check,
     pulse::Pulse,
     service::Service,
     venue_time,
@@ -47,6 +48,7 @@ use crate::{
 
 /// What a call's task and stream take, besides its body.
 const CALL_BYTES: usize = 8 << 10;
+const GENERATION: HeaderName = HeaderName::from_static(GENERATION_HEADER);
 
 /// Everything that a gateway serves.
 pub struct Api {
@@ -87,13 +89,15 @@ impl Api {
         runtime: Runtime<GatewayNode>,
         stopped: oneshot::Sender<Result<(), Fatal>>,
         store: SharedStore,
+        recoveries: Recoveries,
         stopping: Stopping,
         more_routes: Router,
     ) -> Self {
         let (calls, queue) = mpsc::unbounded_channel();
         let pulse = Arc::new(Pulse::default());
         let (node, keys) = GatewayNode::new(gateway, queue, pulse.clone());
-        let service = Service::new(calls, keys, node.time.clone(), pulse.clone(), stopping);
+        let service = Service::new(calls, keys, node.time.clone(), node.key_check.clone(), recoveries, stopping);
+        tokio::spawn(key_check::run(service.clone()));
         tokio::spawn(follower::run(service.clone()));
         tokio::spawn(venue_time::stamp_log(service.clone()));
         let router = http::routes(service.clone())
@@ -113,12 +117,16 @@ impl Api {
         form: Form,
         deadline: Deadline,
     ) -> Result<Caller, Failure> {
-        let key = bearer(request).map(KeyProof::of);
-        let key = key.ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
+        let text = bearer(request.headers()).ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
         self.service.await_keys().await;
         self.service.ensure_running()?;
-        let grant = self.service.admit(&key)?;
-        connection.identify(grant.broker.0, share_of(request.uri().path()));
+        let (key, path) = (KeyProof::of(text), request.uri().path());
+        let to_renew = path == "/v1/keys/renew" || path.strip_prefix(grpc::PREFIX) == Some("RenewKey");
+        let grant = match self.service.admit_at_once(text, &key, to_renew && request.method() == Method::POST) {
+            Some(verdict) => verdict,
+            None => self.service.admit_when_sure(&key).boxed().await,
+        }?;
+        connection.identify(grant.broker.0, share_of(path));
         let has_passed = deadline.has_passed();
         let shed = match (is_shed() || has_passed).then(|| self.pulse.refusal(Instant::now())) {
             Some(refusal) if has_passed || !may_be_urgent(request, grant) => return Err(refusal),
@@ -127,7 +135,9 @@ impl Api {
         let quota = self.service.quota_of_key(grant);
         let (service, connection, memory) =
             (self.service.clone(), connection.clone(), quota.memory.reserve(CALL_BYTES)?);
-        Ok(Caller { service, connection, broker: grant.broker, key, grant, form, quota, memory, shed })
+        let generation = request.headers().get(GENERATION);
+        let generation = generation.map(|name| String::from_utf8_lossy(name.as_bytes()).into_owned());
+        Ok(Caller { service, connection, broker: grant.broker, key, grant, form, quota, memory, shed, generation })
     }
 
     async fn call(
@@ -156,6 +166,11 @@ impl Api {
         caller.begin_answer();
         Ok((response, Some(caller)))
     }
+
+    fn name_generation(&self, (mut response, unsent): (Response, Unsent)) -> (Response, Unsent) {
+        response.headers_mut().insert(GENERATION, self.service.generation().header.clone());
+        (response, unsent)
+    }
 }
 
 impl Routes for Api {
@@ -164,18 +179,18 @@ impl Routes for Api {
     async fn answer(&self, request: Request<Incoming>, connection: &Connection) -> (Response, Unsent) {
         let path = request.uri().path();
         let (form, writes) = if let Some(method) = path.strip_prefix(grpc::PREFIX) {
-            (Form::Typed, matches!(method, "Submit" | "RecordFileRun" | "AddKey" | "RevokeKey"))
+            (Form::Typed, matches!(method, "Submit" | "RecordFileRun" | "AddKey" | "RevokeKey" | "RenewKey" | "ApproveKeys"))
         } else if path.starts_with("/v1/") && !path.starts_with("/v1/snapshots") {
             (Form::Json, request.method() != Method::GET && path != "/v1/query")
         } else {
-            return self.router.answer(request, connection).boxed().await;
+            return self.name_generation(self.router.answer(request, connection).boxed().await);
         };
         let deadline = if writes { Deadline::of_write } else { Deadline::of_read }(waiting_since());
-        match deadline.keep(self.call(request, connection, form, deadline)).await {
+        self.name_generation(match deadline.keep(self.call(request, connection, form, deadline)).await {
             Ok(answer) => answer,
             Err(failure) if form == Form::Typed => (status_of(failure).into_http(), None),
             Err(failure) => (ErrorResponse(failure).into_response(), None),
-        }
+        })
     }
 
     fn is_stream(&self, request: &Request<Incoming>) -> bool {
@@ -187,8 +202,8 @@ impl Routes for Api {
     }
 }
 
-fn bearer(request: &Request<Incoming>) -> Option<&str> {
-    let (scheme, key) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, key) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(key.trim())
 }
 

@@ -55,6 +55,8 @@ pub struct Caller {
     pub memory: Reservation,
     /// The refusal of a call of the venue's that the port has shed. It gets that once it turns out not to be urgent.
     pub shed: Option<Failure>,
+    /// The generation that its header names.
+    pub generation: Option<String>,
 }
 
 /// A call that has begun to answer, and since when its key has been no good.
@@ -98,6 +100,12 @@ impl Caller {
     /// Fails once a stream must end.
     pub fn ensure_welcome(&self) -> Result<(), Failure> {
         self.service.ensure_running().and(self.service.authenticate(&self.key)).map(drop)
+    }
+
+    /// Fails if it has seen the transactions up to `last_seen` in some generation, and a recovery has lost any of them.
+    pub fn ensure_kept(&self, generation: Option<&str>, last_seen: u64) -> Result<(), Failure> {
+        let named = generation.or(self.generation.as_deref());
+        named.map_or(Ok(()), |name| self.service.generation().ensure_kept(name, last_seen))
     }
 
     pub fn write_access(&self) -> Result<WriteAccess, Failure> {

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 use keelhaul_runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, mpsc::UnboundedReceiver, oneshot, watch};
 
-use crate::{broker_quota::Permit, pulse::Pulse, session::SessionTicket, venue_time::VenueTime};
+use crate::{broker_quota::Permit, key_check::KeyCheck, pulse::Pulse, session::SessionTicket, venue_time::VenueTime};
 
 /// The most calls that are taken at once, so that the gateway's turn stays short.
 const CALLS_PER_TURN_MAX: usize = 2_048;
@@ -45,6 +45,7 @@ pub struct GatewayNode {
     calls: Vec<QueuedCall>,
     pulse: Arc<Pulse>,
     pub(crate) time: Arc<VenueTime>,
+    pub(crate) key_check: Arc<KeyCheck>,
 }
 
 impl GatewayNode {
@@ -54,7 +55,7 @@ impl GatewayNode {
         pulse: Arc<Pulse>,
     ) -> (Self, KeyWatch) {
         let (keys, key_watch) = watch::channel(None);
-        (Self { gateway, keys, queue, calls: Vec::new(), pulse, time: Arc::default() }, key_watch)
+        (Self { gateway, keys, queue, calls: Vec::new(), pulse, time: Arc::default(), key_check: Arc::default() }, key_watch)
     }
 
     pub(crate) async fn run(self, runtime: Runtime<Self>) -> Result<(), Fatal> {
@@ -81,11 +82,11 @@ impl Node for GatewayNode {
         if let Some(time) = self.gateway.venue_time(uptime) {
             self.time.set(time, uptime);
         }
-        self.pulse.note_keys(self.gateway.has_all_keys(io.now()));
         let keyring = self.gateway.keyring();
         if self.keys.borrow().as_ref().map(Arc::as_ptr) != keyring.map(Arc::as_ptr) {
             self.keys.send_replace(keyring.cloned());
         }
+        self.key_check.publish(self.gateway.key_progress());
         self.time.set_key_time(self.gateway.key_time());
         for (ticket, reply) in self.gateway.take_replies() {
             match ticket {

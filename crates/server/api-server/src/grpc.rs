@@ -38,7 +38,7 @@ use prost::Message;
 use tokio::time::timeout;
 use tonic::{Status, metadata::GRPC_CONTENT_TYPE, server::NamedService};
 
-use crate::{body, caller::Caller, handlers, memory::Reservation, pulse::Pulse, session};
+use crate::{api::bearer, body, caller::Caller, handlers, memory::Reservation, pulse::Pulse, session};
 
 /// What the path of each call that needs a key begins with.
 pub const PREFIX: &str = "/keelhaul.v1.Keelhaul/";
@@ -112,8 +112,16 @@ pub async fn call(
         "GetBatch" => one!(status::batch),
         "ListFileRuns" => one!(file_runs::list),
         "RecordFileRun" => one!(file_runs::record),
-        "AddKey" => one!(keys::add_key),
+        "AddKey" => {
+            let request = rpc::decode(bytes, make_room)?;
+            encode(&handlers::keys::add_key(caller, &head.headers, request).boxed().await?, memory)
+        }
         "RevokeKey" => one!(keys::revoke_key),
+        "RenewKey" => {
+            let key = bearer(&head.headers).unwrap_or_default();
+            encode(&handlers::keys::renew_key(caller, key, rpc::decode(bytes, make_room)?).boxed().await?, memory)
+        }
+        "ApproveKeys" => one!(keys::approve_keys),
         "ListKeys" => one!(keys::list_keys),
         _ => return Ok(Status::unimplemented("this release has no such call").into_http()),
     };

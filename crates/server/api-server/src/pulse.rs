@@ -11,10 +11,9 @@ use keelhaul_protocol::{
 };
 use parking_lot::Mutex;
 
-/// A gateway's timers give it a turn several times in this time, even when it is idle.
-const STANDSTILL_MIN: Duration = Duration::from_millis(500);
-/// Even so short a one can leave a busy gateway behind for seconds, as pools open connections meanwhile.
-const PAUSE_MIN: Duration = STANDSTILL_MIN.checked_div(2).unwrap();
+/// A gateway's timers give it several turns in this time, even when it is idle. Yet so short a pause can leave a busy one
+/// behind for seconds, as pools open connections meanwhile.
+const PAUSE_MIN: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Pulse(Mutex<Times>);
@@ -24,8 +23,6 @@ struct Times {
     last_turn: Option<Instant>,
     /// When the last standstill ended.
     woke_at: Option<Instant>,
-    /// Whether it knew all the keys in its last turn.
-    had_all_keys: bool,
 }
 
 impl Times {
@@ -42,20 +39,6 @@ impl Pulse {
             times.woke_at = Some(now);
         }
         times.last_turn = Some(now);
-    }
-
-    /// Notes whether the gateway knows all the keys, as it does unless it is out of touch.
-    pub fn note_keys(&self, has_all: bool) {
-        self.0.lock().had_all_keys = has_all;
-    }
-
-    /// The answer to a key that this gateway does not know, if that may be the gateway's fault.
-    pub fn doubt_of_keys(&self, now: Instant) -> Option<Failure> {
-        let times = self.0.lock();
-        (!times.had_all_keys || times.is_silent_for(STANDSTILL_MIN, now)).then(|| {
-            Code::Unavailable
-                .because("this gateway does not know this key, but is out of touch with the cluster")
-        })
     }
 
     /// The answer to a request that is shed. The port may shed some before the gateway has had its first turn again.

@@ -1,9 +1,6 @@
 //! What every handler works with: the way to the gateway, the keys, and the brokers' quotas.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
@@ -13,8 +10,9 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::{Lookup, LookupResult},
     file_runs,
-    keys::{KeyGrant, KeyProof, Keyring},
+    keys::{Epoch, KeyGrant, KeyProof, Keyring},
     log::{STREAM_NAME_BYTES_MAX, StreamId},
+    recoveries::Recoveries,
     results::{Read, ReadResult},
     timing::log_limited,
 };
@@ -27,8 +25,9 @@ use crate::{
     broker_quota::{BrokerQuota, BrokerQuotas, Permit, Work},
     directory::Directory,
     gateway_node::{KeyWatch, QueuedCall, Ticket},
+    generation::Generation,
+    key_check::KeyCheck,
     live_log::LiveLog,
-    pulse::Pulse,
     venue_time::VenueTime,
 };
 
@@ -49,7 +48,8 @@ struct Shared {
     gateway: UnboundedSender<QueuedCall>,
     keys: KeyWatch,
     time: Arc<VenueTime>,
-    pulse: Arc<Pulse>,
+    key_check: Arc<KeyCheck>,
+    generation: Generation,
     keys_waiters: Semaphore,
     stopping: Stopping,
     quotas: BrokerQuotas,
@@ -63,13 +63,14 @@ impl Service {
         gateway: UnboundedSender<QueuedCall>,
         keys: KeyWatch,
         time: Arc<VenueTime>,
-        pulse: Arc<Pulse>,
+        key_check: Arc<KeyCheck>,
+        recoveries: Recoveries,
         stopping: Stopping,
     ) -> Self {
         let (quotas, directory, live_log) = Default::default();
         let keys_waiters = Semaphore::new(KEYS_WAITERS_MAX);
         let shared =
-            Shared { gateway, keys, time, pulse, keys_waiters, stopping, quotas, directory, live_log };
+            Shared { gateway, keys, time, key_check, generation: recoveries.into(), keys_waiters, stopping, quotas, directory, live_log };
         Self { shared: Arc::new(shared), permit: None, reader: BrokerId::VENUE }
     }
 
@@ -83,6 +84,14 @@ impl Service {
 
     pub fn directory(&self) -> &Directory {
         &self.shared.directory
+    }
+
+    pub fn generation(&self) -> &Generation {
+        &self.shared.generation
+    }
+
+    pub fn key_check(&self) -> &KeyCheck {
+        &self.shared.key_check
     }
 
     pub fn live_log(&self) -> &LiveLog {
@@ -115,6 +124,7 @@ impl Service {
         }
     }
 
+    /// What a key that was admitted allows by now.
     pub fn authenticate(&self, key: &KeyProof) -> Result<KeyGrant, Failure> {
         let keys = self.shared.keys.borrow();
         let keys =
@@ -141,15 +151,29 @@ impl Service {
             .ok_or_else(|| Code::Unavailable.because("this gateway has yet to learn the time"))
     }
 
-    /// As [`Self::authenticate`], for a key that is shown anew, and so may have been added since this gateway last heard.
-    pub fn admit(&self, key: &KeyProof) -> Result<KeyGrant, Failure> {
-        self.authenticate(key).map_err(|refusal| {
-            let is_unknown = !self.keyring().contains_key(&key.key_id());
-            self.shared.pulse.doubt_of_keys(Instant::now()).filter(|_| is_unknown).unwrap_or(refusal)
-        })
+    /// What a key that is shown anew allows. It is `None` if the key may have been added since this gateway last heard.
+    /// One from before a recovery is admitted only `to_renew` it.
+    pub fn admit_at_once(&self, key: &str, proof: &KeyProof, to_renew: bool) -> Option<Result<KeyGrant, Failure>> {
+        let generation = self.generation();
+        if proof.epoch() > generation.key_epoch {
+            let refusal = "this key is from after a recovery that this gateway was left out of: use another";
+            return Some(Err(Code::Unavailable.because(refusal)));
+        }
+        let is_known = self.shared.keys.borrow().as_ref().map(|keys| keys.contains_key(&proof.key_id()));
+        let may_be_key = is_known == Some(true) || Epoch::of_key(key).is_some();
+        if may_be_key && proof.epoch() < generation.key_epoch && !to_renew {
+            return Some(Err(generation.void_key(proof.epoch())));
+        }
+        (is_known != Some(false) || !may_be_key).then(|| self.authenticate(proof))
     }
 
-    /// The keys in force, as far as this gateway knows.
+    /// The answer that [`Self::admit_at_once`] could not give.
+    pub async fn admit_when_sure(&self, proof: &KeyProof) -> Result<KeyGrant, Failure> {
+        self.shared.key_check.catch_up().await?;
+        self.authenticate(proof)
+    }
+
+    /// The keys that are not revoked, as far as this gateway knows.
     pub fn keyring(&self) -> Arc<Keyring> {
         self.shared.keys.borrow().clone().unwrap_or_default()
     }
@@ -208,6 +232,7 @@ async fn only_a_few_calls_wait_for_the_keys_and_the_rest_are_refused_at_once() {
         keys,
         Arc::default(),
         Arc::default(),
+        Recoveries::default(),
         Stopping::new(),
     );
     let mut waiting: Vec<_> = (0..1_000).map(|_| Box::pin(service.await_keys())).collect();

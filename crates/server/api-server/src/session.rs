@@ -159,14 +159,20 @@ impl Session {
     }
 
     fn is_urgent(&self, Submission { key, request, .. }: &Submission) -> bool {
-        self.access(key).is_ok_and(|access| access.broker == BrokerId::VENUE)
+        matches!(self.access(key), Some(Ok(WriteAccess { broker: BrokerId::VENUE, .. })))
             && request.as_ref().is_some_and(submit::opens_urgently)
     }
 
-    /// The key is checked every time, as it may be revoked while the session lasts.
-    fn access(&self, key: &str) -> Result<WriteAccess, Failure> {
-        let key = if key.is_empty() { self.caller.key } else { KeyProof::of(key) };
-        WriteAccess::new(key, self.caller.service.admit(&key)?)
+    /// The key is checked every time, as it may be revoked while the session lasts. Of an unknown one it may not be sure.
+    fn access(&self, key: &str) -> Option<Result<WriteAccess, Failure>> {
+        let service = &self.caller.service;
+        let (proof, grant) = if key.is_empty() {
+            (self.caller.key, service.authenticate(&self.caller.key))
+        } else {
+            let proof = KeyProof::of(key);
+            (proof, service.admit_at_once(key, &proof, false)?)
+        };
+        Some(grant.and_then(|grant| WriteAccess::new(proof, grant)))
     }
 
     async fn take(
@@ -175,8 +181,17 @@ impl Session {
         arrived_at: Instant,
     ) -> Result<(), Failure> {
         let (place, mut ticket) = (self.caller.quota.place_in_queue().await, self.ticket(id)?);
+        let Some(access) = self.access(&key) else {
+            // The submissions behind it must not wait, so it is refused even if the key turns out to be good.
+            let (service, key) = (self.caller.service.clone(), KeyProof::of(&key));
+            spawn(async move {
+                let late = || Code::Unavailable.because("this gateway has only now heard of this key");
+                ticket.finish(Err(service.admit_when_sure(&key).await.err().unwrap_or_else(late)));
+            });
+            return Ok(());
+        };
         let checked = async {
-            submit::check_message(&self.caller.service, self.access(&key)?, request.unwrap_or_default()).await
+            submit::check_message(&self.caller.service, access?, request.unwrap_or_default()).await
         };
         match checked.await {
             Ok(request) if request.is_plain() => {

@@ -121,7 +121,7 @@ impl PlainCalls {
 
     pub async fn read(&self, account: AccountId, is_latest: bool) -> Result<(), Failure> {
         let min_seq = (!is_latest).then(|| self.seen.load(Relaxed));
-        let query = rpc::QueryRequest { accounts: vec![account.0], min_seq };
+        let query = rpc::QueryRequest { accounts: vec![account.0], min_seq, ..Default::default() };
         match self.next_gateway() {
             Gateway::Grpc(rpc) => {
                 let request = self.with_bearer(query);

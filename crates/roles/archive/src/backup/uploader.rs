@@ -9,6 +9,7 @@ use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     NodeId, Report, Time,
     archive::{BackupEnd, Position},
+    log::LogIndex,
     timing::{Backoff, log_limited},
 };
 use keelhaul_store::SharedStore;
@@ -40,6 +41,8 @@ pub(crate) struct Uploader {
     advanced_at: Time,
     /// When the last job began.
     started_at: Time,
+    /// The latest version of the keys, and an entry of the log by which it was reached.
+    keys_changed: (u64, LogIndex),
     retry_at: Time,
     backoff: Backoff,
     /// Why the last job failed, if it did.
@@ -59,6 +62,7 @@ impl Uploader {
             furthest: None,
             advanced_at: Time::ZERO,
             started_at: Time::ZERO,
+            keys_changed: Default::default(),
             retry_at: Time::ZERO,
             backoff: Backoff::new(period / 4, period * 4),
             failure: None,
@@ -163,8 +167,12 @@ impl Uploader {
             return None;
         }
         let has_stalled = now >= self.advanced_at + self.period * STALL_PERIODS * u32::from(self.id.index);
-        // A poster waits for each new header, and a backup that is far behind should not rest.
+        if storage.registry.keys_version() != self.keys_changed.0 {
+            self.keys_changed = (storage.registry.keys_version(), storage.position().index);
+        }
+        // A poster waits for each new header, and a gateway for each change of keys. A backup that is far behind should not rest.
         let is_due = until.headers > end.headers
+            || self.keys_changed.1 > end.position.index
             || until.history >= (end.next.0, end.next.1 + PIECE_BYTES)
             || now >= self.started_at + self.period;
         (is_due && (has_stalled || self.rank(peers) == 0)).then(|| Addition {

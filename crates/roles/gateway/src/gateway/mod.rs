@@ -32,7 +32,7 @@ use crate::{
     duplicates::{DuplicateLookups, Permit, Search},
     hedged_requests::{HedgedRequests, Query},
     job::{Job, Task},
-    keys::Keys,
+    keys::{KeyProgress, Keys},
     proposer::Proposer,
     settings::Settings,
     stages::StageTimer,
@@ -136,7 +136,7 @@ impl<Ticket> Gateway<Ticket> {
                 Task::Submit { submission, original_results: Default::default(), recall: None }
             }
             Call::SetKey { key, grant, author } => {
-                let initial_venue_keys = self.keys.initial_venue_keys();
+                let initial_venue_keys = self.keys.initial_venue_keys.clone();
                 Task::SetKey(KeyChange { key, grant, author: author.key_id(), initial_venue_keys }, author)
             }
             Call::FileRun(change, key) => Task::FileRun(change, key),
@@ -197,9 +197,9 @@ impl<Ticket> Gateway<Ticket> {
         self.keys.time
     }
 
-    /// Whether it is in touch with the cluster, and has learnt of every change to the keys that it has heard of.
-    pub fn has_all_keys(&self, now: Time) -> bool {
-        self.cluster.is_connected(now) && !self.keys.is_older_than(self.cluster.progress.keys_version)
+    /// How far it knows the keys, and how far they would survive the loss of every disk.
+    pub fn key_progress(&self) -> KeyProgress {
+        self.keys.progress
     }
 
     fn is_connected(&self, now: Time) -> bool {
@@ -276,6 +276,8 @@ impl<Ticket> Node for Gateway<Ticket> {
                 self.on_read_result(from, id, seq, found, io)
             }
             Message::Archive(ArchiveMessage::Status(holding)) => {
+                let known = &mut self.keys.progress.backed_up_through;
+                *known = holding.backup.map_or(*known, |end| end.position.index.max(*known));
                 self.cluster.on_archive_status(from, *holding, now)
             }
             Message::Archive(message) => self.on_archive_message(from, message, io),
@@ -301,6 +303,9 @@ impl<Ticket> Node for Gateway<Ticket> {
             self.clock.ask(self.cluster.topology.of(Role::Resolver), io);
         }
         self.keys.follow_time(self.cluster.progress.key_time, self.cluster.progress.keys_version);
+        if !self.keys.is_older_than(self.cluster.progress.keys_version) {
+            self.keys.progress.known_through = self.cluster.progress.index;
+        }
         self.refresh_keys(io);
         self.probe_resolvers(io);
         self.refresh_rules(io);

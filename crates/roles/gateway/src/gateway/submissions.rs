@@ -176,7 +176,7 @@ impl<Ticket> Gateway<Ticket> {
         let (mut usages, mut originals) = (answer.usage.iter().copied(), answer.originals.iter());
         for mut job in jobs {
             match job.task {
-                Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq)),
+                Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq, answer.index)),
                 Task::Barrier(Some((reader, read))) => {
                     let query = Query::Read { reader, read, min_seq: answer.seq, min_index: answer.index };
                     self.request(
@@ -232,7 +232,7 @@ impl<Ticket> Gateway<Ticket> {
                 results.extend(numbered(first, outcomes.take(count as usize)));
                 return self.reply(job.ticket, Reply::Results(results, provenance));
             }
-            Disposition::KeySet | Disposition::RunRecorded => return self.reply(job.ticket, Reply::Reached(answer.seq)),
+            Disposition::KeySet | Disposition::RunRecorded => return self.reply(job.ticket, Reply::Reached(answer.seq, answer.index)),
             Disposition::AuthorRevoked => Code::Unauthenticated.because("this key has just been revoked"),
             // An earlier copy of the request may have been sequenced while the key still worked.
             Disposition::Unauthorized => job.unless_in_doubt(

@@ -1,7 +1,8 @@
-//! Making, revoking and listing API keys. Only a new key's id ever leaves this module for the cluster.
+//! Making, renewing, revoking and listing API keys. Only a new key's id ever leaves this module for the cluster.
 
 use std::{sync::Arc, time::Duration};
 
+use axum::http::HeaderMap;
 use hex::FromHex;
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::BrokerId;
@@ -9,33 +10,47 @@ use keelhaul_gateway::{Call, NodeView};
 use keelhaul_protocol::{
     Hash, Role, Timestamp,
     api::{Code, Failure},
-    keys::{KeyGrant, KeyProof, Keyring},
+    keys::{Epoch, KeyGrant, KeyProof, Keyring, family},
+    log::LogIndex,
     results::Read,
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{broker_quota::Work, caller::Caller, service::Service};
+use crate::{api::bearer, broker_quota::Work, caller::Caller, service::Service};
 
 const KEY_BYTES: usize = 24;
 /// Gateways tell each other ten times a second which changes they know, unless they are cut off.
 const SPREAD_WAIT_MAX: Duration = Duration::from_millis(1_200);
 const SPREAD_POLL: Duration = Duration::from_millis(20);
+/// An archive uploads a change of keys at once, so only a store in trouble takes this long.
+const BACKUP_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A new key is of use without a store, so it waits only as long as a sound one takes.
+const NEW_KEY_BACKUP_WAIT_MAX: Duration = Duration::from_secs(1);
 
-pub async fn add_key(caller: &Caller, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
+pub async fn add_key(caller: &Caller, headers: &HeaderMap, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
     caller.require_venue()?;
     let broker = u16::try_from(request.broker)
         .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
-    let key = match request.seed.len() {
-        0 => hex::encode(rand::random::<[u8; KEY_BYTES]>()),
+    let seed = match headers.get("idempotency-key").filter(|_| request.seed.is_empty()) {
+        Some(id) if id.is_empty() => return Err(Code::Malformed.because("the header `Idempotency-Key` is empty")),
+        // That header is no secret, so the caller's own key goes into the seed too.
+        Some(id) => {
+            let secret = blake3::derive_key("keelhaul key seed", bearer(headers).unwrap_or_default().as_bytes());
+            blake3::keyed_hash(&secret, id.as_bytes()).as_bytes().to_vec()
+        }
+        None => request.seed.to_vec(),
+    };
+    let key = caller.service.generation().key_epoch.key(match seed.len() {
+        0 => rand::random(),
         1..KEY_BYTES => return Err(Code::Malformed.because("field `seed` needs at least 24 random bytes")),
         _ => {
             // A key keeps the terms that it was added with, so other terms make another key.
             let seconds = request.valid_for_seconds.map_or(u64::MAX, u64::from).to_le_bytes();
             let parts: [&[u8]; _] =
-                [&broker.to_le_bytes(), &[request.read_only().into()], &seconds, &request.seed];
-            hex::encode(&blake3::derive_key("keelhaul API key", &parts.concat())[..KEY_BYTES])
+                [&broker.to_le_bytes(), &[request.read_only().into()], &seconds, &seed];
+            blake3::derive_key("keelhaul API key", &parts.concat())
         }
-    };
+    });
     let id = KeyProof::of(&key).key_id();
     let expires = match request.valid_for_seconds {
         Some(seconds) => {
@@ -46,10 +61,54 @@ pub async fn add_key(caller: &Caller, request: rpc::AddKeyRequest) -> Result<rpc
         None => None,
     };
     let grant = KeyGrant { broker: BrokerId(broker), is_read_only: request.read_only(), expires };
-    set_key(caller, id, Some(grant)).await?;
+    grant_key(&caller.service, id, grant, caller.write_access()?.key).await?;
     // An earlier copy of the request may have set its expiry.
     let grant = caller.service.keyring().get(&id).copied().unwrap_or(grant);
     Ok(rpc::Key { key: Some(key), ..describe(&id, grant) })
+}
+
+/// `old_key` is the caller's.
+pub async fn renew_key(caller: &Caller, old_key: &str, request: rpc::RenewKeyRequest) -> Result<rpc::Key, Failure> {
+    let (generation, epoch) = (caller.service.generation(), caller.key.epoch());
+    let recoveries = &generation.recoveries;
+    if epoch == generation.key_epoch {
+        return Err(Code::Forbidden.because("this key is in force, and needs no renewal"));
+    }
+    if caller.broker == BrokerId::VENUE {
+        return Err(Code::Forbidden.because("the venue's keys are never renewed: its new one is in cluster.json"));
+    }
+    if request.generation != recoveries.generation() {
+        return Err(generation.void_key(epoch));
+    }
+    // This gateway may have yet to hear of the approval, or of a revocation.
+    let service = caller.service.holding(caller.quota.permit(Work::Computing).await?);
+    let keyring = keyring(&service).await?;
+    drop(service);
+    let grant = caller.service.authenticate(&caller.key)?;
+    if epoch < recoveries.approval_epoch() && keyring.contains_key(&recoveries.approval_epoch().hold()) {
+        return Err(Code::Forbidden.because(
+            "the venue has yet to approve the list of keys, as the recovery may have lost a revocation: ask its operator",
+        ));
+    }
+    let key = recoveries.renewed(old_key);
+    let id = KeyProof::of(&key).key_id();
+    if !keyring.contains_key(&id) {
+        grant_key(&caller.service, id, grant, caller.key).await?;
+    }
+    Ok(rpc::Key { key: Some(key), ..describe(&id, grant) })
+}
+
+pub async fn approve_keys(caller: &Caller, request: rpc::ApproveKeysRequest) -> Result<rpc::ListKeysReply, Failure> {
+    caller.require_venue()?;
+    let (author, recoveries) = (caller.write_access()?.key, &caller.service.generation().recoveries);
+    if request.generation != recoveries.generation() {
+        return Err(Code::Malformed.because("`generation` is not the present one: list the keys again"));
+    }
+    let hold = recoveries.approval_epoch().hold();
+    if caller.service.keyring().contains_key(&hold) {
+        set_key(&caller.service, hold, None, author).await?;
+    }
+    list_keys(caller, rpc::ListKeysRequest {}).await
 }
 
 pub async fn revoke_key(caller: &Caller, request: rpc::RevokeKeyRequest) -> Result<rpc::Key, Failure> {
@@ -62,8 +121,17 @@ pub async fn revoke_key(caller: &Caller, request: rpc::RevokeKeyRequest) -> Resu
         None => find(keyring(&caller.service).await?),
         known => known,
     };
+    let index = match found {
+        Some((hash, _)) => set_key(&caller.service, hash, None, caller.write_access()?.key).await?,
+        // This may repeat a revocation that was not confirmed, and `not_found` would confirm it.
+        None => caller.service.call(Call::Barrier).await?.unwrap_reached().1,
+    };
+    if !caller.service.key_check().is_backed_up(index, BACKUP_WAIT_MAX).await {
+        return Err(Code::OutcomeUnknown.because(
+            "no key with this id works now, but the store has yet to record that, so a disaster could undo it: ask again",
+        ));
+    }
     let (hash, grant) = found.ok_or_else(|| Code::NotFound.because("no key in force has this id"))?;
-    set_key(caller, hash, None).await?;
     Ok(describe(&hash, grant))
 }
 
@@ -72,10 +140,20 @@ pub async fn list_keys(caller: &Caller, _: rpc::ListKeysRequest) -> Result<rpc::
     // Gateways hear of a revocation by the same read, so few may be ahead of it. The permit is of the key's own quota, or a
     // stolen read-only key could keep the venue from finding its id.
     let service = caller.service.holding(caller.quota.permit(Work::Computing).await?);
-    let mut keys: Vec<_> =
-        keyring(&service).await?.iter().map(|(hash, &grant)| describe(hash, grant)).collect();
+    let (keyring, generation) = (keyring(&service).await?, service.generation());
+    let awaits_approval = keyring.contains_key(&generation.recoveries.approval_epoch().hold());
+    let (mut keys, mut renewable) = (Vec::new(), Vec::new());
+    for (id, &grant) in keyring.iter().filter(|(_, grant)| **grant != KeyGrant::HOLD) {
+        let is_renewed = || keyring.range(family(id)).any(|(other, _)| Epoch::of_id(other) > Epoch::of_id(id));
+        if Epoch::of_id(id) == generation.key_epoch {
+            keys.push(describe(id, grant));
+        } else if grant.broker != BrokerId::VENUE && !is_renewed() {
+            renewable.push(describe(id, grant));
+        }
+    }
     keys.sort_by_key(|key| key.broker);
-    Ok(rpc::ListKeysReply { keys })
+    renewable.sort_by_key(|key| key.broker);
+    Ok(rpc::ListKeysReply { keys, renewable, awaits_approval })
 }
 
 /// The keys as of now. Reading them brings this gateway's own up to date.
@@ -84,21 +162,27 @@ async fn keyring(service: &Service) -> Result<Arc<Keyring>, Failure> {
     Ok(service.keyring())
 }
 
-/// Changes a key, and waits a little until every gateway that is up says that it knows.
-async fn set_key(caller: &Caller, key: Hash, grant: Option<KeyGrant>) -> Result<(), Failure> {
-    caller.service.call(Call::SetKey { key, grant, author: caller.write_access()?.key }).await?;
+async fn grant_key(service: &Service, key: Hash, grant: KeyGrant, author: KeyProof) -> Result<(), Failure> {
+    let index = set_key(service, key, Some(grant), author).await?;
+    service.key_check().is_backed_up(index, NEW_KEY_BACKUP_WAIT_MAX).await;
+    Ok(())
+}
+
+/// Changes a key, and waits a little until every gateway that is up says that it knows. Gives the change's entry in the log.
+async fn set_key(service: &Service, key: Hash, grant: Option<KeyGrant>, author: KeyProof) -> Result<LogIndex, Failure> {
+    let (_, index) = service.call(Call::SetKey { key, grant, author }).await?.unwrap_reached();
     let spread = async {
-        let (version, _) = caller.service.read(Read::Keys, None).await?.1.unwrap_keys();
+        let (version, _) = service.read(Read::Keys, None).await?.1.unwrap_keys();
         let lags = |node: &NodeView| {
             node.id.role == Role::Gateway && node.is_up && node.keys_version < Some(version)
         };
-        while caller.service.overview().await?.nodes.iter().any(lags) {
+        while service.overview().await?.nodes.iter().any(lags) {
             sleep(SPREAD_POLL).await;
         }
         Ok::<_, Failure>(())
     };
     _ = timeout(SPREAD_WAIT_MAX, spread).await;
-    Ok(())
+    Ok(index)
 }
 
 fn describe(hash: &Hash, grant: KeyGrant) -> rpc::Key {

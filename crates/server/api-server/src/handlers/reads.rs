@@ -29,6 +29,7 @@ pub fn not_carried(account: u32) -> Failure {
 }
 
 pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::QueryReply, Failure> {
+    caller.ensure_kept(request.generation.as_deref(), request.min_seq.unwrap_or(0))?;
     let broker = caller.broker;
     let most = if broker == BrokerId::VENUE { VENUE_QUERY_ACCOUNTS_MAX } else { QUERY_ACCOUNTS_MAX };
     if request.accounts.len() > most {
@@ -111,7 +112,7 @@ pub async fn stream(caller: &Caller, request: rpc::StreamRequest) -> Result<rpc:
 pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::ProofReply, Failure> {
     let rpc::ProofRequest { account, asset } = request;
     let executed = caller.service.overview().await?.progress.executed;
-    query(caller, rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0) }).await?;
+    query(caller, rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0), ..Default::default() }).await?;
     let service = &caller.with_permit(Work::Proving).await?;
     let (batch, path) = service.call(Call::Prove(AccountId(account), AssetId(asset))).await?.unwrap_path();
     if batch.0 == 0 {

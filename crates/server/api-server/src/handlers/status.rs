@@ -25,7 +25,7 @@ const STATUS_WORK: Work = Work::Reading(64);
 /// of a majority, a resolver's word has to do, but only if it goes as far as `wanted`: the resolver may be
 /// cut off too, and cannot vouch that nothing comes later.
 pub async fn executed(service: &Service, wanted: Seq) -> Result<Seq, Failure> {
-    if let Ok(Ok(Reply::Reached(seq))) = timeout(READ_BARRIER_TIMEOUT, service.call(Call::Barrier)).await {
+    if let Ok(Ok(Reply::Reached(seq, _))) = timeout(READ_BARRIER_TIMEOUT, service.call(Call::Barrier)).await {
         return Ok(seq);
     }
     let heard = service.overview().await?.progress.executed;

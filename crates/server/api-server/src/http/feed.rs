@@ -23,6 +23,9 @@ use crate::{caller::Caller, error_response::ErrorResponse, handlers};
 pub struct FeedParameters {
     /// The first sequence number. 1 unless given.
     from: Option<u64>,
+    /// The generation in which `from` or `Last-Event-ID` was learnt. If a recovery has not kept that position, the answer
+    /// is `recovered`.
+    generation: Option<String>,
 }
 
 /// The caller's entries as server-sent events, as they happen.
@@ -47,7 +50,7 @@ pub async fn feed_events(
             last.ok_or_else(malformed)?.saturating_add(1)
         }
     };
-    let batches = handlers::feed::open(&caller, rpc::FeedRequest { from, packed: false });
+    let batches = handlers::feed::open(&caller, rpc::FeedRequest { from, packed: false, generation: start.generation });
     let body = batches.await?.map(|batch| Ok::<_, Infallible>(events(batch)));
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, Body::from_stream(body)).into_response())

@@ -21,6 +21,7 @@ use serde::Deserialize;
 use utoipa::OpenApi;
 
 use crate::{
+    api::bearer,
     error_response::{ErrorBody, ErrorResponse},
     handlers::{self, submit},
     metrics::{PrometheusPage, prometheus_page},
@@ -36,6 +37,8 @@ pub fn routes(service: Service) -> Router {
         .route("/v1/transactions", post(submit))
         .route("/v1/query", post(query))
         .route("/v1/keys", post(add_key))
+        .route("/v1/keys/renew", post(renew_key))
+        .route("/v1/keys/approve", post(approve_keys))
         .route("/v1/feed", get(feed::feed_events))
         .method_not_allowed_fallback(async || {
             let failure = Code::NotFound.because("this path takes another method; /openapi.json says which");
@@ -93,6 +96,7 @@ async fn submit(mut request: Request) -> Result<impl IntoResponse, ErrorResponse
 struct QueryBody {
     accounts: Vec<Whole<u32>>,
     min_seq: Option<Whole<u64>>,
+    generation: Option<String>,
 }
 
 /// The balances of some accounts, all at one point of the sequence.
@@ -101,7 +105,7 @@ struct QueryBody {
 async fn query(mut request: Request) -> Answer<rpc::QueryReply> {
     let (caller, body) = input::body::<QueryBody>(&mut request).await?;
     let accounts = body.accounts.into_iter().map(|account| account.0).collect();
-    let request = rpc::QueryRequest { accounts, min_seq: body.min_seq.map(|seq| seq.0) };
+    let request = rpc::QueryRequest { accounts, min_seq: body.min_seq.map(|seq| seq.0), generation: body.generation };
     Ok(Json(handlers::reads::query(&caller, request).await?))
 }
 
@@ -114,16 +118,41 @@ struct KeyBody {
 }
 
 /// For the venue: makes a key for a broker.
-#[utoipa::path(post, path = "/v1/keys", request_body = rpc::AddKeyRequest, responses((status = OK, body = rpc::Key)))]
+#[utoipa::path(post, path = "/v1/keys", request_body = rpc::AddKeyRequest,
+    params(("Idempotency-Key" = Option<String>, Header,
+        description = "Any unique text. A repeat with the same text, key and body gives the same key, and makes no second.")),
+    responses((status = OK, body = rpc::Key)))]
 async fn add_key(mut request: Request) -> Answer<rpc::Key> {
     let (caller, body) = input::body::<KeyBody>(&mut request).await?;
-    let request = rpc::AddKeyRequest {
+    let message = rpc::AddKeyRequest {
         broker: body.broker.0,
         read_only: body.read_only,
         valid_for_seconds: body.valid_for_seconds.map(|seconds| seconds.0),
         ..Default::default()
     };
-    Ok(Json(handlers::keys::add_key(&caller, request).await?))
+    Ok(Json(handlers::keys::add_key(&caller, request.headers(), message).await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GenerationBody {
+    generation: String,
+}
+
+/// With a key that gets `recovered`: gives the one that replaces it. Reconcile your books first.
+#[utoipa::path(post, path = "/v1/keys/renew", request_body = rpc::RenewKeyRequest, responses((status = OK, body = rpc::Key)))]
+async fn renew_key(mut request: Request) -> Answer<rpc::Key> {
+    let (caller, GenerationBody { generation }) = input::body(&mut request).await?;
+    let key = bearer(request.headers()).unwrap_or_default();
+    Ok(Json(handlers::keys::renew_key(&caller, key, rpc::RenewKeyRequest { generation }).await?))
+}
+
+/// For the venue, after a recovery that may have lost revocations: lets the keys that are listed as `renewable` be renewed.
+#[utoipa::path(post, path = "/v1/keys/approve", request_body = rpc::ApproveKeysRequest,
+    responses((status = OK, body = rpc::ListKeysReply)))]
+async fn approve_keys(mut request: Request) -> Answer<rpc::ListKeysReply> {
+    let (caller, GenerationBody { generation }) = input::body(&mut request).await?;
+    Ok(Json(handlers::keys::approve_keys(&caller, rpc::ApproveKeysRequest { generation }).await?))
 }
 
 /// Anyone may ask for this page, so however many do, it is made only now and then.
@@ -142,7 +171,7 @@ async fn metrics(
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Keelhaul", description = "A fault-tolerant clearing engine. Any gateway serves any request."),
-    paths(submit, query, add_key, feed::feed_events, snapshots::manifest, snapshots::part),
+    paths(submit, query, add_key, renew_key, approve_keys, feed::feed_events, snapshots::manifest, snapshots::part),
     components(schemas(ErrorBody)),
     security(("key" = []))
 )]

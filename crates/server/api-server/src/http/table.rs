@@ -77,14 +77,18 @@ table! {
         /// The first sequence number. 1 unless given.
         from: Option<u64>,
         /// The most entries. 1,000 unless given.
-        limit: Option<u64>
-    ) => log::log(LogRequest { from: from.unwrap_or(1), limit, ..Default::default() }) -> LogReply;
+        limit: Option<u64>,
+        /// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+        generation: Option<String>
+    ) => log::log(LogRequest { from: from.unwrap_or(1), limit, generation, ..Default::default() }) -> LogReply;
 
     /// The caller's next entries, as soon as there are any, or none after a second. Ask again from `next`.
     feed: get "/v1/feed/next" () (
         /// The first sequence number. 1 unless given.
-        from: Option<u64>
-    ) => feed::next(FeedRequest { from: from.unwrap_or(1), packed: false }) -> LogReply;
+        from: Option<u64>,
+        /// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+        generation: Option<String>
+    ) => feed::next(FeedRequest { from: from.unwrap_or(1), packed: false, generation }) -> LogReply;
 
     /// An account's balances before and after a range of transactions, and every leg in between.
     statement: get "/v1/accounts/{account}/statement" (account: u32) (
@@ -96,8 +100,10 @@ table! {
         #[param(format = Date)]
         date: Option<String>,
         /// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000 are given.
-        limit: Option<u64>
-    ) => books::statement(StatementRequest { account, from, to, date, limit }) -> Statement;
+        limit: Option<u64>,
+        /// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+        generation: Option<String>
+    ) => books::statement(StatementRequest { account, from, to, date, limit, generation }) -> Statement;
 
     /// An account's record, with its authorities and its balances.
     account: get "/v1/accounts/{account}" (account: u32) ()

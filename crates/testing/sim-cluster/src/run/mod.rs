@@ -313,7 +313,7 @@ impl Run {
         let mut end = Seq(0);
         let waited = self.wait(|run| {
             match [Call::Barrier, Call::Overview].map(|call| run.cluster.call_and_wait(call)) {
-                [Ok(Reply::Reached(reached)), Ok(Reply::Overview(overview))] => {
+                [Ok(Reply::Reached(reached, _)), Ok(Reply::Overview(overview))] => {
                     end = reached;
                     let settled = overview.settled.unwrap_or_default();
                     (settled.finalized < end).then(|| format!("the log ends at {end}, but {settled:?}"))

@@ -1,0 +1,168 @@
+//! The recoveries that a venue has been through, as far as its brokers are concerned.
+//!
+//! Each begins a *generation*, which has a random name. One that may have lost anything also voids every API key, and so
+//! begins a *key epoch*, whose number is that recovery's place in the list, from 1.
+
+use std::collections::BTreeMap;
+
+use keelhaul_clearing::BrokerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Hash,
+    keys::{Epoch, KeyGrant, KeyProof, Keyring},
+};
+
+/// The name of the generation before the first recovery.
+const FIRST_GENERATION: &str = "00000000000000000000000000000000";
+
+/// What a recovery may have lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    /// It had the whole log, so the keys stay.
+    #[default]
+    Nothing,
+    /// The end of the log, but no revocation that was confirmed. Older keys are void, and can be renewed.
+    Tail,
+    /// Even such a revocation. Older keys are void, and can be renewed once the venue has approved their list.
+    Revocations,
+}
+
+/// One recovery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recovery {
+    /// The name of the generation that it began.
+    pub generation: String,
+    /// The last transaction that it kept.
+    pub kept_through: u64,
+    /// What it may have lost.
+    pub loss: Loss,
+    /// Whether the venue did not go on from that generation, as after a drill on a copy of the store.
+    pub is_abandoned: bool,
+    /// The keys that it made for `cluster.json`.
+    pub first_keys: Vec<FirstKey>,
+}
+
+/// A key that a recovery made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstKey(pub BrokerId, #[serde(with = "crate::text::hash")] pub Hash);
+
+impl FirstKey {
+    /// One for each of these keys, which are listed by broker.
+    pub fn of_each(keys: &BTreeMap<u16, String>) -> Vec<Self> {
+        keys.iter().map(|(&broker, key)| Self(BrokerId(broker), KeyProof::of(key).key_id())).collect()
+    }
+}
+
+/// All of them, the oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recoveries(pub Vec<Recovery>);
+
+impl Recoveries {
+    /// Whether there has been none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The name of the present generation.
+    pub fn generation(&self) -> &str {
+        self.0.last().map_or(FIRST_GENERATION, |last| &last.generation)
+    }
+
+    /// The epoch of the keys in force.
+    pub fn key_epoch(&self) -> Epoch {
+        self.last_with(Loss::Tail)
+    }
+
+    /// Keys from before this epoch are renewed only with the venue's approval.
+    pub fn approval_epoch(&self) -> Epoch {
+        self.last_with(Loss::Revocations)
+    }
+
+    fn last_with(&self, loss: Loss) -> Epoch {
+        Epoch(self.0.iter().rposition(|it| it.loss >= loss).map_or(0, |place| place as u16 + 1))
+    }
+
+    /// The keys that are in no log: those that the venue began with, those that recoveries made, and any hold on renewals.
+    pub fn initial_keys(&self, mut original: Keyring) -> Keyring {
+        let made = self.0.iter().flat_map(|recovery| &recovery.first_keys);
+        original.extend(made.map(|&FirstKey(broker, id)| (id, KeyGrant::full(broker))));
+        let held = Some(self.approval_epoch()).filter(|&epoch| epoch > Epoch(0));
+        original.extend(held.map(|epoch| (epoch.hold(), KeyGrant::HOLD)));
+        original
+    }
+
+    /// The last transaction that is as the holder of an older key saw it.
+    pub fn kept_since_epoch(&self, epoch: Epoch) -> u64 {
+        self.kept_after(epoch.0.into())
+    }
+
+    /// The last transaction that is as it was in a generation, if there has been one of that name.
+    pub fn kept_since(&self, generation: &str) -> Option<u64> {
+        let mut names = [FIRST_GENERATION].into_iter().chain(self.0.iter().map(|it| &*it.generation));
+        Some(self.kept_after(names.position(|name| name == generation)?))
+    }
+
+    fn kept_after(&self, count: usize) -> u64 {
+        let (earlier, later) = self.0.split_at(count);
+        // An abandoned generation shares only what it began with.
+        let branch = earlier.iter().rev().take_while(|it| it.is_abandoned);
+        let cuts = branch.chain(later.iter().filter(|it| !it.is_abandoned && it.loss > Loss::Nothing));
+        cuts.map(|it| it.kept_through).min().unwrap_or(u64::MAX)
+    }
+
+    /// The key that replaces an older one. It is the same whether or not that was renewed in the epochs between.
+    pub fn renewed(&self, key: &str) -> String {
+        let epochs = KeyProof::of(key).epoch().0..self.key_epoch().0;
+        epochs.fold(key.to_owned(), |key, place| {
+            Epoch(place + 1).successor_of(&key, &self.0[usize::from(place)].generation)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::keys::family;
+
+    fn recoveries(list: &[(u64, Loss, bool)]) -> Recoveries {
+        let recovery = |(&(kept_through, loss, is_abandoned), number): (_, u32)| Recovery {
+            generation: number.to_string(),
+            kept_through,
+            loss,
+            is_abandoned,
+            first_keys: Vec::new(),
+        };
+        Recoveries(list.iter().zip(1..).map(recovery).collect())
+    }
+
+    #[test]
+    fn what_was_kept_is_the_least_that_any_later_recovery_with_a_loss_kept() {
+        let all = recoveries(&[(10, Loss::Nothing, false), (50, Loss::Tail, false), (70, Loss::Tail, false)]);
+        let kept = [FIRST_GENERATION, "1", "2", "3", "4"].map(|name| all.kept_since(name));
+        assert_eq!(kept, [Some(50), Some(50), Some(70), Some(u64::MAX), None]);
+        assert_eq!([0, 2].map(|epoch| all.kept_since_epoch(Epoch(epoch))), [50, 70]);
+    }
+
+    #[test]
+    fn an_abandoned_generation_cuts_only_its_own_history() {
+        let all = recoveries(&[(10, Loss::Revocations, true), (50, Loss::Revocations, false)]);
+        assert_eq!([FIRST_GENERATION, "1"].map(|name| all.kept_since(name)), [Some(50), Some(10)]);
+    }
+
+    #[test]
+    fn a_key_renews_to_the_same_one_whether_or_not_it_skipped_a_recovery() {
+        let list = [(10, Loss::Tail, false), (20, Loss::Nothing, false), (30, Loss::Tail, false)];
+        let first = Epoch(0).key([7; 32]);
+        let second = recoveries(&list[..2]).renewed(&first);
+        let third = recoveries(&list).renewed(&first);
+        assert_eq!(recoveries(&list).renewed(&second), third);
+        let keys = [&first, &second, &third];
+        assert_eq!(keys.map(|key| Epoch::of_key(key)), [0, 1, 3].map(|epoch| Some(Epoch(epoch))));
+        let ids = keys.map(|key| KeyProof::of(key).key_id());
+        assert_eq!(ids.map(|id| Epoch::of_id(&id).0), [0, 1, 3]);
+        assert!(ids.iter().all(|id| family(&ids[0]).contains(id)));
+    }
+}
