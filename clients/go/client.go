@@ -4,6 +4,7 @@ package keelhaul
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -121,6 +122,16 @@ func (c *Client) Close() (err error) {
 		err = errors.Join(err, conn.Close())
 	}
 	return err
+}
+
+// Generation is the name of the generation that last answered, if any has. Save it with any sequence number that you save.
+func (c *Client) Generation() string { return c.gateways.lastGeneration() }
+
+// RenewKey gives the key that replaces this client's, once that gets "recovered" with this generation. Reconcile your
+// books before you trade again. This client keeps its old key, so make another with the new one.
+func (c *Client) RenewKey(ctx context.Context, generation string) (string, error) {
+	key, err := pb.NewKeelhaulClient(reader{c.gateways}).RenewKey(ctx, &pb.RenewKeyRequest{Generation: generation})
+	return key.GetKey(), err
 }
 
 // note makes later queries cover a sequence number.

@@ -34,6 +34,10 @@ type Error struct {
 	ID string
 	// Applied has the results of the first transactions, if the request went in pieces.
 	Applied []*pb.TransactionResult
+	// With "recovered", and with an unknown outcome that it led to, Generation names the venue's new generation, and
+	// KeptThrough is the last transaction that is as this client saw it.
+	Generation  string
+	KeptThrough uint64
 
 	kind error
 	// With "too_large", this many of the first transactions would be taken.
@@ -59,7 +63,7 @@ func (e *Error) isFinal() bool { return e.final || e.Code == "expired" || e.Code
 // A code that is not listed here promises nothing.
 var refusals = []string{
 	"malformed", "too_large", "unauthenticated", "forbidden", "not_found", "pruned", "id_conflict", "expired",
-	"overloaded", "settlement_backlog", "unavailable", "halted", "storage_full",
+	"overloaded", "settlement_backlog", "unavailable", "halted", "storage_full", "recovered",
 }
 
 func unknown(message string) *Error {
@@ -79,6 +83,10 @@ func failureOf(err error, trailer metadata.MD) *Error {
 		failure.kind, failure.Code, failure.fits = ErrRefused, code, number("keelhaul-fits")
 		failure.final = text("keelhaul-final") == "true"
 		failure.RetryAfter = time.Duration(number("keelhaul-retry-after-ms")) * time.Millisecond
+	}
+	if failure.Code == "recovered" {
+		failure.Generation = text(generationHeader)
+		failure.KeptThrough, _ = strconv.ParseUint(text("keelhaul-kept-through"), 10, 64)
 	}
 	return failure
 }

@@ -23,6 +23,8 @@ const (
 	pauseMin, pauseMax = 20 * time.Millisecond, 500 * time.Millisecond
 	// A gateway answers within 5 s, and its feed says something every second.
 	copyTimeout, feedSilence = 6 * time.Second, 2500 * time.Millisecond
+	// Every answer names the venue's generation in this header. In a call it names that of From or MinSeq.
+	generationHeader = "keelhaul-generation"
 )
 
 // gateways is all the gateways. A call begins at the one that answered last.
@@ -34,6 +36,7 @@ type gateways struct {
 	preferred       int
 	usualWait       time.Duration
 	overloadedUntil time.Time
+	generation      string
 }
 
 // call is a request, of which several copies may be sent.
@@ -123,11 +126,13 @@ func (g *gateways) do(ctx context.Context, c *call) *Error {
 func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply proto.Message) *Error {
 	ctx, cancel := context.WithTimeout(g.signed(ctx), copyTimeout)
 	defer cancel()
-	var trailer metadata.MD
+	var header, trailer metadata.MD
 	var reached peer.Peer
-	err := g.conns[gateway].Invoke(ctx, c.method, c.request, reply, grpc.Trailer(&trailer), grpc.Peer(&reached))
+	err := g.conns[gateway].Invoke(ctx, c.method, c.request, reply,
+		grpc.Header(&header), grpc.Trailer(&trailer), grpc.Peer(&reached))
 	switch {
 	case err == nil:
+		g.noteGeneration(header)
 		return nil
 	case reached.Addr == nil:
 		return unavailable("cannot connect to " + g.options.Gateways[gateway] + ": " + err.Error())
@@ -137,7 +142,23 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 }
 
 func (g *gateways) signed(ctx context.Context) context.Context {
+	if generation := g.lastGeneration(); generation != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, generationHeader, generation)
+	}
 	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+g.options.Key)
+}
+
+// noteGeneration takes the header of a call that succeeded.
+func (g *gateways) noteGeneration(header metadata.MD) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.generation = append(header.Get(generationHeader), g.generation)[0]
+}
+
+func (g *gateways) lastGeneration() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.generation
 }
 
 func (g *gateways) first() int {

@@ -82,7 +82,7 @@ func (c *Client) Statement(ctx context.Context, request *pb.StatementRequest) it
 			if !yield(page, err) || err != nil || page.Next == nil {
 				return
 			}
-			request.From = page.Next
+			request.From, request.Generation = page.Next, nil
 		}
 	}
 }
@@ -90,9 +90,17 @@ func (c *Client) Statement(ctx context.Context, request *pb.StatementRequest) it
 // Feed gives this broker's entries from a sequence number on, as they happen, with no gap or repeat whatever gateway
 // fails. It ends with an error when ctx does, when the key is refused, or when all gateways fail for the timeout.
 func (c *Client) Feed(ctx context.Context, from uint64) iter.Seq2[*pb.LogEntry, error] {
+	return c.ResumeFeed(ctx, from, "")
+}
+
+// ResumeFeed is Feed for a position that was saved in a generation. If a recovery has not kept it, the error is "recovered".
+func (c *Client) ResumeFeed(ctx context.Context, from uint64, generation string) iter.Seq2[*pb.LogEntry, error] {
 	g := c.gateways
 	return func(yield func(*pb.LogEntry, error) bool) {
-		next, failingSince := from, time.Time{}
+		next, failingSince := &pb.FeedRequest{From: from}, time.Time{}
+		if generation != "" {
+			next.Generation = &generation
+		}
 		for place := g.first(); ; place++ {
 			failure := g.listen(ctx, g.conns[place%len(g.conns)], next, func(batch *pb.LogReply) bool {
 				for _, entry := range batch.Entries {
@@ -101,8 +109,8 @@ func (c *Client) Feed(ctx context.Context, from uint64) iter.Seq2[*pb.LogEntry, 
 					}
 				}
 				// A mere heartbeat does not show that the gateway can serve the feed.
-				if batch.GetCaughtUp() || batch.Next > next {
-					next, failingSince = batch.Next, time.Time{}
+				if batch.GetCaughtUp() || batch.Next > next.From {
+					next, failingSince = &pb.FeedRequest{From: batch.Next}, time.Time{}
 				}
 				return true
 			})
@@ -130,12 +138,12 @@ func (c *Client) Feed(ctx context.Context, from uint64) iter.Seq2[*pb.LogEntry, 
 }
 
 // listen follows one gateway's feed until that fails or falls silent, or take has had enough.
-func (g *gateways) listen(ctx context.Context, conn *grpc.ClientConn, from uint64, take func(*pb.LogReply) bool) *Error {
+func (g *gateways) listen(ctx context.Context, conn *grpc.ClientConn, from *pb.FeedRequest, take func(*pb.LogReply) bool) *Error {
 	ctx, cancel := context.WithCancel(g.signed(ctx))
 	defer cancel()
 	silence := time.AfterFunc(feedSilence, cancel)
 	defer silence.Stop()
-	feed, err := pb.NewKeelhaulClient(conn).Feed(ctx, &pb.FeedRequest{From: from})
+	feed, err := pb.NewKeelhaulClient(conn).Feed(ctx, from)
 	if err != nil {
 		return failureOf(err, metadata.MD{})
 	}
@@ -144,7 +152,8 @@ func (g *gateways) listen(ctx context.Context, conn *grpc.ClientConn, from uint6
 		if silence.Stop(); err != nil {
 			return failureOf(err, feed.Trailer())
 		}
-		if !take(batch) {
+		header, _ := feed.Header()
+		if g.noteGeneration(header); !take(batch) {
 			return nil
 		}
 		silence.Reset(feedSilence)

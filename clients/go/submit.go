@@ -113,7 +113,9 @@ func pieceID(whole uuid.UUID, offset int) string {
 
 func verdict(failure *Error, inDoubt bool, id string, applied []*pb.TransactionResult) *Error {
 	if failure.kind == ErrRefused && inDoubt && !failure.isFinal() {
-		failure = unknown("a copy may have been sequenced, though another got " + failure.Code + ": " + failure.Message)
+		cause := failure
+		failure = unknown("a copy may have been sequenced, though another got " + cause.Code + ": " + cause.Message)
+		failure.Generation, failure.KeptThrough = cause.Generation, cause.KeptThrough
 	} else if failure.kind == ErrRefused && len(applied) > 0 {
 		failure.kind = ErrPartlyApplied
 	}

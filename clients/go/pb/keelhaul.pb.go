@@ -1716,7 +1716,9 @@ type StatusReply struct {
 	// Why the gateway that answers can take no transactions, if it cannot.
 	Outage *string `protobuf:"bytes,15,opt,name=outage,proto3,oneof" json:"outage,omitempty"`
 	// Which behaviour is in force. Only the operation `set_feature_level` changes it.
-	FeatureLevel  uint32 `protobuf:"varint,31,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,31,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The name of the generation, which each recovery changes. Every answer has it in a header too.
+	Generation    *string `protobuf:"bytes,50,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1875,6 +1877,13 @@ func (x *StatusReply) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *StatusReply) GetGeneration() string {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return ""
 }
 
 type NodeStatus struct {
@@ -3462,7 +3471,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\a_memberB\t\n" +
 	"\a_reasonB\x05\n" +
 	"\x03_id\"\x0f\n" +
-	"\rStatusRequest\"\xdd\x05\n" +
+	"\rStatusRequest\"\x91\x06\n" +
 	"\vStatusReply\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelhaul.v1.NodeStatusR\x05nodes\x12\x1c\n" +
 	"\tsequenced\x18\x02 \x01(\x04R\tsequenced\x12\x1a\n" +
@@ -3482,7 +3491,10 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\ahottest\x18\r \x03(\v2\x17.keelhaul.v1.HotAccountR\ahottest\x12\x16\n" +
 	"\x06broker\x18\x0e \x01(\rR\x06broker\x12\x1b\n" +
 	"\x06outage\x18\x0f \x01(\tH\x06R\x06outage\x88\x01\x01\x12#\n" +
-	"\rfeature_level\x18\x1f \x01(\rR\ffeatureLevelB\v\n" +
+	"\rfeature_level\x18\x1f \x01(\rR\ffeatureLevel\x12#\n" +
+	"\n" +
+	"generation\x182 \x01(\tH\aR\n" +
+	"generation\x88\x01\x01B\v\n" +
 	"\t_anchoredB\f\n" +
 	"\n" +
 	"_publishedB\b\n" +
@@ -3490,7 +3502,8 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x10_backlog_secondsB\t\n" +
 	"\a_haltedB\b\n" +
 	"\x06_batchB\t\n" +
-	"\a_outage\"\xe4\x02\n" +
+	"\a_outageB\r\n" +
+	"\v_generation\"\xe4\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

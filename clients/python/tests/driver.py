@@ -18,7 +18,11 @@ def obey(command: str, *words: str) -> Iterator[str]:
         pages = list(client.statement(int(words[0])))
         yield f"{len(pages)} {sum(len(page.lines) for page in pages)} {pages[-1].closing[1]}"
     elif command == "feed":
-        yield from (str(entry.seq) for entry in client.feed(int(words[0])))
+        yield from (str(entry.seq) for entry in client.feed(int(words[0]), generation="".join(words[1:])))
+    elif command == "generation":
+        yield str(client.generation)
+    elif command == "renew":
+        yield client.renew_key(words[0])
     else:
         id, (giver, taker, *amounts) = words[0], map(int, words[1:])
         txs = [tx.transfer(giver, taker, asset=1, amount=amount) for amount in amounts]
@@ -40,7 +44,8 @@ def serve(tag: str, *words: str) -> None:
         for answer in obey(*words):
             say(tag, answer)
     except Refused as refusal:
-        say(tag, f"refused {refusal.code}")
+        recovery = f" {refusal.generation} {refusal.kept_through}" if refusal.generation else ""
+        say(tag, f"refused {refusal.code}{recovery}")
     except OutcomeUnknown as doubt:
         say(tag, f"unknown {doubt.id}")
     except PartlyApplied as partly:

@@ -6,8 +6,13 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use keelhaul_clearing::{Amount, BrokerId, Movement, Operation, Outcome, Seq, Status, Transaction};
-use keelhaul_client::{Client, OnRefusal, Options, rpc::StatusReply};
+use keelhaul_clearing::{
+    AccountId, Amount, BrokerId, Movement, Operation, Outcome, Seq, Status, Transaction,
+};
+use keelhaul_client::{
+    Client, OnRefusal, Options,
+    rpc::{QueryReply, StatusReply},
+};
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
 
 /// A cluster that does not answer the first call in this time is taken to be down.
@@ -34,7 +39,16 @@ pub struct ClusterArgs {
 pub struct Freshness {
     /// Accept any state from this transaction on, which needs no majority [default: all that was acknowledged]
     #[arg(long, value_name = "SEQ")]
-    pub min_seq: Option<Seq>,
+    min_seq: Option<Seq>,
+    /// The generation in which --min-seq was learnt. Fail if a recovery has lost that transaction
+    #[arg(long, value_name = "NAME", requires = "min_seq")]
+    generation: Option<String>,
+}
+
+impl Freshness {
+    pub async fn query(&self, client: &Client, accounts: &[AccountId]) -> anyhow::Result<QueryReply> {
+        Ok(client.saved_in(self.generation.clone()).query_at(accounts, self.min_seq).await?)
+    }
 }
 
 impl ClusterArgs {
@@ -51,24 +65,27 @@ impl ClusterArgs {
         &self,
         work: impl AsyncFnOnce(Client, StatusReply) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        let options = self.options()?;
+        block_on(async {
+            let status = Client::new(Options { timeout: FIRST_TIMEOUT, ..options.clone() })?.status().await?;
+            work(Client::new(options)?, status).await
+        })
+    }
+
+    /// Runs `work` with a client whose key may be unable to read the status.
+    pub fn run_at_once(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        block_on(async { work(Client::new(self.options()?)?).await })
+    }
+
+    fn options(&self) -> anyhow::Result<Options> {
         let manifest = self.manifest()?;
         let broker = self.acting_as.unwrap_or(BrokerId::VENUE.0);
         let key = self.key.as_ref().filter(|_| self.acting_as.is_none()).or(manifest.keys.get(&broker));
         let key = key.with_context(|| {
             format!("{} has no key of broker {broker}: give --key", self.cluster.display())
         })?;
-        let client = |timeout| {
-            Client::new(Options {
-                key: key.clone(),
-                timeout,
-                on_refusal: OnRefusal::Retry,
-                ..Options::of(&manifest)
-            })
-        };
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
-            let status = client(FIRST_TIMEOUT)?.status().await?;
-            work(client(Duration::from_secs(self.timeout.into()))?, status).await
-        })
+        let timeout = Duration::from_secs(self.timeout.into());
+        Ok(Options { key: key.clone(), timeout, on_refusal: OnRefusal::Retry, ..Options::of(&manifest) })
     }
 
     /// Submits one movement and prints its result.
@@ -80,6 +97,10 @@ impl ClusterArgs {
             Ok(())
         })
     }
+}
+
+fn block_on(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(work)
 }
 
 /// Submits one transaction, and gives its number and its amount. Any status but `ok` is a failure.

@@ -39,6 +39,8 @@ func main() {
 			switch err := obey(client, words[1], words[2:], say); {
 			case !errors.As(err, &failure):
 				must(0, err)
+			case failure.Code == "recovered":
+				say("refused recovered", failure.Generation, failure.KeptThrough)
 			case errors.Is(err, keelhaul.ErrRefused):
 				say("refused", failure.Code)
 			case errors.Is(err, keelhaul.ErrOutcomeUnknown):
@@ -68,8 +70,16 @@ func obey(client *keelhaul.Client, command string, words []string, say func(...a
 			pages, lines, closing = pages+1, lines+len(page.Lines), page.Closing[1]
 		}
 		say(pages, lines, closing)
+	case "generation":
+		say(client.Generation())
+	case "renew":
+		key, err := client.RenewKey(ctx, words[0])
+		if err != nil {
+			return err
+		}
+		say(key)
 	case "feed":
-		for entry, err := range client.Feed(ctx, number(words[0])) {
+		for entry, err := range client.ResumeFeed(ctx, number(words[0]), strings.Join(words[1:], "")) {
 			if err != nil {
 				return err
 			}

@@ -100,6 +100,11 @@ class Client(BaseClient):
         """The highest sequence number that this client was acknowledged, or has queried at."""
         return self._inner.seen
 
+    @property
+    def generation(self) -> str | None:
+        """The name of the generation that last answered. Save it with any sequence number that you save."""
+        return self._inner.generation
+
     def submit(self, txs: Iterable[Transaction], *, id: str | UUID | None = None, legs: bool = False) -> list[Result]:
         """Sequences up to 8,000 transactions in their order, once, and returns their results."""
         return _run(self._inner.submit(list(txs), id=id, legs=legs))
@@ -120,13 +125,13 @@ class Client(BaseClient):
         """Balances that include all that this client has written, or with `latest` all that anybody has."""
         return _run(self._inner.query(list(accounts), latest=latest))
 
-    def log(self, first: int = 1) -> Iterator[Entry]:
+    def log(self, first: int = 1, *, generation: str | None = None) -> Iterator[Entry]:
         """This broker's entries, from `first` to the end of the log."""
-        return self._entries(self._inner._log_pages(first))
+        return self._entries(self._inner._log_pages(first, generation))
 
-    def feed(self, first: int = 1) -> Iterator[Entry]:
+    def feed(self, first: int = 1, *, generation: str | None = None) -> Iterator[Entry]:
         """As `log`, but it goes on with each new entry as it happens."""
-        return self._entries(self._inner._gateways.feed(first))
+        return self._entries(self._inner._gateways.feed(first, generation))
 
     def request(self, id: str | UUID) -> list[Entry]:
         """The entries of this broker's request with an id, however old it is."""
@@ -141,10 +146,16 @@ class Client(BaseClient):
         return _run(self._inner.stream_entry(stream, number))
 
     def statement(
-        self, account: int, *, first: int = 1, last: int | None = None, day: date | None = None
+        self,
+        account: int,
+        *,
+        first: int = 1,
+        last: int | None = None,
+        day: date | None = None,
+        generation: str | None = None,
     ) -> Iterator[Statement]:
         """The pages of an account's statement: from `first` to `last`, or for one business `day`."""
-        return self._each(self._inner.statement(account, first=first, last=last, day=day))
+        return self._each(self._inner.statement(account, first=first, last=last, day=day, generation=generation))
 
     def account(self, account: int) -> Account:
         """An account's record, with its authorities and its balances."""
@@ -165,6 +176,10 @@ class Client(BaseClient):
     def status(self) -> Status:
         """The last sequence number at each stage, and the nodes."""
         return _run(self._inner.status())
+
+    def renew_key(self, generation: str) -> str:
+        """The key that replaces this client's, once that gets `recovered` with this `generation`."""
+        return _run(self._inner.renew_key(generation))
 
     def close(self) -> None:
         """Closes the connections. A later call opens new ones."""

@@ -29,6 +29,11 @@ class AsyncClient(BaseClient):
         """The highest sequence number that this client was acknowledged, or has queried at."""
         return self._gateways.seen
 
+    @property
+    def generation(self) -> str | None:
+        """The name of the generation that last answered. Save it with any sequence number that you save."""
+        return self._gateways.generation
+
     async def submit(
         self, txs: Iterable[Transaction], *, id: str | UUID | None = None, legs: bool = False
     ) -> list[Result]:
@@ -73,13 +78,16 @@ class AsyncClient(BaseClient):
         self._gateways.note(balances.seq)
         return balances
 
-    def log(self, first: int = 1) -> AsyncGenerator[Entry, None]:
-        """What this broker submitted and what touches its accounts, from `first` to the end of the log."""
-        return _entries(self._log_pages(first))
+    def log(self, first: int = 1, *, generation: str | None = None) -> AsyncGenerator[Entry, None]:
+        """What this broker submitted and what touches its accounts, from `first` to the end of the log.
 
-    def feed(self, first: int = 1) -> AsyncGenerator[Entry, None]:
+        If `first` was saved in a `generation`, and a recovery has not kept that position, it raises `recovered`.
+        """
+        return _entries(self._log_pages(first, generation))
+
+    def feed(self, first: int = 1, *, generation: str | None = None) -> AsyncGenerator[Entry, None]:
         """As `log`, but it goes on with each new entry as it happens, with no gap or repeat whatever gateway fails."""
-        return _entries(self._gateways.feed(first))
+        return _entries(self._gateways.feed(first, generation))
 
     async def request(self, id: str | UUID) -> list[Entry]:
         """The entries of this broker's request with an id, however old it is. Of a split one, its first piece's."""
@@ -94,20 +102,26 @@ class AsyncClient(BaseClient):
         return answers.entry(await self._read(f"/v1/streams/{quote(stream, safe='')}/{number:d}"))
 
     async def statement(
-        self, account: int, *, first: int = 1, last: int | None = None, day: date | None = None
+        self,
+        account: int,
+        *,
+        first: int = 1,
+        last: int | None = None,
+        day: date | None = None,
+        generation: str | None = None,
     ) -> AsyncGenerator[Statement, None]:
         """The pages of an account's statement: from `first` to `last`, or for one business `day`.
 
-        Each page opens with the balances that the one before closed with.
+        Each page opens with the balances that the one before closed with. `generation` is as for `log`.
         """
         if last is None:
             # The end is fixed first, or the statement of a busy account would never reach it.
             last = (await self.query([], latest=True)).seq
         parameters: dict[str, Any] = {"from": first, "to": last, **({"date": day} if day else {})}
         while parameters["from"] is not None:
-            page = await self._read(f"/v1/accounts/{account:d}/statement?{urlencode(parameters)}")
+            page = await self._read(f"/v1/accounts/{account:d}/statement?{urlencode(parameters)}", None, generation)
             yield answers.statement(page)
-            parameters["from"] = page.get("next")
+            parameters["from"], generation = page.get("next"), None
 
     async def account(self, account: int) -> Account:
         """An account's record, with its authorities and its balances."""
@@ -135,6 +149,13 @@ class AsyncClient(BaseClient):
         """The last sequence number at each stage, and the nodes."""
         return answers.status(await self._read("/v1/status"))
 
+    async def renew_key(self, generation: str) -> str:
+        """The key that replaces this client's, once that gets `recovered` with this `generation`.
+
+        Reconcile your books before you trade again. This client keeps its old key, so make another with the new one.
+        """
+        return str((await self._read("/v1/keys/renew", {"generation": generation}))["key"])
+
     async def close(self) -> None:
         """Closes the connections. A later call opens new ones."""
         await self._gateways.close()
@@ -145,17 +166,17 @@ class AsyncClient(BaseClient):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _log_pages(self, first: int) -> AsyncGenerator[list[Any], None]:
+    async def _log_pages(self, first: int, generation: str | None) -> AsyncGenerator[list[Any], None]:
         while True:
-            page = await self._read(f"/v1/log?from={first:d}")
+            page = await self._read(f"/v1/log?from={first:d}", None, generation)
             yield page["entries"]
             if int(page["next"]) == first:
                 return
-            first = int(page["next"])
+            first, generation = int(page["next"]), None
 
-    async def _read(self, path: str, body: dict[str, Any] | None = None) -> Any:
+    async def _read(self, path: str, body: dict[str, Any] | None = None, generation: str | None = None) -> Any:
         encoded = None if body is None else json.dumps(body, default=dict).encode()
-        request = Request(path, encoded, is_quick=path == "/v1/query")
+        request = Request(path, encoded, is_quick=path == "/v1/query", generation=generation or self.generation)
         try:
             return await self._gateways.call(request, time.monotonic() + self._gateways.timeout)
         except OutcomeUnknown as failure:

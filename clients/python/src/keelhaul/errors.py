@@ -11,7 +11,9 @@ OVERLOAD = frozenset({"overloaded", "settlement_backlog", "storage_full"})
 PASSING = OVERLOAD | {"unavailable"}
 # Refusals that hold for every copy of a request, and not only for the one that was refused.
 FINAL = frozenset({"expired", "id_conflict", "stream_conflict"})
-LASTING = FINAL | set("malformed too_large unauthenticated forbidden not_found pruned out_of_order halted".split())
+LASTING = FINAL | set(
+    "malformed too_large unauthenticated forbidden not_found pruned out_of_order halted recovered".split()
+)
 
 
 class Error(Exception):
@@ -20,12 +22,17 @@ class Error(Exception):
     With `too_large`, `fits` says how many of the first transactions would be taken. If this broker alone is
     refused, `share` names the share that it is over. `retry_after` is the wait that the venue asked for, in seconds.
     `is_final` says that a refusal holds for every copy of the request.
+
+    With `recovered`, and with an unknown outcome that it led to, `generation` names the venue's new generation, and
+    `kept_through` is the last transaction that is as this client saw it.
     """
 
     next: int | None = None
     fits: int | None = None
     share: str | None = None
     retry_after: float = 0.0
+    generation: str | None = None
+    kept_through: int | None = None
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(code, message)
@@ -66,6 +73,13 @@ def unknown(message: str) -> OutcomeUnknown:
     return OutcomeUnknown("outcome_unknown", message)
 
 
+def in_doubt(cause: Error) -> OutcomeUnknown:
+    """The failure of a request of which some copy may have been applied, whatever the last one got."""
+    doubt = unknown(f"it was sent, and may have been sequenced ({cause})")
+    doubt.generation, doubt.kept_through = cause.generation, cause.kept_through
+    return doubt
+
+
 def from_body(error: dict[str, Any], retry_after_header: str) -> Error:
     """A code that this version does not know promises nothing."""
     code = error["code"]
@@ -75,6 +89,8 @@ def from_body(error: dict[str, Any], retry_after_header: str) -> Error:
     failure = kind(code, error["message"])
     failure.next = int(error["next"]) if "next" in error else None
     failure.fits, failure.share = error.get("fits"), error.get("share")
+    if code == "recovered":
+        failure.generation, failure.kept_through = error["generation"], int(error["kept_through"])
     failure.is_final |= error.get("final", False)
     # The header is the same advice, rounded up to whole seconds.
     failure.retry_after = error["retry_after_ms"] / 1000 if "retry_after_ms" in error else float(retry_after_header)

@@ -28,6 +28,8 @@ COPY_TIMEOUT = aiohttp.ClientTimeout(total=6, connect=5)
 FEED_TIMEOUT = aiohttp.ClientTimeout(total=None, connect=2.5, sock_read=2.5)
 # A gateway reads no longer body. Every request that it would take fits, so no client can have had a longer one applied.
 BODY_BYTES_MAX = 32 << 20
+# Every answer names the venue's generation in this header. In a request it names that of `from` or `min_seq`.
+GENERATION = "Keelhaul-Generation"
 
 NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
 # The last three come from an answer that is not the API's, such as a proxy's page.
@@ -57,6 +59,8 @@ class Request:
     # How many copies got the results of an earlier one. On a stream it matters whether that one was ours.
     replays: int = 0
     is_on_stream: bool = False
+    # The generation in which its position in the sequence was learnt.
+    generation: str | None = None
 
     @classmethod
     def submission(cls, body: dict[str, Any], *, was_sent: bool) -> "Request":
@@ -87,6 +91,10 @@ class Backoff:
         wait = max(advised, self._pause) + random.uniform(0, self._pause)
         self.until = max(self.until, time.monotonic() + wait)
         self._faults, self._advised, self._pause = 0, 0.0, min(2 * self._pause, PAUSE_MAX)
+
+
+def _naming(generation: str | None) -> dict[str, str]:
+    return {GENERATION: generation} if generation else {}
 
 
 async def _failure(response: aiohttp.ClientResponse) -> Error:
@@ -124,6 +132,7 @@ class Gateways:
         self._preferred = random.randrange(len(urls))
         self._usual_wait = self._overloaded_until = 0.0
         self.seen = 0
+        self.generation: str | None = None
 
     def note(self, seq: int) -> None:
         """Later queries will cover this sequence number."""
@@ -185,13 +194,15 @@ class Gateways:
                 raise answer
         raise last
 
-    async def feed(self, first: int) -> AsyncGenerator[list[Any], None]:
+    async def feed(self, first: int, generation: str | None) -> AsyncGenerator[list[Any], None]:
         """Batches of entries without end, from one gateway after another. It fails if all fail for the timeout."""
         deadline, place = math.inf, self._preferred
         while True:
             try:
-                async with aclosing(self._events(self._urls[place % len(self._urls)], first)) as events:
+                url = self._urls[place % len(self._urls)]
+                async with aclosing(self._events(url, first, generation or self.generation)) as events:
                     async for entries, position, is_caught_up in events:
+                        generation = self.generation
                         # A mere heartbeat does not show that the gateway can serve the feed.
                         if is_caught_up or position > first:
                             first, deadline = position, math.inf
@@ -246,8 +257,14 @@ class Gateways:
         method = "GET" if request.body is None else "POST"
         try:
             async with session.request(
-                method, url + request.path, data=request.body, timeout=COPY_TIMEOUT, allow_redirects=False
+                method,
+                url + request.path,
+                data=request.body,
+                headers=_naming(request.generation),
+                timeout=COPY_TIMEOUT,
+                allow_redirects=False,
             ) as response:
+                self._note_generation(response)
                 answer = json.loads(await response.read()) if response.status == 200 else await _failure(response)
         except NOT_SENT as cause:
             answer = Refused("unavailable", f"cannot connect to {url}: {cause}")
@@ -259,10 +276,20 @@ class Gateways:
                 self._overloaded_until = time.monotonic() + answer.retry_after + LATE_MAX
         return answer
 
-    async def _events(self, url: str, first: int) -> AsyncGenerator[tuple[list[Any], int, bool], None]:
+    def _note_generation(self, response: aiohttp.ClientResponse) -> None:
+        """A refusal does not count, as what the client has seen so far is not of that generation."""
+        if response.status == 200:
+            self.generation = response.headers.get(GENERATION, self.generation)
+
+    async def _events(
+        self, url: str, first: int, generation: str | None
+    ) -> AsyncGenerator[tuple[list[Any], int, bool], None]:
         """One gateway's feed, until it fails: any entries, where to go on from, and whether that is the end."""
         try:
-            async with self._session().get(f"{url}/v1/feed?from={first:d}", timeout=FEED_TIMEOUT) as response:
+            async with self._session().get(
+                f"{url}/v1/feed?from={first:d}", headers=_naming(generation), timeout=FEED_TIMEOUT
+            ) as response:
+                self._note_generation(response)
                 if response.status != 200:
                     raise await _failure(response)
                 unfinished = b""

@@ -61,11 +61,11 @@ async def submit(gateways: Gateways, id: str, txs: list[Transaction], legs: bool
 
 def _verdict(failure: Error, request: Request, id: str, results: list[Result]) -> Error:
     if not isinstance(failure, Refused) or (request.in_doubt and not failure.is_final):
-        doubt = errors.unknown(f"it was sent, and may have been sequenced ({failure})")
+        doubt = errors.in_doubt(failure)
         doubt.id, doubt.results = id, results
         return doubt
     if not results:
         return failure
     partly = PartlyApplied(failure.code, f"{failure.message}; the first {len(results)} transactions were applied")
-    partly.results = results
+    partly.results, partly.generation, partly.kept_through = results, failure.generation, failure.kept_through
     return partly

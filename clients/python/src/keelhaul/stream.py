@@ -135,7 +135,7 @@ class AsyncStream:
                     submission.piece_size, was_sent = failure.fits, request.in_doubt
                     continue
                 if confirmed or (request.in_doubt and not failure.is_final):
-                    raise errors.unknown(f"it was sent, and may have been sequenced ({failure})") from failure
+                    raise errors.in_doubt(failure) from failure
                 self._open = None
                 raise
             # Numbers are used in order, so if these were new, no later one has been used.

@@ -21,7 +21,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |client, _| {
-        let reply = client.query_at(&args.accounts, args.freshness.min_seq).await?;
+        let reply = args.freshness.query(&client, &args.accounts).await?;
         if args.json {
             say!("{}", serde_json::to_string_pretty(&reply)?);
             return Ok(());

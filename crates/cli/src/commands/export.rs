@@ -47,7 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure_apart([args.cluster.path()], [&*args.out])?;
     args.cluster.run(async |client, status| {
         // Not from the status, which is old on the small side of a partition.
-        let mut last = Seq(client.query_at(&[], args.freshness.min_seq).await?.seq);
+        let mut last = Seq(args.freshness.query(&client, &[]).await?.seq);
         let mut output = Output::replace(&args.out)?;
         if matches!(args.what, What::Balances | What::Reserved) {
             let balances;

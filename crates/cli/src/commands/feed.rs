@@ -10,6 +10,9 @@ pub struct Args {
     /// The first transaction [default: the next to be executed]
     #[arg(long, value_name = "SEQ")]
     from: Option<u64>,
+    /// The generation in which --from was learnt, as `status` shows it. Fail if a recovery has not kept that position
+    #[arg(long, value_name = "NAME", requires = "from")]
+    generation: Option<String>,
     /// Stop after this transaction [default: never]
     #[arg(long, value_name = "SEQ")]
     to: Option<u64>,
@@ -20,7 +23,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |client, status| {
         let last = args.to.unwrap_or(u64::MAX);
-        let mut feed = client.feed(Seq(args.from.unwrap_or(status.executed + 1)));
+        let mut feed =
+            client.saved_in(args.generation.clone()).feed(Seq(args.from.unwrap_or(status.executed + 1)));
         while feed.position().0 <= last {
             let mut text = String::new();
             for entry in feed.next_entries().await?.iter().filter(|entry| entry.seq <= last) {

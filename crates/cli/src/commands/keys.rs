@@ -1,10 +1,11 @@
 //! `keelhaul keys`.
 
+use anyhow::Context;
 use keelhaul_client::rpc::{AddKeyRequest, Key};
 
 use crate::cluster::ClusterArgs;
 
-/// Add, revoke and list API keys on a running cluster
+/// Add, revoke, renew and list API keys on a running cluster
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -31,37 +32,57 @@ enum Action {
         /// The key's id, from `keys list`
         id: String,
     },
-    /// List the broker and the id of every key in force
+    /// List the broker and the id of every key in force, and of every one that can still be renewed
     List,
+    /// After a recovery, exchange the key given with --key for the one that replaces it. Reconcile your books first
+    Renew {
+        /// The generation that the error `recovered` named
+        generation: String,
+    },
+    /// After a recovery that may have lost revocations, let the keys that `keys list` calls renewable be renewed
+    Approve,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    args.cluster.run(async |client, _| {
-        match args.action {
-            Action::Add { broker, read_only, valid_for_days } => {
-                let valid_for_seconds = valid_for_days.map(|days| days * 86_400);
-                let request = AddKeyRequest {
-                    broker: broker.into(),
-                    read_only: Some(read_only),
-                    valid_for_seconds,
-                    ..Default::default()
-                };
-                let key = client.add_key_with(request).await?;
-                say!("broker {broker}{}\nid {}\nkey {}", limits(&key), key.id, key.key());
+pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
+    match action {
+        Action::Add { broker, read_only, valid_for_days } => cluster.run(async |client, _| {
+            let request = AddKeyRequest {
+                broker: broker.into(),
+                read_only: Some(read_only),
+                valid_for_seconds: valid_for_days.map(|days| days * 86_400),
+                ..Default::default()
+            };
+            show_new(&client.add_key_with(request).await?);
+            Ok(())
+        }),
+        Action::Revoke { id } => cluster.run(async |client, _| {
+            say!("Revoked a key of broker {}.", client.revoke_key(&id).await?.broker);
+            Ok(())
+        }),
+        Action::List => cluster.run(async |client, _| {
+            let list = client.key_list().await?;
+            let renewable =
+                if list.awaits_approval { " renewable after `keys approve`" } else { " renewable" };
+            for (keys, remark) in [(list.keys, ""), (list.renewable, renewable)] {
+                keys.iter().for_each(|key| say!("{:>5} {}{}{remark}", key.broker, key.id, limits(key)));
             }
-            Action::Revoke { id } => {
-                say!("Revoked a key of broker {}.", client.revoke_key(&id).await?.broker)
-            }
-            Action::List => {
-                client
-                    .keys()
-                    .await?
-                    .iter()
-                    .for_each(|key| say!("{:>5} {}{}", key.broker, key.id, limits(key)));
-            }
-        }
-        Ok(())
-    })
+            Ok(())
+        }),
+        Action::Renew { generation } => cluster.run_at_once(async |client| {
+            show_new(&client.renew_key(&generation).await?);
+            Ok(())
+        }),
+        Action::Approve => cluster.run(async |client, status| {
+            let generation =
+                status.generation.context("this gateway's release has no renewals to approve")?;
+            say!("{} keys can be renewed.", client.approve_keys(&generation).await?.renewable.len());
+            Ok(())
+        }),
+    }
+}
+
+fn show_new(key: &Key) {
+    say!("broker {}{}\nid {}\nkey {}", key.broker, limits(key), key.id, key.key());
 }
 
 fn limits(key: &Key) -> String {

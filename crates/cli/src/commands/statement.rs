@@ -18,6 +18,9 @@ pub struct Args {
     /// The first transaction [default: 1]
     #[arg(long, value_name = "SEQ")]
     from: Option<u64>,
+    /// The generation in which --from was learnt, as `status` shows it. Fail if a recovery has not kept that position
+    #[arg(long, value_name = "NAME", requires = "from")]
+    generation: Option<String>,
     /// The last transaction [default: all that was acknowledged]
     #[arg(long, value_name = "SEQ")]
     to: Option<u64>,
@@ -36,13 +39,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             None => client.query_at(&[], None).await?.seq,
         };
         let date = args.date.map(|date| date.to_string());
-        let mut request =
-            StatementRequest { account: args.account, from: args.from, to: Some(to), date, ..Default::default() };
+        let mut request = StatementRequest {
+            account: args.account,
+            from: args.from,
+            to: Some(to),
+            date,
+            limit: None,
+            generation: args.generation.clone(),
+        };
         let assets = if args.json { Vec::new() } else { client.assets().await? };
         let symbols = assets.into_iter().map(|record| (record.asset, record.symbol)).collect();
         let (mut is_first, mut separator) = (true, "");
         loop {
             let page = client.statement(request.clone()).await?;
+            request.generation = None;
             print(&if args.json {
                 json(&page, is_first, &mut separator)?
             } else {

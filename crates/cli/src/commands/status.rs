@@ -27,6 +27,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         } else {
             print_nodes(&status.nodes, status.feature_level);
             print_stages(&status);
+            status.generation.iter().for_each(|name| say!("Generation {name}"));
         }
         if let Some(batch) = status.halted {
             bail!("the venue is halted: a challenge of batch {batch} was upheld");

@@ -208,8 +208,11 @@ async fn grpc_gives_typed_entries_and_legs_in_a_session(buyer: &Caller) {
     });
     let legs = reply.await.results.remove(0).legs.unwrap().legs;
     assert_eq!(json!(legs), json!([leg("delivery", 12, 25, 1, 3)]));
-    let mut feed =
-        client.feed(buyer.grpc(rpc::FeedRequest { from: 17, ..Default::default() })).await.unwrap().into_inner();
+    let mut feed = client
+        .feed(buyer.grpc(rpc::FeedRequest { from: 17, ..Default::default() }))
+        .await
+        .unwrap()
+        .into_inner();
     let entry = until(async || feed.message().await.unwrap().unwrap().entries.pop()).await;
     assert_eq!((entry.transaction, entry.legs), (Some(typed), legs));
 }

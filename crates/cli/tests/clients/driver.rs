@@ -10,9 +10,11 @@
 //! | `try - FROM TO AMOUNT...`, a dry run | each status and its reason |
 //! | `balance ACCOUNT` | the amount |
 //! | `statement ACCOUNT` | the number of pages, the number of lines, and the closing balance |
-//! | `feed SEQ` | each entry's sequence number, without end |
+//! | `feed SEQ [GENERATION]` | each entry's sequence number, without end |
+//! | `generation` | the name of the generation that last answered |
+//! | `renew GENERATION` | the key that replaces the client's |
 //!
-//! Any command may also answer `refused CODE`.
+//! Any command may also answer `refused CODE`, or `refused recovered GENERATION KEPT_THROUGH`.
 
 use std::{
     collections::HashMap,

@@ -25,6 +25,9 @@ pub async fn serve(manifest: Manifest, timeout: Duration, waits: bool, mut order
                     Some(code) => format!("partly {} {}", code.name(), progress.confirmed.len()),
                     None => format!("unknown {}", progress.id),
                 }),
+                Err(Failure { recovered: Some(it), .. }) => {
+                    say(format!("refused recovered {} {}", it.generation, it.kept_through))
+                }
                 Err(failure) => say(format!("refused {}", failure.code.name())),
             }
         });
@@ -50,8 +53,11 @@ async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(
                 }
             }
         }
-        ["feed", from] => {
-            let mut feed = client.feed(Seq(from.parse().unwrap()));
+        ["generation"] => say(client.generation().unwrap()),
+        ["renew", generation] => say(client.renew_key(generation).await?.key.unwrap()),
+        ["feed", from, ..] => {
+            let mut feed =
+                client.saved_in(words.get(2).map(|&name| name.into())).feed(Seq(from.parse().unwrap()));
             loop {
                 feed.next_entries().await?.iter().for_each(|entry| say(entry.seq.to_string()));
             }

@@ -78,7 +78,11 @@ impl Code {
             Self::Unauthenticated => 401,
             Self::Forbidden => 403,
             Self::NotFound => 404,
-            Self::OutOfOrder | Self::StreamConflict | Self::AlreadyApplied | Self::IdConflict | Self::Recovered => 409,
+            Self::OutOfOrder
+            | Self::StreamConflict
+            | Self::AlreadyApplied
+            | Self::IdConflict
+            | Self::Recovered => 409,
             Self::Pruned | Self::Expired => 410,
             Self::TooLarge => 413,
             Self::Overloaded | Self::SettlementBacklog => 429,
@@ -190,6 +194,15 @@ impl Failure {
             Code::Expired | Code::StreamConflict => true,
             Code::IdConflict => self.fits.is_none(),
             _ => self.is_final,
+        }
+    }
+
+    /// The unknown outcome that this failure of one copy, or one piece, leaves a request with.
+    #[must_use]
+    pub fn in_doubt(&self, fate: impl fmt::Display) -> Self {
+        Self {
+            recovered: self.recovered.clone(),
+            ..Code::OutcomeUnknown.because(format_args!("{fate} ({self})"))
         }
     }
 

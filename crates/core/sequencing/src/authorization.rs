@@ -125,13 +125,16 @@ impl Authorizer {
                 return self.allows_renewal(change, grant, registry);
             }
         }
-        proof.epoch() == self.epoch && !grant.is_read_only && [broker, BrokerId::VENUE].contains(&grant.broker)
+        proof.epoch() == self.epoch
+            && !grant.is_read_only
+            && [broker, BrokerId::VENUE].contains(&grant.broker)
     }
 
     /// All that a key of an earlier epoch may do is to add one of its family that has the same grant.
     fn allows_renewal(&self, change: &KeyChange, grant: KeyGrant, registry: &Registry) -> bool {
-        let holds_it =
-            |hold: Hash| Epoch::of_id(&change.author) < Epoch::of_id(&hold) && registry.key_change(&hold).is_none();
+        let holds_it = |hold: Hash| {
+            Epoch::of_id(&change.author) < Epoch::of_id(&hold) && registry.key_change(&hold).is_none()
+        };
         grant.broker != BrokerId::VENUE
             && change.grant == Some(grant)
             && keys::family(&change.author).contains(&change.key)

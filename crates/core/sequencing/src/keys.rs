@@ -60,7 +60,11 @@ impl Registry {
     /// A family has at most one key in each epoch, and ends when any of its keys is revoked.
     fn renew_key(&mut self, change: &KeyChange) -> Disposition {
         let epoch = Epoch::of_id(&change.key);
-        if self.keys.range(family(&change.key)).any(|(id, grant)| grant.is_none() || Epoch::of_id(id) == epoch) {
+        if self
+            .keys
+            .range(family(&change.key))
+            .any(|(id, grant)| grant.is_none() || Epoch::of_id(id) == epoch)
+        {
             return Disposition::AuthorRevoked;
         }
         self.change_key(change.key, change.grant);
@@ -75,9 +79,7 @@ impl Registry {
 
     fn is_full_of_keys(&self, epoch: Epoch) -> bool {
         let grants = self.standing_keys().filter(|(id, _)| Epoch::of_id(id) == epoch).filter_map(|it| it.1);
-        self.keys.len() >= KEYS_MAX
-            && grants.filter(|it| !it.has_expired(self.key_time)).count()
-                >= KEYS_MAX
+        self.keys.len() >= KEYS_MAX && grants.filter(|it| !it.has_expired(self.key_time)).count() >= KEYS_MAX
     }
 
     /// Follows a stamp. When the time is set back, nobody knows that it is right now, so what has expired stays so. But the

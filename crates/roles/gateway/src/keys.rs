@@ -36,7 +36,14 @@ pub(crate) struct Keys {
 
 impl Keys {
     pub fn new(first: Keyring) -> Self {
-        Self { initial_venue_keys: initial_venue_keys(&first), progress: KeyProgress::default(), first, current: None, is_asking: false, time: Timestamp::default() }
+        Self {
+            initial_venue_keys: initial_venue_keys(&first),
+            progress: KeyProgress::default(),
+            first,
+            current: None,
+            is_asking: false,
+            time: Timestamp::default(),
+        }
     }
 
     pub fn keyring(&self) -> Option<&Arc<Keyring>> {

@@ -61,9 +61,12 @@ pub fn status_of(failure: Failure) -> Status {
         Code::Forbidden => tonic::Code::PermissionDenied,
         Code::NotFound => tonic::Code::NotFound,
         Code::Pruned => tonic::Code::OutOfRange,
-        Code::OutOfOrder | Code::StreamConflict | Code::IdConflict | Code::Expired | Code::Halted | Code::Recovered => {
-            tonic::Code::FailedPrecondition
-        }
+        Code::OutOfOrder
+        | Code::StreamConflict
+        | Code::IdConflict
+        | Code::Expired
+        | Code::Halted
+        | Code::Recovered => tonic::Code::FailedPrecondition,
         Code::AlreadyApplied => tonic::Code::AlreadyExists,
         Code::Overloaded | Code::SettlementBacklog | Code::StorageFull => tonic::Code::ResourceExhausted,
         Code::Unavailable => tonic::Code::Unavailable,

@@ -89,11 +89,11 @@ struct Driver {
     flush_at: Instant,
 }
 
-pub fn spawn(shared: &Shared) -> mpsc::UnboundedSender<Command> {
+pub fn spawn(shared: &Arc<Shared>) -> mpsc::UnboundedSender<Command> {
     let (command_sender, commands) = mpsc::unbounded_channel();
     let (event_sender, events) = mpsc::channel(QUEUE_EVENTS_MAX);
-    for (link, rpc) in shared.gateways.iter().enumerate() {
-        tokio::spawn(link::maintain(link, rpc.clone(), shared.options.key.clone(), event_sender.clone()));
+    for link in 0..shared.gateways.len() {
+        tokio::spawn(link::maintain(link, shared.clone(), event_sender.clone()));
     }
     tokio::spawn(Driver::new(shared.options.clone(), Instant::now()).run(commands, events));
     command_sender

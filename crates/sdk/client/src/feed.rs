@@ -10,7 +10,7 @@ use keelhaul_clearing::Seq;
 use tokio::time::{sleep, timeout};
 use tonic::Streaming;
 
-use crate::{Client, Code, Failure, link::with_key};
+use crate::{Client, Code, Failure};
 
 /// A gateway sends something every second, so one that is silent for this long is left.
 const SILENCE_MAX: Duration = Duration::from_millis(2_500);
@@ -28,7 +28,8 @@ pub struct Feed {
 }
 
 impl Client {
-    /// This key's entries from a transaction on. To survive a restart, save [`Feed::position`] with your books.
+    /// This key's entries from a transaction on. To survive a restart, save [`Feed::position`] and [`Self::generation`]
+    /// with your books, and go on through [`Self::saved_in`].
     pub fn feed(&self, from: Seq) -> Feed {
         let gateway = self.shared.preferred.load(Ordering::Relaxed);
         Feed { client: self.clone(), next: from, gateway, replies: None, failing_since: None }
@@ -78,9 +79,11 @@ impl Feed {
         if let Some(replies) = &mut self.replies {
             return replies.message().await.map_err(failed)?.ok_or(None);
         }
-        let request = with_key(rpc::FeedRequest { from: self.next.0, ..Default::default() }, &self.client.key);
+        let request = self.client.request(rpc::FeedRequest { from: self.next.0, ..Default::default() });
         let mut gateway = self.client.shared.gateways[self.gateway].clone();
-        let replies = self.replies.insert(gateway.feed(request).await.map_err(failed)?.into_inner());
+        let replies =
+            self.replies.insert(self.client.shared.open(gateway.feed(request).await.map_err(failed)?));
+        self.client.saved_in = None;
         replies.message().await.map_err(failed)?.ok_or(None)
     }
 }

@@ -16,6 +16,7 @@
 mod back_office;
 mod driver;
 mod feed;
+mod generation;
 mod hedging;
 mod link;
 mod pipeline;
@@ -28,7 +29,7 @@ mod unordered;
 
 use std::{
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::{Duration, SystemTime},
@@ -40,7 +41,7 @@ use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_manifest::Manifest;
 pub use keelhaul_public_types::{
     RequestId,
-    api::{Code, Failure, Progress},
+    api::{Code, Failure, Progress, Recovered},
 };
 pub use reads::{Entry, LogPage};
 pub use results::Results;
@@ -110,6 +111,8 @@ pub struct Client {
     key: Arc<str>,
     /// This key's requests with ids.
     requests: Arc<QueueHandle>,
+    /// The generation in which the caller learnt the positions that it gives, if not the one that answered last.
+    saved_in: Option<String>,
 }
 
 struct Shared {
@@ -119,6 +122,8 @@ struct Shared {
     preferred: AtomicUsize,
     /// The highest sequence number that was acknowledged or read.
     seen: AtomicU64,
+    /// The generation that answered last.
+    generation: Mutex<Option<String>>,
     /// Transactions without an answer. Its limit is what bounds the queue of commands.
     outstanding: AtomicUsize,
     /// How many queues were opened for ids, and how many for streams. Each kind is spread over the gateways.
@@ -140,18 +145,19 @@ impl Client {
             gateways,
             preferred: start.into(),
             seen: 0.into(),
+            generation: None.into(),
             outstanding: 0.into(),
             queues_opened: [start.into(), start.into()],
         });
         let requests = QueueHandle::open(shared.clone(), driver::spawn(&shared), key.clone(), None);
-        Ok(Self { shared, key, requests: requests.into() })
+        Ok(Self { shared, key, requests: requests.into(), saved_in: None })
     }
 
     /// Acts with another key, over the same connections.
     #[must_use]
     pub fn with_key(&self, key: &str) -> Self {
         let key: Arc<str> = key.into();
-        Self { shared: self.shared.clone(), requests: self.requests.sibling(key.clone(), None).into(), key }
+        Self { requests: self.requests.sibling(key.clone(), None).into(), key, ..self.clone() }
     }
 
     /// The highest sequence number that this client, with all its clones, was acknowledged or has read.

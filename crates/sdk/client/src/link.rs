@@ -5,6 +5,7 @@
 
 use std::{
     collections::VecDeque,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -20,7 +21,7 @@ use tonic::{
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
 
-use crate::{Code, Failure, Results, hedging};
+use crate::{Code, Failure, Results, Shared, hedging};
 
 /// A gateway is pinged this often, once its distance is known and it is in touch with the cluster.
 const PING_PERIOD: Duration = Duration::from_secs(1);
@@ -89,16 +90,17 @@ pub fn with_key<Message>(message: Message, key: &str) -> Request<Message> {
 }
 
 /// Keeps a session open to gateway number `link`, until the driver is gone.
-pub async fn maintain(link: usize, mut rpc: Rpc, key: String, events: mpsc::Sender<(usize, Event)>) {
+pub async fn maintain(link: usize, shared: Arc<Shared>, events: mpsc::Sender<(usize, Event)>) {
+    let (mut rpc, key) = (shared.gateways[link].clone(), &shared.options.key);
     let tell = async |event| drop(events.send((link, event)).await);
     let sessions = async {
         loop {
             let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
-            match timeout(CLIENT_ATTEMPT_TIMEOUT, rpc.session(with_key(ReceiverStream::new(queue), &key)))
+            match timeout(CLIENT_ATTEMPT_TIMEOUT, rpc.session(with_key(ReceiverStream::new(queue), key)))
                 .await
             {
                 Ok(Ok(response)) => {
-                    let mut messages = response.into_inner();
+                    let mut messages = shared.open(response);
                     tell(Event::Opened(sender)).await;
                     while let Ok(Some(answers)) = messages.message().await {
                         tell(decode(answers)).await;

@@ -382,7 +382,7 @@ pub fn retry_pause(failure: &Failure) -> Duration {
 }
 
 fn unknown(cause: &Failure) -> Failure {
-    Code::OutcomeUnknown.because(format_args!("it was sent, and may have been sequenced ({cause})"))
+    cause.in_doubt("it was sent, and may have been sequenced")
 }
 
 #[cfg(test)]

@@ -18,10 +18,7 @@ use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
 use tokio::time::timeout;
 use tonic::{ConnectError, Request, Response};
 
-use crate::{
-    Client, Code, Failure, OnRefusal,
-    link::{Rpc, with_key},
-};
+use crate::{Client, Code, Failure, OnRefusal, link::Rpc};
 
 /// A small read takes a few milliseconds. With this, a paused gateway costs it under 60.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(40);
@@ -113,7 +110,8 @@ impl Client {
 
     /// Up to `limit` entries of the log, perhaps fewer.
     pub async fn log(&self, from: Seq, limit: u64) -> Result<LogPage, Failure> {
-        let request = rpc::LogRequest { from: from.0, limit: Some(limit), packed: true, brief: true, generation: None };
+        let request =
+            rpc::LogRequest { from: from.0, limit: Some(limit), packed: true, brief: true, generation: None };
         let reply = call!(self, SLOW_CALL_HEDGE_DELAY, get_log, request)?;
         let decode = |entry: &rpc::LogEntry| {
             let outcome =
@@ -223,11 +221,15 @@ impl Client {
 
     /// For the venue: every key in force.
     pub async fn keys(&self) -> Result<Vec<rpc::Key>, Failure> {
-        Ok(call!(self, HEDGE_DELAY, list_keys, rpc::ListKeysRequest {})?.keys)
+        Ok(self.key_list().await?.keys)
     }
 
     /// A call that changes something. It is refused only if every copy was, or reached no gateway.
-    async fn change<Message: Clone, Reply, Call: Future<Output = Result<Response<Reply>, tonic::Status>>>(
+    pub(crate) async fn change<
+        Message: Clone,
+        Reply,
+        Call: Future<Output = Result<Response<Reply>, tonic::Status>>,
+    >(
         &self,
         message: Message,
         method: impl Fn(Rpc, Request<Message>) -> Call,
@@ -266,7 +268,7 @@ impl Client {
     ) -> Result<Reply, Failure> {
         let options = &self.shared.options;
         let ask = |gateway: usize| {
-            let request = with_key(message.clone(), &self.key);
+            let request = self.request(message.clone());
             let call =
                 timeout(CLIENT_ATTEMPT_TIMEOUT, method(self.shared.gateways[gateway].clone(), request));
             async move {
@@ -281,7 +283,7 @@ impl Client {
                     if failure.code.is_retryable()
                         && options.on_refusal == OnRefusal::Retry
                         && Instant::now() < deadline => {}
-                result => return result.map(Response::into_inner),
+                result => return result.map(|response| self.shared.open(response)),
             }
             tokio::time::sleep(RETRY_PAUSE).await;
         }

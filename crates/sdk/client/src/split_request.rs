@@ -43,8 +43,8 @@ fn combine(answers: Vec<Result<Results, Failure>>) -> Result<Results, Failure> {
             Ok(piece) => results.append(piece, true),
             // A refusal would promise that nothing of the request was applied.
             Err(failure) if is_partial => {
-                return Err(Code::OutcomeUnknown.because(format_args!(
-                    "it was sent in pieces, and only its first {} transactions are confirmed ({failure})",
+                return Err(failure.in_doubt(format_args!(
+                    "it was sent in pieces, and only its first {} transactions are confirmed",
                     results.len()
                 )));
             }

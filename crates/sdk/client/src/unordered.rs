@@ -79,7 +79,7 @@ impl Request {
         };
         let progress =
             Progress { id, confirmed: self.results.outcomes, refusal: is_certain.then_some(failure.code) };
-        let unknown = Code::OutcomeUnknown.because(format_args!("request {id} {fate} ({failure})"));
+        let unknown = failure.in_doubt(format_args!("request {id} {fate}"));
         (self.done)(Err(Failure { progress: Some(progress.into()), ..unknown }));
     }
 }

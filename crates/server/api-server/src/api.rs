@@ -96,7 +96,8 @@ impl Api {
         let (calls, queue) = mpsc::unbounded_channel();
         let pulse = Arc::new(Pulse::default());
         let (node, keys) = GatewayNode::new(gateway, queue, pulse.clone());
-        let service = Service::new(calls, keys, node.time.clone(), node.key_check.clone(), recoveries, stopping);
+        let service =
+            Service::new(calls, keys, node.time.clone(), node.key_check.clone(), recoveries, stopping);
         tokio::spawn(key_check::run(service.clone()));
         tokio::spawn(follower::run(service.clone()));
         tokio::spawn(venue_time::stamp_log(service.clone()));
@@ -117,12 +118,14 @@ impl Api {
         form: Form,
         deadline: Deadline,
     ) -> Result<Caller, Failure> {
-        let text = bearer(request.headers()).ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
+        let text = bearer(request.headers())
+            .ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
         self.service.await_keys().await;
         self.service.ensure_running()?;
         let (key, path) = (KeyProof::of(text), request.uri().path());
         let to_renew = path == "/v1/keys/renew" || path.strip_prefix(grpc::PREFIX) == Some("RenewKey");
-        let grant = match self.service.admit_at_once(text, &key, to_renew && request.method() == Method::POST) {
+        let grant = match self.service.admit_at_once(text, &key, to_renew && request.method() == Method::POST)
+        {
             Some(verdict) => verdict,
             None => self.service.admit_when_sure(&key).boxed().await,
         }?;
@@ -137,7 +140,18 @@ impl Api {
             (self.service.clone(), connection.clone(), quota.memory.reserve(CALL_BYTES)?);
         let generation = request.headers().get(GENERATION);
         let generation = generation.map(|name| String::from_utf8_lossy(name.as_bytes()).into_owned());
-        Ok(Caller { service, connection, broker: grant.broker, key, grant, form, quota, memory, shed, generation })
+        Ok(Caller {
+            service,
+            connection,
+            broker: grant.broker,
+            key,
+            grant,
+            form,
+            quota,
+            memory,
+            shed,
+            generation,
+        })
     }
 
     async fn call(
@@ -179,7 +193,13 @@ impl Routes for Api {
     async fn answer(&self, request: Request<Incoming>, connection: &Connection) -> (Response, Unsent) {
         let path = request.uri().path();
         let (form, writes) = if let Some(method) = path.strip_prefix(grpc::PREFIX) {
-            (Form::Typed, matches!(method, "Submit" | "RecordFileRun" | "AddKey" | "RevokeKey" | "RenewKey" | "ApproveKeys"))
+            (
+                Form::Typed,
+                matches!(
+                    method,
+                    "Submit" | "RecordFileRun" | "AddKey" | "RevokeKey" | "RenewKey" | "ApproveKeys"
+                ),
+            )
         } else if path.starts_with("/v1/") && !path.starts_with("/v1/snapshots") {
             (Form::Json, request.method() != Method::GET && path != "/v1/query")
         } else {

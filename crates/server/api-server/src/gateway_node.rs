@@ -12,7 +12,9 @@ use keelhaul_protocol::{
 use keelhaul_runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, mpsc::UnboundedReceiver, oneshot, watch};
 
-use crate::{broker_quota::Permit, key_check::KeyCheck, pulse::Pulse, session::SessionTicket, venue_time::VenueTime};
+use crate::{
+    broker_quota::Permit, key_check::KeyCheck, pulse::Pulse, session::SessionTicket, venue_time::VenueTime,
+};
 
 /// The most calls that are taken at once, so that the gateway's turn stays short.
 const CALLS_PER_TURN_MAX: usize = 2_048;
@@ -55,7 +57,18 @@ impl GatewayNode {
         pulse: Arc<Pulse>,
     ) -> (Self, KeyWatch) {
         let (keys, key_watch) = watch::channel(None);
-        (Self { gateway, keys, queue, calls: Vec::new(), pulse, time: Arc::default(), key_check: Arc::default() }, key_watch)
+        (
+            Self {
+                gateway,
+                keys,
+                queue,
+                calls: Vec::new(),
+                pulse,
+                time: Arc::default(),
+                key_check: Arc::default(),
+            },
+            key_watch,
+        )
     }
 
     pub(crate) async fn run(self, runtime: Runtime<Self>) -> Result<(), Fatal> {

@@ -35,7 +35,8 @@ impl Generation {
         let unknown = || Code::Malformed.because("`generation` names none that this venue has had");
         let kept_through = self.recoveries.kept_since(name).ok_or_else(unknown)?;
         if last_seen > kept_through {
-            let advice = "later numbers were given out again. Undo what you booked after it, and go on from there";
+            let advice =
+                "later numbers were given out again. Undo what you booked after it, and go on from there";
             return Err(self.recovered(kept_through, advice));
         }
         Ok(())

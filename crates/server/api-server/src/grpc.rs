@@ -119,7 +119,10 @@ pub async fn call(
         "RevokeKey" => one!(keys::revoke_key),
         "RenewKey" => {
             let key = bearer(&head.headers).unwrap_or_default();
-            encode(&handlers::keys::renew_key(caller, key, rpc::decode(bytes, make_room)?).boxed().await?, memory)
+            encode(
+                &handlers::keys::renew_key(caller, key, rpc::decode(bytes, make_room)?).boxed().await?,
+                memory,
+            )
         }
         "ApproveKeys" => one!(keys::approve_keys),
         "ListKeys" => one!(keys::list_keys),

@@ -56,7 +56,10 @@ impl KeyCheck {
         })?;
         let (now, mut sure_as_of) = (Some(Instant::now()), self.sure_as_of.subscribe());
         self.wanted.notify_one();
-        timeout(CHECK_TIME_MAX, sure_as_of.wait_for(|&time| time >= now)).await.map(drop).map_err(|_| unsure())
+        timeout(CHECK_TIME_MAX, sure_as_of.wait_for(|&time| time >= now))
+            .await
+            .map(drop)
+            .map_err(|_| unsure())
     }
 
     /// Whether the backup in the store reaches an entry of the log within some time.

@@ -69,8 +69,18 @@ impl Service {
     ) -> Self {
         let (quotas, directory, live_log) = Default::default();
         let keys_waiters = Semaphore::new(KEYS_WAITERS_MAX);
-        let shared =
-            Shared { gateway, keys, time, key_check, generation: recoveries.into(), keys_waiters, stopping, quotas, directory, live_log };
+        let shared = Shared {
+            gateway,
+            keys,
+            time,
+            key_check,
+            generation: recoveries.into(),
+            keys_waiters,
+            stopping,
+            quotas,
+            directory,
+            live_log,
+        };
         Self { shared: Arc::new(shared), permit: None, reader: BrokerId::VENUE }
     }
 
@@ -153,7 +163,12 @@ impl Service {
 
     /// What a key that is shown anew allows. It is `None` if the key may have been added since this gateway last heard.
     /// One from before a recovery is admitted only `to_renew` it.
-    pub fn admit_at_once(&self, key: &str, proof: &KeyProof, to_renew: bool) -> Option<Result<KeyGrant, Failure>> {
+    pub fn admit_at_once(
+        &self,
+        key: &str,
+        proof: &KeyProof,
+        to_renew: bool,
+    ) -> Option<Result<KeyGrant, Failure>> {
         let generation = self.generation();
         if proof.epoch() > generation.key_epoch {
             let refusal = "this key is from after a recovery that this gateway was left out of: use another";

@@ -190,9 +190,8 @@ impl Session {
             });
             return Ok(());
         };
-        let checked = async {
-            submit::check_message(&self.caller.service, access?, request.unwrap_or_default()).await
-        };
+        let checked =
+            async { submit::check_message(&self.caller.service, access?, request.unwrap_or_default()).await };
         match checked.await {
             Ok(request) if request.is_plain() => {
                 ticket.memory.add(request.held_bytes())?;

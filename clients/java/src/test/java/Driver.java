@@ -32,7 +32,8 @@ public class Driver {
             } catch (KeelhaulException.PartlyApplied partly) {
                 say.accept("partly " + partly.code() + " " + partly.applied().size());
             } catch (KeelhaulException refusal) {
-                say.accept("refused " + refusal.code());
+                String recovery = refusal.recovery().map(it -> " " + it.generation() + " " + it.keptThrough()).orElse("");
+                say.accept("refused " + refusal.code() + recovery);
             } catch (InterruptedException impossible) {
                 throw new AssertionError(impossible);
             }
@@ -49,8 +50,10 @@ public class Driver {
                 int lines = pages.stream().mapToInt(Statement::getLinesCount).sum();
                 say.accept(pages.size() + " " + lines + " " + pages.get(pages.size() - 1).getClosingOrThrow(1));
             }
+            case "generation" -> say.accept(client.generation());
+            case "renew" -> say.accept(client.renewKey(words[2]));
             case "feed" -> {
-                try (var feed = client.feed(Long.parseLong(words[2]))) {
+                try (var feed = client.feed(Long.parseLong(words[2]), words.length > 3 ? words[3] : null)) {
                     while (true) {
                         say.accept(feed.next().getSeq());
                     }

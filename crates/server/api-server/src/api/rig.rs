@@ -33,7 +33,14 @@ impl Rig {
         });
         let (_, keys) = watch::channel(Some(Arc::new(keys.collect())));
         let (gateway, calls) = mpsc::unbounded_channel();
-        let service = Service::new(gateway, keys, Arc::default(), Arc::default(), Recoveries::default(), Stopping::new());
+        let service = Service::new(
+            gateway,
+            keys,
+            Arc::default(),
+            Arc::default(),
+            Recoveries::default(),
+            Stopping::new(),
+        );
         let (router, gateway) = (http::routes(service.clone()), Some(between_turns).into());
         let pulse = Arc::new(Pulse::default());
         let api = Api { service: service.clone(), pulse: pulse.clone(), router, gateway };

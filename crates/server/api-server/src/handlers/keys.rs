@@ -27,15 +27,22 @@ const BACKUP_WAIT_MAX: Duration = Duration::from_secs(3);
 /// A new key is of use without a store, so it waits only as long as a sound one takes.
 const NEW_KEY_BACKUP_WAIT_MAX: Duration = Duration::from_secs(1);
 
-pub async fn add_key(caller: &Caller, headers: &HeaderMap, request: rpc::AddKeyRequest) -> Result<rpc::Key, Failure> {
+pub async fn add_key(
+    caller: &Caller,
+    headers: &HeaderMap,
+    request: rpc::AddKeyRequest,
+) -> Result<rpc::Key, Failure> {
     caller.require_venue()?;
     let broker = u16::try_from(request.broker)
         .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
     let seed = match headers.get("idempotency-key").filter(|_| request.seed.is_empty()) {
-        Some(id) if id.is_empty() => return Err(Code::Malformed.because("the header `Idempotency-Key` is empty")),
+        Some(id) if id.is_empty() => {
+            return Err(Code::Malformed.because("the header `Idempotency-Key` is empty"));
+        }
         // That header is no secret, so the caller's own key goes into the seed too.
         Some(id) => {
-            let secret = blake3::derive_key("keelhaul key seed", bearer(headers).unwrap_or_default().as_bytes());
+            let secret =
+                blake3::derive_key("keelhaul key seed", bearer(headers).unwrap_or_default().as_bytes());
             blake3::keyed_hash(&secret, id.as_bytes()).as_bytes().to_vec()
         }
         None => request.seed.to_vec(),
@@ -46,8 +53,7 @@ pub async fn add_key(caller: &Caller, headers: &HeaderMap, request: rpc::AddKeyR
         _ => {
             // A key keeps the terms that it was added with, so other terms make another key.
             let seconds = request.valid_for_seconds.map_or(u64::MAX, u64::from).to_le_bytes();
-            let parts: [&[u8]; _] =
-                [&broker.to_le_bytes(), &[request.read_only().into()], &seconds, &seed];
+            let parts: [&[u8]; _] = [&broker.to_le_bytes(), &[request.read_only().into()], &seconds, &seed];
             blake3::derive_key("keelhaul API key", &parts.concat())
         }
     });
@@ -68,14 +74,20 @@ pub async fn add_key(caller: &Caller, headers: &HeaderMap, request: rpc::AddKeyR
 }
 
 /// `old_key` is the caller's.
-pub async fn renew_key(caller: &Caller, old_key: &str, request: rpc::RenewKeyRequest) -> Result<rpc::Key, Failure> {
+pub async fn renew_key(
+    caller: &Caller,
+    old_key: &str,
+    request: rpc::RenewKeyRequest,
+) -> Result<rpc::Key, Failure> {
     let (generation, epoch) = (caller.service.generation(), caller.key.epoch());
     let recoveries = &generation.recoveries;
     if epoch == generation.key_epoch {
         return Err(Code::Forbidden.because("this key is in force, and needs no renewal"));
     }
     if caller.broker == BrokerId::VENUE {
-        return Err(Code::Forbidden.because("the venue's keys are never renewed: its new one is in cluster.json"));
+        return Err(
+            Code::Forbidden.because("the venue's keys are never renewed: its new one is in cluster.json")
+        );
     }
     if request.generation != recoveries.generation() {
         return Err(generation.void_key(epoch));
@@ -98,7 +110,10 @@ pub async fn renew_key(caller: &Caller, old_key: &str, request: rpc::RenewKeyReq
     Ok(rpc::Key { key: Some(key), ..describe(&id, grant) })
 }
 
-pub async fn approve_keys(caller: &Caller, request: rpc::ApproveKeysRequest) -> Result<rpc::ListKeysReply, Failure> {
+pub async fn approve_keys(
+    caller: &Caller,
+    request: rpc::ApproveKeysRequest,
+) -> Result<rpc::ListKeysReply, Failure> {
     caller.require_venue()?;
     let (author, recoveries) = (caller.write_access()?.key, &caller.service.generation().recoveries);
     if request.generation != recoveries.generation() {
@@ -144,7 +159,8 @@ pub async fn list_keys(caller: &Caller, _: rpc::ListKeysRequest) -> Result<rpc::
     let awaits_approval = keyring.contains_key(&generation.recoveries.approval_epoch().hold());
     let (mut keys, mut renewable) = (Vec::new(), Vec::new());
     for (id, &grant) in keyring.iter().filter(|(_, grant)| **grant != KeyGrant::HOLD) {
-        let is_renewed = || keyring.range(family(id)).any(|(other, _)| Epoch::of_id(other) > Epoch::of_id(id));
+        let is_renewed =
+            || keyring.range(family(id)).any(|(other, _)| Epoch::of_id(other) > Epoch::of_id(id));
         if Epoch::of_id(id) == generation.key_epoch {
             keys.push(describe(id, grant));
         } else if grant.broker != BrokerId::VENUE && !is_renewed() {
@@ -169,7 +185,12 @@ async fn grant_key(service: &Service, key: Hash, grant: KeyGrant, author: KeyPro
 }
 
 /// Changes a key, and waits a little until every gateway that is up says that it knows. Gives the change's entry in the log.
-async fn set_key(service: &Service, key: Hash, grant: Option<KeyGrant>, author: KeyProof) -> Result<LogIndex, Failure> {
+async fn set_key(
+    service: &Service,
+    key: Hash,
+    grant: Option<KeyGrant>,
+    author: KeyProof,
+) -> Result<LogIndex, Failure> {
     let (_, index) = service.call(Call::SetKey { key, grant, author }).await?.unwrap_reached();
     let spread = async {
         let (version, _) = service.read(Read::Keys, None).await?.1.unwrap_keys();

@@ -112,7 +112,11 @@ pub async fn stream(caller: &Caller, request: rpc::StreamRequest) -> Result<rpc:
 pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::ProofReply, Failure> {
     let rpc::ProofRequest { account, asset } = request;
     let executed = caller.service.overview().await?.progress.executed;
-    query(caller, rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0), ..Default::default() }).await?;
+    query(
+        caller,
+        rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0), ..Default::default() },
+    )
+    .await?;
     let service = &caller.with_permit(Work::Proving).await?;
     let (batch, path) = service.call(Call::Prove(AccountId(account), AssetId(asset))).await?.unwrap_path();
     if batch.0 == 0 {

@@ -50,7 +50,8 @@ pub async fn feed_events(
             last.ok_or_else(malformed)?.saturating_add(1)
         }
     };
-    let batches = handlers::feed::open(&caller, rpc::FeedRequest { from, packed: false, generation: start.generation });
+    let batches =
+        handlers::feed::open(&caller, rpc::FeedRequest { from, packed: false, generation: start.generation });
     let body = batches.await?.map(|batch| Ok::<_, Infallible>(events(batch)));
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
     Ok((headers, Body::from_stream(body)).into_response())

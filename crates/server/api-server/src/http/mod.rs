@@ -105,7 +105,8 @@ struct QueryBody {
 async fn query(mut request: Request) -> Answer<rpc::QueryReply> {
     let (caller, body) = input::body::<QueryBody>(&mut request).await?;
     let accounts = body.accounts.into_iter().map(|account| account.0).collect();
-    let request = rpc::QueryRequest { accounts, min_seq: body.min_seq.map(|seq| seq.0), generation: body.generation };
+    let request =
+        rpc::QueryRequest { accounts, min_seq: body.min_seq.map(|seq| seq.0), generation: body.generation };
     Ok(Json(handlers::reads::query(&caller, request).await?))
 }
 

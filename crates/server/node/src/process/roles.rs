@@ -23,7 +23,15 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let store = config.open_public_store()?;
             let gateway = Gateway::new(id, &topology, config.settings()?, config.keys()?);
             process.serve(|runtime, stopped, _, routes| {
-                Ok(Api::new(gateway, runtime, stopped, store, Default::default(), process.stopping.clone(), routes))
+                Ok(Api::new(
+                    gateway,
+                    runtime,
+                    stopped,
+                    store,
+                    Default::default(),
+                    process.stopping.clone(),
+                    routes,
+                ))
             })
         }
         Role::Sequencer => {

@@ -58,7 +58,7 @@ final class Call<Q, A> {
     /** Sends copies until one is answered. Returns null if the request fails for good, or the deadline comes. */
     A run(long deadline) {
         if (request instanceof SubmitRequest it && it.getSerializedSize() > MESSAGE_BYTES_MAX) {
-            failure = new Failure("too_large", "a request holds at most 8 MiB", Duration.ZERO, 0, true);
+            failure = new Failure("too_large", "a request holds at most 8 MiB", Duration.ZERO, 0, true, null);
             return null;
         }
         try {

@@ -10,6 +10,7 @@ import keelhaul.KeelhaulException.Refused;
 import keelhaul.v1.KeelhaulGrpc;
 import keelhaul.v1.QueryReply;
 import keelhaul.v1.QueryRequest;
+import keelhaul.v1.RenewKeyRequest;
 import keelhaul.v1.Statement;
 import keelhaul.v1.StatementRequest;
 import keelhaul.v1.SubmitReply;
@@ -114,13 +115,31 @@ public final class Client implements AutoCloseable {
         do {
             page = read(KeelhaulGrpc.getGetStatementMethod(), rest.build());
             pages.accept(page);
-            rest.setFrom(page.getNext());
+            rest.setFrom(page.getNext()).clearGeneration();
         } while (page.hasNext());
     }
 
     /** This broker's entries from a sequence number on. */
     public Feed feed(long from) {
-        return new Feed(gateways, from);
+        return feed(from, null);
+    }
+
+    /** As {@link #feed(long)}, for a position that was saved in a generation. It gets {@code recovered} unless that was kept. */
+    public Feed feed(long from, String generation) {
+        return new Feed(gateways, from, generation);
+    }
+
+    /** The name of the generation that last answered, or null. Save it with any sequence number that you save. */
+    public String generation() {
+        return gateways.generation;
+    }
+
+    /**
+     * The key that replaces this client's, once that gets {@code recovered} with this generation. Reconcile your books
+     * before you trade again. This client keeps its old key, so make another with the new one.
+     */
+    public String renewKey(String generation) throws Refused {
+        return ask(KeelhaulGrpc.getRenewKeyMethod(), RenewKeyRequest.newBuilder().setGeneration(generation).build()).getKey();
     }
 
     /** Makes any of the API's reading calls, such as {@link KeelhaulGrpc#getGetAccountMethod}, at whichever gateway answers. */

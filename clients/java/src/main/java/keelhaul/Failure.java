@@ -6,18 +6,18 @@ import java.time.Duration;
 import java.util.Set;
 
 /** Why one copy of a request failed. With {@code too_large}, the first {@code fits} transactions would be taken. */
-record Failure(String code, String message, Duration retryAfter, int fits, boolean blamesContents) {
+record Failure(String code, String message, Duration retryAfter, int fits, boolean blamesContents, Recovery recovery) {
     /** A code that is not listed here promises nothing. */
     private static final Set<String> REFUSALS = Set.of(
             "malformed", "too_large", "unauthenticated", "forbidden", "not_found", "pruned", "id_conflict", "expired",
-            "overloaded", "settlement_backlog", "unavailable", "halted", "storage_full");
+            "overloaded", "settlement_backlog", "unavailable", "halted", "storage_full", "recovered");
 
     static Failure unknown(String message) {
-        return new Failure("outcome_unknown", message, Duration.ZERO, 0, false);
+        return new Failure("outcome_unknown", message, Duration.ZERO, 0, false, null);
     }
 
     static Failure unavailable(String message) {
-        return new Failure("unavailable", message, Duration.ZERO, 0, false);
+        return new Failure("unavailable", message, Duration.ZERO, 0, false, null);
     }
 
     /** Reads a failed call's trailers. Its status would not do: {@code UNAVAILABLE} may be a broken connection too. */
@@ -28,7 +28,10 @@ record Failure(String code, String message, Duration retryAfter, int fits, boole
         }
         Duration retryAfter = Duration.ofMillis(number(trailers, "keelhaul-retry-after-ms"));
         boolean isFinal = "true".equals(trailers.get(key("keelhaul-final")));
-        return new Failure(code, status.getDescription(), retryAfter, number(trailers, "keelhaul-fits"), isFinal);
+        String kept = trailers.get(key("keelhaul-kept-through"));
+        boolean isRecovered = kept != null && kept.matches("[0-9]{1,18}");
+        Recovery recovery = isRecovered ? new Recovery(trailers.get(Gateways.GENERATION), Long.parseLong(kept)) : null;
+        return new Failure(code, status.getDescription(), retryAfter, number(trailers, "keelhaul-fits"), isFinal, recovery);
     }
 
     static Metadata.Key<String> key(String name) {

@@ -21,16 +21,19 @@ public final class Feed implements AutoCloseable {
     private final Gateways gateways;
     private int place;
     private long next;
+    /** The generation in which that was saved, until a gateway has accepted it. */
+    private String savedIn;
     /** When to give up, unless a gateway shows that it can serve the feed. A mere heartbeat does not. */
     private long deadline;
     private Iterator<LogEntry> batch = Collections.emptyIterator();
     private ClientCall<?, ?> call;
     private BlockingQueue<Event<LogReply>> events;
 
-    Feed(Gateways gateways, long from) {
+    Feed(Gateways gateways, long from, String generation) {
         this.gateways = gateways;
         place = gateways.preferred();
         next = from;
+        savedIn = generation;
     }
 
     /**
@@ -61,8 +64,11 @@ public final class Feed implements AutoCloseable {
     private Failure receive() throws InterruptedException {
         if (call == null) {
             events = new LinkedBlockingQueue<>();
-            FeedRequest request = FeedRequest.newBuilder().setFrom(next).build();
-            call = gateways.send(place, KeelhaulGrpc.getFeedMethod(), request, events::add);
+            FeedRequest.Builder request = FeedRequest.newBuilder().setFrom(next);
+            if (savedIn != null) {
+                request.setGeneration(savedIn);
+            }
+            call = gateways.send(place, KeelhaulGrpc.getFeedMethod(), request.build(), events::add);
         }
         Event<LogReply> event = events.poll(SILENCE_MILLIS, TimeUnit.MILLISECONDS);
         if (event == null || event.failure() != null) {
@@ -73,6 +79,7 @@ public final class Feed implements AutoCloseable {
             deadline = Long.MAX_VALUE;
         }
         next = event.reply().getNext();
+        savedIn = null;
         call.request(1);
         return null;
     }

@@ -30,11 +30,15 @@ final class Gateways {
     private static final long COPY_TIMEOUT_SECONDS = 6;
     /** A page of the log or of a statement is larger than gRPC takes by default. */
     private static final int REPLY_BYTES_MAX = 64 << 20;
+    /** Every answer names the venue's generation in this header. In a call it names that of a position in the sequence. */
+    static final Metadata.Key<String> GENERATION = Failure.key("keelhaul-generation");
 
     /** A message, or the failure that ended the call. */
     record Event<T>(int gateway, T reply, Failure failure) {}
 
     final Options options;
+    /** That of the last call that succeeded, or null. */
+    volatile String generation;
     private final List<ManagedChannel> channels;
     private final long origin = System.nanoTime();
     private int preferred;
@@ -86,11 +90,23 @@ final class Gateways {
         Context.ROOT.detach(previous);
         var headers = new Metadata();
         headers.put(Failure.key("authorization"), "Bearer " + options.key());
+        if (generation != null) {
+            headers.put(GENERATION, generation);
+        }
         call.start(new ClientCall.Listener<>() {
             private boolean isAnswered;
+            private String named;
+
+            @Override
+            public void onHeaders(Metadata answer) {
+                named = answer.get(GENERATION);
+            }
 
             @Override
             public void onMessage(A reply) {
+                if (named != null) {
+                    generation = named;
+                }
                 isAnswered = method.getType() == MethodDescriptor.MethodType.UNARY;
                 listener.accept(new Event<>(gateway, reply, null));
             }

@@ -2,15 +2,18 @@ package keelhaul;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import keelhaul.v1.TransactionResult;
 
 /** The failure of a call. Its class says what it proves about the request. */
 public abstract sealed class KeelhaulException extends Exception {
     private final String code;
+    private final transient Recovery recovery;
 
-    private KeelhaulException(String code, String message) {
+    private KeelhaulException(String code, String message, Failure cause) {
         super(code + ": " + message);
         this.code = code;
+        recovery = cause.recovery();
     }
 
     /** The API's code, such as {@code overloaded}. */
@@ -18,12 +21,17 @@ public abstract sealed class KeelhaulException extends Exception {
         return code;
     }
 
+    /** What the venue said of its recovery, with {@code recovered} or with an unknown outcome that it led to. */
+    public Optional<Recovery> recovery() {
+        return Optional.ofNullable(recovery);
+    }
+
     /** The call added nothing to the sequence, and never will. It is the only way for a read to fail. */
     public static final class Refused extends KeelhaulException {
         private final Duration retryAfter;
 
         Refused(Failure failure) {
-            super(failure.isRefusal() ? failure.code() : "unavailable", failure.message());
+            super(failure.isRefusal() ? failure.code() : "unavailable", failure.message(), failure);
             retryAfter = failure.retryAfter();
         }
 
@@ -39,7 +47,7 @@ public abstract sealed class KeelhaulException extends Exception {
         private final transient List<TransactionResult> applied;
 
         OutcomeUnknown(Failure failure, Request request, List<TransactionResult> applied) {
-            super("outcome_unknown", "it may have been sequenced (" + failure.code() + ": " + failure.message() + ")");
+            super("outcome_unknown", "it may have been sequenced (" + failure.code() + ": " + failure.message() + ")", failure);
             this.request = request;
             this.applied = List.copyOf(applied);
         }
@@ -60,7 +68,7 @@ public abstract sealed class KeelhaulException extends Exception {
         private final transient List<TransactionResult> applied;
 
         PartlyApplied(Failure failure, List<TransactionResult> applied) {
-            super(failure.code(), failure.message() + "; the first " + applied.size() + " transactions were applied");
+            super(failure.code(), failure.message() + "; the first " + applied.size() + " transactions were applied", failure);
             this.applied = List.copyOf(applied);
         }
 

@@ -1,0 +1,75 @@
+//! Noticing a recovery, and going on after one.
+
+use std::sync::{MutexGuard, PoisonError, atomic::Ordering};
+
+use keelhaul_api_types as rpc;
+use keelhaul_public_types::api::GENERATION_HEADER;
+use tonic::{Request, Response};
+
+use crate::{
+    Client, Failure, Shared,
+    link::{Rpc, with_key},
+    reads::{HEDGE_DELAY, SLOW_CALL_HEDGE_DELAY, call},
+};
+
+impl Client {
+    /// The name of the generation that last answered. Save it with any sequence number that you save.
+    pub fn generation(&self) -> Option<String> {
+        self.shared.generation().clone()
+    }
+
+    /// This client, for a read or a feed whose `from` or `min_seq` was saved in a generation. That gets
+    /// [`Code::Recovered`](crate::Code::Recovered) if a recovery has not kept the position.
+    #[must_use]
+    pub fn saved_in(&self, generation: Option<String>) -> Self {
+        Self { saved_in: generation, ..self.clone() }
+    }
+
+    /// The key that replaces this client's, once that gets `recovered` with this generation.
+    ///
+    /// Reconcile your books before you trade again. This client keeps its old key, so make a new one with the other.
+    pub async fn renew_key(&self, generation: &str) -> Result<rpc::Key, Failure> {
+        call!(self, SLOW_CALL_HEDGE_DELAY, renew_key, rpc::RenewKeyRequest { generation: generation.into() })
+    }
+
+    /// For the venue: the keys in force, and those that can still be renewed.
+    pub async fn key_list(&self) -> Result<rpc::ListKeysReply, Failure> {
+        call!(self, HEDGE_DELAY, list_keys, rpc::ListKeysRequest {})
+    }
+
+    /// For the venue: lets the keys be renewed that [`Self::key_list`] shows in this generation.
+    pub async fn approve_keys(&self, generation: &str) -> Result<rpc::ListKeysReply, Failure> {
+        let request = rpc::ApproveKeysRequest { generation: generation.into() };
+        self.change(request, |mut rpc, request| async move { rpc.approve_keys(request).await }).await
+    }
+
+    /// A request that shows the key, and names the generation of any position in it.
+    pub(crate) fn request<Message>(&self, message: Message) -> Request<Message> {
+        let mut request = with_key(message, &self.key);
+        if let Some(name) = self.saved_in.clone().or_else(|| self.generation()) {
+            // What cannot go in a header is no name, and the gateway will say so.
+            let name = name.parse().unwrap_or_else(|_| 0.into());
+            request.metadata_mut().insert(GENERATION_HEADER, name);
+        }
+        request
+    }
+}
+
+impl Shared {
+    fn generation(&self) -> MutexGuard<'_, Option<String>> {
+        self.generation.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Notes which generation gave an answer.
+    pub(crate) fn open<Reply>(&self, response: Response<Reply>) -> Reply {
+        let mut known = self.generation();
+        if let Some(name) = response.metadata().get(GENERATION_HEADER).and_then(|name| name.to_str().ok())
+            && known.as_deref() != Some(name)
+            && known.replace(name.to_owned()).is_some()
+        {
+            // A new generation shows all that it kept from the start, and may never reach the numbers that it lost.
+            self.seen.store(0, Ordering::Release);
+        }
+        response.into_inner()
+    }
+}
