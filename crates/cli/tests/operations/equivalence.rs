@@ -109,7 +109,7 @@ fn workload(name: &str) -> Workload {
 fn run_the_six_workloads(executors: u16) {
     for names in [&["plain", "chain", "storm", "heavy", "close"][..], &["flat"]] {
         let mut venue = Venue::start(executors, &[]);
-        venue.submit(1, &workload(names[0]).funding());
+        venue.submit(1, &workload(names[0]).funding().collect::<Vec<_>>());
         venue.in_both_weathers(|venue| {
             for workload in names.iter().map(|name| workload(name)) {
                 venue.submit(1, &workload.reset());

@@ -14,7 +14,7 @@ pub enum Protocol {
     /// The Rust client's long-lived sessions, with an id for each request
     #[default]
     Session,
-    /// The same with a stream for each broker, which `session` means on a cluster of version 0.2
+    /// The same with a stream for each broker
     Streams,
     /// One plain gRPC call for each request
     Grpc,

@@ -7,6 +7,7 @@
 //! What came back is kept in a [`Record`], which can be merged with those of other machines, summed up in a
 //! [`Report`], and held against the log by [`check`].
 
+mod back_office;
 mod broker;
 mod check;
 mod load_thread;
@@ -19,6 +20,7 @@ mod setup;
 mod source;
 mod trial;
 
+pub use back_office::BackOffice;
 pub use broker::Protocol;
 pub use check::{Checked, check};
 pub use record::Record;
@@ -38,11 +40,6 @@ use keelhaul_manifest::Manifest;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// Long enough for a cluster that is busy opening millions of accounts.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Whether a cluster is of a version that has no ids. It would ignore them, and apply every copy of a request.
-pub fn lacks_ids(manifest: &Manifest) -> anyhow::Result<bool> {
-    Ok(status(manifest)?.nodes.iter().all(|node| node.version.is_empty() || node.version.starts_with("0.2.")))
-}
 
 fn status(manifest: &Manifest) -> anyhow::Result<StatusReply> {
     as_venue(manifest, STATUS_TIMEOUT, async |client| Ok(client.status().await?))

@@ -22,7 +22,7 @@ use crate::{
     Protocol, Record, Schedule, Trial,
     broker::{Broker, Connections},
     record::{Counts, Receipt},
-    source::Arrivals,
+    source::{Arrivals, Readers},
 };
 
 /// A lane that has fallen behind catches up in ticks of this many, which any request may hold.
@@ -64,6 +64,7 @@ struct Request {
     due: Vec<Duration>,
     retries_left: u32,
     keeps_receipt: bool,
+    is_small_brokers: bool,
     /// How long its last attempt began after its first was due, and the longest that a refusal has taken.
     retried_after: Duration,
     slowest_refusal: Duration,
@@ -86,6 +87,9 @@ impl Request {
             // Each attempt is to be refused promptly, and that is what the time of a refusal says.
             let answered_at = if answer.is_ok() { now } else { self.due[0] + self.slowest_refusal };
             record.answer(&self.due, answered_at, answer.as_deref());
+            for &due in self.due.iter().filter(|_| self.is_small_brokers) {
+                record.beside("small_brokers").count(answered_at.saturating_sub(due), answer.as_ref().err());
+            }
             record.receipts.extend(receipts.into_iter().flatten());
             self.log.writes_awaited.fetch_sub(self.due.len(), Relaxed);
         });
@@ -109,6 +113,10 @@ struct Sender<'a> {
     ready: Vec<u16>,
     /// Accounts that were just dealt in, which the reads ask about.
     accounts: Vec<AccountId>,
+    /// They ask about these instead, where the source cannot tell who carries an account.
+    readers: Readers,
+    /// The desks from this place on are the smaller half of the brokers.
+    first_small: u16,
 }
 
 /// Offers one lane's share of the trial. Its answers may come after this has returned.
@@ -124,7 +132,10 @@ pub(crate) fn run(trial: &Trial<'_>, lane: Lane, connections: Vec<Connections>, 
         desk_places[usize::from(broker)] = place;
     }
     let desks = connections.into_iter().map(desk).collect();
-    Sender { trial, log, desks, desk_places, ready: Vec::new(), accounts: Vec::new() }.offer(lane);
+    let readers = trial.source.readers(trial.traffic_seed.wrapping_add(1 + u64::from(lane.index)));
+    let first_small = trial.source.last_broker() / 2 + 1;
+    Sender { trial, log, desks, desk_places, ready: Vec::new(), accounts: Vec::new(), readers, first_small }
+        .offer(lane);
 }
 
 impl Sender<'_> {
@@ -143,7 +154,10 @@ impl Sender<'_> {
             let read_times: Vec<_> = read_times.map(Duration::from_secs_f64).collect();
             let next_due = self.send_what_is_due(&mut traffic, lane, now, read_times.len());
             for (due, &account) in read_times.into_iter().zip(self.accounts.iter().cycle()) {
-                self.read(account, due);
+                let known = source.reader(account).map(|reader| (reader, account));
+                if let Some((reader, account)) = known.or_else(|| self.readers.next()) {
+                    self.read(reader, account, due);
+                }
             }
             // One account is kept for ticks that have no transaction.
             self.accounts.drain(..self.accounts.len().saturating_sub(1));
@@ -226,6 +240,7 @@ impl Sender<'_> {
                 due: desk.due.drain(..).collect(),
                 retries_left: self.trial.retries,
                 keeps_receipt: self.trial.keeps_receipts,
+                is_small_brokers: place >= self.first_small,
                 retried_after: Duration::ZERO,
                 slowest_refusal: Duration::ZERO,
             };
@@ -233,8 +248,8 @@ impl Sender<'_> {
         }
     }
 
-    fn read(&self, account: AccountId, due: Duration) {
-        let broker = self.desks[usize::from(self.place(self.trial.source.reader(account)))].broker.clone();
+    fn read(&self, reader: BrokerId, account: AccountId, due: Duration) {
+        let broker = self.desks[usize::from(self.place(reader))].broker.clone();
         let (log, is_latest) = (self.log.clone(), self.trial.reads_latest);
         log.reads_awaited.fetch_add(1, Relaxed);
         tokio::spawn(async move {

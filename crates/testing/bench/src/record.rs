@@ -23,6 +23,9 @@ pub struct Record {
     /// Transactions, by the second in which they were due.
     pub(crate) seconds: Vec<Counts>,
     pub(crate) reads: Counts,
+    /// What is counted apart, by its name in the report.
+    #[serde(default)]
+    pub(crate) beside: BTreeMap<String, Counts>,
     /// How many transactions missed, by the error's code.
     pub(crate) misses: BTreeMap<String, u64>,
     /// The longest that the load itself took to send a transaction that was due.
@@ -89,11 +92,16 @@ impl Record {
         self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Counts::default);
         self.seconds.iter_mut().zip(&other.seconds).for_each(|(second, other)| second.add(other));
         self.reads.add(&other.reads);
+        other.beside.iter().for_each(|(kind, counts)| self.beside(kind).add(counts));
         for (code, count) in other.misses {
             *self.misses.entry(code).or_default() += count;
         }
         self.send_delay_max = self.send_delay_max.max(other.send_delay_max);
         self.receipts.extend(other.receipts);
+    }
+
+    pub(crate) fn beside(&mut self, kind: &str) -> &mut Counts {
+        self.beside.entry(kind.to_owned()).or_default()
     }
 
     /// Takes over the receipts of an earlier trial, so that one check covers both.

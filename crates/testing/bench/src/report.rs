@@ -45,6 +45,8 @@ pub struct Report {
     pub traffic_seed: u64,
     pub check: Option<Checked>,
     pub reads: Summary,
+    #[serde(flatten)]
+    pub beside: BTreeMap<String, Summary>,
     pub steps: Vec<Summary>,
     pub series: Vec<Summary>,
     pub trials: Vec<Summary>,
@@ -93,6 +95,11 @@ impl Report {
             traffic_seed: record.traffic_seed,
             check: None,
             reads: Summary::new(&record.reads, series.len()),
+            beside: record
+                .beside
+                .iter()
+                .map(|(kind, counts)| (kind.clone(), Summary::new(counts, series.len())))
+                .collect(),
             steps: record
                 .seconds
                 .chunks(record.schedule.step_seconds.max(1) as usize)
@@ -136,6 +143,9 @@ impl fmt::Display for Report {
             line("executions", format_args!("{executions:.3} a transaction"))?;
         }
         line("reads", format_args!("{}", self.reads))?;
+        for (kind, summary) in &self.beside {
+            line(&kind.replace('_', " "), format_args!("{summary}"))?;
+        }
         line("the load", format_args!("sent at most {:.1} ms after the due time", self.send_delay_max_ms))?;
         self.check.iter().try_for_each(|check| line("check", format_args!("{check}")))
     }

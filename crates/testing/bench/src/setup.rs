@@ -31,11 +31,13 @@ pub fn prepare(manifest: &Manifest, source: &Source, progress: &ProgressBar) -> 
     let executed_before = Seq(status(manifest)?.executed);
     as_venue(manifest, PROGRESS_TIMEOUT, async |client| {
         let failed = match source {
-            Source::File { setup, .. } => submit_once(client, setup, progress).await?,
+            Source::File { setup, .. } => submit_once(client, || setup.iter().cloned(), progress).await?,
             Source::Workload(workload) => {
-                let failed = submit_once(client, &workload.funding(), progress).await?;
+                let failed = submit_once(client, || workload.funding(), progress).await?;
                 // The rule may well be installed already.
-                submit(&client.new_stream(), &workload.reset(), progress).await?;
+                let reset = workload.reset();
+                progress.inc_length(reset.len() as u64);
+                submit(&client.new_stream(), reset.into_iter(), progress).await?;
                 failed
             }
         };
@@ -44,27 +46,39 @@ pub fn prepare(manifest: &Manifest, source: &Source, progress: &ProgressBar) -> 
     .context("the set-up failed")
 }
 
-async fn submit_once(
+/// The set-up is made twice, as a large one would not fit in memory.
+async fn submit_once<Setup: Iterator<Item = Transaction>>(
     client: &Client,
-    setup: &[Transaction],
+    setup: impl Fn() -> Setup,
     progress: &ProgressBar,
 ) -> anyhow::Result<usize> {
-    let contents: Packed<Transaction> = setup.iter().collect();
-    let name = format!("setup-{}", &blake3::hash(contents.bytes()).to_hex()[..16]);
+    let (mut contents, mut count) = (blake3::Hasher::new(), 0);
+    for request in in_requests(setup()) {
+        contents.update(request.bytes());
+        count += request.len() as u64;
+    }
+    let name = format!("setup-{}", &contents.finalize().to_hex()[..16]);
     let next = client.stream_next(&name).await?;
-    let left = setup.get(next as usize - 1..).unwrap_or_default();
-    submit(&client.fresh_stream(&name, next), left, progress).await
+    progress.inc_length(count.saturating_sub(next - 1));
+    submit(&client.fresh_stream(&name, next), setup().skip(next as usize - 1), progress).await
+}
+
+fn in_requests(
+    mut transactions: impl Iterator<Item = Transaction>,
+) -> impl Iterator<Item = Packed<Transaction>> {
+    std::iter::from_fn(move || {
+        let request: Vec<_> = transactions.by_ref().take(REQUEST_TRANSACTIONS).collect();
+        (!request.is_empty()).then(|| request.iter().collect())
+    })
 }
 
 /// Returns how many were not `ok`.
 async fn submit(
     stream: &Stream,
-    transactions: &[Transaction],
+    transactions: impl Iterator<Item = Transaction>,
     progress: &ProgressBar,
 ) -> anyhow::Result<usize> {
-    progress.inc_length(transactions.len() as u64);
-    let requests =
-        transactions.chunks(REQUEST_TRANSACTIONS).map(|chunk| stream.submit(chunk.iter().collect()));
+    let requests = in_requests(transactions).map(|request| stream.submit(request));
     let mut answers = stream::iter(requests).buffered(REQUESTS_IN_FLIGHT_MAX);
     let mut failed = 0;
     while let Some(answer) = answers.next().await {

@@ -6,6 +6,11 @@ use keelhaul_workload::{Lane, Workload};
 /// Transactions, each after its [position](keelhaul_workload::Traffic::position) in the schedule.
 pub(crate) type Arrivals<'a> = Box<dyn Iterator<Item = (f64, Transaction)> + 'a>;
 
+pub(crate) type Readers = Box<dyn Iterator<Item = (BrokerId, AccountId)> + Send>;
+
+/// Statements are asked of the first so many accounts that a file names.
+const FILE_READERS: usize = 100_000;
+
 /// Set-up, and the traffic that is timed.
 pub enum Source {
     /// Generated as it is sent.
@@ -63,11 +68,25 @@ impl Source {
         }
     }
 
-    /// A broker that may read the account.
-    pub(crate) fn reader(&self, account: AccountId) -> BrokerId {
+    /// Accounts that the traffic deals in, each with a broker that may read it.
+    pub(crate) fn readers(&self, seed: u64) -> Readers {
+        match self {
+            Self::Workload(workload) => Box::new(workload.readers(seed)),
+            Self::File { traffic, .. } => {
+                let accounts =
+                    traffic.iter().flat_map(Transaction::movements).flat_map(|each| each.accounts());
+                let readers: Vec<_> =
+                    accounts.take(FILE_READERS).map(|account| (BrokerId::VENUE, account)).collect();
+                Box::new(readers.into_iter().cycle())
+            }
+        }
+    }
+
+    /// A broker that may read the account, if its id tells.
+    pub(crate) fn reader(&self, account: AccountId) -> Option<BrokerId> {
         match self {
             Self::Workload(workload) => workload.carrier(account),
-            Self::File { .. } => BrokerId::VENUE,
+            Self::File { .. } => Some(BrokerId::VENUE),
         }
     }
 }

@@ -14,7 +14,7 @@ use keelhaul_manifest::Manifest;
 use keelhaul_workload::Lane;
 
 use crate::{
-    Protocol, Record, Schedule, Source, Summary,
+    BackOffice, Protocol, Record, Schedule, Source, Summary, back_office,
     broker::Connections,
     load_thread::{self, Log},
     record::Counts,
@@ -57,6 +57,8 @@ pub struct Trial<'a> {
     pub read_rate: u32,
     /// Whether a read must cover everybody's acknowledged writes, and not just the reader's.
     pub reads_latest: bool,
+    /// The other reads.
+    pub back_office: BackOffice,
     /// Whether to keep what [`check`](crate::check) needs.
     pub keeps_receipts: bool,
     /// When to begin, if other parts must begin at the same time.
@@ -76,13 +78,14 @@ impl Trial<'_> {
             Arc::new(Log { start, record, writes_awaited, reads_awaited })
         };
         let logs: Vec<_> = (0..self.lanes).map(log).collect();
-        self.run_lanes(&logs, progress)?;
+        let executed_before = Seq(before.as_ref().map_or(0, |before| before.executed));
+        self.run_lanes(&logs, executed_before, progress)?;
 
         let after = self.status();
         let mut record = Record {
             schedule: self.schedule.clone(),
             traffic_seed: self.traffic_seed,
-            executed_before: Seq(before.as_ref().map_or(0, |before| before.executed)),
+            executed_before,
             executions_per_transaction: before
                 .zip(after)
                 .and_then(|(before, after)| executions_per_transaction(&before, &after)),
@@ -112,12 +115,15 @@ impl Trial<'_> {
         crate::status(self.manifest).ok()
     }
 
-    fn run_lanes(&self, logs: &[Arc<Log>], progress: &ProgressBar) -> anyhow::Result<()> {
+    fn run_lanes(&self, logs: &[Arc<Log>], executed: Seq, progress: &ProgressBar) -> anyhow::Result<()> {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime =
             runtime.worker_threads(self.workers as usize).thread_name("connections").enable_all().build()?;
         let context = runtime.enter();
         let connections = Connections::of_lanes(self)?;
+        if self.part.index == 0 {
+            back_office::start(self, executed, &logs[0])?;
+        }
         thread::scope(|scope| {
             let spawn = |((log, connections), index): ((&Arc<Log>, _), u32)| {
                 let lane =

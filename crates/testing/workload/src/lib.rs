@@ -14,18 +14,23 @@ mod arrivals;
 pub mod conflict;
 mod market;
 mod market_rules;
+mod national;
 mod params;
 mod rules;
 mod setup;
 mod shape;
+mod shuffle;
 mod traffic;
 mod zipf;
 
 use std::sync::Arc;
 
 use keelhaul_clearing::{AccountId, BrokerId, Transaction};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use market::Market;
+pub use national::{NationalFlags, Phase};
 pub use params::{BadParams, Name, Params};
 pub use shape::{Shape, ShapeFlags};
 pub use traffic::{Lane, Traffic};
@@ -48,12 +53,15 @@ impl Workload {
     pub fn setup(&self) -> impl Iterator<Item = Transaction> + use<> {
         let has_rules = !matches!(self.0.params.name, Name::Plain | Name::Chain);
         let rule = has_rules.then(|| setup::rule(&self.0));
-        self.funding().into_iter().chain(rule.into_iter().flatten())
+        self.funding().chain(rule.into_iter().flatten())
     }
 
     /// The set-up without its rule. It depends on the brokers' sizes, and `flat` has its own.
-    pub fn funding(&self) -> Vec<Transaction> {
-        setup::funding(&self.0)
+    pub fn funding(&self) -> Box<dyn Iterator<Item = Transaction> + Send> {
+        match self.0.register {
+            Some(_) => Box::new(national::funding(self.0.clone())),
+            None => Box::new(setup::funding(&self.0).into_iter()),
+        }
     }
 
     /// Gives a funded venue this workload's rule and first marks, whatever ran on it before.
@@ -76,8 +84,20 @@ impl Workload {
         &self.0.shape
     }
 
-    /// The broker that carries one of the accounts from 1 on.
-    pub fn carrier(&self, account: AccountId) -> BrokerId {
-        self.0.carrier(account)
+    /// The broker that carries one of the accounts from 1 on, unless their ids are scattered.
+    pub fn carrier(&self, account: AccountId) -> Option<BrokerId> {
+        self.0.register.is_none().then(|| self.0.carrier(account))
+    }
+
+    /// Clients to read, each with its broker, drawn as often as they trade.
+    pub fn readers(&self, seed: u64) -> impl Iterator<Item = (BrokerId, AccountId)> + Send + use<> {
+        let (market, mut random) = (self.0.clone(), ChaCha8Rng::seed_from_u64(!seed));
+        std::iter::repeat_with(move || {
+            let client = market.client(&mut random);
+            (
+                market.carrier(client),
+                market.register.as_ref().map_or(client, |register| register.ids.account(client)),
+            )
+        })
     }
 }

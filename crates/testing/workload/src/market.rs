@@ -11,6 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     Name, Params, Shape,
     market_rules::{self, Terms},
+    national::Register,
+    shuffle::Shuffle,
     zipf::Zipf,
 };
 
@@ -40,6 +42,8 @@ pub(crate) struct Market {
     pub terms: Vec<Terms>,
     /// A bond that only the largest broker's clients hold. It is the first of each one's two.
     pub private_bond: Option<AssetId>,
+    /// Only `national` has one.
+    pub register: Option<Register>,
     /// The last account of each broker.
     range_ends: Vec<u32>,
     clients: Shuffle,
@@ -56,7 +60,9 @@ impl Market {
         let range_ends = range_ends(params.accounts, &shape);
         let common_bonds = params.bonds() - u32::from(shape.private_rule && params.bonds() > 2);
         let private_bond = (common_bonds < params.bonds()).then_some(AssetId(FIRST_SECURITY + common_bonds));
-        let mut portfolios: Vec<_> = (0..runs).map(|_| portfolio(&params, common_bonds, random)).collect();
+        let register = (params.name == Name::National).then(|| Register::new(&params, shape.brokers, random));
+        let traded = [common_bonds, params.funds()].map(|count| traded(&params, count));
+        let mut portfolios: Vec<_> = (0..runs).map(|_| portfolio(&params, traded, random)).collect();
         for portfolio in &mut portfolios[..(range_ends[0] / params.run_accounts()) as usize] {
             portfolio.bonds[0] = private_bond.unwrap_or(portfolio.bonds[0]);
         }
@@ -68,6 +74,7 @@ impl Market {
             portfolios,
             terms,
             private_bond,
+            register,
             range_ends,
             clients,
             activity,
@@ -90,7 +97,11 @@ impl Market {
         let own_issuer = self.client_of_rank(self.clients.count - 1 - index % self.clients.count);
         Security {
             cash: CASH,
-            issuer: if params.name == Name::Flat { own_issuer } else { ISSUER },
+            issuer: match &self.register {
+                Some(register) => register.omnibus_account(index),
+                None if params.name == Name::Flat => own_issuer,
+                None => ISSUER,
+            },
             price: Price(random.random_range(params.prices[0]..=params.prices[1])),
             band_bps: params.band_bps,
             fee_bps: params.fee_bps(),
@@ -103,7 +114,31 @@ impl Market {
     }
 
     pub fn carrier(&self, account: AccountId) -> BrokerId {
-        BrokerId(self.range_ends.partition_point(|&end| end < account.0) as u16 + 1)
+        let of_client = || BrokerId(self.range_ends.partition_point(|&end| end < account.0) as u16 + 1);
+        self.register
+            .as_ref()
+            .and_then(|register| register.omnibus_carrier(account))
+            .unwrap_or_else(of_client)
+    }
+
+    /// One of the clients of a broker that trades, drawn evenly.
+    pub fn client_of(&self, broker: BrokerId, random: &mut impl Rng) -> AccountId {
+        let clients = self.clients_of(broker);
+        match &self.register {
+            None => AccountId(random.random_range(clients)),
+            Some(register) => register.active_among(clients, random).unwrap_or(register.omnibus_of(broker)),
+        }
+    }
+
+    /// Whom a client's broker may trade with.
+    pub fn dealer_for(&self, client: AccountId, random: &mut impl Rng) -> AccountId {
+        self.register
+            .as_ref()
+            .map_or(MARKET_MAKER, |register| register.dealer(self.carrier(client), client, random))
+    }
+
+    pub fn is_omnibus(&self, account: AccountId) -> bool {
+        account.0 > self.params.accounts
     }
 
     pub fn clients_of(&self, broker: BrokerId) -> Range<u32> {
@@ -114,16 +149,22 @@ impl Market {
 
     /// One of the two bonds that a client was issued.
     pub fn bond_of(&self, client: AccountId, random: &mut impl Rng) -> AssetId {
-        self.portfolio(client).bonds[usize::from(random.random::<bool>())]
+        self.portfolio(client, random).bonds[usize::from(random.random::<bool>())]
     }
 
-    pub fn portfolio(&self, account: AccountId) -> Portfolio {
+    /// What a client deals in. An omnibus account deals for any of the others.
+    pub fn portfolio(&self, account: AccountId, random: &mut impl Rng) -> Portfolio {
+        let register = self.register.as_ref().filter(|_| self.is_omnibus(account));
+        let account = register.map_or(account, |register| register.any_active(random));
         self.portfolios[((account.0 - 1) / self.params.run_accounts()) as usize]
     }
 
     /// A client, drawn by how active it is.
     pub fn client(&self, random: &mut impl Rng) -> AccountId {
-        self.client_of_rank(random.sample(self.activity).min(self.clients.count) - 1)
+        match &self.register {
+            Some(register) => register.client(random),
+            None => self.client_of_rank(random.sample(self.activity).min(self.clients.count) - 1),
+        }
     }
 
     fn client_of_rank(&self, rank: u32) -> AccountId {
@@ -142,54 +183,22 @@ fn range_ends(accounts: u32, shape: &Shape) -> Vec<u32> {
     (1..=brokers).map(end).collect()
 }
 
-fn portfolio(params: &Params, bonds: u32, random: &mut impl Rng) -> Portfolio {
+/// How many of so many bonds, or funds, are traded. They are the first ones.
+pub(crate) fn traded(params: &Params, count: u32) -> u32 {
+    let percent = if params.name == Name::National { params.national.traded_percent } else { 100.0 };
+    ((f64::from(count) * percent / 100.0) as u32).max(2).min(count)
+}
+
+fn portfolio(params: &Params, [bonds, funds]: [u32; 2], random: &mut impl Rng) -> Portfolio {
     let mut draw = |first: u32, count: u32| {
         AssetId(first + random.sample(Zipf::new(count, params.asset_skew)).min(count) - 1)
     };
-    let fund = draw(FIRST_SECURITY + params.bonds(), params.funds());
+    let fund = draw(FIRST_SECURITY + params.bonds(), funds);
     let first = draw(FIRST_SECURITY, bonds);
     loop {
         let second = draw(FIRST_SECURITY, bonds);
         if second != first {
             return Portfolio { bonds: [first, second], fund };
         }
-    }
-}
-
-/// A permutation of the numbers below `count`, computed rather than stored.
-struct Shuffle {
-    count: u32,
-    bits: u32,
-    keys: [u64; 3],
-}
-
-impl Shuffle {
-    fn new(count: u32, random: &mut impl Rng) -> Self {
-        Self { count, bits: count.next_power_of_two().ilog2(), keys: random.random() }
-    }
-
-    /// Each round permutes the numbers of `bits` bits. Going on until the result is in range permutes the range.
-    fn at(&self, index: u32) -> u32 {
-        let mut value = u64::from(index);
-        loop {
-            for key in self.keys {
-                value = value.wrapping_mul(key | 1).wrapping_add(key >> 32) & ((1 << self.bits) - 1);
-                value ^= value >> self.bits.div_ceil(2);
-            }
-            if value < self.count.into() {
-                return value as u32;
-            }
-        }
-    }
-}
-
-#[test]
-fn a_shuffle_holds_every_number_once() {
-    for count in [8, 9, 1000, 4096] {
-        let shuffle = Shuffle::new(count, &mut ChaCha8Rng::seed_from_u64(count.into()));
-        let mut numbers: Vec<u32> = (0..count).map(|index| shuffle.at(index)).collect();
-        assert!(!numbers.is_sorted());
-        numbers.sort_unstable();
-        assert!(numbers.into_iter().eq(0..count));
     }
 }

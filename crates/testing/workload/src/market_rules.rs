@@ -107,10 +107,24 @@ fn usual_id(kind: usize) -> RuleId {
     RuleId(FIRST_RULE + kind as u32)
 }
 
-/// A custom section holds the rule's id, so no two editions are the same module.
 fn new_edition(asset: AssetId, terms: Terms, rule: RuleId) -> [Operation; 2] {
-    let wasm = [KINDS[terms.kind].wasm, b"\x00\x0c\x07edition", &rule.0.to_le_bytes()].concat();
-    [Operation::InstallRule { rule, module: Box::new(Module::new(wasm.into())) }, set(asset, terms, rule)]
+    [edition(terms.kind, rule), set(asset, terms, rule)]
+}
+
+/// Installs one of `national`'s modules, which take the kinds in turn.
+pub(crate) fn install_edition(module: u32) -> Operation {
+    edition(module as usize % KINDS.len(), usual_id(module as usize))
+}
+
+/// Puts such a module on a bond.
+pub(crate) fn set_edition(asset: AssetId, terms: Terms, module: u32) -> Operation {
+    set(asset, Terms { kind: module as usize % KINDS.len(), ..terms }, usual_id(module as usize))
+}
+
+/// A custom section holds the rule's id, so no two editions are the same module.
+fn edition(kind: usize, rule: RuleId) -> Operation {
+    let wasm = [KINDS[kind].wasm, b"\x00\x0c\x07edition", &rule.0.to_le_bytes()].concat();
+    Operation::InstallRule { rule, module: Box::new(Module::new(wasm.into())) }
 }
 
 /// An issuer that declares a `cost_max` leaves half as much again.

@@ -2,11 +2,13 @@
 
 use clap::{Parser, ValueEnum};
 
-use crate::{Shape, ShapeFlags};
+use crate::{NationalFlags, Shape, ShapeFlags};
 
 /// Which workload it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
 pub enum Name {
+    /// `market` on a country's register: scattered ids, a million assets, omnibus accounts and 3,000 brokers
+    National,
     /// `close` as brokers really send it: uneven brokers, Poisson arrivals, baskets and compiled rules
     Market,
     /// `market` with rules of 1,900,000 instructions on average
@@ -33,7 +35,7 @@ pub enum Name {
 impl Name {
     /// Whether its bonds have the rules of rules/market/.
     pub(crate) fn is_market(self) -> bool {
-        matches!(self, Self::Market | Self::MarketHeavy | Self::Random)
+        matches!(self, Self::National | Self::Market | Self::MarketHeavy | Self::Random)
     }
 }
 
@@ -44,22 +46,23 @@ pub struct Params {
     /// Which workload it is.
     #[arg(skip)]
     pub name: Name,
-    /// How many accounts there are
+    /// How many accounts there are; in national, 200,000,000 unless given
     #[arg(long, default_value_t = 3_000_000)]
+    #[arg(default_value_ifs(["name", "workload"].map(|flag| (flag, "national", "200000000"))))]
     pub accounts: u32,
     /// The same seed gives the same transactions
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How many brokers carry the accounts [default: 200, or one for every 10 accounts if that is fewer]
+    /// How many brokers carry the accounts [default: 200, or one for every 10 accounts if that is fewer; up to 3000 in national]
     #[arg(long)]
     pub brokers: Option<u16>,
-    /// How many bonds there are [default: 2000, or one for every 5 accounts if that is fewer]
+    /// How many bonds there are [default: 2000, or one for every 5 accounts if that is fewer; up to 950000 in national]
     #[arg(long)]
     pub bonds: Option<u32>,
-    /// How many funds there are [default: 200, or one for every 50 accounts if that is fewer]
+    /// How many funds there are [default: 200, or one for every 50 accounts if that is fewer; up to 50000 in national]
     #[arg(long)]
     pub funds: Option<u32>,
-    /// How many accounts in a row are issued the same assets [default: 1000, or a tenth if that is fewer]
+    /// How many accounts in a row are issued the same assets [default: 1000, 200 in national, or a tenth if that is fewer]
     #[arg(long)]
     pub run_accounts: Option<u32>,
     /// What each client is issued of each of its assets, and keeps in a sweep
@@ -126,15 +129,18 @@ pub struct Params {
     #[arg(long, default_value_t = 0.1)]
     pub set_price_percent: f64,
     /// The weights of the rest: trades with the market maker, trades between clients, cash transfers, bond
-    /// transfers, subscriptions, redemptions, sweeps and switches
-    #[arg(long, value_delimiter = ',', default_value = "30,15,40,5,6,2.4,1,0.5")]
-    pub mix: Vec<f64>,
+    /// transfers, subscriptions, redemptions, sweeps and switches [default: 30,15,40,5,6,2.4,1,0.5, with 16.2 last in national]
+    #[arg(long, value_delimiter = ',')]
+    pub mix: Option<Vec<f64>>,
     /// The sweeps in each run of chain
     #[arg(long, default_value_t = 500)]
     pub chain_length: u32,
     /// How the market departs from `close`.
     #[command(flatten)]
     pub shape: ShapeFlags,
+    /// How `national` departs from `market`.
+    #[command(flatten)]
+    pub national: NationalFlags,
 }
 
 /// A parameter that makes no sense.
@@ -158,11 +164,13 @@ impl Params {
     /// Checks that these parameters give well-formed transactions.
     pub fn check(&self) -> Result<(), BadParams> {
         let within = |value: f64, max: f64| (0.0..=max).contains(&value);
+        let is_national = self.name == Name::National;
+        let houses = if is_national { self.omnibus() } else { self.funds() };
         let supply = u128::from(self.issued) * u128::from(self.accounts)
-            + u128::from(self.house_holding) * (u128::from(self.funds()) + 2);
+            + u128::from(self.house_holding) * (u128::from(houses) + 2);
         let holdings_fit = self.issued > 0 && self.house_holding > 0 && supply <= i64::MAX as u128;
         let mix_adds_up =
-            self.mix.iter().all(|&weight| within(weight, 1e9)) && self.mix.iter().sum::<f64>() > 0.0;
+            self.mix().iter().all(|&weight| within(weight, 1e9)) && self.mix().iter().sum::<f64>() > 0.0;
         let shape = Shape::of(self);
         let demands = [
             ("accounts", "from 10 to 1,000,000,000", (10..=1_000_000_000).contains(&self.accounts)),
@@ -195,25 +203,35 @@ impl Params {
             ("rounded-percent", "from 0 to 100", within(self.rounded_percent, 100.0)),
             ("set-price-percent", "from 0 to 100", within(self.set_price_percent, 100.0)),
             ("lot and --ticks", "above 0", self.lot > 0 && self.ticks > 0),
-            ("mix", "8 weights, not all 0", self.mix.len() == 8 && mix_adds_up),
+            ("mix", "8 weights, not all 0", self.mix().len() == 8 && mix_adds_up),
             ("chain-length", "at least 2", self.chain_length >= 2),
         ];
         demands
             .into_iter()
             .chain(shape.demands())
+            .chain(is_national.then(|| self.national_demands()).into_iter().flatten())
             .try_for_each(|(flag, demand, met)| met.then_some(()).ok_or(BadParams { flag, demand }))
     }
 
     pub(crate) fn bonds(&self) -> u32 {
-        self.bonds.unwrap_or((self.accounts / 5).clamp(2, 2000))
+        let (each, most) = if self.name == Name::National { (3, 950_000) } else { (5, 2000) };
+        self.bonds.unwrap_or((self.accounts / each).clamp(2, most))
     }
 
     pub(crate) fn funds(&self) -> u32 {
-        self.funds.unwrap_or((self.accounts / 50).clamp(1, 200))
+        self.funds
+            .unwrap_or((self.accounts / 50).clamp(1, if self.name == Name::National { 50_000 } else { 200 }))
     }
 
     pub(crate) fn run_accounts(&self) -> u32 {
-        self.run_accounts.unwrap_or((self.accounts / 10).clamp(1, 1000))
+        self.run_accounts
+            .unwrap_or((self.accounts / 10).clamp(1, if self.name == Name::National { 200 } else { 1000 }))
+    }
+
+    pub(crate) fn mix(&self) -> Vec<f64> {
+        // The phases have no groups, and this makes those a tenth of all.
+        let switches = if self.name == Name::National { 16.2 } else { 0.5 };
+        self.mix.clone().unwrap_or(vec![30.0, 15.0, 40.0, 5.0, 6.0, 2.4, 1.0, switches])
     }
 
     pub(crate) fn fee_bps(&self) -> u16 {

@@ -6,12 +6,12 @@ use keelhaul_clearing::{
 };
 
 use crate::{
-    market::{CASH, FIRST_CLIENT, FIRST_SECURITY, ISSUER, MARKET_MAKER, Market, TODAY},
+    market::{CASH, FIRST_CLIENT, FIRST_SECURITY, ISSUER, MARKET_MAKER, Market, TODAY, traded},
     market_rules, rules,
 };
 
 /// The class of the market maker and the issuer. Clients are class 0.
-const HOUSE_CLASS: u8 = 2;
+pub(crate) const HOUSE_CLASS: u8 = 2;
 
 pub(crate) fn funding(market: &Market) -> Vec<Transaction> {
     let operations = [vec![Operation::SetDate { date: TODAY }], accounts(market), assets(market)];
@@ -26,7 +26,10 @@ pub(crate) fn funding(market: &Market) -> Vec<Transaction> {
 
 /// Installs the workload's rule and puts it on every bond. With no rule, it takes off whatever is there.
 pub(crate) fn rule(market: &Market) -> Vec<Transaction> {
-    if market.params.name.is_market() {
+    if market.register.is_some() {
+        // Its rules are a part of its book.
+        return Vec::new();
+    } else if market.params.name.is_market() {
         return market_rules::set_up(market).into_iter().map(by_venue).collect();
     }
     let Some((rule, module)) = rules::of(market.params.name) else {
@@ -44,7 +47,8 @@ pub(crate) fn rule(market: &Market) -> Vec<Transaction> {
 }
 
 pub(crate) fn first_marks(market: &Market) -> Vec<Transaction> {
-    market.bonds().map(|(asset, bond)| by_venue(Operation::SetPrice { asset, price: bond.price })).collect()
+    let bonds = market.bonds().take(traded(&market.params, market.params.bonds()) as usize);
+    bonds.map(|(asset, bond)| by_venue(Operation::SetPrice { asset, price: bond.price })).collect()
 }
 
 pub(crate) fn by_venue(operation: Operation) -> Transaction {

@@ -12,7 +12,7 @@ const LARGEST_BROKER_MAX: f64 = 0.58;
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "The market (random draws whatever is not given)")]
 pub struct ShapeFlags {
-    /// The Zipf exponent of the brokers' sizes [default: 1.2 in the markets, and otherwise 0]
+    /// The Zipf exponent of the brokers' sizes [default: 1.2 in the markets, 1.25 in national, and otherwise 0]
     #[arg(long)]
     pub broker_skew: Option<f64>,
     /// Whether arrivals are Poisson, and not evenly spaced [default: true in the markets]
@@ -30,7 +30,7 @@ pub struct ShapeFlags {
     /// How many times as fast transactions come in a burst as between bursts [default: 2]
     #[arg(long)]
     pub burst_factor: Option<f64>,
-    /// The most trades in a group [default: 2]
+    /// The most trades in a group [default: 2, or 4 in national]
     #[arg(long)]
     pub group_max: Option<u8>,
     /// The mean instructions of a call, in the markets [default: 200000, or 1900000 in market-heavy]
@@ -101,16 +101,25 @@ impl Shape {
     }
 
     fn named(params: &Params) -> Self {
-        let is_market = params.name.is_market();
+        let (is_market, is_national) = (params.name.is_market(), params.name == Name::National);
+        let brokers =
+            if is_national { (params.accounts / 1000).min(3000) } else { (params.accounts / 10).min(200) };
         Self {
-            brokers: params.brokers.unwrap_or((params.accounts / 10).clamp(1, 200) as u16),
-            broker_skew: if is_market { 1.2 } else { 0.0 },
+            brokers: params.brokers.unwrap_or(brokers.max(1) as u16),
+            // Either gives the largest broker a quarter.
+            broker_skew: if is_national {
+                1.25
+            } else if is_market {
+                1.2
+            } else {
+                0.0
+            },
             poisson: is_market,
             basket_percent: if is_market { 5.0 } else { 0.0 },
             basket: vec![20, 500],
             burst_ms: 0,
             burst_factor: 2.0,
-            group_max: 2,
+            group_max: if is_national { 4 } else { 2 },
             instructions: if params.name == Name::MarketHeavy { 1_900_000 } else { 200_000 },
             rule_mix: vec![1.0; 4],
             default_cost_percent: 50.0,

@@ -13,7 +13,8 @@ use rand_distr::{Geometric, LogNormal};
 use crate::{
     Name,
     arrivals::{Arrival, Arrivals},
-    market::{CASH, FIRST_CLIENT, FIRST_SECURITY, MARKET_MAKER, Market},
+    market::{CASH, FIRST_CLIENT, FIRST_SECURITY, Market},
+    national::Focus,
     setup::by_venue,
 };
 
@@ -76,12 +77,22 @@ impl Iterator for Traffic {
     type Item = Transaction;
 
     fn next(&mut self) -> Option<Transaction> {
+        let mut transaction = self.draw();
+        if let Some(register) = &self.market.register {
+            register.ids.apply(&mut transaction.operation);
+        }
+        Some(transaction)
+    }
+}
+
+impl Traffic {
+    fn draw(&mut self) -> Transaction {
         let arrival = self.arrivals.next(&self.market);
         if self.market.params.name == Name::Chain {
-            return Some(self.link());
+            return self.link();
         }
         let in_basket = match arrival {
-            Arrival::Administration(transaction) => return Some(transaction),
+            Arrival::Administration(transaction) => return transaction,
             Arrival::Single => false,
             Arrival::InBasket { is_first } => {
                 if is_first {
@@ -92,18 +103,36 @@ impl Iterator for Traffic {
         };
         let change = self.marks.advance_to(self.place, &self.market);
         self.place += self.lanes;
-        Some(match change {
+        match change {
             Some(change) => by_venue(change),
             None if in_basket => self.basket_member(),
-            None => {
+            None => self.of_phase().unwrap_or_else(|| {
                 let client = self.market.client(&mut self.random);
                 KINDS[self.random.sample(&self.mix)](self, client)
-            }
-        })
+            }),
+        }
     }
-}
 
-impl Traffic {
+    /// Perhaps one of the transactions that mark the phase. Its client is drawn evenly, as all deal in one direction.
+    fn of_phase(&mut self) -> Option<Transaction> {
+        let (register, params) = (self.market.register.as_ref()?, &self.market.params);
+        if !self.random.random_bool(params.national.phase_percent / 100.0) {
+            return None;
+        }
+        let account = register.any_active(&mut self.random);
+        let (sender, movement) = match register.focus(params, self.place) {
+            Focus::Bond { dealer, bond } => (account, self.trade(account, dealer, bond)),
+            Focus::Fund(asset) => {
+                (account, Movement::Subscribe { account, asset, cash_amount: self.cash_amount() })
+            }
+            Focus::Payer(from) => {
+                let to = AccountId(self.random.random_range(1..=params.accounts));
+                (from, Movement::Transfer { from, to, asset: CASH, amount: self.cash_amount() })
+            }
+        };
+        Some(self.by_carrier(sender, movement))
+    }
+
     pub(crate) fn new(market: Arc<Market>, lane: Lane, seed: u64) -> Self {
         // The set-up draws from stream 0.
         let stream = |number: u64| {
@@ -117,7 +146,7 @@ impl Traffic {
             random: stream(2 + u64::from(lane.index)),
             place: lane.index.into(),
             lanes: lane.count.into(),
-            mix: WeightedIndex::new(&params.mix).expect("the mix was checked"),
+            mix: WeightedIndex::new(params.mix()).expect("the mix was checked"),
             cash: log_normal(params.cash_median, params.cash_sigma),
             lots: log_normal(params.lots_median, params.lots_sigma),
             marks: Marks::new(&market, stream(1)),
@@ -148,7 +177,7 @@ impl Traffic {
             let seller = self.market.client(&mut self.random);
             return self.trade_between_clients(seller);
         }
-        let client = AccountId(self.random.random_range(self.market.clients_of(self.basket_by)));
+        let client = self.market.client_of(self.basket_by, &mut self.random);
         loop {
             let kind = self.random.sample(&self.mix);
             if kind != VENUES_KIND {
@@ -161,9 +190,8 @@ impl Traffic {
         if self.market.params.name == Name::Flat {
             return self.trade_between_clients(client);
         }
-        let bond = self.bond_of(client);
-        let (buyer, seller) =
-            if self.random.random() { (client, MARKET_MAKER) } else { (MARKET_MAKER, client) };
+        let (bond, dealer) = (self.bond_of(client), self.market.dealer_for(client, &mut self.random));
+        let (buyer, seller) = if self.random.random() { (client, dealer) } else { (dealer, client) };
         let trade = self.trade(buyer, seller, bond);
         self.by_carrier(client, trade)
     }
@@ -171,7 +199,7 @@ impl Traffic {
     fn trade_between_clients(&mut self, seller: AccountId) -> Transaction {
         let (buyer, mut bond) = (self.other_than(seller), self.bond_of(seller));
         if Some(bond) == self.market.private_bond {
-            bond = self.market.portfolio(seller).bonds[1];
+            bond = self.market.portfolio(seller, &mut self.random).bonds[1];
         }
         by_venue(Operation::Move(self.trade(buyer, seller, bond)))
     }
@@ -190,25 +218,31 @@ impl Traffic {
     }
 
     fn subscription(&mut self, account: AccountId) -> Transaction {
-        let (asset, cash_amount) = (self.market.portfolio(account).fund, self.cash_amount());
+        let (asset, cash_amount) =
+            (self.market.portfolio(account, &mut self.random).fund, self.cash_amount());
         self.by_carrier(account, Movement::Subscribe { account, asset, cash_amount })
     }
 
     fn redemption(&mut self, account: AccountId) -> Transaction {
-        let (asset, units) = (self.market.portfolio(account).fund, self.quantity());
+        let (asset, units) = (self.market.portfolio(account, &mut self.random).fund, self.quantity());
         self.by_carrier(account, Movement::Redeem { account, asset, units })
     }
 
     fn sweep(&mut self, from: AccountId) -> Transaction {
-        let (to, keep) = (self.other_than(from), Amount(self.market.params.issued));
+        let params = &self.market.params;
+        let keep = Amount(if self.market.is_omnibus(from) { params.house_holding } else { params.issued });
+        let to = self.other_than(from);
         self.by_carrier(from, Movement::Sweep { from, to, asset: CASH, keep })
     }
 
     fn switch(&mut self, client: AccountId) -> Transaction {
-        let (bonds, sold) = (self.market.portfolio(client).bonds, usize::from(self.random.random::<bool>()));
+        let (bonds, sold) = (
+            self.market.portfolio(client, &mut self.random).bonds,
+            usize::from(self.random.random::<bool>()),
+        );
         let (by, dealer) = match self.market.params.name {
             Name::Flat => (BrokerId::VENUE, self.neighbour(client)),
-            _ => (self.market.carrier(client), MARKET_MAKER),
+            _ => (self.market.carrier(client), self.market.dealer_for(client, &mut self.random)),
         };
         let count = match self.market.shape.group_max {
             2 => 2,

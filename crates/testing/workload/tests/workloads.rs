@@ -47,7 +47,10 @@ fn two_hundred_brokers_carry_equal_ranges() {
     let (workload, venue) = set_up("plain", 300_000);
     let carrier = |account| venue.state().account(AccountId(account)).map(|record| record.broker.0);
     assert_eq!([1, 1500, 1501, 300_000, 300_001].map(carrier), [Some(1), Some(1), Some(2), Some(200), None]);
-    assert!((1..=300_000).all(|account| carrier(account) == Some(workload.carrier(AccountId(account)).0)));
+    assert!(
+        (1..=300_000)
+            .all(|account| carrier(account) == workload.carrier(AccountId(account)).map(|broker| broker.0))
+    );
     let holdings = |account| venue.state().holdings(AccountId(account)).unwrap().1;
     assert!(holdings(1).len() == 2201 && holdings(1).iter().all(|&(_, amount)| amount.0 == 10u64.pow(15)));
     assert!(holdings(777).len() == 4 && holdings(777).iter().all(|&(_, amount)| amount.0 == 10u64.pow(8)));
