@@ -1,7 +1,7 @@
 # The bugs of 0.3
 
 An outside check of 0.3 found most of these, and attempts to break their repairs found the rest. Each page says how one showed, what caused it, how it was mended,
-which test shows it and what the repair cost. Some are mended only in part, or not at all: [the known issues](../../README.md#known-issues) list those.
+which test shows it and what the repair cost. Some are mended only in part, or not at all: [the known issues](../../docs/known-issues.md) list those.
 [What the repairs cost](../what-the-repairs-cost.md) has the speed and the formats.
 
 ## The log and the clocks

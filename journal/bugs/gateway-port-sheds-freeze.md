@@ -13,7 +13,7 @@ Over HTTP/1.1, at 35,000 from empty pools, it was 52 of 447 before and 24 of 391
 
 We had first tried never shedding the venue's share, in a model of the queue. But the venue's key can flood a port too. At a fifth over the capacity for 30 s, the longest wait then rose from 0.14 s to 4.4 s, so a freeze had no time left to be sequenced.
 
-**What remains.** A freeze still waits its turn at the port. So it shares the fate of the venue's other calls if those come faster than they can even be refused, which is a [known issue](../../README.md#known-issues): it is refused after 4.8 s, or its session ends after 2.2.
+**What remains.** A freeze still waits its turn at the port. So it shares the fate of the venue's other calls if those come faster than they can even be refused, which is a [known issue](../../docs/known-issues.md): it is refused after 4.8 s, or its session ends after 2.2.
 To pass them, it would need a path or a key of its own, which changes the interface. It is also refused if the venue's open calls hold all its 256 MiB at that gateway.
 
 **Test.** `a_port_that_is_behind_sheds_no_freeze_or_revocation_over_http1`, `nor_over_grpc` and `nor_does_a_session_that_is_behind`, in [urgent.rs](../../crates/server/api-server/src/api/urgent.rs).
