@@ -96,12 +96,12 @@ async fn follow(client: Client, executed: Seq, log: Arc<Log>) {
     loop {
         match feed.next_entries().await {
             Ok(entries) => {
-                let Some(time) = entries.first().and_then(|entry| DateTime::parse_from_rfc3339(&entry.time).ok())
+                let Some(time) =
+                    entries.first().and_then(|entry| DateTime::parse_from_rfc3339(&entry.time).ok())
                 else {
                     continue;
                 };
-                let age =
-                    SystemTime::from(time).elapsed().unwrap_or_default();
+                let age = SystemTime::from(time).elapsed().unwrap_or_default();
                 log.record().beside("feed_pages").count(age, None);
             }
             Err(failure) => {
