@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// So many omnibus accounts have consecutive ids, and one broker.
-pub const OMNIBUS_RUN: u32 = 8;
+pub const OMNIBUS_RUN: u32 = 5;
 
 pub struct Ids {
     clients: u32,
