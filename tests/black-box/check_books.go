@@ -195,9 +195,48 @@ func (b *books) closeView(v *view) {
 		"broker %d, up to %d: an entry differs (%t), or %d are out of place %s", v.broker, v.next, v.broken, len(v.rest), v.source)
 }
 
+// excerpt is an entry as it is due to a broker that did not submit it, but for its legs and its reference.
+func excerpt(entry Entry, s step, broker uint32, day string) *Entry {
+	shown := *s.tx
+	switch s.tx.Op {
+	case "atomic":
+		shown.Txs = nil
+		failed := model.NoMember
+		for i := range s.tx.Txs {
+			audience := audienceOf(&s.tx.Txs[i], s.state)
+			for _, leg := range s.state.MemberLegs(i) {
+				audience |= touched(leg, s.state)
+			}
+			if audience>>broker&1 == 1 {
+				if i == s.state.FailedMember() {
+					failed = len(shown.Txs)
+				}
+				shown.Txs = append(shown.Txs, s.tx.Txs[i])
+			}
+		}
+		entry.Terms = digestTerms(day, failed)
+	case "issue", "open_accounts":
+		shown.Count = 0
+		for i := range s.tx.Count {
+			if carrier, open := s.state.Carrier(s.tx.First + i); open && carrier == broker {
+				shown.Count++
+			} else if shown.Count == 0 {
+				shown.First++
+			} else {
+				break
+			}
+		}
+	default:
+		return &entry
+	}
+	entry.Fingerprint = model.Fingerprint(shown.AppendJSON(nil, true))
+	return &entry
+}
+
 func (b *books) compareSighting(v *view, s step, entry *Entry) {
 	seen, due := v.rest[0], entry.sighting()
 	if v.broker != 0 && v.broker != s.tx.By {
+		due = excerpt(*entry, s, v.broker, b.dayText).sighting()
 		due.Legs = 0
 		for _, leg := range s.state.Legs() {
 			if touched(leg, s.state)>>v.broker&1 == 1 {
@@ -212,7 +251,7 @@ func (b *books) compareSighting(v *view, s step, entry *Entry) {
 		return fmt.Sprintf("%d to broker %d: %+v, not %+v %s", s.seq, v.broker, seen, due, v.source)
 	}
 	b.holdOften("entries: a broker sees its own legs and references, and no others", seen.Legs == due.Legs && seen.Reference == due.Reference, describe)
-	b.holdOften("entries: all else is the same for every reader, from every gateway", seen.Common == due.Common, describe)
+	b.holdOften("entries: a broker sees its own members and accounts, and all else is the same for every reader, from every gateway", seen.Common == due.Common, describe)
 	v.broken = v.broken || seen != due
 }
 

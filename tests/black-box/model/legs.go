@@ -35,6 +35,16 @@ func (s *State) noteLegs(t *Tx, p *plan) {
 // Legs are those of the last transaction. They are valid until the next.
 func (s *State) Legs() []Leg { return s.legs }
 
+// MemberLegs are those of one member of the last transaction, which was a group.
+func (s *State) MemberLegs(member int) []Leg {
+	if len(s.legs) == 0 {
+		return nil
+	} else if member == 0 {
+		return s.legs[:s.memberEnds[0]]
+	}
+	return s.legs[s.memberEnds[member-1]:s.memberEnds[member]]
+}
+
 // FailedMember says which member of the last transaction failed, if that was a group.
 func (s *State) FailedMember() int { return s.failedMember }
 

@@ -73,6 +73,7 @@ type State struct {
 	losses    map[lossKey]uint64
 
 	legs         []Leg
+	memberEnds   []int // for each member of a group, how many legs there were after it
 	failedMember int
 }
 
@@ -167,7 +168,7 @@ func mulDiv(a, b, c uint64) uint64 {
 // Apply executes one well-formed transaction, and gives its result.
 func (s *State) Apply(t *Tx) (status string, amount uint64) {
 	s.undo, s.undoUses = s.undo[:0], s.undoUses[:0]
-	s.legs, s.failedMember = s.legs[:0], NoMember
+	s.legs, s.memberEnds, s.failedMember = s.legs[:0], s.memberEnds[:0], NoMember
 	switch t.Op {
 	case "transfer", "sweep", "trade", "subscribe", "redeem":
 		status, amount = s.move(t, t.By)
@@ -177,6 +178,7 @@ func (s *State) Apply(t *Tx) (status string, amount uint64) {
 			if status, _ = s.move(&t.Txs[i], t.By); status != "ok" {
 				s.failedMember = i
 			}
+			s.memberEnds = append(s.memberEnds, len(s.legs))
 		}
 	case "set_authority":
 		status = s.setAuthority(t)

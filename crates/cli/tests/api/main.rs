@@ -12,6 +12,7 @@ mod frames;
 mod gateways;
 mod ids;
 mod memory;
+mod privacy;
 #[path = "../common/programs.rs"]
 mod programs;
 mod proxies;

@@ -1,7 +1,9 @@
 //! Entries of the log, shown to each broker as far as it may see them.
 //!
 //! A broker sees an entry if it submitted it, or is among the entry's [`Audience`]. If it did not submit it, it sees
-//! only the legs that touch its accounts. The venue sees everything.
+//! only an [`Excerpt`]. The venue sees everything.
+
+mod excerpt;
 
 use keelhaul_api_types::{self as rpc, typed};
 use keelhaul_clearing::{BrokerId, Seq, SettledLeg, json};
@@ -11,6 +13,7 @@ use keelhaul_protocol::{
 };
 use rustc_hash::FxHashMap;
 
+use self::excerpt::{Excerpt, Reader};
 use crate::{
     caller::Form,
     directory::{Known, for_each_account},
@@ -88,16 +91,13 @@ impl Stretch {
 
     /// The legs of one of its entries that a broker sees.
     pub fn legs(&self, seq: Seq, broker: BrokerId, known: &Known) -> Vec<rpc::Leg> {
-        let (entry, _) = &self.entries[(seq.0 - self.first.0) as usize];
-        let sees_all = broker == BrokerId::VENUE || broker == entry.transaction.by;
         let mut legs = Vec::new();
-        let take = |leg: SettledLeg| {
-            if sees_all || leg.accounts().any(|account| known.broker(account) == Some(broker)) {
-                legs.push(shown_leg(leg));
-            }
-        };
-        entry.for_each_leg(|asset| known.terms(asset), take);
+        self.reader(seq, broker, known).for_each_leg(|leg| legs.push(shown_leg(leg)));
         legs
+    }
+
+    fn reader<'a>(&'a self, seq: Seq, broker: BrokerId, known: &'a Known) -> Reader<'a> {
+        Reader { broker, entry: &self.entries[(seq.0 - self.first.0) as usize].0, known }
     }
 
     /// One of its entries, for a broker that sees it.
@@ -106,6 +106,7 @@ impl Stretch {
         let reference =
             reference.as_ref().filter(|reference| [BrokerId::VENUE, reference.broker()].contains(&broker));
         let stream = reference.and_then(Reference::stream);
+        let excerpt = Excerpt::of(self.reader(seq, broker, known));
         rpc::LogEntry {
             time: entry.time.to_string(),
             date: entry.date.to_string(),
@@ -113,14 +114,14 @@ impl Stretch {
             id: reference.and_then(Reference::id).map(|id| id.to_string()),
             stream: stream.map(|(stream, _)| stream.name.clone()),
             number: stream.map(|(_, number)| number),
-            member: entry.failed_member().map(u32::from),
-            ..brief(entry, form)
+            member: excerpt.failed_member.map(u32::from),
+            ..encode(seq, &excerpt, form)
         }
     }
 
     /// As [`Self::show`], but only the transaction and its result.
-    pub fn show_briefly(&self, seq: Seq, form: Form) -> rpc::LogEntry {
-        brief(&self.entries[(seq.0 - self.first.0) as usize].0, form)
+    pub fn show_briefly(&self, seq: Seq, broker: BrokerId, form: Form, known: &Known) -> rpc::LogEntry {
+        encode(seq, &Excerpt::of(self.reader(seq, broker, known)), form)
     }
 }
 
@@ -134,26 +135,27 @@ pub fn shown_leg(leg: SettledLeg) -> rpc::Leg {
     }
 }
 
-/// An entry's transaction and its result.
+/// An entry's whole transaction and its result, for the venue.
 pub fn brief(entry: &Entry, form: Form) -> rpc::LogEntry {
-    let status = entry.outcome.status.name().to_owned();
-    let reason = entry.reason().map(|reason| reason.to_string());
+    encode(entry.seq, &Excerpt::whole(entry), form)
+}
+
+fn encode(seq: Seq, Excerpt { transaction, outcome, reason, .. }: &Excerpt, form: Form) -> rpc::LogEntry {
     let mut shown = rpc::LogEntry {
-        seq: entry.seq.0,
-        status,
-        reason,
-        amount: entry.outcome.amount.0,
+        seq: seq.0,
+        status: outcome.status.name().to_owned(),
+        reason: reason.map(|reason| reason.to_string()),
+        amount: outcome.amount.0,
         ..Default::default()
     };
     if form == Form::Packed {
-        shown.packed =
-            postcard::to_stdvec(&entry.transaction).expect("encoding into memory cannot fail").into();
+        shown.packed = postcard::to_stdvec(transaction).expect("encoding into memory cannot fail").into();
         return shown;
     }
     let mut text = Vec::with_capacity(128);
-    json::write_quoted(&entry.transaction, &mut text);
+    json::write_quoted(transaction, &mut text);
     shown.tx = String::from_utf8(text).expect("JSON is text");
-    shown.transaction = (form == Form::Typed).then(|| typed::transaction(&entry.transaction));
+    shown.transaction = (form == Form::Typed).then(|| typed::transaction(transaction));
     shown
 }
 

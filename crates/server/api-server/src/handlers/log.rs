@@ -90,7 +90,7 @@ pub async fn log(caller: &Caller, request: rpc::LogRequest) -> Result<rpc::LogRe
         let known = service.directory().known();
         while !page.is_full {
             match stretch.next_visible(broker, Seq(page.reply.next)) {
-                Some(seq) if request.brief => page.add(stretch.show_briefly(seq, form)),
+                Some(seq) if request.brief => page.add(stretch.show_briefly(seq, broker, form, &known)),
                 Some(seq) => page.add(stretch.show(seq, broker, form, &known)),
                 None => {
                     page.reply.next = stretch.end().0;

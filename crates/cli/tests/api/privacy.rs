@@ -1,0 +1,154 @@
+//! What a broker is shown of an entry that also concerns others, by every call that gives entries.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use keelhaul_clearing::{Transaction, json::write_quoted};
+use keelhaul_client::rpc::{self, keelhaul_client::KeelhaulClient};
+use serde_json::{Value, json};
+
+use crate::{Caller, Venue, transfer, until};
+
+const DENYING_RULE: &str =
+    r#"(module (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) i64.const -7))"#;
+
+/// Submits transactions, and gives the last one's number.
+async fn submit(venue: &Venue, broker: u16, txs: Value) -> u64 {
+    let answer = venue.broker(broker, 0).submit(&rand::random::<u64>().to_string(), 1, txs).await.unwrap();
+    answer["results"].as_array().unwrap().last().unwrap()["seq"].as_str().unwrap().parse().unwrap()
+}
+
+/// The transaction of an entry from gRPC, whichever way it is encoded.
+fn transaction_of(entry: &rpc::LogEntry) -> Value {
+    if entry.packed.is_empty() {
+        let text: Value = serde_json::from_str(&entry.tx).unwrap();
+        let typed = serde_json::to_value(&entry.transaction).unwrap();
+        // Only the text quotes its amounts.
+        let parts = |tx: &Value| json!([tx["txs"], tx["first"], tx["count"]]).to_string().replace('"', "");
+        assert!(typed.is_null() || parts(&typed) == parts(&text), "{typed} {text}");
+        return text;
+    }
+    let mut text = Vec::new();
+    write_quoted(&postcard::from_bytes::<Transaction>(&entry.packed).unwrap(), &mut text);
+    serde_json::from_slice(&text).unwrap()
+}
+
+async fn first_event(caller: &Caller, from: u64) -> Value {
+    let request = caller.http().get(format!("{}/v1/feed?from={from}", caller.url)).bearer_auth(&caller.key);
+    let (mut response, mut text) = (request.send().await.unwrap(), String::new());
+    loop {
+        text += std::str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
+        let events = text.lines().filter_map(|line| serde_json::from_str(line.strip_prefix("data:")?).ok());
+        if let Some(entry) = events.into_iter().find(|event: &Value| event["tx"].is_object()) {
+            return entry;
+        }
+    }
+}
+
+/// An entry as a broker is shown it, once the lookup, the log and the feed have all agreed, over HTTP and gRPC.
+async fn shown(venue: &Venue, broker: u16, seq: u64) -> Value {
+    let caller = venue.broker(broker, 1);
+    let entry = caller.get(&format!("/v1/transactions/{seq}")).await.unwrap()["entry"].take();
+    for path in ["log", "feed/next"] {
+        let first =
+            async || caller.get(&format!("/v1/{path}?from={seq}")).await.unwrap()["entries"].get(0).cloned();
+        assert_eq!(until(first).await, entry);
+    }
+    assert_eq!(first_event(&caller, seq).await, entry);
+
+    let mut client = KeelhaulClient::connect(caller.url.clone()).await.unwrap();
+    let lookup =
+        until(async || client.get_transaction(caller.grpc(rpc::TransactionRequest { seq })).await.ok());
+    let mut others = Vec::from_iter(lookup.await.into_inner().entry);
+    for packed in [false, true] {
+        for brief in [false, true] {
+            let request = || caller.grpc(rpc::LogRequest { from: seq, packed, brief, ..Default::default() });
+            others.push(
+                until(async || client.get_log(request()).await.ok()).await.into_inner().entries.remove(0),
+            );
+        }
+        let mut request = rpc::FeedRequest::default();
+        (request.from, request.packed) = (seq, packed);
+        let mut feed = client.feed(caller.grpc(request)).await.unwrap().into_inner();
+        others.push(until(async || feed.message().await.unwrap().unwrap().entries.into_iter().next()).await);
+    }
+    for other in others {
+        assert_eq!(
+            (&transaction_of(&other), other.reason.as_deref()),
+            (&entry["tx"], entry["reason"].as_str())
+        );
+    }
+    entry
+}
+
+fn prices(entry: &Value) -> Vec<&str> {
+    let members = entry["tx"]["txs"].as_array().unwrap().iter();
+    members.map(|member| member["price"].as_str().unwrap_or("none")).collect()
+}
+
+#[tokio::test]
+async fn a_broker_sees_only_its_own_members_of_anothers_group() {
+    let venue = Venue::funded().await;
+    let set_up = json!([
+        {"op": "open_accounts", "first": 30, "broker": 3},
+        {"op": "open_accounts", "first": 40, "broker": 4},
+        {"op": "list_asset", "asset": 2, "symbol": "F", "kind": "fund", "cash": 1, "issuer": 40, "price": 1_000_000},
+        {"op": "issue", "asset": 2, "first": 10, "amount": 100},
+        {"op": "issue", "asset": 2, "first": 40, "amount": 100},
+        {"op": "issue", "asset": 1, "first": 30, "amount": 1000},
+        {"op": "set_authority", "account": 10, "broker": 3, "allowed": true},
+        {"op": "set_authority", "account": 20, "broker": 3, "allowed": true},
+    ]);
+    submit(&venue, 0, set_up).await;
+    let members = json!([
+        {"op": "trade", "buyer": 30, "seller": 10, "asset": 2, "quantity": 100, "price": 990_000},
+        {"op": "trade", "buyer": 20, "seller": 30, "asset": 2, "quantity": 100, "price": 1_010_000},
+        {"op": "subscribe", "account": 30, "asset": 2, "cash_amount": 50},
+    ]);
+    let seq = submit(&venue, 3, json!([{"op": "atomic", "txs": members}])).await;
+    let all = ["990000", "1010000", "none"];
+    // The issuer's broker is named by no member, but the subscription's legs touch its account.
+    for (broker, members) in [(0, &all[..]), (3, &all), (1, &all[..1]), (2, &all[1..2]), (4, &all[2..])] {
+        let entry = shown(&venue, broker, seq).await;
+        assert_eq!((entry["status"].as_str(), &prices(&entry)[..]), (Some("ok"), members), "broker {broker}");
+    }
+}
+
+#[tokio::test]
+async fn a_broker_learns_which_member_of_the_venues_group_failed_and_why_only_if_it_sees_that_one() {
+    let venue = Venue::funded().await;
+    let set_up = json!([
+        {"op": "list_asset", "asset": 2, "symbol": "F", "kind": "fund", "cash": 1, "issuer": 0, "price": 1_000_000},
+        {"op": "install_rule", "rule": 1, "wasm": BASE64_STANDARD.encode(wat::parse_str(DENYING_RULE).unwrap())},
+        {"op": "set_rule", "asset": 2, "rule": 1},
+    ]);
+    submit(&venue, 0, set_up).await;
+    let denied = json!({"op": "transfer", "from": 20, "to": 21, "asset": 2, "amount": 1});
+    let seq = submit(&venue, 0, json!([{"op": "atomic", "txs": [transfer(10, 11, 5), denied]}])).await;
+    for (broker, due) in [(0, json!([2, 1, "-7"])), (2, json!([1, 0, "-7"])), (1, json!([1, null, null]))] {
+        let entry = shown(&venue, broker, seq).await;
+        assert_eq!(json!([prices(&entry).len(), entry["member"], entry["reason"]]), due, "broker {broker}");
+    }
+}
+
+#[tokio::test]
+async fn a_broker_sees_no_bound_of_a_range_beyond_its_own_accounts() {
+    let venue = Venue::funded().await;
+    let issue = json!([
+        {"op": "open_accounts", "first": 30, "count": 5, "broker": 1},
+        {"op": "issue", "asset": 1, "first": 17, "count": 15, "amount": 9},
+    ]);
+    let issue = submit(&venue, 0, issue).await;
+    let failed_issue = json!([{"op": "issue", "asset": 1, "first": 5, "count": 900, "amount": 9}]);
+    let failed_opening = json!([{"op": "open_accounts", "first": 5, "count": 900, "broker": 7}]);
+    for (seq, due) in [
+        (issue, [[17, 3, 5], [20, 10, 10]]),
+        (submit(&venue, 0, failed_issue).await, [[10, 10, 0], [20, 10, 0]]),
+        (submit(&venue, 0, failed_opening).await, [[10, 10, 0], [20, 10, 0]]),
+    ] {
+        for (broker, due) in (1..).zip(due) {
+            let entry = shown(&venue, broker, seq).await;
+            let legs = entry["legs"].as_array().unwrap().len();
+            assert_eq!(json!([entry["tx"]["first"], entry["tx"]["count"], legs]), json!(due), "{entry}");
+        }
+    }
+    assert_eq!(shown(&venue, 0, issue).await["tx"]["count"], 15);
+}
