@@ -7,7 +7,7 @@ use std::{
 };
 
 use keelhaul_audit::{Audit, LedgerSource, Outline};
-use keelhaul_clearing::{AccountId, AssetId};
+use keelhaul_clearing::{AccountId, AssetId, Date};
 use keelhaul_client::{Client, Options};
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::settlement::BatchNumber;
@@ -24,7 +24,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// Fetch a proof of a balance, wait for its batch to be anchored, and check it against the base ledger
 ///
-/// With --batch, the proof is of a past batch, and is made from the base ledger alone.
+/// With --batch or --date, the proof is of a past batch, and is made from the base ledger alone.
 #[derive(clap::Args)]
 pub struct Args {
     /// The account
@@ -34,10 +34,13 @@ pub struct Args {
     #[arg(long)]
     asset: AssetId,
     /// Prove the balance after this final batch, by executing the chain up to it; it needs no key and no cluster
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, value_name = "N", group = "past", value_parser = clap::value_parser!(u64).range(1..))]
     batch: Option<u64>,
+    /// Prove the balance at the close of this business date, in the same way
+    #[arg(long, value_name = "YYYY-MM-DD", group = "past")]
+    date: Option<Date>,
     /// Start from the last snapshot before that batch, in this store or from this gateway
-    #[arg(long, value_name = "URL", requires = "batch")]
+    #[arg(long, value_name = "URL", requires = "past")]
     snapshot: Option<String>,
     /// Keep the proof in this file, for anyone to check with `keelhaul verify`
     #[arg(long, value_name = "FILE")]
@@ -55,9 +58,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     ensure_apart([&*args.ledger.cluster], args.out.as_deref())?;
     let mut ledger = args.ledger.client()?;
-    let (batch, amount, proof) = match args.batch {
-        Some(batch) => past_proof(&args, BatchNumber(batch), &mut ledger)?,
-        None => tokio::runtime::Runtime::new()?.block_on(latest_proof(&args))?,
+    let (batch, amount, proof) = match (args.batch, args.date) {
+        (Some(batch), _) => past_proof(&args, BatchNumber(batch), &mut ledger)?,
+        (_, Some(date)) => closing_proof(&args, date, &mut ledger)?,
+        _ => tokio::runtime::Runtime::new()?.block_on(latest_proof(&args))?,
     };
     let claim = Claim { account: args.account, asset: args.asset, amount: amount.to_string(), batch, proof };
     claim.check(&mut ledger, Outline::default(), args.until_final)?;
@@ -78,6 +82,15 @@ fn past_proof(args: &Args, batch: BatchNumber, ledger: &mut dyn LedgerSource) ->
         None => Audit::start(ledger)?,
     };
     let (amount, proof) = audit.prove_at(batch, args.account, args.asset)?;
+    Ok((batch, amount.0, hex::encode(postcard::to_stdvec(&proof)?)))
+}
+
+fn closing_proof(args: &Args, date: Date, ledger: &mut dyn LedgerSource) -> anyhow::Result<Proven> {
+    let mut audit = match &args.snapshot {
+        Some(url) => Audit::start_before_close(ledger, &*args.ledger.snapshots(url)?, date)?,
+        None => Audit::start(ledger)?,
+    };
+    let (batch, amount, proof) = audit.prove_at_close(date, args.account, args.asset)?;
     Ok((batch, amount.0, hex::encode(postcard::to_stdvec(&proof)?)))
 }
 

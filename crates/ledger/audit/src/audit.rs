@@ -4,7 +4,7 @@
 
 use std::{fs, io::Write as _, path::Path};
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, View};
+use keelhaul_clearing::{AccountId, Amount, AssetId, Date, View};
 use keelhaul_ledger_format::{PublicKey, Watermarks};
 use keelhaul_protocol::{
     ledger::{self, Height},
@@ -87,6 +87,26 @@ impl<'a> Audit<'a> {
         }
         let before = last.map_or(last_final, |last| BatchNumber(last.0.saturating_sub(1)));
         Self::start_range(source, &outline, snapshots, find_snapshot(snapshots, before)?.as_ref(), last)
+    }
+
+    /// Starts from the newest snapshot from before a date's close. Only its state tells a snapshot's date, so each later
+    /// one is loaded too.
+    pub fn start_before_close(
+        source: &'a mut dyn LedgerSource,
+        snapshots: &dyn SnapshotSource,
+        date: Date,
+    ) -> Result<Self, Error> {
+        let outline = Outline::of_final(source, None)?;
+        let mut through =
+            if outline.flaw().is_some() { BatchNumber(0) } else { outline.watermarks().published.batch };
+        while let Some(manifest) = find_snapshot(snapshots, through)? {
+            let auditor = Audit::start_range(source, &outline, snapshots, Some(&manifest), None)?.auditor;
+            if auditor.serial.state().date() <= date {
+                return Self::new(source, auditor);
+            }
+            through = BatchNumber(manifest.batch().0 - 1);
+        }
+        Self::start(source)
     }
 
     /// Starts from a snapshot or from the first entry, to go no further than `last` if that is given.
@@ -222,6 +242,35 @@ impl<'a> Audit<'a> {
         assert!(self.auditor.verified.batch < batch, "an audit cannot go back");
         self.run_to(batch)?;
         Ok((self.auditor.serial.state().balance(account, asset), self.auditor.serial.prove(account, asset)))
+    }
+
+    /// Executes until the business date has moved beyond `date`, and gives the batch that ended just before that, with a
+    /// balance and its proof under that batch's root.
+    pub fn prove_at_close(
+        &mut self,
+        date: Date,
+        account: AccountId,
+        asset: AssetId,
+    ) -> Result<(BatchNumber, Amount, BalanceProof), Error> {
+        let mut is_at_batch_end = self.auditor.verified.batch > BatchNumber(0);
+        loop {
+            let (batch, serial) = (self.auditor.verified.batch, &mut self.auditor.serial);
+            let proven = is_at_batch_end
+                .then(|| (batch, serial.state().balance(account, asset), serial.prove(account, asset)));
+            let not_closed = || unchecked(format!("{date} has not closed in any final batch"));
+            is_at_batch_end = self.step()?.ok_or_else(not_closed)?.ends_batch;
+            if self.auditor.serial.state().date() > date {
+                // Only the end of its batch vouches for the transaction that moved the date.
+                self.run_to(BatchNumber(batch.0 + 1))?;
+                let next = batch.0 + 1;
+                let within = || {
+                    format!(
+                        "no batch ended at the close of {date}, which is within batch {next}: use --batch"
+                    )
+                };
+                return proven.ok_or_else(|| unchecked(within()));
+            }
+        }
     }
 
     /// Where the audit stands.

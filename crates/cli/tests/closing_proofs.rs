@@ -1,0 +1,62 @@
+//! `prove --date`, on real processes.
+
+mod common;
+
+use std::{path::Path, process::Command};
+
+use keelhaul_clearing::{Transaction, json};
+use keelhaul_client::Client;
+use keelhaul_node::{LocalCluster, Options};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul");
+
+#[test]
+fn a_proof_of_a_dates_close_has_all_of_that_day_and_nothing_of_the_next() {
+    let (dir, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let options = Options { slot_ms: Some(200), ..Options::default() };
+    let cluster = LocalCluster::start(Path::new(PROGRAM), dir.path(), options).unwrap();
+    let _context = runtime.enter();
+    let client = Client::new(keelhaul_client::Options::of(&cluster.manifest())).unwrap();
+    let issue = |amount: u32| format!(r#"{{"op":"issue","by":0,"asset":1,"first":0,"amount":{amount}}}"#);
+    let set_date = |date: &str| format!(r#"{{"op":"set_date","by":0,"date":"{date}"}}"#);
+    let lines = [
+        set_date("2027-01-28"),
+        r#"{"op":"list_asset","by":0,"asset":1,"symbol":"USD","kind":"cash"}"#.to_owned(),
+        issue(1),
+        set_date("2027-01-29"),
+        issue(20),
+        set_date("2027-01-29"),
+        set_date("2027-01-01"),
+        issue(300),
+        set_date("2027-02-01"),
+        issue(4000),
+    ];
+    let request: Vec<Transaction> =
+        lines.iter().map(|line| json::parse(line.as_bytes(), None).unwrap()).collect();
+    for day in [0..3, 3..8, 8..10] {
+        runtime.block_on(client.submit(request[day.clone()].iter().collect())).unwrap();
+        common::until("all is final", || {
+            runtime.block_on(client.status()).is_ok_and(|status| status.r#final() == day.end as u64)
+        });
+    }
+
+    let store = format!("--snapshot=file://{}/store", dir.path().display());
+    for (date, wanted) in [
+        ("2027-01-27", "no batch ended at the close of 2027-01-27"),
+        ("2027-01-28", "held 1 of asset 1 after transaction 3"),
+        ("2027-01-29", "held 321 of asset 1 after transaction 8"),
+        ("2027-01-31", "held 321 of asset 1 after transaction 8"),
+        ("2027-02-01", "2027-02-01 has not closed"),
+    ] {
+        for snapshots in [None, Some(&store)] {
+            let mut prove = Command::new(PROGRAM);
+            prove.args(["prove", "--cluster=cluster.json", "--account=0", "--asset=1", "--date", date]);
+            let output = prove.args(snapshots).current_dir(&dir).output().unwrap();
+            let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            assert!(
+                text.contains(wanted) && output.status.success() == wanted.starts_with("held"),
+                "{date}: {text}"
+            );
+        }
+    }
+}
