@@ -46,7 +46,7 @@ impl LedgerArgs {
         if let Location::Folder(path) = &location {
             ensure!(path.is_dir(), "there is no store at {}", path.display());
         }
-        Ok(Box::new(keelhaul_store::open(&location)?))
+        Ok(Box::new(keelhaul_store::patient(keelhaul_store::open(&location)?)))
     }
 
     fn urls_and_authority(

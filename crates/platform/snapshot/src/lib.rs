@@ -34,6 +34,6 @@ pub enum Chunk {
     Partition(u16, Packed<Write>),
 }
 
-fn invalid(reason: impl ToString) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, reason.to_string())
+fn invalid(reason: impl std::fmt::Display) -> io::Error {
+    keelhaul_store::damaged("a snapshot", reason)
 }

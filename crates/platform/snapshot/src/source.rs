@@ -6,7 +6,7 @@ use bytes::Bytes;
 use keelhaul_clearing::{Amount, Authority, Packer, Shard, View, Write};
 use keelhaul_protocol::settlement::{BatchNumber, Header};
 use keelhaul_state::State;
-use keelhaul_store::{Object, SharedStore, Store, VenueStore, if_intact};
+use keelhaul_store::{Fault, Object, SharedStore, Store, VenueStore, if_intact};
 
 use crate::{
     Chunk, Manifest, PART_BYTES, PART_BYTES_MAX, Part, invalid,
@@ -109,17 +109,21 @@ fn is_sound(write: &Write, state: &State) -> bool {
 }
 
 /// Sets aside the snapshots whose manifests are damaged, or whose headers are not wanted.
+///
+/// What cannot be read stays. It can mislead nobody, as whoever uses a snapshot holds it against the base ledger.
 pub fn retain(store: &VenueStore, is_wanted: impl Fn(&Header) -> bool) -> io::Result<()> {
-    for Object { key, .. } in store.list(MANIFESTS_FOLDER)? {
-        let manifest = if_intact(store.get(&key).and_then(|json| Manifest::decode(&json)))?;
+    let sift = |key: &str| {
+        let manifest = if_intact(store.get(key).and_then(|json| Manifest::decode(&json)))?;
         let is_kept = manifest.is_some_and(|manifest| is_wanted(&manifest.header));
-        if let Some(batch) = batch_of(&key).filter(|_| !is_kept) {
-            // The manifest goes first, so that an interruption leaves no snapshot that lacks parts.
-            store.set_aside(&key)?;
-            store.list(&parts_folder(batch))?.iter().try_for_each(|part| store.set_aside(&part.key))?;
-        }
-    }
-    Ok(())
+        let Some(batch) = batch_of(key).filter(|_| !is_kept) else { return Ok(()) };
+        // The manifest goes first, so that an interruption leaves no snapshot that lacks parts.
+        store.set_aside(key)?;
+        store.list(&parts_folder(batch))?.iter().try_for_each(|part| store.set_aside(&part.key))
+    };
+    store.list(MANIFESTS_FOLDER)?.iter().try_for_each(|Object { key, .. }| match sift(key) {
+        Err(error) if matches!(Fault::of(&error), Some(Fault::Refused | Fault::BadSector)) => Ok(()),
+        other => other,
+    })
 }
 
 #[test]

@@ -5,26 +5,20 @@ use std::{
     io,
     ops::Range,
     sync::{Arc, OnceLock, mpsc},
-    time::Duration,
 };
 
 use bytes::Bytes;
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
+    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    client::{HttpError, HttpErrorKind},
     path::Path as Key,
     prefix::PrefixStore,
 };
 use store_http as _;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Object, SharedStore, Store, check_size, listing, unreadable};
-
-/// Callers try again themselves, and must learn soon that the store is away.
-const RETRIES_MAX: usize = 2;
-const RETRY_TIME_MAX: Duration = Duration::from_secs(3);
-/// These statuses tell of load, or of a server that is out of reach, and nothing of the object that was asked for.
-const BUSY_STATUSES: [u16; 5] = [408, 429, 502, 503, 504];
+use crate::{Fault, Object, SharedStore, Store, check_range, listing};
 
 struct Bucket {
     objects: Arc<dyn ObjectStore>,
@@ -44,7 +38,8 @@ pub fn open(
     let provider = rustls::crypto::ring::default_provider();
     // This fails only if it was done before.
     _ = provider.install_default();
-    let retry = RetryConfig { max_retries: RETRIES_MAX, retry_timeout: RETRY_TIME_MAX, ..Default::default() };
+    // Calls are tried again above this, in the same way for every kind of store.
+    let retry = RetryConfig { max_retries: 0, ..Default::default() };
     let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
     builder = builder.with_http_connector(listing::Connector);
     if let Some(endpoint) = endpoint {
@@ -65,7 +60,12 @@ pub fn open(
 
 impl Bucket {
     /// Runs a request and waits for it. Unlike `block_on`, this may be called on any thread.
-    fn run<T, F>(&self, key: &str, request: impl FnOnce(Arc<dyn ObjectStore>, Key) -> F) -> io::Result<T>
+    fn run<T, F>(
+        &self,
+        request_kind: Kind,
+        key: &str,
+        request: impl FnOnce(Arc<dyn ObjectStore>, Key) -> F,
+    ) -> io::Result<T>
     where
         T: Send + 'static,
         F: Future<Output = object_store::Result<T>> + Send + 'static,
@@ -73,25 +73,63 @@ impl Bucket {
         let request = request(self.objects.clone(), Key::parse(key).map_err(io::Error::other)?);
         let (sender, answer) = mpsc::sync_channel(1);
         self.runtime.spawn(async move { drop(sender.send(request.await)) });
-        answer.recv().map_err(io::Error::other)?.map_err(classify)
+        answer
+            .recv()
+            .map_err(io::Error::other)?
+            .map_err(|error| classify(&error, request_kind).at(key, error))
+    }
+
+    /// Reads a range, or else all. The object's size is taken from the answer's head, so a body that ends early is no damage.
+    fn read(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        let (name, options) = (key.to_owned(), GetOptions::new().with_range(range.clone()));
+        self.run(Kind::Read, key, async move |objects, key| {
+            let found = objects.get_opts(&key, options).await?;
+            let range = range.unwrap_or(0..found.meta.size);
+            if let Err(error) = check_range(&name, &range, found.meta.size) {
+                return Ok(Err(error));
+            }
+            let bytes = found.bytes().await?;
+            let is_whole = bytes.len() as u64 == range.end - range.start;
+            Ok(if is_whole { Ok(bytes) } else { Err(Fault::Passing.at(&name, "the body was cut off")) })
+        })?
     }
 }
 
-fn classify(error: object_store::Error) -> io::Error {
-    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
-    match causes.find_map(|cause| cause.downcast_ref::<RetryError>()?.status()).map(u16::from) {
-        Some(status) if status != 404 && !BUSY_STATUSES.contains(&status) => unreadable(error),
-        _ => error.into(),
+/// Only the answer to a read can say that an object is missing or damaged.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Read,
+    List,
+    Change,
+}
+
+fn classify(error: &object_store::Error, request_kind: Kind) -> Fault {
+    let causes = || std::iter::successors(error.source(), |&cause| cause.source());
+    let answer = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
+    let says = |code: &str| answer.and_then(RetryError::body).is_some_and(|body| body.contains(code));
+    // Another status 404 may have come from whoever gives out the credentials.
+    let is_not_found = matches!(error, object_store::Error::NotFound { .. }) && !says("NoSuchBucket");
+    match answer.and_then(RetryError::status).map(u16::from) {
+        _ if is_not_found && request_kind == Kind::Read => Fault::Missing,
+        Some(416) if request_kind == Kind::Read => Fault::Damaged,
+        Some(400) if says("RequestTimeout") => Fault::Passing,
+        Some(200 | 408 | 409 | 429 | 500 | 502..=504) => Fault::Passing,
+        Some(_) => Fault::Refused,
+        None => match causes().find_map(|cause| cause.downcast_ref().map(HttpError::kind)) {
+            Some(HttpErrorKind::Connect) => Fault::Unreachable,
+            Some(HttpErrorKind::InvalidRequest) | None => Fault::Refused,
+            Some(_) => Fault::Passing,
+        },
     }
 }
 
 impl Store for Bucket {
     fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
-        self.run(key, async |objects, key| objects.put(&key, bytes.into()).await.map(drop))
+        self.run(Kind::Change, key, async |objects, key| objects.put(&key, bytes.into()).await.map(drop))
     }
 
     fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool> {
-        self.run(key, async |objects, key| {
+        self.run(Kind::Change, key, async |objects, key| {
             match objects.put_opts(&key, bytes.into(), PutMode::Create.into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
                 other => other.map(|_| true),
@@ -100,30 +138,25 @@ impl Store for Bucket {
     }
 
     fn get(&self, key: &str) -> io::Result<Bytes> {
-        self.run(key, async |objects, key| {
-            let found = objects.get(&key).await?;
-            match check_size(found.meta.size) {
-                Ok(()) => found.bytes().await.map(Ok),
-                Err(error) => Ok(Err(error)),
-            }
-        })?
+        self.read(key, None)
     }
 
     fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let wanted = range.end - range.start;
-        check_size(wanted)?;
-        let bytes = self.run(key, async |objects, key| objects.get_range(&key, range).await)?;
-        if bytes.len() as u64 == wanted { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+        self.read(key, Some(range))
     }
 
     fn size(&self, key: &str) -> io::Result<u64> {
-        self.run(key, async |objects, key| Ok(objects.head(&key).await?.size))
+        self.run(Kind::Read, key, async |objects, key| Ok(objects.head(&key).await?.size))
+    }
+
+    fn modified(&self, key: &str) -> io::Result<std::time::SystemTime> {
+        self.run(Kind::Read, key, async |objects, key| Ok(objects.head(&key).await?.last_modified.into()))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
         // It goes one level at a time. Some S3 servers answer a listing of any depth by going through the whole
         // bucket, and the owner's marks are listed around every write, which would then slow down as the store grows.
-        let found = self.run(folder, async |objects, key| {
+        let found = self.run(Kind::List, folder, async |objects, key| {
             let (mut found, mut folders) = (Vec::new(), vec![key]);
             while let Some(folder) = folders.pop() {
                 let level = objects.list_with_delimiter(Some(&folder)).await?;
@@ -140,10 +173,10 @@ impl Store for Bucket {
     }
 
     fn delete(&self, key: &str) -> io::Result<()> {
-        match self.run(key, async |objects, key| objects.delete(&key).await) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        self.run(Kind::Change, key, async |objects, key| match objects.delete(&key).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
             other => other,
-        }
+        })
     }
 
     fn is_simulated(&self) -> bool {

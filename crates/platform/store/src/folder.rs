@@ -8,7 +8,7 @@ use std::{
     hash::{BuildHasher, RandomState},
     io::{self, ErrorKind, Write},
     ops::Range,
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 
 use crate::{
-    Object, Store, check_size, listing, unreadable,
+    Fault, Object, Store, check_range, check_size, damaged, listing,
     venue::{OWNER_FOLDER, SET_ASIDE_FOLDER},
 };
 
@@ -50,7 +50,11 @@ impl Folder {
         let path = self.0.join(object_store::path::Path::parse(key).map_err(io::Error::other)?.as_ref());
         let answer = check_root().and_then(|()| call(&path));
         check_root()?;
-        answer.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+        answer.map_err(|error| match Fault::of(&error) {
+            Some(_) => error,
+            None if is_passing(&error) => Fault::Passing.at(key, error),
+            None => io::Error::other(format!("{}: {error}", path.display())),
+        })
     }
 
     /// Writes an object durably, and so that it appears whole or not at all. Says whether it took the key.
@@ -61,7 +65,7 @@ impl Folder {
             if !key.starts_with(OWNER_FOLDER) && !self.0.join(OWNER_FOLDER).is_dir() {
                 return Err(io::Error::other("no venue has marked the folder as its store"));
             }
-            place(&self.0, path, bytes, if_present).map_err(io::Error::other)
+            place(&self.0, path, bytes, if_present)
         })
     }
 
@@ -77,10 +81,12 @@ impl Folder {
 
     /// As [`Self::with_file`], and tells a failure of the file from one of this process or of the way to the folder.
     fn read<T>(&self, key: &str, call: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
-        let mut is_unreadable = false;
-        let answer =
-            self.with_file(key, |path| call(path).inspect_err(|error| is_unreadable = is_of_file(error)));
-        answer.map_err(|error| if is_unreadable { unreadable(error) } else { error })
+        self.with_file(key, |path| {
+            call(path).map_err(|error| match fault_of_file(path, &error) {
+                Some(fault) => fault.at(key, error),
+                None => error,
+            })
+        })
     }
 
     /// Adds the objects below a folder, of which there are none if it has been deleted meanwhile.
@@ -91,39 +97,54 @@ impl Folder {
             if !entry.file_name().to_str().is_some_and(listing::is_part) || key.starts_with(DRAFTS_FOLDER) {
                 return Ok(());
             }
-            let size = match fs::metadata(path) {
+            let size = match fs::metadata(&path) {
                 Ok(found) if found.is_file() => found.len(),
                 Ok(found) if found.is_dir() && key.iter().count() < listing::PARTS_MAX => {
                     return self.gather(&key, objects);
                 }
                 // One bad file must not hide the others. Whoever reads it learns what is wrong.
-                Err(error) if is_of_file(&error) && !entry.file_type()?.is_dir() => 0,
+                Err(error) if is_unread(&path, &error) && !entry.file_type()?.is_dir() => 0,
                 other => return unless_missing(other.map(drop)),
             };
             objects.push(Object { key: key.to_string_lossy().into_owned(), size });
             Ok(())
         };
-        unless_missing(fs::read_dir(self.0.join(folder)).and_then(|mut entries| entries.try_for_each(take)))
+        match fs::read_dir(self.0.join(folder)) {
+            Ok(mut entries) => entries.try_for_each(take),
+            Err(error) => unless_missing(Err(error)),
+        }
     }
 }
 
-/// A pipe or a device in a file's place would never end.
-fn check_file(path: &Path) -> io::Result<()> {
+/// A file's size. A pipe or a device in its place would never end.
+fn file_size(key: &str, path: &Path) -> io::Result<u64> {
     let found = path.metadata()?;
-    if found.is_file() {
-        check_size(found.len())
-    } else {
-        Err(io::Error::new(ErrorKind::InvalidData, "it is no file"))
+    if found.is_file() { Ok(found.len()) } else { Err(damaged(key, "it is no file")) }
+}
+
+/// What a failed read shows of the file, and not of this process or of the way to the folder.
+fn fault_of_file(path: &Path, error: &io::Error) -> Option<Fault> {
+    match Errno::from_io_error(error)? {
+        // The link may lead to a disk that is not mounted.
+        Errno::NOENT if path.ancestors().any(|it| it.is_symlink() && !it.exists()) => Some(Fault::Refused),
+        Errno::NOENT | Errno::NOTDIR => Some(Fault::Missing),
+        Errno::ACCESS | Errno::PERM => Some(Fault::Refused),
+        Errno::IO | Errno::BADMSG | Errno::LOOP => Some(Fault::BadSector),
+        // Linux has a code of its own for a file system that finds its structures corrupt.
+        #[cfg(target_os = "linux")]
+        Errno::UCLEAN => Some(Fault::BadSector),
+        _ => None,
     }
 }
 
-/// A bad sector, a wrong checksum, or a path that leads to nothing that may be read.
-fn is_of_file(error: &io::Error) -> bool {
-    let of_file = [Errno::IO, Errno::BADMSG, Errno::ACCESS, Errno::NOTDIR, Errno::LOOP];
-    // Linux has a code of its own for a file system that finds its structures corrupt.
-    #[cfg(target_os = "linux")]
-    let of_file = [&of_file[..], &[Errno::UCLEAN]].concat();
-    Errno::from_io_error(error).is_some_and(|code| of_file.contains(&code))
+fn is_unread(path: &Path, error: &io::Error) -> bool {
+    matches!(fault_of_file(path, error), Some(Fault::Refused | Fault::BadSector))
+}
+
+/// A lack of descriptors or memory, or a network file system that has lost its server for a moment.
+fn is_passing(error: &io::Error) -> bool {
+    let passing = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN, Errno::STALE, Errno::TIMEDOUT];
+    Errno::from_io_error(error).is_some_and(|code| passing.contains(&code))
 }
 
 impl Store for Folder {
@@ -136,12 +157,14 @@ impl Store for Folder {
     }
 
     fn get(&self, key: &str) -> io::Result<Bytes> {
-        self.read(key, |path| check_file(path).and_then(|()| fs::read(path)).map(Bytes::from))
+        self.read(key, |path| {
+            check_size(key, file_size(key, path)?).and_then(|()| fs::read(path)).map(Bytes::from)
+        })
     }
 
     fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
         self.read(key, |path| {
-            check_file(path)?;
+            check_range(key, &range, file_size(key, path)?)?;
             let mut bytes = vec![0; (range.end - range.start) as usize];
             File::open(path)?.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
         })
@@ -149,7 +172,11 @@ impl Store for Folder {
 
     fn size(&self, key: &str) -> io::Result<u64> {
         let size = |found: fs::Metadata| (!found.is_dir()).then_some(found.len());
-        self.read(key, |path| size(path.metadata()?).ok_or(ErrorKind::NotFound.into()))
+        self.read(key, |path| size(path.metadata()?).ok_or_else(|| Fault::Missing.at(key, "it is a folder")))
+    }
+
+    fn modified(&self, key: &str) -> io::Result<std::time::SystemTime> {
+        self.read(key, |path| path.metadata()?.modified())
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
@@ -162,6 +189,25 @@ impl Store for Folder {
     fn delete(&self, key: &str) -> io::Result<()> {
         self.with_file(key, |path| {
             clear_way(&self.0, path).and_then(|()| unless_missing(fs::remove_file(path)))
+        })
+    }
+
+    fn keep_unread(&self, key: &str) -> io::Result<()> {
+        self.with_file(key, |path| {
+            let found = path.symlink_metadata()?;
+            // Whatever takes a folder's place moves it aside.
+            if found.is_dir() {
+                return Ok(());
+            }
+            let kept = self.0.join(format!("{SET_ASIDE_FOLDER}/unread/{key}~{}", found.ino()));
+            let folder = kept.parent().expect("it is inside the store");
+            make_below(&self.0, folder)?;
+            match fs::hard_link(path, &kept) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+                // In a copy of the store, another file may have come to have that number.
+                Err(error) if kept.symlink_metadata()?.ino() != found.ino() => Err(error),
+                _ => sync(folder),
+            }
         })
     }
 

@@ -5,21 +5,26 @@
 //! through a [`VenueStore`], which keeps other venues and older generations out.
 //!
 //! Every call blocks, for seconds if the store is in trouble. So a role calls it from a worker's thread, never
-//! from its own, and treats every error as passing: it tries again later, and goes on with its other work.
+//! from its own, and after an error it tries again later and goes on with its other work. What an error shows of an
+//! object is its [`Fault`].
 
 mod bucket;
+mod fault;
 mod folder;
 mod listing;
 mod location;
 mod memory;
+mod retry;
 mod venue;
 
 use std::{fs::DirBuilder, io, ops::Range, os::unix::fs::DirBuilderExt, sync::Arc, thread};
 
 use bytes::Bytes;
+pub use fault::{Fault, damaged, if_intact, is_damage, is_spoilt};
 pub use location::Location;
-pub use memory::{Condition, MemoryStore};
-pub use venue::{Owner, Proof, Standing, VenueStore, is_given_up};
+pub use memory::{Call, Condition, MemoryStore};
+pub use retry::patient;
+pub use venue::{Owner, Proof, Standing, Unread, VenueStore};
 
 /// A distant store answers in tens of milliseconds, so this many calls wait for it side by side.
 pub const PARALLEL_CALLS: usize = 16;
@@ -42,41 +47,50 @@ pub struct Object {
 /// Whole objects under keys. A key is a path of letters, digits, `-`, `_` and `.`, with `/` between its parts.
 ///
 /// An object appears all at once, and is durable when the call that wrote it returns. A write that fails may
-/// still have taken effect. Reading an object that does not exist fails with [`io::ErrorKind::NotFound`].
+/// still have taken effect. Reading an object that does not exist fails with [`Fault::Missing`].
 pub trait Store: Send + Sync {
     /// Writes an object, replacing any other under that key.
     fn put(&self, key: &str, bytes: Bytes) -> io::Result<()>;
     /// Writes an object unless the key is taken, and says whether it did. On some S3 servers two rivals that
-    /// overlap both succeed, so rivals must write the same bytes.
+    /// overlap both succeed, so rivals must write the same bytes. After a lost answer, the rival may be this very call.
     fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool>;
     /// Reads a whole object.
     fn get(&self, key: &str) -> io::Result<Bytes>;
     /// Reads a range that is not empty and lies within the object.
     fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
         let bytes = self.get(key)?;
-        Ok(bytes.slice_ref(
-            bytes.get(range.start as usize..range.end as usize).ok_or(io::ErrorKind::UnexpectedEof)?,
-        ))
+        check_range(key, &range, bytes.len() as u64)?;
+        Ok(bytes.slice(range.start as usize..range.end as usize))
     }
     /// An object's size in bytes.
     fn size(&self, key: &str) -> io::Result<u64>;
+    /// When an object was written, by the store's own clock.
+    fn modified(&self, _key: &str) -> io::Result<std::time::SystemTime> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Every object at any depth under a folder, such as `snapshots`, in order of key. What has no valid key is left
     /// out. Anyone who can write to the store may have made the others, so a name proves nothing.
     fn list(&self, folder: &str) -> io::Result<Vec<Object>>;
     /// Deletes an object, if it exists.
     fn delete(&self, key: &str) -> io::Result<()>;
+    /// Gives an object a second name without reading it, so that it outlives its key. Only a file system can. No listing
+    /// shows that name, and to do it again changes nothing.
+    fn keep_unread(&self, key: &str) -> io::Result<()> {
+        Err(io::Error::other(format!("{key} in the store cannot be copied, so move it out of the store")))
+    }
     /// Whether it belongs to a simulation, in which nothing may happen on another thread.
     fn is_simulated(&self) -> bool;
 }
 
 /// Opens a store. Nothing is read or written yet, so this succeeds while the store is away.
 pub fn open(location: &Location) -> io::Result<SharedStore> {
-    match location {
-        Location::Folder(path) => Ok(Arc::new(folder::Folder(path.clone()))),
+    let objects = match location {
+        Location::Folder(path) => Arc::new(folder::Folder(path.clone())),
         Location::S3 { bucket, prefix, endpoint, region } => {
-            bucket::open(bucket, prefix, endpoint.as_deref(), region.as_deref())
+            bucket::open(bucket, prefix, endpoint.as_deref(), region.as_deref())?
         }
-    }
+    };
+    Ok(retry::retrying(objects, retry::OF_A_ROLE))
 }
 
 /// As [`open`], but first makes the store's folder, if it is one and is missing.
@@ -103,41 +117,14 @@ pub fn in_parallel<'a, K: Sync, T: Send>(
     })
 }
 
-fn check_size(size: u64) -> io::Result<()> {
+fn check_size(key: &str, size: u64) -> io::Result<()> {
     if size <= OBJECT_BYTES_MAX {
         return Ok(());
     }
-    Err(io::Error::new(
-        io::ErrorKind::InvalidData,
-        format!("an object of {size} bytes cannot be the venue's"),
-    ))
+    Err(damaged(key, format_args!("an object of {size} bytes cannot be the venue's")))
 }
 
-/// The store has answered a read, but with a failure of that object, such as a bad sector.
-#[derive(Debug, derive_more::Display)]
-struct Unreadable(String);
-
-impl std::error::Error for Unreadable {}
-
-/// It counts as damage only once a [`VenueStore`] has found that other objects can be read.
-fn unreadable(cause: impl ToString) -> io::Error {
-    io::Error::other(Unreadable(cause.to_string()))
-}
-
-/// Whether a read failed on an object that is there, and that may yet be intact on its medium.
-pub fn is_unreadable(error: &io::Error) -> bool {
-    error.get_ref().is_some_and(|cause| cause.is::<Unreadable>())
-}
-
-/// Whether a read failed because the object is damaged, unreadable, cut short or missing, and not because the store did.
-pub fn is_damage(error: &io::Error) -> bool {
-    matches!(
-        error.kind(),
-        io::ErrorKind::InvalidData | io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
-    )
-}
-
-/// Gives nothing for an object that [is damaged](is_damage), and an error only if the store fails.
-pub fn if_intact<T>(read: io::Result<T>) -> io::Result<Option<T>> {
-    read.map(Some).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
+/// Fails unless a range can be read from an object that the store says has this size.
+fn check_range(key: &str, range: &Range<u64>, size: u64) -> io::Result<()> {
+    if range.end > size { Err(damaged(key, "it is cut short")) } else { check_size(key, size) }
 }

@@ -3,11 +3,14 @@
 //! Others write to a store too. Consoles and copying tools mark a folder on S3 with an empty object whose name ends in a
 //! slash, and `object_store` fails a whole listing for one name that it cannot parse. So what has no valid key is taken
 //! out of S3's answer before the library sees it.
+//!
+//! The library would also take any other document for a listing of nothing, so only a whole listing is let through.
 
 use object_store::{
     ClientOptions,
     client::{
-        HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+        ReqwestConnector,
     },
 };
 
@@ -48,13 +51,24 @@ impl HttpService for Sieve {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
         let response = self.0.execute(request).await?;
-        if !is_listing {
+        if !is_listing || !response.status().is_success() {
             return Ok(response);
         }
         let (head, body) = response.into_parts();
         let xml = sift(&String::from_utf8_lossy(&body.bytes().await?), "Contents", "<Key>", "</Key>");
+        if !is_whole(&xml) {
+            return Err(HttpError::new_boxed(HttpErrorKind::Interrupted, "it is no whole listing".into()));
+        }
         Ok(HttpResponse::from_parts(head, sift(&xml, "CommonPrefixes", "<Prefix>", "/</Prefix>").into()))
     }
+}
+
+/// Whether a document ends as a listing does, and says how to go on if there is more.
+fn is_whole(xml: &str) -> bool {
+    let last_tag = xml.trim_end().rsplit('<').next().unwrap_or_default();
+    let is_closed = last_tag.starts_with("/List") && last_tag.ends_with('>')
+        || last_tag.starts_with("List") && last_tag.ends_with("/>");
+    is_closed && (!xml.contains("<IsTruncated>true") || xml.contains("<NextContinuationToken>"))
 }
 
 /// Drops each element whose name, which lies between `before` and `after`, does not end in a valid part. The parts

@@ -9,6 +9,7 @@
 //! - A file that generations share says which one wrote it, and counts only as far as recoveries have kept that one's.
 
 use std::{
+    hash::{BuildHasher, RandomState},
     io,
     ops::Range,
     sync::{Arc, OnceLock},
@@ -16,10 +17,11 @@ use std::{
 
 use bytes::Bytes;
 
-use crate::{
-    MemoryStore, Object, SharedStore, Store, Unreadable, if_intact, in_parallel, is_damage, is_unreadable,
-    listing,
-};
+use self::unread::IfUnread;
+pub use self::unread::Unread;
+use crate::{Fault, MemoryStore, Object, SharedStore, Store, damaged, in_parallel, is_damage, listing};
+
+mod unread;
 
 pub(crate) const OWNER_FOLDER: &str = "owner";
 const LEFT: &str = "left";
@@ -66,17 +68,6 @@ pub enum Standing {
     Superseded(u32),
 }
 
-#[derive(Debug, derive_more::Display)]
-#[display("{_0} is of a history that a recovery gave up")]
-struct GivenUp(String);
-
-impl std::error::Error for GivenUp {}
-
-/// Whether a read failed on an object that is intact, but [was not kept](VenueStore::ensure_kept).
-pub fn is_given_up(error: &io::Error) -> bool {
-    error.get_ref().is_some_and(|cause| cause.is::<GivenUp>())
-}
-
 /// The store, held to its owner. As a [`Store`] it keeps objects as they are given, for others to read.
 ///
 /// A write succeeds only if the store was the owner's both before and after it. So a recovery, which takes the store
@@ -91,13 +82,19 @@ pub struct VenueStore {
     /// Once it is known, nothing more is read: the same keys may now hold another history.
     successor: Arc<OnceLock<u32>>,
     is_for_reading: bool,
+    if_unread: IfUnread,
 }
 
 impl VenueStore {
     /// Nothing is read or written yet, so this succeeds while the store is away.
     pub fn new(objects: SharedStore, owner: Owner) -> Self {
         let (url, tables_kept, successor) = Default::default();
-        Self { objects, owner, url, tables_kept, successor, is_for_reading: false }
+        Self { objects, owner, url, tables_kept, successor, is_for_reading: false, if_unread: IfUnread::Fail }
+    }
+
+    /// The same view, with [a command's patience](crate::patient).
+    pub fn patient(self) -> Self {
+        Self { objects: crate::patient(self.objects), ..self }
     }
 
     /// The same view, but knowing the URL by which it is reached.
@@ -134,13 +131,13 @@ impl VenueStore {
         &self.tables_kept
     }
 
-    /// Fails with [`io::ErrorKind::InvalidData`] if a recovery gave up what a generation stored of a transaction. Its
+    /// Fails with [`Fault::GivenUp`] if a recovery gave up what a generation stored of a transaction. Its
     /// number may have gone to another since.
     pub fn ensure_kept(&self, name: &str, generation: u32, seq: u64) -> io::Result<()> {
         if self.tables_kept.get(generation as usize).is_none_or(|&kept| seq <= kept) {
             return Ok(());
         }
-        Err(io::Error::new(io::ErrorKind::InvalidData, GivenUp(name.to_owned())))
+        Err(Fault::GivenUp.at(name, format_args!("generation {generation} stored it")))
     }
 
     /// The view of a recovery, which reads what a generation has left, whoever has the store by now.
@@ -151,7 +148,7 @@ impl VenueStore {
     /// The view for objects that only the venue reads, and that stay true through a recovery.
     ///
     /// An object that is damaged, or was written under another name or by anyone else, fails with
-    /// [`io::ErrorKind::InvalidData`]. To read a range reads the whole object.
+    /// [`Fault::Damaged`]. To read a range reads the whole object.
     pub fn private(&self) -> SharedStore {
         Arc::new(Private { store: self.clone(), folder: String::new() })
     }
@@ -171,14 +168,13 @@ impl VenueStore {
         hasher.update(bytes).finalize().into()
     }
 
-    /// Fails with [`io::ErrorKind::InvalidData`] unless `proof` is that of these bytes under this name.
+    /// Fails with [`Fault::Damaged`] unless `proof` is that of these bytes under this name.
     pub fn verify(&self, name: &str, bytes: &[u8], proof: &[u8]) -> io::Result<()> {
         // Hashes are compared in constant time.
         if blake3::Hash::from(self.prove(name, bytes)) == *proof {
             return Ok(());
         }
-        let reason = format!("{name} is damaged, or is not what this venue stored under that name");
-        Err(io::Error::new(io::ErrorKind::InvalidData, reason))
+        Err(damaged(name, "it is not what this venue stored under that name"))
     }
 
     /// Writes several objects at once, in no order, and asks whose the store is only before and after them all.
@@ -194,14 +190,6 @@ impl VenueStore {
             let created = objects.into_iter().map(|(key, bytes)| store.create(&key, bytes));
             created.take_while(|it| !matches!(it, Ok(false))).map(|it| it.map(usize::from)).sum()
         })
-    }
-
-    /// Takes an object out of use, and keeps what can be read of it under `set-aside/GENERATION/`.
-    pub fn set_aside(&self, key: &str) -> io::Result<()> {
-        if let Some(bytes) = if_intact(self.get(key))? {
-            self.put(&format!("{SET_ASIDE_FOLDER}/{}/{key}", self.owner.generation), bytes)?;
-        }
-        self.delete(key)
     }
 
     /// What is stored for an object of the [private](Self::private) view.
@@ -269,12 +257,16 @@ impl VenueStore {
     pub fn take_over(&self) -> io::Result<()> {
         let first_mark = self.marks(self.owner.generation).next().expect("there are some");
         match self.standing()? {
-            Standing::Outdated(_) | Standing::Empty if self.objects.create(&first_mark, Bytes::new())? => {
-                self.mark()
-            }
+            Standing::Outdated(_) | Standing::Empty if self.claim(&first_mark)? => self.mark(),
             Standing::Foreign(venue) => Err(denied(Standing::Foreign(venue))),
             _ => Err(denied("another recovery has taken the store")),
         }
+    }
+
+    /// Says whether it is the first to make an object. A random number shows that, should the store's answer be lost.
+    fn claim(&self, key: &str) -> io::Result<bool> {
+        let nonce = Bytes::from_iter(RandomState::new().hash_one(()).to_le_bytes());
+        Ok(self.objects.create(key, nonce.clone())? || self.objects.get(key)? == nonce)
     }
 
     fn mark(&self) -> io::Result<()> {
@@ -300,26 +292,15 @@ impl VenueStore {
     }
 
     fn write<T>(&self, call: impl FnOnce(&dyn Store) -> io::Result<T>) -> io::Result<T> {
-        assert!(!self.is_for_reading, "a view for reading is not written through");
+        let is_skipping = matches!(self.if_unread, IfUnread::Skip(_));
+        assert!(!self.is_for_reading && !is_skipping, "a view for reading is not written through");
         self.check()?;
         let answer = call(&*self.objects)?;
         self.check().map(|()| answer)
     }
 
-    /// An object is damaged if it fails twice, and the store can be read after each time.
-    fn read<T>(&self, call: impl Fn(&dyn Store) -> io::Result<T>) -> io::Result<T> {
-        let has_failed_alone =
-            |answer: &io::Result<T>| answer.as_ref().is_err_and(is_unreadable) && self.answers();
-        let mut answer = call(&*self.objects);
-        if has_failed_alone(&answer) {
-            answer = call(&*self.objects);
-            if has_failed_alone(&answer) {
-                let damage = |error: io::Error| {
-                    io::Error::new(io::ErrorKind::InvalidData, Unreadable(error.to_string()))
-                };
-                answer = answer.map_err(damage);
-            }
-        }
+    fn read<T>(&self, key: &str, call: impl FnOnce(&dyn Store) -> io::Result<T>) -> io::Result<T> {
+        let answer = call(&*self.objects).map_err(|error| self.judge(key, error));
         if answer.as_ref().is_err_and(is_damage) || self.successor.get().is_some() {
             self.check()?;
         }
@@ -354,15 +335,15 @@ impl Store for VenueStore {
     }
 
     fn get(&self, key: &str) -> io::Result<Bytes> {
-        self.read(|objects| objects.get(key))
+        self.read(key, |objects| objects.get(key))
     }
 
     fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
-        self.read(|objects| objects.get_range(key, range.clone()))
+        self.read(key, |objects| objects.get_range(key, range.clone()))
     }
 
     fn size(&self, key: &str) -> io::Result<u64> {
-        self.read(|objects| objects.size(key))
+        self.read(key, |objects| objects.size(key))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<Object>> {
@@ -372,6 +353,10 @@ impl Store for VenueStore {
 
     fn delete(&self, key: &str) -> io::Result<()> {
         self.write(|objects| objects.delete(key))
+    }
+
+    fn keep_unread(&self, key: &str) -> io::Result<()> {
+        self.write(|objects| objects.keep_unread(key))
     }
 
     fn is_simulated(&self) -> bool {

@@ -12,8 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use keelhaul_store::{
-    Condition, Location, MemoryStore, Owner, SharedStore, Standing, Store, VenueStore, is_damage,
-    is_unreadable, make,
+    Condition, Fault, Location, MemoryStore, Owner, SharedStore, Standing, Store, VenueStore, is_damage, make,
 };
 
 fn marked_folder(path: &Path) -> SharedStore {
@@ -160,7 +159,7 @@ fn the_draft_of_a_writer_that_was_killed_is_never_listed_and_is_removed_once_it_
 }
 
 #[test]
-fn a_file_that_cannot_be_read_is_damage_unless_the_whole_store_fails() {
+fn a_file_that_cannot_be_read_is_no_damage_and_is_kept_when_another_takes_its_place() {
     let folder = tempfile::tempdir().unwrap();
     let store = VenueStore::new(make(&Location::Folder(folder.path().to_owned())).unwrap(), owner());
     store.found().unwrap();
@@ -170,13 +169,17 @@ fn a_file_that_cannot_be_read_is_damage_unless_the_whole_store_fails() {
     std::fs::write(folder.path().join("a/line\nbreak"), "").unwrap();
     assert_eq!(keys(&store, "a"), ["a/0", "a/1"]);
     for error in [store.get("a/1"), store.get_range("a/1", 0..1)].map(Result::unwrap_err) {
-        assert!(is_damage(&error) && is_unreadable(&error), "{error}");
+        assert!(!is_damage(&error) && Fault::of(&error) == Some(Fault::BadSector), "{error}");
     }
+    let store = store.mending();
+    assert!([store.get("a/1"), store.get("a/1")].iter().all(|it| it.as_ref().is_err_and(is_damage)));
     store.put("a/1", "mended".into()).unwrap();
     assert_eq!(store.get("a/1").unwrap(), "mended");
+    let kept = folder.path().join("set-aside/unread/a").read_dir().unwrap();
+    assert_eq!(Vec::from_iter(kept.map(|it| it.unwrap().path().read_link().unwrap())), [Path::new("1")]);
 
     let memory = MemoryStore::default();
-    let store = VenueStore::simulated(&memory);
+    let store = VenueStore::simulated(&memory).mending();
     store.put("a/0", "intact".into()).unwrap();
     keys(&memory, "").iter().for_each(|key| memory.make_unreadable(key));
     assert!(!is_damage(&store.get("a/0").unwrap_err()));
@@ -276,5 +279,5 @@ fn a_bucket_lists_only_valid_keys_and_tells_a_bad_object_from_a_busy_server() {
     assert_eq!([keys(&*store.backup(), ""), keys(&*store.backup(), "a")], [["a/1"]; 2]);
     let verdicts =
         [403, 500, 429, 503].map(|status| is_damage(&store.get(&format!("a/fails-{status}")).unwrap_err()));
-    assert_eq!(verdicts, [true, true, false, false]);
+    assert_eq!(verdicts, [false; 4]);
 }

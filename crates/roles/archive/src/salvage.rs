@@ -46,8 +46,9 @@ pub struct Remains {
     pub end: Position,
     /// What is wrong with it, in words.
     pub flaws: Vec<String>,
-    /// A piece after the last intact one that cannot be read, and so may hold later entries.
-    pub unreadable_end: Option<String>,
+    /// The objects that gave nothing, and whose names say that they may hold or show later entries. The keys are those
+    /// within the backup's folder.
+    pub beyond_end: Vec<String>,
     /// The last transaction of which it has a sign, and the file or the object with that sign.
     pub last_sign: (Seq, String),
     /// How many API keys its last entry says had been revoked.
@@ -72,14 +73,14 @@ pub(crate) enum Part {
 
 impl Remains {
     pub(crate) fn new(origin: Origin) -> Self {
-        let (batches, start, end, flaws, unreadable_end, last_sign, checkpoints, parts, cursor) =
+        let (batches, start, end, flaws, beyond_end, last_sign, checkpoints, parts, cursor) =
             Default::default();
         Self {
             batches,
             start,
             end,
             flaws,
-            unreadable_end,
+            beyond_end,
             last_sign,
             checkpoints,
             parts,

@@ -88,6 +88,9 @@ pub(crate) fn append(
     }
     let mut drafts: Vec<_> = in_parallel(store, &plans, |plan| encode(store, plan, tail)).collect();
     drafts.truncate(store.create_in_order(drafts.iter().map(|draft| draft.transactions.clone()).collect())?);
+    // Once a range counts as stored the archives may prune it, so its file is read back first.
+    let read_back = |Draft { transactions: (key, file), .. }: &Draft| store.ensure_holds(key, file);
+    in_parallel(store, &drafts, read_back).collect::<io::Result<()>>()?;
     complete(store, drafts)
 }
 

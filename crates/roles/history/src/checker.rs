@@ -6,6 +6,8 @@
 //! | a file of legs | its file of transactions |
 //! | a file of transactions | the archive's own files, for as long as it holds them; after that it is *lost* |
 //!
+//! An object that the store will not give may be intact, so it is only reported.
+//!
 //! A file that has failed a read is looked at first. A recovered venue also lists each folder of the tables as it comes to
 //! it, since files of the history that was given up may arrive late, under names that the index does not have.
 
@@ -19,12 +21,12 @@ use std::{
 use keelhaul_clearing::Seq;
 use keelhaul_disk::Task;
 use keelhaul_protocol::{Time, history::ExecutedBundle};
-use keelhaul_store::{Object, Store, if_intact, is_damage, is_given_up};
+use keelhaul_store::{Fault, Object, Store, if_intact, is_damage, is_spoilt};
 use tracing::{error, warn};
 
 use crate::{
     index::{
-        Manifest, Span,
+        FOLDER, Manifest, Span,
         catalog::{self, Catalog},
     },
     parquet_file::ParquetFiles,
@@ -42,6 +44,8 @@ enum Finding {
     Mended,
     /// The file of transactions that begins with this one is missing or damaged.
     BadTransactions(Seq),
+    /// The store answers, but would not let the object be read or mended.
+    Unchecked(io::Error),
 }
 
 /// One round through a part of the store, in the order of the sequence.
@@ -79,7 +83,7 @@ impl Round {
 
 pub(crate) struct TableChecker {
     files: ParquetFiles,
-    task: Task<io::Result<(String, Finding)>>,
+    task: Task<(String, io::Result<Finding>)>,
     /// They take turns: one goes through what the archive has pruned, and one through what it can still make again.
     rounds: [Round; 2],
     is_recent_round: bool,
@@ -88,6 +92,10 @@ pub(crate) struct TableChecker {
     remake: Option<(Span, Tail)>,
     /// The keys of the files that are lost.
     pub lost: BTreeSet<String>,
+    /// The keys of the objects that it could not read or mend when it last tried.
+    pub unchecked: BTreeSet<String>,
+    /// The first transaction of each file of transactions that was not intact when it last looked.
+    pub doubted: BTreeSet<Seq>,
     pub damage_count: u64,
 }
 
@@ -101,6 +109,8 @@ impl TableChecker {
             resume_at: Time::ZERO,
             remake: None,
             lost: BTreeSet::new(),
+            unchecked: BTreeSet::new(),
+            doubted: BTreeSet::new(),
             damage_count: 0,
         }
     }
@@ -129,11 +139,13 @@ impl TableChecker {
 
     /// Takes in the job's result, and says whether the store has changed. The archive holds what is `held`.
     pub fn poll(&mut self, catalog: &Catalog, held: &Range<Seq>, now: Time) -> bool {
-        let Some(result) = self.task.poll(now) else { return false };
+        let Some((key, result)) = self.task.poll(now) else { return false };
         self.resume_at = now + REST_MIN;
-        // If the store fails, the writer says so, and the next round comes back to the object.
-        let Ok((key, finding)) = result else { return false };
+        // If the store is away, the writer says so, and the next round comes back to the object.
+        let Ok(finding) = result else { return false };
+        self.note_doubts(&key, &finding, catalog);
         match finding {
+            Finding::Unchecked(_) => {}
             Finding::Intact(size) => {
                 self.resume_at = now + REST_MIN.max(Duration::from_secs_f64(size as f64 / BYTES_PER_S));
                 self.lost.remove(&key);
@@ -162,6 +174,26 @@ impl TableChecker {
         false
     }
 
+    fn note_doubts(&mut self, key: &str, finding: &Finding, catalog: &Catalog) {
+        let was_unchecked = self.unchecked.remove(key);
+        let first = tables::first_of(key).filter(|&first| key == transactions::key(first));
+        match finding {
+            Finding::Intact(_) | Finding::Mended => first.iter().for_each(|it| _ = self.doubted.remove(it)),
+            Finding::BadTransactions(first) => _ = self.doubted.insert(*first),
+            Finding::Unchecked(error) => {
+                if !was_unchecked {
+                    error!(key, %error, "cannot check or mend a file in the store, so it is left as it is");
+                }
+                self.unchecked.insert(key.to_owned());
+                self.doubted.extend(first);
+            }
+        }
+        // No round comes back to a run that has been merged away.
+        let of_index = format!("{FOLDER}/")..format!("{FOLDER}0");
+        let is_gone = |key: &String| catalog.runs.iter().all(|run| Span::of_key(key) != Some(run.span));
+        self.unchecked.extract_if(of_index, is_gone).for_each(drop);
+    }
+
     /// Starts the next job if it is time for one, and says when to be called again.
     pub fn advance(&mut self, catalog: &Catalog, held: &Range<Seq>, now: Time) -> Time {
         self.remake.take_if(|(span, tail)| tail.end() < span.last && tail.end().0 + 1 < held.start.0);
@@ -172,12 +204,15 @@ impl TableChecker {
                     let mut writer = transactions::Writer::new(&files.store);
                     tail.entries(span).for_each(|entry| _ = writer.push(&entry));
                     let (key, file) = writer.finish(&files.store, span, &tail);
-                    files.store.put(&key, file).map(|()| (key, Finding::Mended))
+                    let outcome = files.store.replace(&key, file).map(|()| Finding::Mended);
+                    (key, unless_away(&files, outcome))
                 });
             } else if let Some(key) = self.next_key(catalog, held) {
                 let (catalog, held) = (catalog.clone(), held.clone());
-                self.task
-                    .start(async move { check(&files, &catalog, &held, &key).map(|finding| (key, finding)) });
+                self.task.start(async move {
+                    let outcome = check(&files, &catalog, &held, &key);
+                    (key, unless_away(&files, outcome))
+                });
             }
         }
         self.task.due(now)
@@ -199,6 +234,14 @@ impl TableChecker {
     }
 }
 
+/// Makes a finding of a failure, unless the whole store fails or the object has only been merged away.
+fn unless_away(files: &ParquetFiles, outcome: io::Result<Finding>) -> io::Result<Finding> {
+    match outcome {
+        Err(error) if !is_damage(&error) && files.store.answers() => Ok(Finding::Unchecked(error)),
+        other => other,
+    }
+}
+
 fn check(files: &ParquetFiles, catalog: &Catalog, held: &Range<Seq>, key: &str) -> io::Result<Finding> {
     if let Some(folder) = key.strip_suffix('/') {
         return set_aside_leftovers(files, catalog, folder);
@@ -206,7 +249,7 @@ fn check(files: &ParquetFiles, catalog: &Catalog, held: &Range<Seq>, key: &str) 
     let run = catalog.runs.iter().find(|run| Span::of_key(key) == Some(run.span));
     if let Some(run) = run.filter(|run| run.span.manifest_key() == key) {
         return match catalog::read(&files.store, run.span) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            Err(error) if is_spoilt(&error) => {
                 catalog::commit(&files.store, &[(**run).clone()]).map(|()| Finding::Mended)
             }
             // A writer that was killed may have left out the copy, so that counts as no damage.
@@ -216,8 +259,8 @@ fn check(files: &ParquetFiles, catalog: &Catalog, held: &Range<Seq>, key: &str) 
     let unindexed = tables::first_of(key).filter(|&first| first > catalog.stored() && held.contains(&first));
     match files.check(key) {
         // The writer is yet to come to it, and will store the same range again.
-        Err(error) if error.kind() == io::ErrorKind::InvalidData && unindexed.is_some() => {
-            return files.store.delete(key).map(|()| Finding::Mended);
+        Err(error) if is_spoilt(&error) && unindexed.is_some() => {
+            return files.store.set_aside(key).map(|()| Finding::Mended);
         }
         Err(error) if is_damage(&error) => {}
         other => return other.map(Finding::Intact),
@@ -248,7 +291,9 @@ fn set_aside_leftovers(files: &ParquetFiles, catalog: &Catalog, folder: &str) ->
     let mut finding = Finding::Intact(0);
     for Object { key, .. } in files.store.list(folder)? {
         let Some(first) = tables::first_of(&key).filter(|&first| is_unknown(first)) else { continue };
-        let is_leftover = |error| is_given_up(&error) || is_damage(&error) && first <= catalog.stored();
+        let is_leftover = |error| {
+            Fault::of(&error) == Some(Fault::GivenUp) || is_damage(&error) && first <= catalog.stored()
+        };
         if files.check(&key).is_err_and(is_leftover) {
             warn!(key, "a file that is left over from before a recovery is set aside");
             files.store.set_aside(&key)?;

@@ -44,7 +44,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore};
 pub use readers::Asker;
-pub use salvage::Tables;
+pub use salvage::{FileRole, Tables};
 
 use crate::{
     append::Ends, checker::TableChecker, index::fingerprint, merger::Merger, parquet_file::ParquetFiles,
@@ -73,7 +73,7 @@ pub struct Historian {
 impl Historian {
     /// A historian that has yet to look at the store. Of several, the one of the lowest `rank` writes first.
     pub fn new(store: VenueStore, rank: u16, slot: Duration) -> Self {
-        let files = ParquetFiles::new(store);
+        let files = ParquetFiles::new(store.mending());
         Self {
             writer: StoreWriter::new(files.clone(), rank, slot),
             merger: Merger::new(files.clone(), slot),
@@ -92,6 +92,12 @@ impl Historian {
             Some((last, _)) => self.confirmed.map_or(Seq(0), |(confirmed, _)| confirmed.min(last)),
             None => self.writer.stored(),
         }
+    }
+
+    /// As [`Self::stored`], but short of any file that it found damaged or could not read, and that the archive holds.
+    pub fn safely_stored(&self) -> Seq {
+        let doubted = self.checker.doubted.range(self.held.start..).next();
+        doubted.map_or(self.stored(), |first| self.stored().min(Seq(first.0 - 1)))
     }
 
     /// The last stored transaction and its fingerprint, if that is yet to be confirmed. Whatever the archive has pruned
@@ -268,6 +274,11 @@ impl Historian {
                 "history_lost_files",
                 "Those that this archive cannot make again.",
                 self.checker.lost.union(&self.missing_file().into_iter().collect()).count(),
+            )
+            .gauge(
+                "history_unchecked_files",
+                "Files of the tables and the index that the store would not let it read or mend.",
+                self.checker.unchecked.len(),
             )
             .counter("history_merges_total", "Merges of the index's runs.", self.merger.merge_count)
             .counter(

@@ -1,10 +1,13 @@
 //! The table of transactions as a source for a recovery.
+//!
+//! A file that a [skipping](VenueStore::skipping) view passes over is no hole. It stays as it is, and nothing is made in
+//! its place. If its rows are asked for, that fails.
 
 use std::{collections::BTreeSet, io, ops::Range};
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::history::ExecutedBundle;
-use keelhaul_store::{Object, Store, VenueStore, if_intact, in_parallel, is_unreadable};
+use keelhaul_store::{Fault, Object, Store, VenueStore, if_intact, in_parallel};
 
 use crate::{
     index::{FOLDER, MANIFESTS, Span, catalog},
@@ -16,9 +19,22 @@ use crate::{
 /// So many full files have some 50 million transactions, which one core executes in about 20 minutes.
 const SHORT_FILES_MAX: u64 = 192;
 
+/// Says how badly an object is needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileRole {
+    /// An intact file of transactions follows it, so it is needed only for its rows.
+    Settled,
+    /// It describes a run of the index, and nothing can be stored until it is read or taken away.
+    Manifest,
+    /// It is named after a later transaction than the last intact file has. It may hold that, and a trim must move it.
+    BeyondEnd,
+}
+
 /// The files of `transactions/`, as they were when they were listed.
 pub struct Tables {
     files: ParquetFiles,
+    /// The same, but passing over nothing.
+    strict: ParquetFiles,
     /// The first transaction of each.
     firsts: Vec<Seq>,
     /// The last transaction in any file that can be opened.
@@ -43,7 +59,9 @@ impl Tables {
         let firsts =
             objects.iter().filter_map(|object| first_of(&object.key)).filter(|first| first.0 > 0).collect();
         let (last, last_intact, holes) = Default::default();
-        let mut tables = Self { files, firsts, last, last_intact, holes, last_sign, revocation_count: 0 };
+        let strict = ParquetFiles::new(store.for_reading(store.generation()));
+        let mut tables =
+            Self { files, strict, firsts, last, last_intact, holes, last_sign, revocation_count: 0 };
         for &first in tables.firsts.iter().rev() {
             let Some(file) = if_intact(transactions::open(&tables.files, first))? else { continue };
             let last = Seq(first.0 + file.row_count() - 1);
@@ -62,12 +80,19 @@ impl Tables {
         self.last
     }
 
-    /// The key of an object that cannot be read, and is named after a later transaction than this one.
-    pub fn unreadable_after(&self, seq: Seq) -> io::Result<Option<String>> {
-        let store = &self.files.store;
-        Ok(named_after(store, seq)?
-            .into_iter()
-            .find(|key| store.get(key).is_err_and(|it| is_unreadable(&it))))
+    /// Tries to read all that a [trim](Self::trim) would have to copy.
+    pub fn try_trim(&self) -> io::Result<()> {
+        let (store, keys) = (&self.files.store, named_after(&self.files.store, self.last_intact)?);
+        in_parallel(store, &keys, |key| if_intact(store.get(key)).map(drop)).collect()
+    }
+
+    /// What an object is to the tables, if it is theirs or their index's.
+    pub fn role_of(&self, key: &str) -> Option<FileRole> {
+        Some(match named_for(key)? {
+            seq if seq > self.last_intact => FileRole::BeyondEnd,
+            _ if key.starts_with(MANIFESTS) => FileRole::Manifest,
+            _ => FileRole::Settled,
+        })
     }
 
     /// The last transaction in any file that is intact, which is where a [trim](Self::trim) leaves them.
@@ -82,6 +107,7 @@ impl Tables {
         let (files, firsts) = (&self.files, &self.firsts.split_off(skipped));
         let check = |&first: &Seq| open_checked(files, first);
         for (&first, file) in firsts.iter().zip(in_parallel(&files.store, firsts, check)) {
+            let is_unread = file.as_ref().is_err_and(|error| Fault::of(error) == Some(Fault::PassedOver));
             let file = if_intact(file)?;
             // An object that is named after a row of the file before is a stray, and no hole.
             if file.is_none() && next > Some(first) {
@@ -90,7 +116,7 @@ impl Tables {
             self.firsts.push(first);
             self.holes.extend(next.filter(|&next| next < first));
             next = file.map(|file| Seq(first.0 + file.row_count()));
-            self.holes.extend(next.is_none().then_some(first));
+            self.holes.extend((next.is_none() && !is_unread).then_some(first));
         }
         Ok(&self.holes)
     }
@@ -159,6 +185,13 @@ impl Tables {
         self.lost_after(after).map(|lost| Seq(lost.start.0 - 1)).fold(self.last_intact, Seq::min)
     }
 
+    /// The transaction up to which no file was found on a bad sector, of those that begin after `after`.
+    pub fn sound_through(&self, after: Seq) -> Seq {
+        let unread = self.files.store.unread().into_iter().filter(|it| it.is_movable);
+        let firsts = unread.filter_map(|it| first_of(&it.key)).filter(|&first| first > after);
+        firsts.map(|first| Seq(first.0 - 1)).fold(self.last_intact, Seq::min)
+    }
+
     /// Sets aside all that was made from transactions after the last intact file, so that the archives store those again.
     /// A recovery may give them other times, and end their files elsewhere.
     pub fn trim(&self, store: &VenueStore) -> io::Result<()> {
@@ -178,7 +211,7 @@ impl Tables {
 
     /// The last file that begins with a transaction or before it, of those that can be opened.
     fn file_before(&self, seq: Seq) -> io::Result<Option<(Seq, FileReader)>> {
-        let open = |&first| if_intact(transactions::open(&self.files, first).map(|file| (first, file)));
+        let open = |&first| if_intact(transactions::open(&self.strict, first).map(|file| (first, file)));
         let firsts = &self.firsts[..self.firsts.partition_point(|&first| first <= seq)];
         firsts.iter().rev().find_map(|first| open(first).transpose()).transpose()
     }
@@ -208,9 +241,14 @@ fn open_checked(files: &ParquetFiles, first: Seq) -> io::Result<FileReader> {
     files.check(&transactions::key(first)).and_then(|_| transactions::open(files, first))
 }
 
+/// The transaction that an object of the tables or the index is named after.
+fn named_for(key: &str) -> Option<Seq> {
+    Span::of_key(key).filter(|_| key.starts_with(FOLDER)).map(|span| span.last).or(first_of(key))
+}
+
 /// The objects that are named after a later transaction than this one, each before those that it was made from.
 fn named_after(store: &VenueStore, seq: Seq) -> io::Result<Vec<String>> {
-    let is_later = |key: &String| Span::of_key(key).map(|span| span.last).or(first_of(key)) > Some(seq);
+    let is_later = |key: &String| named_for(key) > Some(seq);
     let mut keys = Vec::new();
     for folder in [FOLDER, "legs", "transactions"] {
         keys.extend(store.list(folder)?.into_iter().map(|object| object.key).filter(is_later));

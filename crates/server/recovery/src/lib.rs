@@ -22,6 +22,7 @@ mod logs;
 mod replay;
 mod report;
 mod survey;
+mod unread;
 
 use std::{io, time::Duration};
 
@@ -106,9 +107,8 @@ pub struct Rehearsal {
 /// Rebuilds the venue in memory and checks it. It changes nothing, and may run beside a live venue.
 pub fn rehearse(sources: &mut Sources) -> Rehearsal {
     let mut report = Report::default();
-    let rebuild = |mut survey: Survey| {
-        Ok((survey.lineage.generation, replay::run(&mut survey, None, None)?, survey.keys))
-    };
+    let rebuild =
+        |mut survey: Survey| Ok((survey.lineage.generation, survey.rebuild(None, None)?, survey.keys));
     let rebuilt = Survey::take(sources, StoredKeys::default(), &mut report).and_then(rebuild);
     match &rebuilt {
         Ok((_, rebuilt, _)) => report.kept = Some(rebuilt.kept.clone()),
@@ -131,7 +131,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     let mut report = Report::default();
     let mut survey = Survey::take(sources, keys, &mut report)?;
     let earlier = (survey.lineage.generation == rehearsed).then_some(earlier);
-    let rebuilt = replay::run(&mut survey, Some(&store), earlier)?;
+    let rebuilt = survey.rebuild(Some(&store), earlier)?;
     survey.lineage.succeed(rebuilt.cut, survey.tables.last_intact(), &rebuilt.kept, &store)?;
     // Until the new generation counts, another run would need these as sources.
     remove_lost_snapshots(&store, &rebuilt.headers).context("cannot write to the store")?;

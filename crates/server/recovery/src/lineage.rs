@@ -3,7 +3,7 @@
 //! A recovery takes the store for a new generation first, and stores that generation's lineage once its backup is whole. So one
 //! that was interrupted before leaves a generation without a lineage, which never ran and is passed over.
 
-use std::{collections::BTreeMap, io};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, bail};
 use keelhaul_clearing::Seq;
@@ -75,7 +75,7 @@ impl Lineage {
             generation = generation.max(finished.unwrap_or(0));
         }
         let stored = match objects.get(&format!("{FOLDER}/{generation}")) {
-            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
+            Err(error) if keelhaul_store::is_damage(&error) => {
                 // There is no telling what an earlier recovery lost.
                 Self { lost: Vec::from_iter((generation > 0).then_some((1, u64::MAX))), ..Self::default() }
             }

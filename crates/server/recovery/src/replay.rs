@@ -400,7 +400,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         assert!(last >= self.survey.last_shown().1, "the pass ends only when no source shows more");
         self.kept.is_end_known = self.survey.logs.end_at(self.reached.index);
         self.kept.left_out = self.survey.logs.left_out_after(self.reached.index)?;
-        self.survey.ensure_store_ends_by(last, self.kept.is_end_known)?;
+        self.survey.ensure_store_ends_by(last)?;
 
         let Self { survey, mut registry, mut serial, sealed, .. } = self;
         survey.complete_keys(&mut registry)?;

@@ -105,6 +105,8 @@ pub enum Condition {
     Whole,
     /// Some of it is lost, and the rest is used.
     Damaged,
+    /// Some of it could not be read, and is left as it is.
+    Unreadable,
     /// There is none.
     Missing,
     /// It is a folder that cannot serve, such as another venue's or a running node's.

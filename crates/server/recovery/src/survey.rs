@@ -33,6 +33,7 @@ const UNPROVEN_REVOCATIONS_MAX: u64 = 1_024;
 /// The sources of one generation, opened.
 pub(crate) struct Survey<'a> {
     pub lineage: Lineage,
+    /// It skips what cannot be read, which [`Self::rebuild`] answers for.
     pub store: VenueStore,
     pub ledger: &'a mut dyn LedgerSource,
     pub anchors: Anchors,
@@ -77,7 +78,7 @@ impl<'a> Survey<'a> {
             report.note("store", Condition::Damaged, "the marks of its owner are gone");
         }
         let lineage = Lineage::read(sources).context("cannot read the store")?;
-        let store = sources.store.for_reading(lineage.generation).keeping(&lineage.tables_kept);
+        let store = sources.store.for_reading(lineage.generation).keeping(&lineage.tables_kept).skipping();
         let shown = anchors.as_ref().map_or(Seq(0), Anchors::last);
         let (tables, mended_after, backup) =
             survey_store(&store, shown, &mut keys, report).context("cannot read the store")?;
@@ -179,7 +180,8 @@ impl<'a> Survey<'a> {
     pub fn needed_after(&self) -> Seq {
         let held_after =
             self.archives.iter().filter_map(|(_, remains)| remains.start).min().unwrap_or(Seq(u64::MAX));
-        self.anchors.needed_after.min(self.tables.whole_through(held_after.min(self.mended_after)))
+        let whole = self.tables.whole_through(held_after.min(self.mended_after));
+        self.anchors.needed_after.min(whole).min(self.tables.sound_through(held_after))
     }
 
     /// Sets aside what the new archives must store again. The index goes back to a hole, or they might prune the history
@@ -290,8 +292,8 @@ impl<'a> Survey<'a> {
         )
     }
 
-    /// Fails if the store may hold a later transaction than the last that is kept, where the pass could not read it.
-    pub fn ensure_store_ends_by(&self, last: Seq, is_end_known: bool) -> anyhow::Result<()> {
+    /// Fails if another generation shows a later transaction than the last that is kept.
+    pub fn ensure_store_ends_by(&self, last: Seq) -> anyhow::Result<()> {
         if let Some((generation, shown)) = self.later_backups.iter().find(|(_, shown)| *shown > last) {
             bail!(
                 "there are transactions up to {shown} in backup/{generation}, but only those up to {last} in generation {}; \
@@ -305,15 +307,6 @@ impl<'a> Survey<'a> {
                 "generations/{generation} in the store says that the last recovery kept transactions up to {}, but only \
                  those up to {last} can be had; {WAY_OUT}",
                 cut.seq
-            );
-        }
-        if is_end_known {
-            return Ok(());
-        }
-        let in_tables = self.tables.unreadable_after(last).context("cannot read the store")?;
-        if let Some(key) = self.archives[0].1.unreadable_end.clone().or(in_tables) {
-            bail!(
-                "{key} in the store cannot be read, and may hold transactions after {last}; put it right, or {WAY_OUT}"
             );
         }
         Ok(())
@@ -336,6 +329,7 @@ fn survey_store(
     }
     let if_young = |is_young: bool| is_young.then(|| "nothing yet".to_owned());
     report.note_flaws("backup", backup.describe().or(if_young(shown == Seq(0))), &backup.flaws);
+    report.note_unread(store, &["backup/"]);
 
     let backup_start = backup.start.unwrap_or_default();
     let flaws = keelhaul_archive::check_snapshots(store)?;
@@ -348,6 +342,9 @@ fn survey_store(
         )),
         &flaws,
     );
+    let [private, registry] =
+        ["snapshots", "registry"].map(|it| format!("backup/{}/{it}/", store.generation()));
+    report.note_unread(store, &["snapshots/", &private, &registry]);
 
     // To read every file, or to make an old one again, takes as long as the venue is old. Storing needs none that is in
     // the index.
@@ -360,7 +357,7 @@ fn survey_store(
     flaws.extend(
         too_old.map(|first| format!("the file from transaction {first} on is missing, and stays so")),
     );
-    let last = tables.last();
+    let (last, has_holes) = (tables.last(), !flaws.is_empty());
     flaws.extend(
         (last < derived).then(|| format!("they end at transaction {last}, but once reached {derived}")),
     );
@@ -368,6 +365,11 @@ fn survey_store(
         if checked_after > Seq(0) { format!(", checked after {checked_after}") } else { String::new() };
     let holds = (last > Seq(0) || !flaws.is_empty()).then(|| format!("transactions 1 to {last}{unread}"));
     report.note_flaws("tables", holds.or(if_young(anchored == Seq(0))), &flaws);
+    tables.try_trim()?;
+    // Files may be in cold storage for good, and must not hide damage to the others.
+    if !has_holes {
+        report.note_unread(store, &["transactions/", "legs/", "index/"]);
+    }
 
     keys.refresh(store)?;
     let mut flaws: Vec<_> = keys.damaged.iter().map(|key| format!("{key} is damaged")).collect();

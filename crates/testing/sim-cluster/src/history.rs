@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     log::Reference,
 };
 use keelhaul_state::Serial;
-use keelhaul_store::{Condition, MemoryStore};
+use keelhaul_store::{Call as StoreCall, Condition, Fault, MemoryStore};
 use rand::{Rng, SeedableRng};
 
 use crate::{SeededRng, cluster::Cluster, scenario::pick};
@@ -20,17 +20,36 @@ use crate::{SeededRng, cluster::Cluster, scenario::pick};
 /// How many statements, and how many references, are asked for.
 const SAMPLES: usize = 3;
 
-/// Takes the store away, fills it and makes it flaky, whatever else goes wrong meanwhile.
+/// What a lifecycle rule or a policy may make a store refuse.
+pub(crate) const REFUSED_FOLDERS: [&str; 13] = [
+    "",
+    "transactions",
+    "transactions/000000/0000000000000001",
+    "legs",
+    "index",
+    "index/lines",
+    "snapshots",
+    "backup",
+    "backup/0/pieces",
+    "backup/0/snapshots",
+    "backup/0/start",
+    "backup/0/writes",
+    "set-aside",
+];
+
+/// Takes the store away, fills it, makes it flaky and has it refuse reads, whatever else goes wrong meanwhile.
 pub(crate) struct StoreFaults {
     rng: SeededRng,
     next_change: Time,
+    refusals: SeededRng,
 }
 
 impl StoreFaults {
     pub fn new(seed: u64) -> Self {
         let mut rng = SeededRng::seed_from_u64(!seed);
         // Half of the runs keep a good store, since a bad one holds pruning back and would hide its bugs.
-        Self { next_change: if rng.random() { Time::ZERO } else { Time::MAX }, rng }
+        let refusals = SeededRng::seed_from_u64(!seed.rotate_left(16));
+        Self { next_change: if rng.random() { Time::ZERO } else { Time::MAX }, rng, refusals }
     }
 
     pub fn step(&mut self, store: &MemoryStore, now: Time) {
@@ -41,11 +60,24 @@ impl StoreFaults {
                 &mut self.rng,
                 &[Condition::Healthy, Condition::Away, Condition::Full, flaky],
             ));
+            self.refuse(store);
         }
+    }
+
+    /// Perhaps has some or all of one kind of call fail in one folder.
+    fn refuse(&mut self, store: &MemoryStore) {
+        let mut rng = SeededRng::from_rng(&mut self.refusals);
+        let (folder, share) = (pick(&mut rng, &REFUSED_FOLDERS), pick(&mut rng, &[0.0, 0.1, 0.5, 1.0]));
+        let refused = pick(&mut rng, &[StoreCall::Read, StoreCall::Read, StoreCall::Size, StoreCall::List]);
+        let fault = pick(&mut rng, &[Fault::Refused, Fault::Refused, Fault::Passing]);
+        store.fail_when(move |call, key| {
+            (call == refused && key.starts_with(folder) && rng.random_bool(share)).then_some(fault)
+        });
     }
 
     pub fn end(&mut self, store: &MemoryStore) {
         self.next_change = Time::MAX;
+        store.fail_when(|_, _| None);
         store.set_condition(Condition::Healthy);
     }
 }

@@ -256,7 +256,10 @@ impl Archive {
             return Ok(());
         }
         let settlement = self.settlement.clone().unwrap_or_default();
-        let needs = (&settlement, self.historian.stored());
+        // A file that was read back once and is refused now must not fill the disk.
+        let in_tables =
+            if self.disk_watch.is_tight() { self.historian.stored() } else { self.historian.safely_stored() };
+        let needs = (&settlement, in_tables);
         let pressure = (self.disk_watch.is_tight(), self.is_pressed(now) || !self.may_peers_be_whole());
         retention::prune(&mut self.storage, &mut self.files, needs, &self.backup, pressure, now)?;
         if let Some(index) = retention::releasable(&self.storage, &settlement, &self.backup)

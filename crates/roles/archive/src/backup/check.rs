@@ -1,8 +1,9 @@
 //! Checking the whole backup against the archive's files, over and over, while the archive can still mend it.
 //!
-//! A check reads every piece in order, then the newest snapshot, and then every page of headers. What is missing or
-//! damaged it uploads again from the archive's files, except for a snapshot, which is replaced by a fresh one. On the
-//! way it deletes what the archive has pruned.
+//! A check reads the newest snapshot, then every piece in order, and then every page of headers. What is missing or
+//! damaged it uploads again from the archive's files, except for a snapshot, which is replaced by a fresh one. What the
+//! store will not give it leaves alone, and counts as a hole. It deletes what the archive has pruned, but only what lies
+//! before a snapshot that it has just read through.
 //!
 //! A check may take hours, so it waits out an outage of the store where it stands, and no object can hold it up.
 
@@ -102,7 +103,7 @@ impl BackupChecker {
                     segments: storage.segments().map(Segment::without_indexes).collect(),
                     end,
                     covered: BackupEnd::default(),
-                    unreadable: Vec::new(),
+                    damaged: Vec::new(),
                     read_bytes: 0,
                 };
                 self.task.start(check.run(snapshot));
@@ -120,7 +121,11 @@ impl BackupChecker {
             )
             .counter("backup_checks_total", "Checks of the whole backup that ended.", self.check_count)
             .counter("backup_damage_total", "Objects of the backup found missing or damaged.", damage_count)
-            .gauge("backup_holes", "Those that this archive could not store again.", self.hole_count)
+            .gauge(
+                "backup_holes",
+                "Objects of the backup that it could not read or store again.",
+                self.hole_count,
+            )
     }
 }
 
@@ -136,13 +141,14 @@ struct Check {
     /// The backup has no gap up to here, but for those that were counted.
     covered: BackupEnd,
     /// The pieces since the last intact one, to be deleted when others have taken their place.
-    unreadable: Vec<Place>,
+    damaged: Vec<Place>,
     /// How much it has read since it last rested.
     read_bytes: usize,
 }
 
 impl Check {
     async fn run(mut self, snapshot: LogIndex) -> Result<(), JobError> {
+        let verified = if self.check_snapshot(snapshot).await? { snapshot } else { LogIndex(0) };
         // The pieces are needed only for the headers that follow the pages.
         let (end, page_count) = (Place::of(&self.end), self.end.headers.0 / PAGE_HEADERS);
         self.covered.headers = BatchNumber(page_count * PAGE_HEADERS);
@@ -152,26 +158,18 @@ impl Check {
         // The newest piece stays, since it says where the backup ends.
         let is_unneeded =
             |place: &mut Place| place.history < self.covered.next && place.headers <= self.covered.headers;
-        pieces.extract_if(.., is_unneeded).try_for_each(|place| self.backup.delete(&place.key()))?;
-        Snapshot::delete_before(&*self.backup, self.covered.next.0)?;
+        for place in pieces.extract_if(.., is_unneeded).filter(|place| place.history < (verified, 0)) {
+            self.backup.delete(&place.key())?;
+        }
+        Snapshot::delete_before(&*self.backup, self.covered.next.0.min(verified))?;
         for place in pieces {
             if self.step(&place.key(), |check| check.check_piece(place)).await?.is_none() {
                 self.cover(place);
-                self.unreadable.clear();
+                self.damaged.clear();
             }
         }
         if !Place::of(&self.covered).covers(end) {
             self.step(&end.key(), |check| check.close_gap(end)).await?;
-        }
-        // It may have been deleted since, if the archives have pruned beyond it.
-        let is_needed = |check: &mut Self| Ok(snapshot >= layout::start(&*check.backup)?);
-        if snapshot > LogIndex(0)
-            && self.is_damaged(snapshot).await?
-            && self.step("start", is_needed).await? == Some(true)
-        {
-            tracing::warn!("the newest snapshot is missing or damaged, so a fresh one will be stored");
-            let mut notes = self.notes.lock();
-            (notes.damage_count, notes.is_snapshot_damaged) = (notes.damage_count + 1, true);
         }
         for page in 0..page_count {
             self.step(&layout::page_key(page), |check| check.check_page(page)).await?;
@@ -235,7 +233,7 @@ impl Check {
 
     fn check_piece(&mut self, place: Place) -> Result<(), JobError> {
         let Some(piece) = Piece::get(&*self.backup, place)? else {
-            self.unreadable.push(place);
+            self.damaged.push(place);
             return Ok(());
         };
         piece
@@ -261,16 +259,16 @@ impl Check {
             self.pass_over_pruned()?;
             self.covered.headers = self.covered.headers.max(layout::last_in_pages(&*self.backup)?);
         }
-        if !Place::of(&self.covered).covers(until) && !self.unreadable.contains(&until) {
+        if !Place::of(&self.covered).covers(until) && !self.damaged.contains(&until) {
             self.check_piece(until)?;
         }
         if !Place::of(&self.covered).covers(until) {
             let is_mended = self.upload(until)?;
             self.note_damage(&until.key(), is_mended);
             self.cover(until);
-            self.unreadable.retain(|_| is_mended);
+            self.damaged.retain(|_| is_mended);
         }
-        for place in std::mem::take(&mut self.unreadable) {
+        for place in std::mem::take(&mut self.damaged) {
             if Piece::get(&*self.backup, place)?.is_none() {
                 self.backup.delete(&place.key())?;
             }
@@ -292,18 +290,32 @@ impl Check {
         Ok(true)
     }
 
-    async fn is_damaged(&mut self, index: LogIndex) -> Result<bool, JobError> {
+    /// Says whether a snapshot was read through and is intact. If it is damaged, a fresh one is called for.
+    async fn check_snapshot(&mut self, index: LogIndex) -> Result<bool, JobError> {
+        let is_intact = if index > LogIndex(0) { self.is_intact(index).await? } else { None };
+        // It may have been deleted since, if the archives have pruned beyond it.
+        let is_needed = |check: &mut Self| Ok(index >= layout::start(&*check.backup)?);
+        if is_intact == Some(false) && self.step("start", is_needed).await? == Some(true) {
+            tracing::warn!("the newest snapshot is missing or damaged, so a fresh one will be stored");
+            let mut notes = self.notes.lock();
+            (notes.damage_count, notes.is_snapshot_damaged) = (notes.damage_count + 1, true);
+        }
+        Ok(is_intact == Some(true))
+    }
+
+    /// Gives nothing if the store would not let all of a snapshot be read.
+    async fn is_intact(&mut self, index: LogIndex) -> Result<Option<bool>, JobError> {
         let key = snapshot::key(index);
         let found = self.step(&key, |check| Ok(Snapshot::get(&*check.backup, index)?)).await?;
-        let Some(Some(snapshot)) = found else { return Ok(found.is_some()) };
+        let Some(Some(snapshot)) = found else { return Ok(found.map(|_| false)) };
         for part in &snapshot.parts {
             self.read_bytes += keelhaul_snapshot::PART_BYTES;
-            if self.step(&key, |check| Ok(snapshot.read(&check.store, part)?.is_none())).await? == Some(true)
-            {
-                return Ok(true);
+            let is_intact = self.step(&key, |check| Ok(snapshot.read(&check.store, part)?.is_some())).await?;
+            if is_intact != Some(true) {
+                return Ok(is_intact);
             }
         }
-        Ok(self.step(&key, |check| Ok(snapshot.is_published(&check.store)?)).await? == Some(false))
+        self.step(&key, |check| Ok(snapshot.is_published(&check.store)?)).await
     }
 
     fn note_damage(&self, key: &str, is_mended: bool) {

@@ -85,6 +85,7 @@ pub(crate) struct Backup {
 
 impl Backup {
     pub fn new(id: NodeId, store: &VenueStore, slot: Duration) -> Self {
+        let store = &store.clone().mending();
         Self {
             uploader: Uploader::new(id, store.backup(), slot),
             snapshots: SnapshotUploader::new(store.clone()),

@@ -98,7 +98,16 @@ impl Refill {
 }
 
 fn refill(store: &VenueStore, files: &mut Files, own: Vec<Segment>) -> Result<Refilled, JobError> {
+    let (held_from, store) = (own.first().map(|first| first.start.index), &store.clone().skipping());
     let mut manifest = download(store, files, own)?.unwrap_or_default();
+    let unread = store.unread();
+    if let Some(first) = unread.first() {
+        tracing::error!(
+            count = unread.len(),
+            error = first.message,
+            "the refill must do without some objects"
+        );
+    }
     let has_registry = match manifest.read_registry(files) {
         Err(ReadError::Fatal(error)) => return Err(JobError::Fatal(error)),
         other => other.is_ok(),
@@ -113,5 +122,11 @@ fn refill(store: &VenueStore, files: &mut Files, own: Vec<Segment>) -> Result<Re
         first_kept -= 1;
     }
     manifest.segments.drain(..first_kept);
-    Ok(Refilled { is_short: manifest.floor().index > layout::start(&*store.backup())?, manifest })
+    let floor = manifest.floor().index;
+    let is_short = floor > layout::start(&*store.backup())?;
+    // To start over deletes the history before the floor, of which the store may have no copy that can be read.
+    match unread.into_iter().next().filter(|_| is_short && held_from.is_some_and(|held| held < floor)) {
+        Some(first) => Err(io::Error::other(first.message).into()),
+        None => Ok(Refilled { is_short, manifest }),
+    }
 }

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex};
-use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel, is_unreadable};
+use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
 
 use super::{
     layout::{self, PAGE_HEADERS, Piece, Place},
@@ -44,7 +44,7 @@ fn entries_of(piece: &Piece) -> Vec<HistoryRecord> {
 pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
     let (backup, mut remains) = (store.backup(), Remains::new(Origin::Backup(store.clone())));
     let mut pages = layout::list_pages(&*backup)?;
-    survey_snapshots(&*backup, &mut remains)?;
+    let mut missed = survey_snapshots(&*backup, &mut remains)?;
     survey_writes(&*backup, &mut remains)?;
     let (places, mut covered) = (Place::list(&*backup)?, (layout::start(&*backup)?, 0));
     let (mut page_count, mut damaged_end) = (0, Vec::new());
@@ -76,8 +76,8 @@ pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
         remains.parts.push((remains.end, Part::Pieces(pieces)));
     }
 
-    remains.unreadable_end =
-        damaged_end.into_iter().find(|key| backup.get(key).is_err_and(|it| is_unreadable(&it)));
+    missed.retain(|(index, _)| *index > remains.end.index);
+    remains.beyond_end.extend(damaged_end.into_iter().chain(missed.into_iter().map(|(_, key)| key)));
 
     // The pages may have outlived all the pieces.
     pages.retain(|&page| page >= page_count);
@@ -88,25 +88,34 @@ pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
             Some(bytes) => {
                 remains.take_headers(layout::page_extent(page).offset, &bytes, &layout::page_key(page))
             }
-            None => remains.flaws.push(format!("{} is missing or damaged", layout::page_key(page))),
+            None => {
+                remains.flaws.push(format!("{} is missing or damaged", layout::page_key(page)));
+                remains.beyond_end.extend((page >= page_count).then(|| layout::page_key(page)));
+            }
         }
     }
     Ok(remains)
 }
 
-fn survey_snapshots(backup: &dyn Store, remains: &mut Remains) -> io::Result<()> {
+/// Returns the objects that gave nothing, each with the entry that it is named after.
+fn survey_snapshots(backup: &dyn Store, remains: &mut Remains) -> io::Result<Vec<(LogIndex, String)>> {
+    let mut missed = Vec::new();
     for index in Snapshot::list(backup)? {
         if let Some(Snapshot { position, batch, .. }) = Snapshot::get(backup, index)? {
             remains.take_batch(batch, &snapshot::key(index));
             remains.checkpoints.push(position);
+        } else {
+            missed.push((index, snapshot::key(index)));
         }
     }
     let newest = remains.checkpoints.first().map(|position| position.index);
     for (index, key) in Snapshot::list_registries(backup)?.into_iter().filter(|it| Some(it.0) > newest) {
-        let pages = layout::get::<Vec<Bytes>>(backup, &key)?;
-        pages.iter().flatten().for_each(|page| remains.note_registry(index, page, &key));
+        match layout::get::<Vec<Bytes>>(backup, &key)? {
+            Some(pages) => pages.iter().for_each(|page| remains.note_registry(index, page, &key)),
+            None => missed.push((index, key)),
+        }
     }
-    Ok(())
+    Ok(missed)
 }
 
 fn survey_writes(backup: &dyn Store, remains: &mut Remains) -> io::Result<()> {
@@ -115,6 +124,7 @@ fn survey_writes(backup: &dyn Store, remains: &mut Remains) -> io::Result<()> {
             remains.note_writes(ArchiveFile::Writes(segment), offset, &bytes, &writes::key(start));
             break;
         }
+        remains.beyond_end.push(writes::key(start));
     }
     Ok(())
 }

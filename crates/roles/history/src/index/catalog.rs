@@ -10,7 +10,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use keelhaul_clearing::{AssetId, Date, Seq, Terms};
-use keelhaul_store::{Store, VenueStore, if_intact};
+use keelhaul_store::{Store, VenueStore, if_intact, is_spoilt};
 use rustc_hash::FxHashMap;
 
 use super::{FOLDER, MANIFESTS, Manifest, Span, brokers::Carriers};
@@ -55,7 +55,7 @@ impl Catalog {
             let known = self.runs.binary_search_by_key(&span, |run| run.span).map(|place| &self.runs[place]);
             match known.cloned().or_else(|_| read(store, span).map(Arc::new)) {
                 // The writer makes the run again.
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Err(error) if is_spoilt(&error) => {
                     tracing::warn!(%error, "deleting a manifest of the index");
                     store.delete(&span.manifest_key())?;
                 }

@@ -79,10 +79,16 @@ async fn merge_table<T: Table<WIDTH>, const WIDTH: usize>(
         }
         *key = key_of(&group.numbers_at(*place));
         if !output.unstored.is_empty() {
-            files.store.put_all(std::mem::take(&mut output.unstored))?;
+            store_parts(files, std::mem::take(&mut output.unstored))?;
             pause(Duration::ZERO).await;
         }
     }
     let parts = output.finish();
-    files.store.put_all(output.unstored).map(|()| parts)
+    store_parts(files, output.unstored).map(|()| parts)
+}
+
+/// They are read back, as the runs that they replace will be deleted.
+fn store_parts(files: &ParquetFiles, parts: Vec<(String, bytes::Bytes)>) -> io::Result<()> {
+    files.store.put_all(parts.clone())?;
+    parts.iter().try_for_each(|(key, _)| files.check(key).map(drop))
 }

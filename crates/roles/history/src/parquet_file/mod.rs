@@ -13,6 +13,7 @@ use std::{io, ops::Range};
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::Hash;
+pub(crate) use keelhaul_store::damaged;
 use parquet::{
     basic::{Compression, ZstdLevel},
     data_type::ByteArray,
@@ -160,10 +161,6 @@ pub(crate) fn decode<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> io::Result
     value.ok_or_else(|| {
         io::Error::other(format!("{key} in the store was written by a version with another format"))
     })
-}
-
-pub(crate) fn damaged(key: &str, cause: impl std::fmt::Display) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("{key} in the store is damaged: {cause}"))
 }
 
 #[test]

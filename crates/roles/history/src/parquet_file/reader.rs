@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, hash::Hash, io, num::NonZero, sync::Arc};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use keelhaul_store::{Store, VenueStore, is_damage};
+use keelhaul_store::{Fault, Store, VenueStore, is_damage};
 use lru::LruCache;
 use parking_lot::Mutex;
 use parquet::{
@@ -76,8 +76,7 @@ impl ParquetFiles {
     }
 
     fn note_failure(&self, key: &str, error: &io::Error) {
-        // A store that is away tells nothing about the file, but some give no clear word for a range beyond its end.
-        if is_damage(error) || error.kind() == io::ErrorKind::Other {
+        if is_damage(error) || matches!(Fault::of(error), Some(Fault::Refused | Fault::BadSector)) {
             self.suspects.lock().insert(key.to_owned());
         }
     }

@@ -34,8 +34,11 @@ fn stored_venue(seed: u64) -> Rig {
     rig
 }
 
+/// What is set aside is given only if that folder is asked for.
 fn objects(rig: &Rig, folder: &str) -> BTreeMap<String, Bytes> {
     let listed = rig.store.list(folder).unwrap().into_iter();
+    let listed =
+        listed.filter(|object| !folder.is_empty() || !object.key.starts_with("set-aside/0/transactions/"));
     listed.map(|object| (object.key.clone(), rig.store.get(&object.key).unwrap())).collect()
 }
 

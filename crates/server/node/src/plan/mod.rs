@@ -255,7 +255,7 @@ impl Plan {
         }
         let failure = || format!("cannot make the venue's store at {location}");
         let objects = keelhaul_store::make(&location).with_context(failure)?;
-        let store = VenueStore::new(objects, owner).at(&config.store);
+        let store = VenueStore::new(objects, owner).at(&config.store).patient();
         // A move back takes the store's mark away. Until the plan on disk names that store, it owes it another.
         if !self.is_new() && store.standing().with_context(failure)? == Standing::Left {
             let mut saved = Self::open(&self.dir)?;
@@ -275,7 +275,7 @@ impl Plan {
         let config = configs.iter().find(|it| it.store_key.is_some()).expect("there is an archive");
         self.save()?;
         for store in self.stores_to_leave.drain(..).filter(|store| *store != config.store) {
-            _ = Config { store, ..config.clone() }.open_store().map(|store| store.leave());
+            _ = Config { store, ..config.clone() }.open_store().map(|store| store.patient().leave());
         }
         Ok(())
     }

@@ -141,7 +141,7 @@ fn gather<'a>(
     let resolver = plan.nodes(Role::Resolver).next().context("a cluster needs at least one resolver")?;
     let poster = plan.nodes(Role::Poster).next().context("a cluster needs at least one poster")?;
     Ok(Sources {
-        store: open_store(plan)?,
+        store: open_store(plan)?.patient(),
         ledger,
         folders,
         sequencer_count: plan.nodes(Role::Sequencer).count(),

@@ -11,6 +11,8 @@ mod mistakes;
 #[cfg(test)]
 mod prefix;
 #[cfg(test)]
+mod refusals;
+#[cfg(test)]
 mod remains;
 #[cfg(test)]
 mod tests;
