@@ -104,7 +104,8 @@ def main():
     print(f"{stored:,} stored; bytes each: " + ", ".join(f"{it} {size / stored:.1f}" for it, size in sizes.items()))
     ask_the_gateway(gateway, stored, arguments)
 
-    queries = re.findall(r"```sql\n(.*?)```", (Path(__file__).parent.parent / "docs/brokers/history.md").read_text(), re.S)
+    guide = (Path(__file__).parent.parent / "docs/brokers/history.md").read_text()
+    queries = re.findall(r"```sql\n(.*?)```", guide, re.S)
     count = "SELECT count(*), min(seq), max(seq), sum(seq) FROM 'transactions/**/*.parquet'"
     for query in [*queries, count]:
         began = time.monotonic()

@@ -1,4 +1,4 @@
-"""The brokers' transactions. Any other, such as the venue's, is a dict in the form of docs/reference/transactions.md."""
+"""The brokers' transactions. Any other, such as the venue's, is a dict as in docs/reference/transactions.md."""
 
 from collections.abc import Mapping
 from typing import Any
