@@ -32,6 +32,16 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A challenge of batch {{ $value }} was upheld, and the venue has halted." }
 
+      - alert: KeelhaulWrongBatch
+        expr: max(keelhaul_wrong_batch) > 0
+        labels: { severity: page }
+        annotations: { summary: "The referee has found batch {{ $value }} to be wrong." }
+
+      - alert: KeelhaulForeignEntries
+        expr: max(increase(keelhaul_entries_skipped_total[10m])) > 0
+        labels: { severity: page }
+        annotations: { summary: "Somebody appends to the base ledger in the venue's name, without its archives' signature." }
+
       - alert: KeelhaulRefusing
         expr: >
           sum by (code) (max by (node, code) (rate(keelhaul_errors_total{code=~"unavailable|outcome_unknown|overloaded|settlement_backlog|storage_full"}[1m]))) > 0
@@ -67,6 +77,11 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "An executor gives wrong verdicts." }
 
+      - alert: KeelhaulStreamDiverged
+        expr: max(keelhaul_stream_diverged) > 0
+        labels: { severity: page }
+        annotations: { summary: "The base ledger holds other bytes than the venue makes, so only headers are posted." }
+
       - alert: KeelhaulSettlementStalled
         expr: max(delta(keelhaul_final_height[5m])) == 0 and max(keelhaul_backlog_bytes) > 0
         for: 1m
@@ -90,7 +105,7 @@ groups:
         annotations: { summary: "{{ $labels.node }} found an object of the store missing or damaged." }
 
       - alert: KeelhaulStoreNotMended
-        expr: max by (node) (keelhaul_backup_holes) > 0 or max by (node) (keelhaul_history_lost_files) > 0
+        expr: max by (node) (keelhaul_backup_holes) > 0 or max by (node) (keelhaul_history_lost_files) > 0 or max by (node) (keelhaul_history_unchecked_files) > 0
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.node }} cannot mend what is missing or damaged in the store." }

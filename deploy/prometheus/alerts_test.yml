@@ -48,7 +48,28 @@ tests:
   - interval: 15s
     input_series:
       - { series: 'keelhaul_halted_batch{node="poster-0"}', values: 0x40 12x40 }
+      - { series: 'keelhaul_wrong_batch{node="referee-0"}', values: 0x40 12x40 }
+      - { series: 'keelhaul_entries_skipped_total{node="archive-0"}', values: 0x40 1x40 }
+      - { series: 'keelhaul_stream_diverged{node="archive-0"}', values: 0x40 1x40 }
     alert_rule_test:
+      - { eval_time: 9m, alertname: KeelhaulStreamDiverged, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: KeelhaulStreamDiverged
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "The base ledger holds other bytes than the venue makes, so only headers are posted." }
+      - { eval_time: 9m, alertname: KeelhaulWrongBatch, exp_alerts: [] }
+      - { eval_time: 9m, alertname: KeelhaulForeignEntries, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: KeelhaulWrongBatch
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "The referee has found batch 12 to be wrong." }
+      - eval_time: 11m
+        alertname: KeelhaulForeignEntries
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Somebody appends to the base ledger in the venue's name, without its archives' signature." }
       - { eval_time: 9m, alertname: KeelhaulHalted, exp_alerts: [] }
       - eval_time: 11m
         alertname: KeelhaulHalted

@@ -19,6 +19,7 @@ func (c *checker) checkChain() {
 	var stream []byte
 	var reached mark
 	var slot uint64
+	generation, mustBeSigned := string(make([]byte, 16)), c.Key.Key != "" && !c.Key.HasUnsignedPast
 	for i, entry := range c.Chain {
 		linked := entry.Height == uint64(i+1) && entry.Parent == hexOf(hashes[i]) && entry.Slot > slot && len(entry.Payload) <= entryBytesMax
 		c.hold("3 the ledger's entries are linked, within size, and one to a slot", linked, "height %d, slot %d", entry.Height, entry.Slot)
@@ -29,6 +30,12 @@ func (c *checker) checkChain() {
 		}
 		p, err := parsePosting(entry.Payload)
 		if c.hold("3 the venue's entries have the documented form", err == nil, "height %d", entry.Height) {
+			if mustBeSigned = mustBeSigned || p.signed; mustBeSigned {
+				c.hold("3 the archives' key has signed each entry", p.signed && entry.isSignedBy(c.Key.Key), "height %d", entry.Height)
+				follows := p.previous == generation && (p.generation == generation || p.cut.seq >= reached.anchored.seq)
+				c.hold("3 each entry is of the chain's generation, or of its successor", follows, "height %d", entry.Height)
+				generation = p.generation
+			}
 			c.extend(p.headers)
 			stream = append(stream, p.body...)
 			c.checkMark(&p, reached, len(stream))
@@ -39,7 +46,7 @@ func (c *checker) checkChain() {
 	c.hold("3 the chain reaches the end of the log", reached.anchored.seq == total && (!c.Drained || reached.published.seq == total), "%+v of %d", reached, total)
 	c.counts["ledger: transactions published for good"] = int(reached.published.seq)
 	c.counts["ledger: first batch of the last segment"] = int(reached.segment.batch) + 1
-	c.hold("5 no poster diverges or halts", c.Peaks["stream_diverged"]+c.Peaks["halted_batch"] == 0, "%v", c.Peaks)
+	c.hold("5 no stream diverges, and no poster halts", c.Peaks["stream_diverged"]+c.Peaks["halted_batch"] == 0, "%v", c.Peaks)
 	c.hold("2 no executor is contradicted on a root or a verdict", c.Peaks["roots_contradicted_total"]+c.Peaks["verdicts_contradicted_total"] == 0, "%v", c.Peaks)
 	c.checkFrames(stream, reached.published.seq == total)
 	c.checkRewritten(hashes, stream)
@@ -65,7 +72,8 @@ func (c *checker) checkAudits() {
 }
 
 func (c *checker) agrees(a *Audit) bool {
-	return a.Ok && c.isBoundary(boundary{a.Batches, a.Transactions}) && (a.Batches == 0 || a.Root == hexOf(c.headers[a.Batches-1].root))
+	checkedNothing := a.Batches < a.FirstBatch && a.AnchoredBatches > a.Batches
+	return a.Ok != checkedNothing && a.WrongBatch == 0 && c.isBoundary(boundary{a.Batches, a.Transactions}) && (a.Batches == 0 || a.Root == hexOf(c.headers[a.Batches-1].root))
 }
 
 func (c *checker) extend(headers []header) {
@@ -100,7 +108,7 @@ func (c *checker) checkMark(p *posting, before mark, streamBytes int) {
 func (c *checker) checkFrames(stream []byte, whole bool) {
 	s := scanner{rest: stream}
 	for len(s.rest) > 0 {
-		length := s.number() / 2
+		length := s.frameLength()
 		if s.broken || length > uint64(len(s.rest)) {
 			c.hold("3 the stream is made of frames", !whole && length <= frameBytesMax, "the last is cut short")
 			return

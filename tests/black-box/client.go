@@ -40,6 +40,7 @@ type clusterFile struct {
 	Gateways, Ledgers []string
 	Keys              map[uint32]string
 	LedgerToken       string `json:"-"` // from the plan.json beside it, if there is one
+	StoreKey          string `json:"-"` // likewise
 	Nodes             []*node
 }
 
@@ -71,13 +72,14 @@ func newRun(path string) (*run, error) {
 	}
 	r := &run{path: path, program: *program, store: *store}
 	var plan struct {
-		Secrets struct {
+		StoreKey string `json:"store_key"`
+		Secrets  struct {
 			LedgerToken string `json:"ledger_token"`
 		}
 	}
 	if secrets, err := os.ReadFile(filepath.Join(filepath.Dir(path), "plan.json")); err == nil {
 		must(json.Unmarshal(secrets, &plan))
-		r.LedgerToken = plan.Secrets.LedgerToken
+		r.LedgerToken, r.StoreKey = plan.Secrets.LedgerToken, plan.StoreKey
 	}
 	if err := json.Unmarshal(text, &r.clusterFile); err != nil {
 		return nil, err

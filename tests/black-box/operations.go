@@ -89,9 +89,9 @@ func (o *operator) restartInTurn() {
 				kill(one...)
 				start(one...)
 				o.awaitHealth()
-				if seq := o.acknowledged.Load(); one[0].Role == "poster" {
+				if seq := o.acknowledged.Load(); one[0].Role == "archive" {
 					caughtUp := eventually(recoveryLimit, func() bool { return one[0].metric("encoded_seq") >= seq })
-					o.observe("a restarted poster's `encoded_seq` catches up", caughtUp, "%s", one[0].Name)
+					o.observe("a restarted archive's `encoded_seq` catches up", caughtUp, "%s", one[0].Name)
 				}
 			})
 		}

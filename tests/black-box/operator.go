@@ -177,10 +177,12 @@ func (o *operator) becomesFinal(target uint64, limit time.Duration) bool {
 	})
 }
 
-// settlingLimit is longer only while every poster is still encoding again what was published before it restarted (docs/auditors/settlement.md).
+// settlingLimit is longer only while every node that compresses is still encoding again what was published before it restarted (docs/auditors/settlement.md).
 func (o *operator) settlingLimit() time.Duration {
 	published := o.readStatus().Published
-	if slices.ContainsFunc(o.all, func(p *process) bool { return p.Role == "poster" && p.metric("encoded_seq") >= published }) {
+	if slices.ContainsFunc(o.all, func(p *process) bool {
+		return (p.Role == "poster" || p.Role == "archive") && p.metric("encoded_seq") >= published
+	}) {
 		return serviceLimit
 	}
 	return recoveryLimit

@@ -1,12 +1,15 @@
 package main
 
-// "The bytes" of docs/auditors/settlement.md, and the entry hash of docs/auditors/base-ledger.md.
+// The bytes of docs/reference/ledger-entries.md, and the entry hash of docs/auditors/base-ledger.md.
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"slices"
 
 	"github.com/zeebo/blake3"
 
@@ -48,9 +51,13 @@ type mark struct {
 
 // A posting is one of the venue's entries.
 type posting struct {
-	headers []header
-	mark    mark
-	body    []byte
+	signed bool
+	// They differ only in a succession.
+	generation, previous string
+	cut                  boundary
+	headers              []header
+	mark                 mark
+	body                 []byte
 }
 
 type scanner struct {
@@ -74,13 +81,50 @@ func (s *scanner) hash() (hash model.Hash) {
 	return hash
 }
 
+// frameLength reads what precedes a frame's block.
+func (s *scanner) frameLength() uint64 {
+	s.rest = bytes.TrimPrefix(s.rest, []byte{0}) // marks a piece of an annex
+	return s.number() / 2
+}
+
 func (s *scanner) boundary() boundary { return boundary{s.number(), s.number()} }
 
 func (s *scanner) cursor() cursor { return cursor{s.number(), s.number()} }
 
+var signedMagic = []byte("KEEL\x03")
+
+const contentsOffset = 5 + ed25519.SignatureSize
+
+func (e *LedgerEntry) signedMessage() []byte {
+	parent, _ := hex.DecodeString(e.Parent)
+	return slices.Concat(signedMagic, parent, e.Payload[contentsOffset:])
+}
+
+func (e *LedgerEntry) isSignedBy(key string) bool {
+	public, _ := hex.DecodeString(key)
+	return len(public) == ed25519.PublicKeySize && ed25519.Verify(public, e.signedMessage(), e.Payload[len(signedMagic):contentsOffset])
+}
+
+// signedAnew gives the payload with the signature that the archives of the venue with this store key would give it.
+func (e *LedgerEntry) signedAnew(storeKey string) []byte {
+	secret, _ := hex.DecodeString(storeKey)
+	seed := sha256.Sum256(append([]byte("keelhaul ledger signing key"), secret...))
+	return slices.Concat(signedMagic, ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), e.signedMessage()), e.Payload[contentsOffset:])
+}
+
 func parsePosting(payload []byte) (p posting, err error) {
 	rest, ours := bytes.CutPrefix(payload, []byte("KEEL\x02"))
-	s := scanner{rest, !ours}
+	p.signed = bytes.HasPrefix(payload, signedMagic)
+	s := scanner{rest, !ours && !p.signed}
+	if p.signed {
+		s.take(contentsOffset)
+		p.generation = string(s.take(16))
+		p.previous = p.generation
+		if kind := s.number(); kind != 0 {
+			p.previous, p.cut = string(s.take(16)), s.boundary()
+			s.broken = s.broken || kind != 1
+		}
+	}
 	if s.number() == 1 {
 		h := header{s.number(), s.number(), s.number(), s.hash(), s.hash(), s.hash(), s.hash(), s.hash()}
 		p.headers = append(p.headers, h)

@@ -228,6 +228,14 @@ type Audit struct {
 	Root, Reason          string
 	Process               int    // of an audit that follows
 	FirstBatch            uint64 `json:"first_batch"`
+	AnchoredBatches       uint64 `json:"anchored_batches"`
+	WrongBatch            uint64 `json:"wrong_batch"`
+}
+
+// A PublishedKey is the archives' key, as the notice board gives it.
+type PublishedKey struct {
+	Key             string
+	HasUnsignedPast bool `json:"has_unsigned_past"`
 }
 
 // A BatchAudit is one `keelhaul audit --batch N --snapshot URL`.
@@ -278,6 +286,7 @@ type Record struct {
 	// Read after the last fault.
 	Log         []Entry
 	Chain       []LedgerEntry
+	Key         PublishedKey
 	Audit       *Audit
 	BatchAudits []BatchAudit
 	Store       *Store // nil if it is out of reach

@@ -4,6 +4,7 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -203,6 +204,27 @@ func (r *run) collectBalances() {
 	}
 }
 
+// collectKey takes the first note by an archive. No scenario posts a whole page of notes before it.
+func (r *run) collectKey() {
+	var board struct {
+		Reply struct {
+			Notes []struct {
+				Author string
+				Body   []byte
+			}
+		}
+	}
+	eventually(recoveryLimit, func() bool {
+		return slices.ContainsFunc(r.Ledgers, func(url string) bool { return r.exchange(url+"/v1/notes", "", nil, &board).Code == "ok" })
+	})
+	for _, note := range board.Reply.Notes {
+		if note.Author == "archive" {
+			must(json.Unmarshal(note.Body, &struct{ Key *PublishedKey }{&r.record.Key}))
+			return
+		}
+	}
+}
+
 // collectLedger reads the final chain, until it holds the header of the last transaction.
 func (r *run) collectLedger(last uint64, drain bool) {
 	var reached mark
@@ -220,6 +242,7 @@ func (r *run) collectLedger(last uint64, drain bool) {
 	}) {
 		r.fail("after %v the final chain anchors %d and publishes %d of %d", settlementLimit, reached.anchored.seq, reached.published.seq, last)
 	}
+	r.collectKey()
 	r.say("read the ledger: %d anchored and %d published for good", reached.anchored.seq, reached.published.seq)
 	if r.program == "" {
 		return

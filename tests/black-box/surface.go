@@ -239,8 +239,7 @@ func (s *saboteur) falseBody() {
 		// The bytes after the last frame's length belong to the last batch.
 		body, last := slices.Clone(p.body), []byte(nil)
 		for frames := (scanner{rest: body}); len(frames.rest) > 0 && !frames.broken; {
-			length := frames.number() / 2
-			last, frames.rest = frames.rest[:length], frames.rest[length:]
+			last = frames.take(int(frames.frameLength()))
 		}
 		for i := range last {
 			last[i] ^= 0x55
@@ -254,18 +253,25 @@ func (s *saboteur) falseBody() {
 	s.expect(claim, "ok", s.ask(0, 1, "/v1/query", []byte(`{"accounts":[1000]}`), nil))
 }
 
-// postFalsehood plays a dishonest venue: it takes back the newest entry, and posts a forgery of it, in which one batch is wrong.
+// postFalsehood plays a dishonest venue: it takes back the newest entry, and signs and posts a forgery of it, in which one batch is wrong.
 func (s *saboteur) postFalsehood(claim string, forge func(LedgerEntry, posting) (payload []byte, batch uint64)) {
 	entry, posters := s.newestEntry(), s.role("poster")
 	p, err := parsePosting(entry.Payload)
 	must(err)
 	kill(posters...)
 	payload, batch := forge(entry, p)
-	body, _ := json.Marshal(map[string]any{"height": entry.Height, "parent": entry.Parent, "payload": payload})
+	entry.Payload = payload
+	body, _ := json.Marshal(map[string]any{"height": entry.Height, "parent": entry.Parent, "payload": entry.signedAnew(s.StoreKey)})
 	s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/rewrite", s.LedgerToken, []byte(`{"depth":1,"replace":false}`), nil))
 	s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
 	s.expect("the ledger rejects a repeated append", "stale", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
 	start(posters...)
+	for _, referee := range s.role("referee") {
+		alerts := eventually(time.Minute, func() bool {
+			return referee.metric("wrong_batch") == batch && s.exchange(referee.URL+"/health", "", nil, nil).HTTP == 503
+		})
+		s.observe("the referee alerts before anybody challenges", alerts, "%s", referee.Name)
+	}
 	s.command(claim, 0, "Upheld", "challenge", "--cluster", s.path, "--batch", fmt.Sprint(batch))
 	s.command(claim, 1, fmt.Sprintf(`"wrong_batch":%d`, batch), "audit", "--cluster", s.path, "--json")
 }
@@ -294,15 +300,10 @@ func (s *saboteur) repeatsAcross(halt, beforeRestart func()) {
 		if restart {
 			beforeRestart()
 			s.crash("kill-everything", s.all, nil)
-			// The ledger holds a body that the posters did not make, so they must not call themselves healthy.
-			posters := s.role("poster")
-			s.all = slices.DeleteFunc(s.all, func(p *process) bool { return p.Role == "poster" })
 			s.awaitHealth()
-			for _, p := range posters {
-				diverged := eventually(serviceLimit, func() bool {
-					return p.metric("stream_diverged") == 1 && s.exchange(p.URL+"/health", "", nil, nil).HTTP == 503
-				})
-				s.observe("a poster whose stream is not the ledger's fails /health", diverged, "%s", p.Name)
+			for _, p := range s.role("archive") {
+				diverged := eventually(serviceLimit, func() bool { return p.metric("stream_diverged") == 1 })
+				s.observe("an archive whose stream is not the ledger's says so", diverged, "%s", p.Name)
 			}
 		}
 		for gateway := range s.Gateways {

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from brokers import Brokers, code_of, new_id
 from operator_steps import begin, known_bug
+from signing import EMPTY_ENTRY, signed_anew
 from venue import PRUNING, Venue, call, require, wait_for
 from verdict import Model, judge
 
@@ -171,7 +172,7 @@ def final_payloads(venue):
     entries, height = [], final_height(venue)
     while len(entries) < height:
         entries += ask_the_ledger(venue, f"/v1/entries?from={len(entries) + 1}&limit=8")["reply"]["entries"]
-    return [entry["payload"] for entry in entries[:height] if entry["author"] == "venue"]
+    return [base64.b64decode(entry["payload"]) for entry in entries[:height] if entry["author"] == "venue"]
 
 
 def post_as_the_venue(venue, payloads):
@@ -180,7 +181,8 @@ def post_as_the_venue(venue, payloads):
     def append(payload):
         head = ask_the_ledger(venue, "/v1/head")["head"]
         tip = [head["finalized"], *head["recent"], *head["pending"]][-1]
-        body = {"height": tip["height"] + 1, "parent": tip["hash"], "payload": payload}
+        signed = signed_anew(payload, bytes.fromhex(tip["hash"]), venue.dir / "plan.json")
+        body = {"height": tip["height"] + 1, "parent": tip["hash"], "payload": base64.b64encode(signed).decode()}
         return ask_the_ledger(venue, "/v1/append", token, body)["reply"].get("accepted")
 
     for payload in payloads:
@@ -233,7 +235,7 @@ def forked_chain(venue, brokers, chance):
     venue.note("a second history is posted", "forked chain")
     venue.kill(*venue.named("poster"))
     # There are so many empty entries that a search by halves sees only the second history.
-    empties = [base64.b64encode(b"KEEL\2" + bytes(43)).decode()] * (len(second_history + final_payloads(venue)) + 3)
+    empties = [EMPTY_ENTRY] * (len(second_history + final_payloads(venue)) + 3)
     post_as_the_venue(venue, empties + second_history)
     for words in (["audit"], ["audit", "--snapshot", snapshots], ["audit", "--snapshot", others_snapshots]):
         done = ask_an_auditor(venue, *words)

@@ -1,6 +1,6 @@
 package main
 
-// The headers on the base ledger, parsed as "The bytes" in docs/auditors/settlement.md says.
+// The headers on the base ledger, parsed as docs/reference/ledger-entries.md says.
 
 import (
 	"bytes"
@@ -45,7 +45,7 @@ func finalHeaders(last uint64) (headers []Header) {
 }
 
 func parseHeaders(payload []byte) (headers []Header) {
-	rest := bytes.NewBuffer(payload[len("KEEL\x02"):])
+	rest := bytes.NewBuffer(payload[len("KEEL"):])
 	number := func() uint64 { return must(binary.ReadUvarint(rest)) }
 	hash := func() string { return hex.EncodeToString(rest.Next(32)) }
 	add := func(h Header) {
@@ -53,6 +53,12 @@ func parseHeaders(payload []byte) (headers []Header) {
 		sum := blake3.Sum256(append(encoded, must(hex.DecodeString(h.Parent+h.PreviousRoot+h.Root+hash()+hash()))...))
 		h.Hash = hex.EncodeToString(sum[:])
 		headers = append(headers, h)
+	}
+	// A signed entry goes on with its signature, its generation and its kind. Only kind 0 has headers.
+	if number() == 3 {
+		if rest.Next(64 + 16); number() != 0 {
+			return nil
+		}
 	}
 	if number() == 0 {
 		return nil

@@ -13,11 +13,11 @@ use keelhaul_audit::LedgerSource;
 use keelhaul_base_ledger::http;
 use keelhaul_clearing::{AccountId, AssetId, Packed, Transaction, files};
 use keelhaul_client::{Client, Code, Failure, Results};
-use keelhaul_ledger_format::{BodyEncoder, CodecSegment, compose};
+use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Kind, Payload, Signed, SigningKey, compose};
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{
     NodeId, Role,
-    ledger::{Append, Reply, Request, Rewrite},
+    ledger::{Append, EntryRef, Reply, Request, Rewrite},
     settlement::Header,
 };
 use keelhaul_state::Serial;
@@ -96,30 +96,50 @@ impl Venue {
         assert_eq!(audit["root"], hex::encode(self.serial.root()));
     }
 
-    /// Appends, with the venue's token, a batch that is right in all but its state root.
-    fn forge_batch(&mut self, transaction: Transaction) -> u64 {
-        let tip = self.ledger.head().unwrap().tip();
-        let watermarks = self.ledger.watermarks_at(tip.height).unwrap();
+    /// A batch that the venue never sequenced. It is right in every way, unless it is given a `root`.
+    fn next_batch(&mut self, transaction: Transaction, root: Option<[u8; 32]>) -> Payload {
+        let watermarks = self.ledger.standing().unwrap().tip.watermarks;
+        let mut serial = Serial::resume(self.serial.state().clone());
+        let outcome = serial.execute(&transaction);
         let header = Header {
             number: watermarks.anchored.next_batch(),
             first: watermarks.anchored.next_seq(),
             last: watermarks.anchored.next_seq(),
             parent: watermarks.header_hash,
             previous_root: self.serial.root(),
-            root: [6; 32],
+            root: root.unwrap_or(serial.root()),
             transactions_hash: blake3::hash(Packed::<Transaction>::from_iter([&transaction]).bytes()).into(),
-            results_hash: blake3::hash(&postcard::to_stdvec(&self.serial.execute(&transaction)).unwrap())
-                .into(),
+            results_hash: blake3::hash(&postcard::to_stdvec(&outcome).unwrap()).into(),
         };
         let mut stream =
             BodyEncoder::new(CodecSegment { after: watermarks.published, start: watermarks.cursor });
         stream.push(&header, transaction).unwrap();
-        let payload = compose(&watermarks, &[header], &stream).unwrap().encode();
-        let append = Append { height: tip.height.next(), parent: tip.hash, payload };
-        let reply = self.ledger.ask(Request::Append(append)).unwrap().reply;
+        compose(&watermarks, &[header], &stream).unwrap()
+    }
+
+    /// Appends with the venue's token, and waits until the entry is final.
+    fn append(&mut self, child_of: impl FnOnce(EntryRef) -> Append) {
+        let tip = self.ledger.head().unwrap().tip();
+        let reply = self.ledger.ask(Request::Append(child_of(tip))).unwrap().reply;
         assert!(matches!(reply, Reply::Accepted(_)), "{reply:?}");
-        until("the forgery is final", || self.ledger.head().unwrap().finalized.height > tip.height);
-        header.number.0
+        until("the entry is final", || self.ledger.head().unwrap().finalized.height > tip.height);
+    }
+
+    /// Posts a batch that is right in all but its state root.
+    fn forge_batch(&mut self, transaction: Transaction) -> u64 {
+        let payload = self.next_batch(transaction, Some([6; 32]));
+        self.sign_and_append(payload.clone());
+        payload.watermarks.anchored.batch.0
+    }
+
+    /// Signs with the archives' own key.
+    fn sign_and_append(&mut self, payload: Payload) {
+        let plan: Value =
+            serde_json::from_slice(&std::fs::read(self.folder.path().join("venue/plan.json")).unwrap())
+                .unwrap();
+        let key = SigningKey::derive(&hex::FromHex::from_hex(plan["store_key"].as_str().unwrap()).unwrap());
+        let entry = Signed { generation: Default::default(), kind: Kind::Batches, payload };
+        self.append(|tip| entry.sign(&key, tip));
     }
 }
 
@@ -199,6 +219,43 @@ fn an_audit_that_cannot_write_its_files_fails_though_it_follows_the_ledger() {
 }
 
 #[test]
+fn the_ledger_token_can_neither_stop_the_venue_nor_add_to_its_history() {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    let mut traffic = workload.traffic();
+    let first = venue.next_batch(traffic.next().unwrap(), None);
+    venue.append(|tip| Append::after(tip, first.encode()));
+    assert_eq!(venue.json("audit", 2)["ok"], false, "there is nothing to check");
+    venue.submit(workload.setup());
+    venue.wait_until_final();
+    let payload = venue.next_batch(traffic.next().unwrap(), None);
+    venue.append(|tip| Append::after(tip, payload.encode()));
+    let foreign = Signed { generation: Default::default(), kind: Kind::Batches, payload };
+    venue.append(|tip| foreign.sign(&SigningKey::derive(&[6; 32]), tip));
+    venue.append(|tip| Append::after(tip, "twelve bytes".into()));
+
+    venue.while_stopped(&venue.own_nodes(), |_, _| {});
+    venue.cluster.wait_until_ready(&venue.own_nodes()).unwrap();
+    venue.submit(traffic.take(100));
+    venue.assert_audit_holds();
+    let audit = venue.json("audit", 0);
+    assert_eq!(audit["skipped_entries"], 4);
+    assert_eq!(venue.json(&format!("challenge --batch {}", audit["batches"]), 0)["upheld"], false);
+}
+
+#[test]
+fn an_audit_that_could_check_none_of_the_anchored_batches_is_not_ok() {
+    let mut venue = Venue::start(&["ledger.rewrite_one_in=0"]);
+    let whole = venue.next_batch(workload().setup().next().unwrap(), None);
+    let nothing = BodyEncoder::new(CodecSegment::default());
+    venue.sign_and_append(compose(&Default::default(), &whole.headers, &nothing).unwrap());
+    let audit = venue.json("audit", 2);
+    assert!(
+        audit["ok"] == false && audit["anchored_batches"] == 1 && audit["wrong_batch"].is_null(),
+        "{audit}"
+    );
+}
+
+#[test]
 fn a_false_challenge_changes_nothing_and_an_upheld_one_halts_the_venue() {
     let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
     let mut traffic = workload.traffic();
@@ -211,6 +268,15 @@ fn a_false_challenge_changes_nothing_and_an_upheld_one_halts_the_venue() {
     let audit = venue.json("audit", 1);
     assert_eq!(audit["wrong_batch"], forged);
     assert_eq!(audit["reason"], "re-execution gives another state root");
+    let mut status = Command::new(PROGRAM);
+    status.arg("status").arg("--cluster").arg(venue.cluster.manifest_path());
+    until("the referee alerts unasked", || {
+        String::from_utf8_lossy(&status.output().unwrap().stdout)
+            .contains(&format!("batch {forged} is wrong"))
+    });
+    let referee = NodeId { role: Role::Referee, index: 0 };
+    assert!(!venue.cluster.is_ready(referee));
+    assert!(std::fs::read_to_string(venue.cluster.log_path(referee)).unwrap().contains("is wrong"));
     assert_eq!(venue.json(&format!("challenge --batch {forged}"), 0)["upheld"], true);
     until("the venue halts", || {
         venue.try_submit(&[traffic.next().unwrap()]).is_err_and(|failure| failure.code == Code::Halted)

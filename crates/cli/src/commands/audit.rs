@@ -76,7 +76,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
             )
         }
         (Some(snapshots), ..) => return check_in_ranges(args, &**snapshots),
-        (None, _, Some(path)) if path.exists() => Audit::resume(&mut ledger, path)?,
+        (None, _, Some(path)) if path.try_exists()? => Audit::resume(&mut ledger, path)?,
         _ => Audit::start(&mut ledger)?,
     };
     crate::output::ensure_apart([&*args.ledger.cluster], args.transactions.as_deref())?;
@@ -107,7 +107,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
                     show(&summary, None, args.json);
                 }
                 if has_ended {
-                    return Ok(ExitCode::SUCCESS);
+                    return Ok(exit_code(&summary));
                 }
             }
         }
@@ -123,7 +123,24 @@ fn check_in_ranges(args: &Args, snapshots: &dyn SnapshotSource) -> anyhow::Resul
     let threads = args.threads.map_or_else(thread::available_parallelism, Ok)?;
     let (summary, invalid) = audit_ranges(connect, snapshots, threads)?;
     show(&summary, invalid, args.json);
-    Ok(if invalid.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    Ok(if invalid.is_some() { ExitCode::FAILURE } else { exit_code(&summary) })
+}
+
+/// Why an audit that found nothing wrong shows nothing either, if that is so.
+fn emptiness(summary: &Summary) -> Option<&'static str> {
+    if summary.batches >= summary.first_batch {
+        None
+    } else if summary.anchored_batches > summary.batches {
+        Some("none of the anchored batches has its body in a final entry")
+    } else {
+        (summary.batches == 0 && summary.skipped_entries > 0)
+            .then_some("no entry is signed with the venue's key")
+    }
+}
+
+/// That of an audit that found nothing wrong.
+fn exit_code(summary: &Summary) -> ExitCode {
+    emptiness(summary).map_or(ExitCode::SUCCESS, |_| ExitCode::from(2))
 }
 
 /// The file of transactions. When the audit ends, it is cut back to the end of the last batch that holds.
@@ -183,9 +200,13 @@ fn catch_up(
 }
 
 fn show(summary: &Summary, invalid: Option<InvalidBatch>, as_json: bool) {
+    let emptiness = emptiness(summary).filter(|_| invalid.is_none());
     if as_json {
         let mut line = json!(summary);
-        line["ok"] = json!(invalid.is_none());
+        line["ok"] = json!(invalid.is_none() && emptiness.is_none());
+        if let Some(reason) = emptiness {
+            line["reason"] = json!(reason);
+        }
         if let Some(invalid) = invalid {
             line["wrong_batch"] = json!(invalid.batch);
             line["reason"] = json!(invalid.defect.to_string());
@@ -207,6 +228,15 @@ fn show(summary: &Summary, invalid: Option<InvalidBatch>, as_json: bool) {
         if more > 0 {
             say!("{more} more batches, of {pending} transactions, are anchored and not yet checked");
         }
+    }
+    if summary.skipped_entries > 0 {
+        remark!(
+            "keelhaul: warning: skipped entries that bear the venue's name and do not count: {}",
+            summary.skipped_entries
+        );
+    }
+    if let Some(reason) = emptiness {
+        remark!("keelhaul: could not check: {reason}");
     }
     if let Some(batch) = summary.withheld_batch {
         remark!("keelhaul: warning: {}", Withheld { batch });

@@ -231,8 +231,7 @@ impl Signed {
         let start = postcard::to_stdvec(&(self.generation, self.kind));
         let contents = self.payload.encode_after(start.expect("encoding into memory cannot fail"));
         let signature = key.sign(&message(&parent.hash, &contents));
-        let payload = [SIGNED_MAGIC, &signature, &contents].concat().into();
-        Append { height: parent.height.next(), parent: parent.hash, payload }
+        Append::after(parent, [SIGNED_MAGIC, &signature, &contents].concat().into())
     }
 
     /// Reads an entry, if this key has signed it.

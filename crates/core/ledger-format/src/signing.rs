@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use keelhaul_protocol::Hash;
-use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use ring::{
+    digest::{SHA256, digest},
+    signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey},
+};
 use serde::{Deserialize, Serialize};
 
 pub(crate) type Signature = [u8; 64];
@@ -36,8 +39,8 @@ impl PublishedKey {
 impl SigningKey {
     /// The key of the venue whose store has this one. So it lasts through every rotation and recovery.
     pub fn derive(store_key: &Hash) -> Self {
-        let seed = blake3::derive_key("keelhaul ledger signing key", store_key);
-        Self(Arc::new(Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed")))
+        let seed = digest(&SHA256, &[b"keelhaul ledger signing key", &store_key[..]].concat());
+        Self(Arc::new(Ed25519KeyPair::from_seed_unchecked(seed.as_ref()).expect("any 32 bytes are a seed")))
     }
 
     /// Its public half.

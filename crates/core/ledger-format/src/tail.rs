@@ -25,6 +25,8 @@ pub struct Standing {
     pub included: ChainState,
     /// After the last pending one.
     pub tip: ChainState,
+    /// Whether the last entry is pending and does not count.
+    pub is_tip_skipped: bool,
 }
 
 #[derive(Debug)]
@@ -124,11 +126,14 @@ impl ChainTail {
         let finalized = self.state_at(head.finalized)?;
         self.base = Some((head.finalized.hash, finalized));
         self.entries.retain(|&(height, _), _| height > head.finalized.height);
+        let (included, tip) = (self.state_at(head.included())?, self.state_at(head.tip())?);
+        let before_tip = head.pending.iter().nth_back(1).map_or(Ok(included), |&link| self.state_at(link))?;
         Ok(Standing {
-            finalized,
-            included: self.state_at(head.included())?,
-            tip: self.state_at(head.tip())?,
             head,
+            finalized,
+            included,
+            tip,
+            is_tip_skipped: tip.skipped_count > before_tip.skipped_count,
         })
     }
 

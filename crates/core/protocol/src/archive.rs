@@ -133,6 +133,8 @@ pub enum Lookup {
     /// What the history `through` this transaction says of a stream. It needs the store. There is none if the index
     /// shows a use of the stream that the tables have lost.
     Recall { stream: StreamId, through: Seq },
+    /// The annexes of some sealed batches from this one on. Only the archive's own signer is answered.
+    Annexes(BatchNumber),
 }
 
 /// The answer to the [`Lookup`] of the same name.
@@ -149,6 +151,7 @@ pub enum LookupResult {
     Pruned(Seq),
     Skip(Seq),
     Recall(Option<Recall>),
+    Annexes(Vec<(BatchNumber, Bytes)>),
 }
 
 impl LookupResult {

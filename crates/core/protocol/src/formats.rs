@@ -1,5 +1,6 @@
 //! The one switch that all new forms of the log, the files and the ledger share. docs/reference/formats.md has its rules.
 
+use keelhaul_clearing::{BrokerId, FeatureLevel, Operation, Transaction};
 use serde::{Deserialize, Serialize};
 
 /// Whose forms a venue writes. It only ever rises.
@@ -18,5 +19,11 @@ impl Formats {
     /// Whether the switch is still off.
     pub fn is_old(&self) -> bool {
         *self == Self::V0_4
+    }
+
+    /// Whether this transaction turns the switch on, as the venue's raising of the feature level does.
+    pub fn is_switched_by(Transaction { by, operation }: &Transaction) -> bool {
+        *by == BrokerId::VENUE
+            && matches!(*operation, Operation::SetFeatureLevel { level } if level > FeatureLevel::FIRST)
     }
 }

@@ -56,6 +56,13 @@ pub struct Append {
     pub payload: Bytes,
 }
 
+impl Append {
+    /// Offers a payload as the child of an entry.
+    pub fn after(parent: EntryRef, payload: Bytes) -> Self {
+        Self { height: parent.height.next(), parent: parent.hash, payload }
+    }
+}
+
 /// One entry of the chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerEntry {
@@ -246,7 +253,7 @@ pub struct Response {
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
 pub enum LedgerMessage {
     /// To any replica. Posters speak as the venue, and referees as the referee. A replica that knows
-    /// of no leader stays silent, so ask another after a while.
+    /// of no leader stays silent, so ask another after a while. From an archive to a poster, it is an append to carry.
     Request { id: u64, request: Request },
     /// The answer to the `Request` with that id.
     Response { id: u64, response: Response },

@@ -53,10 +53,10 @@ impl Message {
             Self::Speculation(message) => permits_speculation(message, link),
             Self::Archive(message) => permits_archive(message, link),
             Self::Ledger(message) => permits_ledger(message, link),
-            Self::Settlement(_) => link.is(&[Poster], &[Gateway, Archive]),
-            Self::ForkCheck(_) => link.is(&[Poster], &[Gateway]),
+            Self::Settlement(_) => link.is(&[Poster, Archive], &[Gateway, Archive]),
+            Self::ForkCheck(_) => link.is(&[Poster, Archive], &[Gateway]),
             Self::KeysVersion(_) | Self::ComingRules(_) => link.is(&[Gateway], &[Gateway]),
-            Self::Superseded(_) => link.is(&[Archive, Sequencer], &[Sequencer]),
+            Self::Superseded(_) => link.is(&[Archive, Sequencer], &[Archive, Sequencer]),
             Self::Room(_) => link.is(&[Sequencer, Archive], &[Gateway]) || link.is(&[Sequencer], &[Archive]),
             Self::Report(_) => link.is(&Role::ALL, &[Gateway]),
         }
@@ -192,7 +192,12 @@ fn permits_ledger(message: &LedgerMessage, link: Link) -> bool {
         LedgerMessage::Request { request: Request::Post { .. }, .. } => {
             link.is(&[Poster, Referee, Archive], &[Ledger])
         }
-        LedgerMessage::Request { .. } => link.is(&[Poster, Referee], &[Ledger]),
+        LedgerMessage::Request { request: Request::Append(_), .. } => {
+            link.is(&[Archive], &[Poster]) || link.is(&[Poster], &[Ledger])
+        }
+        LedgerMessage::Request { request: Request::Memo(_), .. } => link.is(&[Poster], &[Ledger]),
+        // With rewrites, a thief could keep every entry from becoming final.
+        LedgerMessage::Request { request: Request::Rewrite(_) | Request::Memos { .. }, .. } => false,
         LedgerMessage::Response { .. } => {
             link.is(&[Ledger], &[Poster, Referee, Ledger, Gateway, Archive, Sequencer])
         }

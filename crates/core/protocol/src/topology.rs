@@ -17,6 +17,11 @@ pub struct NodeId {
     pub index: u16,
 }
 
+impl NodeId {
+    /// The part of an archive that signs entries, as the rest of that archive knows it. No node has this name.
+    pub const SIGNER: Self = Self { role: Role::Poster, index: u16::MAX };
+}
+
 impl fmt::Display for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(&format!("{}-{}", self.role, self.index))

@@ -1,6 +1,6 @@
 //! Where in the log the venue's [`Formats`] change.
 
-use keelhaul_clearing::{BrokerId, FeatureLevel, Operation, Packed, Transaction};
+use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use keelhaul_protocol::{Formats, log::Reference};
 
 use crate::Registry;
@@ -18,13 +18,9 @@ impl Registry {
         reference: Option<&Reference>,
         sequenced: &Packed<Transaction>,
     ) {
-        let activates = |Transaction { by, operation }| {
-            by == BrokerId::VENUE
-                && matches!(operation, Operation::SetFeatureLevel { level } if level > FeatureLevel::FIRST)
-        };
         if self.formats.is_old()
             && reference.is_none_or(|reference| reference.broker() == BrokerId::VENUE)
-            && sequenced.iter().any(activates)
+            && sequenced.iter().any(|transaction| Formats::is_switched_by(&transaction))
         {
             self.formats = Formats::V0_5;
         }

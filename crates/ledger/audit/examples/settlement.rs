@@ -28,7 +28,7 @@ struct Args {
     /// Transactions a second
     #[arg(long, default_value_t = 40_000)]
     rate: usize,
-    /// End segments at this many canonical bytes, in place of the posters' own figure
+    /// End segments at this many canonical bytes, in place of the archives' own figure
     #[arg(long)]
     segment_bytes: Option<u64>,
 }
@@ -38,15 +38,14 @@ fn main() {
     let params = Params::named(&args.workload, args.accounts, args.seed);
     let workload = Workload::new(params);
     let transactions = workload.setup().chain(workload.traffic().take(args.txs)).collect();
-    let mut stage = Stage::new(args.seed, Rc::new(History::new(transactions, repeat(2 * args.rate))));
-    stage.segment_bytes = args.segment_bytes;
-    (0..2).for_each(|index| stage.start_poster(index));
+    let history = History::new(transactions, repeat(2 * args.rate)).with_annexes_from(1);
+    let mut stage = Stage::signed(args.seed, Rc::new(history), args.segment_bytes);
     let total = stage.history.transactions.len() as u64;
     let is_nearly_done =
         |stage: &Stage| stage.shared.borrow().settled.anchored.0 == total && encoded(stage) == total;
     assert!(stage.run_until(SLOT * 100_000, is_nearly_done));
     let restart_began = Instant::now();
-    stage.start_poster(0);
+    stage.start_archive(0);
     assert!(stage.run_until(SLOT * 100, is_nearly_done));
     let restart = restart_began.elapsed();
     assert!(stage.run_until_final());
@@ -68,7 +67,7 @@ fn main() {
     println!("slots used          {:.1}%", usage.slots_used * 100.0);
     println!("emptiest entry      {:.2}% full, the last aside", usage.fullness_min * 100.0);
     println!("slowest anchoring   {:.1?} after the seal", usage.anchoring_max);
-    println!("poster's restart    {restart:.1?} of real time, at the end of the run");
+    println!("archive's restart   {restart:.1?} of real time, at the end of the run");
     println!(
         "audit               {audit_time:.1?}, {:.1} times the fill rate",
         fill_time.div_duration_f64(audit_time)
@@ -76,5 +75,5 @@ fn main() {
 }
 
 fn encoded(stage: &Stage) -> u64 {
-    stage.world.report(node(Role::Poster, 0)).map_or(0, |report| report.metric("encoded_seq"))
+    stage.world.report(node(Role::Archive, 0)).map_or(0, |report| report.metric("encoded_seq"))
 }

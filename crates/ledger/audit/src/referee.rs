@@ -66,7 +66,7 @@ impl Referee {
             head: None,
             notes_read: 0,
             key: None,
-            awaits_key: false,
+            awaits_key: !topology.formats.is_old(),
             logged_wrong: None,
             open: BTreeSet::new(),
             decided: BTreeMap::new(),

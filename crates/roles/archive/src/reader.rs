@@ -1,10 +1,12 @@
 //! Reading the segments: by block, by sequence number, and by a stream's numbers.
 
+use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     archive::{Block, Position},
     history::ExecutedBundle,
     log::{LogIndex, Reference, StreamId},
+    settlement::BatchNumber,
 };
 
 use crate::{
@@ -111,6 +113,21 @@ pub(crate) fn bundles(
         }
     }
     Ok(bundles)
+}
+
+/// The annexes of some batches, from one that is sealed and not pruned.
+pub(crate) fn annexes(
+    storage: &Storage,
+    files: &mut Files,
+    from: BatchNumber,
+) -> Result<Vec<(BatchNumber, Bytes)>, ReadError> {
+    let segment = storage.segment(|end| end.batch < from);
+    let mark = segment.mark(files, |position| position.batch < from)?;
+    let entries = files.read::<HistoryRecord>(segment.entries(mark.history_offset), MARK_SPAN_BYTES)?;
+    let mut annexes = Vec::from_iter(entries.map(|it| (it.end.batch, it.annex)).filter(|it| it.0 >= from));
+    // The first entry to reach a batch is its seal.
+    annexes.dedup_by_key(|&mut (batch, _)| batch);
+    Ok(annexes)
 }
 
 /// The transaction that has a used number of a stream, unless it was pruned, or recovered without its stream.

@@ -41,7 +41,9 @@ pub(crate) struct ClusterView {
     logged_outage: Option<String>,
     settled: Option<SettlementProgress>,
     poster_heard_at: Time,
-    /// Present while the posters are silent, or out of touch with the ledger.
+    /// Whether an archive has told of the base ledger, as they do once they sign.
+    do_archives_sign: bool,
+    /// Present while those who tell of the ledger are silent, or out of touch with it.
     pub observer: Option<Observer>,
     pub fork_guard: ForkGuard,
     pub disk_brake: DiskBrake,
@@ -102,6 +104,17 @@ impl ClusterView {
     /// An answer may tell of this before any resolver's progress does.
     pub fn note_executed(&mut self, seq: Seq) {
         self.progress.executed = self.progress.executed.max(seq);
+    }
+
+    /// Whether to take this node's word on the base ledger. Once archives sign, a poster's no longer counts, nor does
+    /// what posters have said so far.
+    pub fn believes(&mut self, from: NodeId) -> bool {
+        let is_old = self.topology.formats.is_old();
+        if from.role == Role::Archive && is_old && !std::mem::replace(&mut self.do_archives_sign, true) {
+            self.settled.iter_mut().for_each(|settled| settled.revision = 0);
+            self.fork_guard.forget_findings();
+        }
+        from.role == Role::Archive || is_old && !self.do_archives_sign
     }
 
     pub fn on_settled(&mut self, settled: SettlementProgress) {

@@ -1,7 +1,7 @@
 //! Keeps a gateway from serving a history that the base ledger contradicts.
 //!
 //! If every disk of the venue is put back to an earlier copy, nothing inside the cluster can tell: only the base
-//! ledger remembers more. The posters compare the two, or the gateway itself while none is in touch. A gateway
+//! ledger remembers more. The archives compare the two, or the gateway itself while none is in touch. A gateway
 //! that has just started waits for the finding before it serves, unless the ledger is out of reach, because an outage of
 //! the ledger must not stop the venue.
 
@@ -53,6 +53,17 @@ impl ForkGuard {
         if !check.is_stale || self.check.is_none_or(|known| known.seq <= check.seq) {
             self.check = Some(check);
         }
+    }
+
+    /// Takes the finding of a node that may not stop the venue. A match lets a gateway start while the archives are down.
+    pub fn on_hearsay(&mut self, check: ForkCheck) {
+        if !self.has_started && self.check.iter().chain([&check]).all(|it| it.finding == Finding::Same) {
+            self.on_check(check);
+        }
+    }
+
+    pub fn forget_findings(&mut self) {
+        (self.check, self.fork) = (None, None);
     }
 
     pub fn on_progress(&mut self, resolver: NodeId, executed: Seq, now: Time) {

@@ -1,12 +1,14 @@
-//! What a poster reads from the archives: headers to anchor, and transactions to feed its stream.
+//! What is read from the archives: headers to anchor, and annexes and transactions to feed the body stream.
 //!
 //! The two are far apart under a backlog, so each has its own place in the log and its own question.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use keelhaul_clearing::{Seq, Transaction};
+use keelhaul_disk::Task;
 use keelhaul_protocol::{
-    Io, NodeId, ReplicaClient, Role, Time, Topology,
+    Formats, Io, NodeId, ReplicaClient, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup, LookupResult},
     ledger::ENTRY_BYTES_MAX,
     settlement::{BatchNumber, Header},
@@ -14,7 +16,10 @@ use keelhaul_protocol::{
 
 use keelhaul_ledger_format::{BodyEncoder, BodyMismatch, CodecSegment, Watermarks};
 
-use crate::pace::{self, Pace};
+use crate::{
+    Compression,
+    pace::{self, Pace},
+};
 
 /// The most headers in one entry, or in one answer. They fill two fifths of an entry.
 const HEADERS_MAX: usize = 1024;
@@ -94,31 +99,50 @@ impl HeaderFeed {
 }
 
 /// The body stream, and what is on its way into it.
-#[derive(Debug, smart_default::SmartDefault)]
 pub(crate) struct BodyFeed {
     archives: ReplicaClient,
-    #[default(BodyEncoder::new(CodecSegment::default()))]
-    pub encoder: BodyEncoder,
+    formats: Formats,
+    /// Absent while a job has it.
+    pub encoder: Option<Box<BodyEncoder>>,
+    job: Task<(Box<BodyEncoder>, Result<(), BodyMismatch>)>,
     queue: HeaderQueue,
+    annexes: BTreeMap<BatchNumber, Bytes>,
     transactions: VecDeque<Transaction>,
     /// The first transaction that has not been fetched.
     unfetched: Seq,
-    pub pace: Pace,
+    pace: Pace,
+    /// A batch after which all are known to have the new formats.
+    pub last_old_batch: Option<BatchNumber>,
     pub mismatches: u64,
 }
 
 impl BodyFeed {
-    pub fn new(id: NodeId, topology: &Topology) -> Self {
+    pub fn new(id: NodeId, topology: &Topology, formats: Formats, compression: Compression) -> Self {
+        let encoder = BodyEncoder::new(CodecSegment::default());
         Self {
             archives: ReplicaClient::new(id, Role::Archive, topology),
+            formats,
+            encoder: Some(
+                compression.segment_bytes.into_iter().fold(encoder, BodyEncoder::with_segment_bytes).into(),
+            ),
+            job: Task::new("compression", !compression.has_thread),
+            queue: HeaderQueue::default(),
+            annexes: BTreeMap::new(),
+            transactions: VecDeque::new(),
             unfetched: Seq(1),
-            ..Self::default()
+            pace: Pace::new(topology.slot),
+            last_old_batch: None,
+            mismatches: 0,
         }
     }
 
     pub fn receive(&mut self, id: u64, result: &LookupResult) {
         let news = match result {
             LookupResult::Headers(headers) => self.queue.extend(headers),
+            LookupResult::Annexes(annexes) => {
+                self.annexes.extend(annexes.iter().cloned());
+                !annexes.is_empty()
+            }
             LookupResult::Entries(bundles) if self.transactions.is_empty() => {
                 for bundle in bundles {
                     if let Some(known) = self.unfetched.0.checked_sub(bundle.first.0) {
@@ -134,32 +158,45 @@ impl BodyFeed {
         self.archives.on_response_or_rotate(id, news);
     }
 
-    /// Makes a frame's worth of the stream between the ledger's final mark and a little past its tip.
+    /// Takes the encoder back from a job that has ended.
+    pub fn collect(&mut self, finalized: &Watermarks, now: Time) {
+        let Some((mut encoder, outcome)) = self.job.poll(now) else { return };
+        self.pace.end(now);
+        if let Err(mismatch) = outcome {
+            tracing::error!(%mismatch, "reading the segment again");
+            self.mismatches += 1;
+            self.archives.avoid_current(now);
+            self.restart(&mut encoder, finalized.segment);
+        }
+        self.encoder = Some(encoder);
+    }
+
+    /// Makes more of the stream between the ledger's final mark and a little past its tip.
     pub fn advance(&mut self, finalized: &Watermarks, tip: &Watermarks, io: &mut dyn Io) -> Time {
         let now = io.now();
-        // A poster that has just started, or has fallen behind the other, skips the segments that are final.
-        if self.encoder.done() < finalized.segment.after {
+        let Some(mut encoder) = self.encoder.take() else { return self.job.due(now) };
+        // A node that has just started, or has fallen behind another, skips the segments that are final.
+        if encoder.done() < finalized.segment.after {
             tracing::info!(
                 after_batch = finalized.segment.after.batch.0,
                 "skipping to the segment that is being posted"
             );
-            self.restart(finalized.segment);
+            self.restart(&mut encoder, finalized.segment);
         }
-        self.encoder.release(finalized.cursor.offset);
-        self.queue.start_at(self.encoder.done().next_batch());
-        let wants_more = self.encoder.ready() < tip.cursor.offset.saturating_add(LOOKAHEAD_BYTES);
-        if wants_more
-            && !self.transactions.is_empty()
-            && let Some(&header) = self.queue.headers.front()
-        {
-            if let Err(mismatch) = self.feed(&header, tip, io) {
-                tracing::error!(%mismatch, "reading the segment again from another archive");
-                self.mismatches += 1;
-                self.archives.avoid_current(now);
-                self.restart(finalized.segment);
-            }
-            return now;
+        encoder.release(finalized.cursor.offset);
+        self.queue.start_at(encoder.done().next_batch());
+        self.annexes = self.annexes.split_off(&encoder.done().next_batch());
+        let wants_more = encoder.ready() < tip.cursor.offset.saturating_add(LOOKAHEAD_BYTES);
+        let work = if wants_more { self.take_work() } else { Vec::new() };
+        if !work.is_empty() {
+            self.job.set_late(!self.pace.begin(pace::is_late(&encoder, tip), now));
+            self.job.start(async move {
+                let outcome = compress(&mut encoder, work);
+                (encoder, outcome)
+            });
+            return self.job.due(now);
         }
+        self.encoder = Some(encoder);
         if wants_more && self.archives.is_due(now) {
             let lookup = self.next_request();
             self.archives.send(io, |id| ArchiveMessage::Lookup { id, lookup });
@@ -169,35 +206,68 @@ impl BodyFeed {
 
     pub fn check_invariants(&self) {
         let encoded = self.unfetched.0 - self.transactions.len() as u64;
-        assert!(self.encoder.done().seq.0 < encoded, "the stream holds only what was fetched");
+        assert!(
+            self.encoder.iter().all(|it| it.done().seq.0 < encoded),
+            "the stream holds only what was fetched"
+        );
         assert!(self.queue.headers.front().is_none_or(|first| first.number.0 == self.queue.first));
     }
 
-    fn feed(&mut self, header: &Header, tip: &Watermarks, io: &dyn Io) -> Result<(), BodyMismatch> {
-        let (is_late, mut has_frame) = (pace::is_late(&self.encoder, tip), Ok(false));
-        self.pace.step(is_late, || io.now(), &mut || {
-            while matches!(has_frame, Ok(false))
-                && let Some(transaction) = self.transactions.pop_front()
-            {
-                has_frame = self.encoder.push(header, transaction);
+    fn annex_of(&self, header: &Header) -> Option<Bytes> {
+        if self.formats.is_old() { Some(Bytes::new()) } else { self.annexes.get(&header.number).cloned() }
+    }
+
+    /// The fetched transactions, as far as their headers and annexes are at hand.
+    fn take_work(&mut self) -> Vec<Work> {
+        let mut work = Vec::new();
+        for &header in &self.queue.headers {
+            let Some(annex) = self.annex_of(&header).filter(|_| !self.transactions.is_empty()) else { break };
+            let next = self.unfetched.0 - self.transactions.len() as u64;
+            let count = (header.last.0 + 1).saturating_sub(next).min(self.transactions.len() as u64);
+            let transactions = Vec::from_iter(self.transactions.drain(..count as usize));
+            if !annex.is_empty() {
+                self.last_old_batch.get_or_insert(BatchNumber(header.number.0 - 1));
+            } else if !self.formats.is_old() && transactions.iter().any(Formats::is_switched_by) {
+                self.last_old_batch.get_or_insert(header.number);
             }
-        });
-        has_frame.map(drop)
+            work.push(Work { header, annex, transactions });
+        }
+        work
     }
 
     fn next_request(&self) -> Lookup {
-        let Some(last) = self.queue.headers.back() else {
+        let Some((first, last)) = self.queue.headers.front().zip(self.queue.headers.back()) else {
             return Lookup::Headers { from: self.queue.next(), limit: HEADERS_MAX as u32 };
         };
+        if self.annex_of(first).is_none() {
+            return Lookup::Annexes(first.number);
+        }
         let from = self.unfetched;
         let limit = (last.last.0 + 1).saturating_sub(from.0).min(HISTORY_MAX.into()) as u32;
         Lookup::Entries { from, limit, min_seq: from, repeater: None }
     }
 
-    fn restart(&mut self, segment: CodecSegment) {
-        self.encoder.restart(segment);
+    fn restart(&mut self, encoder: &mut BodyEncoder, segment: CodecSegment) {
+        encoder.restart(segment);
         self.queue = HeaderQueue::default();
         self.transactions.clear();
         self.unfetched = segment.after.next_seq();
     }
+}
+
+/// The next transactions of one batch.
+struct Work {
+    header: Header,
+    annex: Bytes,
+    transactions: Vec<Transaction>,
+}
+
+fn compress(encoder: &mut BodyEncoder, work: Vec<Work>) -> Result<(), BodyMismatch> {
+    for Work { header, annex, transactions } in work {
+        if encoder.is_between_batches() {
+            encoder.push_annex(&annex);
+        }
+        transactions.into_iter().try_for_each(|transaction| encoder.push(&header, transaction).map(drop))?;
+    }
+    Ok(())
 }

@@ -1,12 +1,13 @@
-//! Checks that the headers on the base ledger are the venue's own, before a poster builds on them.
+//! Checks that the headers on the base ledger are the venue's own, before anything is built on them.
 //!
-//! A poster learns where to go on from the ledger alone. If the venue's disks were put back to an earlier copy,
+//! Where to go on is learnt from the ledger alone. If the venue's disks were put back to an earlier copy,
 //! that place may belong to a history which the venue no longer has, and posting would put new transactions under
-//! old headers. So the poster asks the archives for the header that holds the ledger's last anchored transaction,
+//! old headers. So this asks the archives for the header that holds the ledger's last anchored transaction,
 //! and compares hashes.
 
 use std::time::Duration;
 
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Hash, Io, NodeId, ReplicaClient, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup, LookupResult},
@@ -15,7 +16,7 @@ use keelhaul_protocol::{
 
 use keelhaul_ledger_format::{BatchEnd, Watermarks};
 
-/// A header that matched is checked again this often, since the archives may be restored while a poster runs.
+/// A header that matched is checked again this often, since the archives may be restored while this node runs.
 const RECHECK_PERIOD: Duration = Duration::from_secs(1);
 /// A match allows posting for this long, which leaves time to try every archive.
 const MATCH_LIFETIME: Duration = RECHECK_PERIOD.saturating_mul(3);
@@ -51,7 +52,10 @@ impl ForkChecker {
         if tip.anchored == BatchEnd::default() {
             // Any history continues an empty chain.
             self.record(Finding::Same, now);
-            return Time::MAX;
+            // The answer shows only that an archive is there.
+            return self
+                .archives
+                .poll(io, |id| ArchiveMessage::Lookup { id, lookup: Lookup::HeaderOf(Seq(0)) });
         }
         if let Some((Finding::Same, checked_at)) = self.finding
             && now < checked_at + RECHECK_PERIOD
@@ -74,6 +78,7 @@ impl ForkChecker {
             Some(header) if header.hash() == hash => Finding::Same,
             Some(header) if (header.first..=header.last).contains(&end.seq) => Finding::Different,
             None if self.lookup_id == Some(id) => Finding::Missing,
+            None if end == BatchEnd::default() => return self.archives.on_response_or_rotate(id, false),
             _ => return,
         };
         self.archives.on_response_or_rotate(id, finding == Finding::Same);

@@ -1,59 +1,48 @@
-//! What a poster knows of the base ledger: its head, the watermarks of its last entries, and the verdicts.
-//!
-//! Entries are remembered by hash and reached from the head by their parents, so a rewrite needs no
-//! handling: what it took is simply never reached again.
+//! What a node knows of the base ledger: where the venue's chain stands, and the verdicts.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
+use keelhaul_ledger_format::{ChainTail, Notice, PublishedKey, Standing};
 use keelhaul_protocol::{
-    Hash, Time,
+    Formats, Time,
     keys::HaltOrder,
-    ledger::{self, Author, EntryRef, Head, Height, PAGE_NOTES_MAX, Reply, Request, Response},
+    ledger::{Note, PAGE_NOTES_MAX, Reply, Request, Response},
     settlement::{BatchNumber, SettlementProgress},
 };
-
-use keelhaul_ledger_format::{Notice, Payload, Watermarks};
 use tracing::{error, warn};
 
-/// The watermarks that a head leads to.
+/// The ledger as of one head.
 #[derive(Clone, Debug)]
 pub(crate) struct LedgerView {
-    pub head: Head,
+    pub standing: Standing,
     /// When the running slot ends, on this node's clock.
     pub slot_end: Time,
-    pub finalized: Watermarks,
-    pub included: Watermarks,
-    pub tip: Watermarks,
 }
 
 impl LedgerView {
     /// The stages. How fast the backlog drains is known only to whoever compresses it.
     pub fn progress(&self) -> SettlementProgress {
+        let Standing { head, finalized, included, .. } = &self.standing;
         SettlementProgress {
-            revision: self.head.revision,
-            anchored: self.included.anchored.seq,
-            published: self.included.published.seq,
-            finalized: self.finalized.published.seq,
-            // A poster that restarts compresses the whole segment again, so archives keep it from its start.
-            released: self.finalized.segment.after.seq,
+            revision: head.revision,
+            anchored: included.watermarks.anchored.seq,
+            published: included.watermarks.published.seq,
+            finalized: finalized.watermarks.published.seq,
+            // After a restart the whole segment is compressed again, so archives keep it from its start.
+            released: finalized.watermarks.segment.after.seq,
             drain_bytes_per_second: 0,
-            rewrites: self.head.rewrites,
+            rewrites: head.rewrites,
         }
     }
 }
 
-#[derive(Debug)]
-struct KnownEntry {
-    parent: Hash,
-    /// `None` for an entry that is somebody else's or unreadable.
-    watermarks: Option<Watermarks>,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct LedgerWatcher {
-    /// The newest head, and when its slot ends.
-    head: Option<(Head, Time)>,
-    entries: BTreeMap<(Height, Hash), KnownEntry>,
+    tail: ChainTail,
+    /// Of the newest head: its revision, when its slot ends, and how many notes it has.
+    revision: u64,
+    slot_end: Time,
+    notes: u64,
     notes_read: u64,
     /// The wrong batch of an upheld challenge.
     pub upheld: Option<BatchNumber>,
@@ -61,50 +50,51 @@ pub(crate) struct LedgerWatcher {
     pub halt_orders: Vec<HaltOrder>,
     /// As of the newest head whose entries have all been read.
     pub view: Option<LedgerView>,
+    /// How many entries it has seen that do not count, including those that a rewrite has taken since.
+    pub skipped_count: u64,
 }
 
 impl LedgerWatcher {
+    pub fn new(formats: Formats) -> Self {
+        let tail = if formats.is_old() { ChainTail::default() } else { ChainTail::awaiting_key() };
+        Self { tail, ..Self::default() }
+    }
+
     /// Takes in any answer, however late, and says whether it has shown something more to read.
-    pub fn receive(&mut self, response: Response, now: Time) -> bool {
+    pub fn receive(&mut self, response: &Response, now: Time) -> bool {
         let (Response { head, reply }, unread) = (response, self.next_request());
-        match reply {
-            Reply::Entries(entries) => entries.iter().for_each(|entry| self.remember(entry)),
-            Reply::Notes(notes) => notes.iter().for_each(|note| self.read_note(note)),
-            _ => {}
+        self.tail.receive(response);
+        if let Reply::Notes(notes) = reply {
+            notes.iter().for_each(|note| self.read_note(note));
         }
-        if self.head.as_ref().is_none_or(|(known, _)| known.revision <= head.revision) {
-            let slot_end = now + Duration::from_millis(head.slot_left_ms);
-            self.head = Some((head, slot_end));
+        if self.revision <= head.revision {
+            (self.revision, self.notes) = (head.revision, head.notes);
+            self.slot_end = now + Duration::from_millis(head.slot_left_ms);
         }
-        if let Ok(view) = self.build_view() {
-            self.forget_before(view.head.finalized, view.finalized);
-            if let Some(previous) = &self.view {
-                log_changes(previous, &view);
-            }
-            self.view = Some(view);
+        if let Some(standing) = self.tail.standing().cloned() {
+            self.log_changes(&standing);
+            self.view = Some(LedgerView { standing, slot_end: self.slot_end });
         }
         self.next_request().is_some_and(|next| Some(next) != unread)
     }
 
+    /// The archives' key, once the ledger has it.
+    pub fn key(&self) -> Option<PublishedKey> {
+        self.tail.key()
+    }
+
     /// Whether the view is that of the newest head.
     pub fn has_read_entries(&self) -> bool {
-        self.build_view().is_ok()
+        self.tail.standing().is_some()
     }
 
     /// What must be read before anything may be posted.
     pub fn next_request(&self) -> Option<Request> {
-        let unread = self.head.as_ref().is_some_and(|(head, _)| head.notes > self.notes_read);
-        let notes = unread.then_some(Request::Notes { from: self.notes_read + 1, limit: PAGE_NOTES_MAX });
-        self.build_view().err().or(notes)
+        let notes = Request::Notes { from: self.notes_read + 1, limit: PAGE_NOTES_MAX };
+        self.tail.next_request().or((self.notes > self.notes_read).then_some(notes))
     }
 
-    fn remember(&mut self, entry: &ledger::LedgerEntry) {
-        let ours = (entry.author == Author::Venue).then(|| Payload::decode(&entry.payload).ok()).flatten();
-        let known = KnownEntry { parent: entry.parent, watermarks: ours.map(|ours| ours.watermarks) };
-        self.entries.entry((entry.height, entry.hash())).or_insert(known);
-    }
-
-    fn read_note(&mut self, note: &ledger::Note) {
+    fn read_note(&mut self, note: &Note) {
         if note.number == self.notes_read + 1 {
             self.notes_read = note.number;
             if let Some(Notice::Verdict(verdict)) = Notice::read(note)
@@ -122,45 +112,23 @@ impl LedgerWatcher {
         }
     }
 
-    fn build_view(&self) -> Result<LedgerView, Request> {
-        let (head, slot_end) = self.head.as_ref().ok_or(Request::Head)?;
-        Ok(LedgerView {
-            finalized: self.watermarks_at(head.finalized)?,
-            included: self.watermarks_at(head.included())?,
-            tip: self.watermarks_at(head.tip())?,
-            head: head.clone(),
-            slot_end: *slot_end,
-        })
-    }
-
-    /// The watermarks of the venue's last entry at or before a link, or what to read to find them.
-    fn watermarks_at(&self, link: EntryRef) -> Result<Watermarks, Request> {
-        let mut hash = link.hash;
-        for height in (1..=link.height.0).rev().map(Height) {
-            let unread = Request::Entries { from: height, limit: ledger::PAGE_ENTRIES_MAX, pending: true };
-            match self.entries.get(&(height, hash)).ok_or(unread)? {
-                KnownEntry { watermarks: Some(watermarks), .. } => return Ok(*watermarks),
-                KnownEntry { parent, .. } => hash = *parent,
-            }
+    fn log_changes(&mut self, now: &Standing) {
+        let before = self.view.as_ref().map(|view| &view.standing);
+        let count = now.tip.skipped_count.saturating_sub(before.map_or(0, |it| it.tip.skipped_count));
+        if count > 0 {
+            self.skipped_count += count;
+            error!(
+                count,
+                tip = now.head.tip().height.0,
+                "skipping entries on the base ledger that this venue's archives did not sign: a poster's file or the ledger token may be stolen"
+            );
         }
-        Ok(Watermarks::default())
-    }
-
-    /// The last final entry stands in for all before it.
-    fn forget_before(&mut self, finalized: EntryRef, watermarks: Watermarks) {
-        self.entries.retain(|&(height, _), _| height >= finalized.height);
-        if let Some(known) = self.entries.get_mut(&(finalized.height, finalized.hash)) {
-            known.watermarks = Some(watermarks);
+        if let Some(before) = before.filter(|before| now.head.rewrites > before.head.rewrites) {
+            warn!(
+                anchored_before = before.included.watermarks.anchored.batch.0,
+                anchored_now = now.included.watermarks.anchored.batch.0,
+                "the base ledger has rewritten its newest entries: posting their contents again"
+            );
         }
-    }
-}
-
-fn log_changes(previous: &LedgerView, view: &LedgerView) {
-    if view.head.rewrites > previous.head.rewrites {
-        warn!(
-            anchored_before = previous.included.anchored.batch.0,
-            anchored_now = view.included.anchored.batch.0,
-            "the base ledger has rewritten its newest entries: posting their contents again"
-        );
     }
 }

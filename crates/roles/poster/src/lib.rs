@@ -1,27 +1,31 @@
-//! The poster, which carries batches to the base ledger exactly once, as a rollup's batch submitter does.
+//! The way from the archives to the base ledger, on which each batch goes exactly once.
 //!
-//! A poster has no disk. It reads from the ledger how far posting has come, and goes on from there.
+//! Each archive is wrapped in [`Signing`], which composes the venue's next entry and signs it. A [`Poster`] only carries
+//! that to the ledger, so nothing that it says is believed. Neither keeps anything on disk: each reads from the ledger how
+//! far posting has come. In a venue from 0.4, posters compose unsigned entries themselves until the switch of formats.
 //!
 //! | module | does |
 //! |---|---|
 //! | `ledger_watcher` | follows the ledger's newest entries, and the verdicts on challenges |
 //! | `fork_check` | checks that the headers there are this venue's own |
-//! | `feeds` | fetches headers and transactions from the archives, and compresses the transactions |
+//! | `observer` | joins those two, and tells the cluster how far settlement has come |
+//! | `feeds` | fetches headers, annexes and transactions, and has the transactions compressed |
 //! | `pace` | decides when that compression yields to other work |
-//! | `memos` | posts what a recovery must know of those transactions, and no entry says |
 //! | `schedule` | decides when in a slot to post |
-//! | `poster` | joins these, and tells the cluster how far settlement has come |
-//! | `observer` | joins the first two alone, for a gateway that hears no poster |
+//! | `composer` | joins those three, and makes the next entry |
+//! | `signing`, `poster` | are the two nodes |
 
+mod composer;
 mod feeds;
 mod fork_check;
 mod ledger_watcher;
-mod memos;
 mod observer;
 mod pace;
 mod poster;
 mod schedule;
+mod signing;
 
+pub use composer::Compression;
 pub use observer::Observer;
-pub use pace::Background;
 pub use poster::Poster;
+pub use signing::{Signer, Signing};

@@ -1,7 +1,7 @@
 //! When in a slot to post.
 //!
 //! An append is included as the second slot after the running one begins, however early in the slot it
-//! was sent. So the poster sends one append in every slot, on top of the one still pending, and sends it as
+//! was sent. So the venue sends one append in every slot, on top of the one still pending, and sends it as
 //! late as is safe: a header then waits at most a slot for its entry, and that entry a little over a slot.
 
 use std::time::Duration;
@@ -20,6 +20,8 @@ pub(crate) struct SlotState {
     pub slot_is_free: bool,
     /// The stream has all that the next entry could carry.
     pub body_is_ready: bool,
+    /// The last pending entry does not count, so somebody else competes for the ledger's queue.
+    pub is_contested: bool,
 }
 
 /// What to do about the running slot.
@@ -33,11 +35,12 @@ pub(crate) enum Action {
     Post,
 }
 
-/// A poster that is still making its stream goes later, so that one with a fuller entry gets the slot.
+/// A node that is still making its stream goes later, so that one with a fuller entry gets the slot.
 pub(crate) fn next_action(state: SlotState) -> Action {
     let lead = (state.slot / LEADS_PER_SLOT).max(LEAD_MIN);
     let lead = if state.body_is_ready { lead } else { lead / 2 };
     match state.slot_left.saturating_sub(lead) {
+        _ if state.is_contested => Action::Post,
         _ if !state.slot_is_free => Action::Skip,
         Duration::ZERO => Action::Post,
         early => Action::Wait(early),
@@ -62,7 +65,14 @@ mod tests {
             ("a slot shorter than any lead", 20, 20, true, true, Action::Post),
         ];
         for (case, slot_ms, left_ms, slot_is_free, body_is_ready, expected) in cases {
-            let state = SlotState { slot: ms(slot_ms), slot_left: ms(left_ms), slot_is_free, body_is_ready };
+            let state = SlotState {
+                slot: ms(slot_ms),
+                slot_left: ms(left_ms),
+                slot_is_free,
+                body_is_ready,
+                is_contested: false,
+            };
+            assert_eq!(next_action(SlotState { is_contested: true, ..state }), Action::Post, "{case}");
             assert_eq!(next_action(state), expected, "{case}");
         }
     }

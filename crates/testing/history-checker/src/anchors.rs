@@ -3,9 +3,9 @@
 
 use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::{Packed, Seq};
-use keelhaul_ledger_format::Payload;
+use keelhaul_ledger_format::{ChainState, Claim, Ruling};
 use keelhaul_protocol::{
-    ledger::{Author, Height, PAGE_ENTRIES_MAX},
+    ledger::{Height, PAGE_ENTRIES_MAX},
     settlement::Header,
 };
 use keelhaul_state::genesis_root;
@@ -33,15 +33,20 @@ pub(crate) fn check(log: &Log, ledger: &mut dyn LedgerSource) -> Result<Vec<Head
 
 fn read(ledger: &mut dyn LedgerSource) -> Result<Vec<Header>, Violation> {
     let top = ledger.head().map_err(|error| Check::Chain.fails(error))?.finalized.height;
-    let (mut headers, mut next) = (Vec::new(), Height(1));
+    let key = ledger.published_key().map_err(|error| Check::Chain.fails(error))?;
+    let (mut headers, mut next, mut state) = (Vec::new(), Height(1), ChainState::default());
     while next <= top {
         let (_, entries) =
             ledger.entries(next, PAGE_ENTRIES_MAX).map_err(|error| Check::Chain.fails(error))?;
         require!(!entries.is_empty(), Chain, "the ledger has lost its final entry {}", next.0);
         next.0 += entries.len() as u64;
-        for entry in entries.iter().filter(|entry| entry.height <= top && entry.author == Author::Venue) {
-            headers
-                .extend(Payload::decode(&entry.payload).map_err(|error| Check::Chain.fails(error))?.headers);
+        for entry in entries.iter().filter(|entry| entry.height <= top) {
+            let claim = Claim::of(entry, key.as_ref());
+            match state.step(&claim) {
+                Ruling::Counts => headers.extend(claim.into_payload().into_iter().flat_map(|it| it.headers)),
+                Ruling::Skipped => {}
+                Ruling::Unreadable(error) => return Err(Check::Chain.fails(error)),
+            }
         }
     }
     Ok(headers)
@@ -54,7 +59,7 @@ fn hash<'a, T: Serialize + DeserializeOwned + 'a>(items: impl Iterator<Item = &'
 #[cfg(test)]
 mod tests {
     use keelhaul_base_ledger::Chain;
-    use keelhaul_ledger_format::Watermarks;
+    use keelhaul_ledger_format::{Payload, Watermarks};
     use keelhaul_protocol::{ledger::Append, settlement::BatchNumber};
     use keelhaul_state::Serial;
 

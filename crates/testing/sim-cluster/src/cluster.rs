@@ -15,7 +15,8 @@ use keelhaul_base_ledger::Ledger;
 use keelhaul_executor::Executor;
 use keelhaul_gateway::{Call, Gateway, Reply};
 use keelhaul_history_checker::{Check, Violation};
-use keelhaul_poster::Poster;
+use keelhaul_ledger_format::SigningKey;
+use keelhaul_poster::{Compression, Poster, Signer, Signing};
 use keelhaul_protocol::{
     Fatal, NodeId, Report, Role,
     api::Failure,
@@ -164,6 +165,8 @@ impl Cluster {
         let store = self.venue_store();
         let Self { world, scenario, .. } = self;
         let topology = &scenario.topology;
+        let compression =
+            Compression { has_thread: false, segment_bytes: Some(scenario.poster_segment_bytes) };
         match id.role {
             Role::Gateway => {
                 let gateway = Gateway::new(id, topology, scenario.gateway.clone(), initial_keys());
@@ -185,12 +188,12 @@ impl Cluster {
                     let owner = Owner { venue: "simulated".to_owned(), generation: 0, key: [0; 32] };
                     destination = VenueStore::new(Arc::new(self.empty_folder.clone()), owner);
                 }
-                world.start(id, Archive::new(id, topology, scenario.archive, disk, destination)?);
+                let archive = Archive::new(id, topology, scenario.archive, disk, destination)?;
+                let (key, has_unsigned_past) = (SigningKey::derive(&[0; 32]), topology.formats.is_old());
+                let signer = Signer { key, has_unsigned_past, compression };
+                world.start(id, Signing::new(archive, Archive::formats, id, topology, signer));
             }
-            Role::Poster => {
-                let poster = Poster::new(id, topology, MEMO_KEY);
-                world.start(id, poster.with_segment_bytes(scenario.poster_segment_bytes));
-            }
+            Role::Poster => world.start(id, Poster::new(id, topology, compression)),
             Role::Ledger => world.start(process, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
             Role::Referee => world.start(id, Referee::new(id, topology, HALT_KEY, disk)),
         }

@@ -9,9 +9,7 @@ use keelhaul_clearing::{
 use keelhaul_protocol::{
     Message, Role,
     archive::{ArchiveMessage, Lookup, LookupResult},
-    history::ExecutedBundle,
     ledger::{LedgerMessage, Reply, Request, Rewrite},
-    log::{Reference, StreamId},
     settlement::BatchNumber,
 };
 use keelhaul_rules::Module;
@@ -290,23 +288,4 @@ fn history_is_released_only_as_far_as_no_rewrite_can_need_it() {
         assert!(stage.shared.borrow().settled.released <= last_final);
     }
     assert!(stage.shared.borrow().settled.released.0 > 1000);
-}
-
-#[test]
-fn no_transaction_is_published_before_its_memos_are_on_the_ledger() {
-    let open_stream: fn(&mut ExecutedBundle) = |bundle| {
-        let stream = StreamId { broker: BrokerId(1), name: "desk".to_owned() };
-        bundle.requests = [(1, Some(Reference::Stream(stream, 1)))].into_iter().collect();
-    };
-    for amend in [open_stream, |bundle| bundle.revocation_count = 1] {
-        let mut stage = Stage::new(0, Rc::new(History::new(traffic(1, 500), repeat(50))));
-        stage.shared.borrow_mut().amend = Some(amend);
-        stage.shared.borrow_mut().are_memos_lost = true;
-        stage.start_poster(0);
-        stage.run_for(5 * SLOT);
-        let settled = stage.shared.borrow().settled.clone();
-        assert!(settled.anchored.0 > 0 && settled.published.0 == 0, "{settled:?}");
-        stage.shared.borrow_mut().are_memos_lost = false;
-        assert!(stage.run_until_final());
-    }
 }

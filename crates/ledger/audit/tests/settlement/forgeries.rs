@@ -66,7 +66,7 @@ fn chain_of(payloads: impl IntoIterator<Item = Bytes>) -> Chain {
 }
 
 /// Appends entries, and lets them become final.
-fn extend(chain: &mut Chain, payloads: impl IntoIterator<Item = Bytes>) {
+pub fn extend(chain: &mut Chain, payloads: impl IntoIterator<Item = Bytes>) {
     for payload in payloads {
         let tip = Chain::head(chain).tip();
         chain.append(Append { height: tip.height.next(), parent: tip.hash, payload }).unwrap();
@@ -123,7 +123,7 @@ fn stage_with_referee(history: History, chain: Chain) -> Stage {
     stage
 }
 
-fn start_referee(stage: &mut Stage) {
+pub fn start_referee(stage: &mut Stage) {
     let id = node(Role::Referee, 0);
     stage.world.start(
         id,
@@ -217,7 +217,7 @@ fn a_challenge_of_a_batch_with_a_second_history_is_upheld_though_it_was_rejected
 
 /// The watermarks once these batches follow `before` in a segment of their own, and their bodies.
 fn fresh_segment(before: Watermarks, after: usize, through: usize) -> (Watermarks, Bytes) {
-    let History { headers, transactions } = honest();
+    let History { headers, transactions, .. } = honest();
     let published = after.checked_sub(1).map_or_else(BatchEnd::default, |it| BatchEnd::after(&headers[it]));
     let mut stream = BodyEncoder::new(CodecSegment { after: published, start: before.cursor });
     for (header, body) in headers.iter().zip(transactions.chunks(BATCH)).take(through).skip(after) {

@@ -2,11 +2,12 @@
 
 mod faults;
 mod forgeries;
-mod pace;
 mod reading;
 mod referee;
+mod signed;
 mod snapshots;
 mod stage;
+mod thieves;
 
 use keelhaul_audit::{Audit, Error, LedgerSource, Summary};
 use keelhaul_clearing::Transaction;

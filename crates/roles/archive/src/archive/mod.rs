@@ -194,6 +194,11 @@ impl Archive {
         Ok(())
     }
 
+    /// Whose forms the log has, as far as this archive has taken it in.
+    pub fn formats(&self) -> keelhaul_protocol::Formats {
+        self.storage.registry.formats()
+    }
+
     fn on_settlement(&mut self, settlement: SettlementProgress) -> Result<(), Fatal> {
         if self.settlement.as_ref().is_some_and(|known| known.revision > settlement.revision) {
             return Ok(());

@@ -3,7 +3,7 @@
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_history::Historian;
 use keelhaul_protocol::{
-    Io, Role, Time,
+    Io, NodeId, Role, Time,
     archive::{ArchiveMessage, Delta, Lookup, LookupResult},
     log::{LogIndex, Reference},
     results::Precedent,
@@ -121,7 +121,21 @@ impl Responder<'_> {
         io: &mut dyn Io,
     ) -> Answer<LookupResult> {
         let (batches, files) = (&self.storage.batches, &mut *self.files);
+        let is_signer = pending.from == NodeId::SIGNER;
         Ok(match *lookup {
+            // A poster that has not yet seen the archives' key would post these without their annexes.
+            Lookup::Headers { .. }
+                if pending.from.role == Role::Poster
+                    && !is_signer
+                    && !self.storage.registry.formats().is_old() =>
+            {
+                None
+            }
+            Lookup::Annexes(from) => {
+                let is_kept = self.storage.floor().batch < from && from <= self.storage.position().batch;
+                let read = || reader::annexes(self.storage, files, from).map(LookupResult::Annexes);
+                (is_signer && is_kept).then(read).transpose()?
+            }
             Lookup::Headers { from, .. } if from > batches.rooted() && self.batch_elsewhere >= from => None,
             Lookup::Headers { from, limit } => {
                 let last = if pending.from.role == Role::Poster { self.anchorable } else { batches.rooted() };

@@ -281,8 +281,11 @@ impl<Ticket> Node for Gateway<Ticket> {
                 self.cluster.on_archive_status(from, *holding, now)
             }
             Message::Archive(message) => self.on_archive_message(from, message, io),
-            Message::Settlement(settled) => self.cluster.on_settled(settled),
-            Message::ForkCheck(check) => self.cluster.on_posters_check(check, now),
+            Message::Settlement(settled) if self.cluster.believes(from) => self.cluster.on_settled(settled),
+            Message::ForkCheck(check) if self.cluster.believes(from) => {
+                self.cluster.on_posters_check(check, now)
+            }
+            Message::ForkCheck(check) => self.cluster.fork_guard.on_hearsay(check),
             Message::KeysVersion(version) => self.cluster.on_keys_version(from, version),
             Message::ComingRules(assets) => self.admission.expect_rules(&assets, now),
             Message::Room(room) => self.cluster.disk_brake.on_warning(from, room, now),

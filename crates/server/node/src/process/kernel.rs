@@ -27,18 +27,6 @@ pub fn tune_for(role: Role) {
     }
 }
 
-/// Does work with a tenth of a core that it must share, as a `Task` does. A thread cannot take its priority back, so
-/// this takes one of its own.
-pub fn at_low_priority(work: &mut (dyn FnMut() + Send)) {
-    const NICENESS: i32 = 10;
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            _ = rustix::process::nice(NICENESS);
-            work();
-        });
-    });
-}
-
 /// The state is large enough, and read randomly enough, to gain from huge pages. It comes quickly, when it is loaded or
 /// accounts are opened. What grows slowly is queues and caches, during traffic that would feel every stop.
 fn allow_huge_pages_while_growing() {
@@ -86,12 +74,4 @@ fn ask_for_slice(slice: Duration) {
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
         }
     }
-}
-
-#[test]
-fn work_at_a_low_priority_leaves_the_callers_as_it_was() {
-    let niceness = || rustix::process::nice(0).unwrap();
-    let (before, mut during) = (niceness(), 0);
-    at_low_priority(&mut || during = niceness());
-    assert_eq!((during, niceness()), ((before + 10).min(19), before));
 }

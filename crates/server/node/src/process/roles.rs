@@ -7,13 +7,16 @@ use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
 use keelhaul_executor::Executor;
 use keelhaul_gateway::Gateway;
-use keelhaul_poster::Poster;
+use keelhaul_ledger_format::SigningKey;
+use keelhaul_poster::{Compression, Poster, Signer, Signing};
 use keelhaul_protocol::Role;
 use keelhaul_resolver::Resolver;
 use keelhaul_runtime::Handle;
 use keelhaul_sequencer::Sequencer;
 
 use super::{Leaseholder, Process, generation_api, operator_api};
+
+const COMPRESSION: Compression = Compression { has_thread: true, segment_bytes: None };
 
 pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let Process { config, data, .. } = process;
@@ -63,7 +66,16 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         Role::Archive => {
             let (settings, disk) = (config.settings()?, data.patient_disk()?);
             let store = config.open_store()?;
-            process.host_with_lease(move || Archive::new(id, &topology, settings, disk, store), no_api)
+            let signer = Signer {
+                key: SigningKey::derive(&config.store_owner()?.key),
+                has_unsigned_past: topology.formats.is_old() || config.generation > 0,
+                compression: COMPRESSION,
+            };
+            let start = move || {
+                let archive = Archive::new(id, &topology, settings, disk, store)?;
+                Ok(Signing::new(archive, Archive::formats, id, &topology, signer))
+            };
+            process.host_with_lease(start, no_api)
         }
         Role::Ledger => {
             let (settings, disk, venue) =
@@ -88,16 +100,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             };
             process.host(move || Ledger::new(id, &topology, settings, disk), api)
         }
-        Role::Poster => {
-            let memo_key = config.memo_key()?;
-            let start = move || {
-                let poster = Poster::new(id, &topology, memo_key);
-                #[cfg(target_os = "linux")]
-                let poster = poster.with_background(super::kernel::at_low_priority);
-                Ok(poster)
-            };
-            process.host(start, no_api)
-        }
+        Role::Poster => process.host(move || Ok(Poster::new(id, &topology, COMPRESSION)), no_api),
         Role::Referee => {
             let (halt_keys, disk) = (process.watcher.halt_keys.clone(), data.disk()?);
             process.host(move || Ok(Referee::new(id, &topology, halt_keys, disk)), no_api)

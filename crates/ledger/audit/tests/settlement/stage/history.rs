@@ -1,5 +1,6 @@
 //! What an honest venue would have sealed.
 
+use bytes::Bytes;
 use keelhaul_clearing::{Outcome, Packed, Seq, Transaction};
 use keelhaul_protocol::settlement::{BatchNumber, Header};
 use keelhaul_state::Serial;
@@ -9,6 +10,7 @@ use keelhaul_state::Serial;
 pub struct History {
     pub transactions: Vec<Transaction>,
     pub headers: Vec<Header>,
+    pub annexes: Vec<Bytes>,
 }
 
 impl History {
@@ -37,6 +39,14 @@ impl History {
             headers.push(header);
         }
         transactions.truncate(done);
-        Self { transactions, headers }
+        Self { transactions, annexes: vec![Bytes::new(); headers.len()], headers }
+    }
+
+    /// Gives this batch and each later one an annex.
+    pub fn with_annexes_from(mut self, batch: usize) -> Self {
+        for (annex, header) in self.annexes.iter_mut().zip(&self.headers).skip(batch - 1) {
+            *annex = header.hash().repeat(2).into();
+        }
+        self
     }
 }

@@ -12,8 +12,9 @@ use std::{
 
 pub use history::History;
 use keelhaul_base_ledger::Chain;
-use keelhaul_poster::Poster;
-use keelhaul_protocol::{NodeId, Role, Topology};
+use keelhaul_ledger_format::SigningKey;
+use keelhaul_poster::{Compression, Poster, Signer, Signing};
+use keelhaul_protocol::{Formats, NodeId, Role, Topology};
 use keelhaul_sim_world::World;
 pub use stand_ins::{Shared, StandIn};
 
@@ -25,6 +26,10 @@ const SLOTS_MAX: u32 = 400;
 
 pub fn node(role: Role, index: u16) -> NodeId {
     NodeId { role, index }
+}
+
+pub fn archives_key() -> SigningKey {
+    SigningKey::derive(&[1; 32])
 }
 
 pub struct Stage {
@@ -39,7 +44,7 @@ pub struct Stage {
 impl Stage {
     /// Starts the archives and the ledger. A batch is sealed every batch period.
     pub fn new(seed: u64, history: Rc<History>) -> Self {
-        let roles = [Role::Sequencer, Role::Archive, Role::Ledger];
+        let roles = [Role::Sequencer, Role::Archive, Role::Poster, Role::Ledger];
         let nodes = roles.into_iter().flat_map(|role| (0..3).map(move |index| node(role, index))).collect();
         let topology = Topology { nodes, shards: 1, slot: SLOT, ..Topology::default() };
         let shared = Rc::new(RefCell::new(Shared { slot_left: SLOT, ..Shared::default() }));
@@ -50,11 +55,37 @@ impl Stage {
         Self { world, topology, history, shared, segment_bytes: None }
     }
 
+    /// A new venue, whose archives sign from the start, with two posters.
+    pub fn signed(seed: u64, history: Rc<History>, segment_bytes: Option<u64>) -> Self {
+        let mut stage = Self { segment_bytes, ..Self::new(seed, history) };
+        stage.topology.formats = Formats::V0_5;
+        stage.switch();
+        (0..2).for_each(|index| stage.start_poster(index));
+        stage
+    }
+
+    /// Has the archives sign from now on.
+    pub fn switch(&mut self) {
+        (0..3).for_each(|index| self.start_archive(index));
+    }
+
+    /// Starts an archive that signs and remembers nothing, in place of any that had its number.
+    pub fn start_archive(&mut self, index: u16) {
+        let id = node(Role::Archive, index);
+        let archive = StandIn { shared: self.shared.clone(), history: self.history.clone() };
+        let has_unsigned_past = self.topology.formats.is_old();
+        let signer = Signer { key: archives_key(), has_unsigned_past, compression: self.compression() };
+        self.world.start(id, Signing::new(archive, |_| Formats::V0_5, id, &self.topology, signer));
+    }
+
+    fn compression(&self) -> Compression {
+        Compression { has_thread: false, segment_bytes: self.segment_bytes }
+    }
+
     /// Starts a poster that remembers nothing, in place of any that had its number.
     pub fn start_poster(&mut self, index: u16) {
         let id = node(Role::Poster, index);
-        let poster = Poster::new(id, &self.topology, Default::default());
-        self.world.start(id, self.segment_bytes.into_iter().fold(poster, Poster::with_segment_bytes));
+        self.world.start(id, Poster::new(id, &self.topology, self.compression()));
     }
 
     pub fn chain(&self) -> RefMut<'_, Chain> {

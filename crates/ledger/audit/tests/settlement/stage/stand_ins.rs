@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time,
     archive::{ArchiveMessage, Lookup, LookupResult},
     history::ExecutedBundle,
-    ledger::{Author, LedgerMessage, Request},
+    ledger::{Author, LedgerMessage},
     settlement::SettlementProgress,
 };
 
@@ -26,10 +26,6 @@ pub struct Shared {
     pub sealed: usize,
     /// The newest word from the posters. History is pruned as soon as they release it.
     pub settled: SettlementProgress,
-    /// Changes what the archives say of the transactions.
-    pub amend: Option<fn(&mut ExecutedBundle)>,
-    /// Whether every memo is lost on its way.
-    pub are_memos_lost: bool,
 }
 
 /// An archive or a replica of the ledger.
@@ -40,7 +36,7 @@ pub struct StandIn {
 
 impl StandIn {
     fn look_up(&self, lookup: &Lookup) -> LookupResult {
-        let Shared { sealed, ref settled, amend, .. } = *self.shared.borrow();
+        let Shared { sealed, ref settled, .. } = *self.shared.borrow();
         match *lookup {
             Lookup::Headers { from, limit } => {
                 let headers = self.history.headers[..sealed].iter().skip(from.0 as usize - 1);
@@ -63,7 +59,7 @@ impl StandIn {
                 }
                 let (transactions, outcome) =
                     (page.take(), Outcome { status: Status::Ok, amount: Default::default() });
-                let mut bundle = ExecutedBundle {
+                let bundle = ExecutedBundle {
                     first: from,
                     outcomes: std::iter::repeat_n(outcome, transactions.len()).collect(),
                     transactions,
@@ -72,8 +68,10 @@ impl StandIn {
                     particulars: Default::default(),
                     revocation_count: 0,
                 };
-                amend.into_iter().for_each(|amend| amend(&mut bundle));
                 LookupResult::Entries(vec![bundle])
+            }
+            Lookup::Annexes(from) => {
+                LookupResult::Annexes(vec![(from, self.history.annexes[from.0 as usize - 1].clone())])
             }
             _ => panic!("a poster has no use for {lookup:?}"),
         }
@@ -89,10 +87,12 @@ impl Node for StandIn {
                     Message::Archive(ArchiveMessage::LookupResult { id, result: self.look_up(&lookup) }),
                 );
             }
-            Message::Ledger(LedgerMessage::Request { request: Request::Memo(_), .. })
-                if self.shared.borrow().are_memos_lost => {}
             Message::Ledger(LedgerMessage::Request { id, request }) => {
-                let author = if from.role == Role::Poster { Author::Venue } else { Author::Referee };
+                let author = match from.role {
+                    Role::Poster => Author::Venue,
+                    Role::Archive => Author::Archive,
+                    _ => Author::Referee,
+                };
                 let mut shared = self.shared.borrow_mut();
                 let mut response = shared.chain.serve(author, request);
                 response.head.slot_left_ms = shared.slot_left.as_millis() as u64;

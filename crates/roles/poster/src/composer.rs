@@ -1,0 +1,170 @@
+//! Makes the entry that follows the ledger's tip, when that is due.
+//!
+//! Any number of nodes may do so at once, and none needs to know of another. An append names its parent,
+//! so of two for one height the ledger takes the first, and the loser reads the winner's watermarks and goes on
+//! from there. A crash, a lost reply and a rewrite all come to the same: the tip is not what was thought.
+
+use std::time::Duration;
+
+use keelhaul_clearing::Seq;
+use keelhaul_ledger_format::{BodyEncoder, Cursor, Payload, Watermarks, compose};
+use keelhaul_protocol::{
+    Formats, Hash, Io, NodeId, Report, Time, Topology, archive::LookupResult, ledger::ENTRY_BYTES_MAX,
+};
+
+use crate::{
+    Observer,
+    feeds::{BodyFeed, HeaderFeed},
+    ledger_watcher::LedgerView,
+    schedule::{Action, SlotState, next_action},
+};
+
+/// An entry that has not shown on the ledger after this long is made again.
+pub(crate) const RETRY_PERIOD: Duration = Duration::from_millis(250);
+pub(crate) const DIVERGED: &str =
+    "the base ledger holds other compressed bytes than this node makes, so it posts headers only";
+
+/// How bodies are compressed. The default suits a simulation.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Compression {
+    /// Whether a thread of its own does it.
+    pub has_thread: bool,
+    /// Ends segments at another canonical size. All who write to one ledger must always use the same.
+    pub segment_bytes: Option<u64>,
+}
+
+/// The stream as the last job of compression left it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct StreamStatus {
+    pub ready: u64,
+    pub drain_bytes_per_second: u64,
+    /// The ledger's body stream is not the one that is made here, as after a change of codec.
+    pub has_diverged: bool,
+    encoded: Seq,
+    window_bytes: usize,
+    mismatches: u64,
+}
+
+impl StreamStatus {
+    pub fn add_to(&self, report: Report) -> Report {
+        report
+            .counter("body_mismatches_total", "Bodies that differed from their header.", self.mismatches)
+            .gauge("encoded_seq", "The last transaction that is compressed for posting.", self.encoded.0)
+            .gauge("stream_window_bytes", "Compressed bytes held in memory.", self.window_bytes)
+            .gauge("stream_diverged", "Whether the ledger holds other bytes than ours.", self.has_diverged)
+    }
+}
+
+pub(crate) struct Composer {
+    slot: Duration,
+    headers: HeaderFeed,
+    bodies: BodyFeed,
+    /// The parent of the last entry that was made, and when another may be made for it.
+    offered: (Hash, Time),
+    /// The end of the ledger's stream when it was last compared with this one.
+    compared: Cursor,
+    pub status: StreamStatus,
+}
+
+impl Composer {
+    /// With the old formats it asks for no annex.
+    pub fn new(id: NodeId, topology: &Topology, formats: Formats, compression: Compression) -> Self {
+        Self {
+            slot: topology.slot,
+            headers: HeaderFeed::new(id, topology),
+            bodies: BodyFeed::new(id, topology, formats, compression),
+            offered: Default::default(),
+            compared: Cursor::default(),
+            status: StreamStatus::default(),
+        }
+    }
+
+    pub fn receive(&mut self, id: u64, result: &LookupResult) {
+        self.headers.receive(id, result);
+        self.bodies.receive(id, result);
+    }
+
+    pub fn check_invariants(&self) {
+        self.bodies.check_invariants();
+    }
+
+    /// Whether these watermarks have published all that came before the switch of formats.
+    pub fn is_past_switch(&self, marks: &Watermarks) -> bool {
+        self.bodies.last_old_batch.is_some_and(|last| last <= marks.published.batch)
+    }
+
+    /// Keeps the feeds going. It gives the child of the observer's tip if that is due, and says when to be called again.
+    pub fn advance(&mut self, observer: &Observer, io: &mut dyn Io) -> (Option<Payload>, Time) {
+        let (Observer { watcher, fork_checker, .. }, now) = (observer, io.now());
+        let Some(view) = &watcher.view else { return (None, Time::MAX) };
+        let (finalized, tip) = (&view.standing.finalized.watermarks, &view.standing.tip.watermarks);
+        let (mut payload, mut wake) = (None, self.headers.advance(tip, io));
+        self.bodies.collect(finalized, now);
+        self.review_stream(tip);
+        if watcher.upheld.is_none() && watcher.next_request().is_none() && fork_checker.is_safe_to_post(now) {
+            match self.next_action(view, now) {
+                Action::Post => payload = self.compose(view, now),
+                Action::Wait(early) => wake = wake.min(now + early),
+                Action::Skip => {}
+            }
+        }
+        if fork_checker.has_matched() {
+            wake = wake.min(self.bodies.advance(finalized, tip, io));
+        }
+        (payload, wake)
+    }
+
+    fn review_stream(&mut self, tip: &Watermarks) {
+        let Some(encoder) = &self.bodies.encoder else { return };
+        let drain_rate = ENTRY_BYTES_MAX as f64 / self.slot.as_secs_f64() * encoder.compression_ratio();
+        // The comparison reads the window, so it is made only when either end has moved.
+        let has_moved = std::mem::replace(&mut self.compared, tip.cursor) != tip.cursor
+            || encoder.ready() != self.status.ready;
+        let has_diverged = if has_moved { has_diverged(encoder, tip) } else { self.status.has_diverged };
+        if has_diverged && !self.status.has_diverged {
+            tracing::error!(offset = tip.cursor.offset, "{DIVERGED}");
+        }
+        self.status = StreamStatus {
+            ready: encoder.ready(),
+            drain_bytes_per_second: drain_rate.ceil() as u64,
+            has_diverged,
+            encoded: encoder.done().seq,
+            window_bytes: encoder.window_bytes(),
+            mismatches: self.bodies.mismatches,
+        };
+    }
+
+    fn next_action(&mut self, LedgerView { standing, slot_end }: &LedgerView, now: Time) -> Action {
+        // A job has the encoder for a moment, and the next does not begin before this has had its turn.
+        let Some(encoder) = &self.bodies.encoder else { return Action::Skip };
+        if self.offered.0 == standing.head.tip().hash && now < self.offered.1 {
+            return Action::Wait(self.offered.1 - now);
+        }
+        let tip = &standing.tip.watermarks;
+        let newest = self.headers.waiting().last().map_or(tip.anchored.batch, |header| header.number);
+        let fills_entry = encoder.ready().saturating_sub(tip.cursor.offset) >= ENTRY_BYTES_MAX as u64;
+        next_action(SlotState {
+            slot: self.slot,
+            slot_left: slot_end.saturating_sub(now),
+            // Past the slot's end the head is stale, and it is read again first.
+            slot_is_free: standing.head.next_slot_is_free() && now <= *slot_end + self.slot / 12,
+            body_is_ready: fills_entry || encoder.done().batch >= newest,
+            is_contested: standing.is_tip_skipped,
+        })
+    }
+
+    fn compose(&mut self, LedgerView { standing, .. }: &LedgerView, now: Time) -> Option<Payload> {
+        let watermarks = standing.tip.watermarks;
+        // Unsigned entries count until a signed one, so that does not wait for more trading.
+        let must_sign = !standing.tip.is_signed && self.is_past_switch(&watermarks);
+        let empty = must_sign.then(|| Payload { headers: Vec::new(), watermarks, body: Default::default() });
+        let payload =
+            compose(&watermarks, self.headers.waiting(), self.bodies.encoder.as_ref()?).or(empty)?;
+        self.offered = (standing.head.tip().hash, now + RETRY_PERIOD);
+        Some(payload)
+    }
+}
+
+fn has_diverged(encoder: &BodyEncoder, tip: &Watermarks) -> bool {
+    encoder.ready() >= tip.cursor.offset && encoder.following(tip.cursor, tip.anchored.batch).is_none()
+}

@@ -1,0 +1,214 @@
+//! The part of an archive that makes the venue's entries, and signs each one whole.
+//!
+//! A signature on the headers alone would leave a poster free to put false bytes or watermarks under them, and only
+//! decoding could tell. So whoever holds the key must also be the one who compresses.
+//!
+//! It asks its own archive what any poster could, under the name [`NodeId::SIGNER`], and those messages never leave the node.
+
+use keelhaul_ledger_format::{Kind, Notice, Payload, Signed, SigningKey};
+use keelhaul_protocol::{
+    Fatal, Formats, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
+    archive::ArchiveMessage,
+    ledger::{Append, LedgerMessage, Request},
+};
+
+use crate::{Compression, Observer, composer::Composer};
+
+/// What an archive needs in order to sign.
+#[derive(Clone, Debug)]
+pub struct Signer {
+    /// The archives' key.
+    pub key: SigningKey,
+    /// Whether the venue may have posted entries before it had that key.
+    pub has_unsigned_past: bool,
+    /// How it compresses.
+    pub compression: Compression,
+}
+
+/// An archive that also offers the venue's next entry to the posters, once the switch of formats is on.
+pub struct Signing<N> {
+    archive: N,
+    formats_of: fn(&N) -> Formats,
+    id: NodeId,
+    topology: Topology,
+    signer: Signer,
+    /// Absent until the switch.
+    parts: Option<(Observer, Composer)>,
+    /// Why it last found that it may not sign.
+    objection: Option<&'static str>,
+}
+
+/// The node's own world, but that it keeps back the messages between the archive and its signer.
+struct Loopback<'a> {
+    io: &'a mut dyn Io,
+    is_local: &'a dyn Fn(NodeId, &Message) -> bool,
+    kept: Vec<Message>,
+}
+
+impl Io for Loopback<'_> {
+    fn now(&self) -> Time {
+        self.io.now()
+    }
+
+    fn uptime(&self) -> Time {
+        self.io.uptime()
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        self.io.wall_clock()
+    }
+
+    fn send(&mut self, to: NodeId, message: Message) {
+        if (self.is_local)(to, &message) { self.kept.push(message) } else { self.io.send(to, message) }
+    }
+
+    fn flush(&mut self) {
+        self.io.flush();
+    }
+
+    fn random(&mut self) -> u64 {
+        self.io.random()
+    }
+}
+
+impl<N: Node> Signing<N> {
+    /// Wraps the archive `id`, of which `formats_of` says whether its log has passed the switch.
+    pub fn new(
+        archive: N,
+        formats_of: fn(&N) -> Formats,
+        id: NodeId,
+        topology: &Topology,
+        signer: Signer,
+    ) -> Self {
+        Self { archive, formats_of, id, topology: topology.clone(), signer, parts: None, objection: None }
+    }
+
+    fn is_switched(&self) -> bool {
+        self.parts.is_some() || !self.topology.formats.max((self.formats_of)(&self.archive)).is_old()
+    }
+
+    /// Lets the archive work, and says whether it has answered the signer meanwhile.
+    fn with_archive<T>(&mut self, io: &mut dyn Io, work: impl FnOnce(&mut N, &mut dyn Io) -> T) -> (T, bool) {
+        let mut loopback = Loopback { io, is_local: &|to, _| to == NodeId::SIGNER, kept: Vec::new() };
+        let outcome = work(&mut self.archive, &mut loopback);
+        if let Some((observer, composer)) = &mut self.parts {
+            for message in &loopback.kept {
+                observer.receive(message, loopback.now());
+                if let Message::Archive(ArchiveMessage::LookupResult { id, result }) = message {
+                    composer.receive(*id, result);
+                }
+            }
+        }
+        (outcome, !loopback.kept.is_empty())
+    }
+
+    fn advance_signer(&mut self, io: &mut dyn Io) -> Time {
+        let Self { id, ref topology, ref signer, .. } = *self;
+        let (observer, composer) = self.parts.get_or_insert_with(|| {
+            (Observer::new(id, topology), Composer::new(id, topology, Formats::V0_5, signer.compression))
+        });
+        let objection = signer.objection(observer, topology);
+        if std::mem::replace(&mut self.objection, objection) != objection
+            && let Some(objection) = objection
+        {
+            tracing::error!("signing nothing: {objection}");
+        }
+        let (payload, wake) = composer.advance(observer, io);
+        if let Some(append) =
+            payload.filter(|_| objection.is_none()).and_then(|it| signer.sign(it, observer, composer))
+        {
+            io.send_each(
+                topology.of(Role::Poster),
+                LedgerMessage::Request { id: 0, request: Request::Append(append) },
+            );
+        }
+        let mut publication = observer.watcher.key().is_none().then(|| signer.publication());
+        let wake = wake.min(observer.advance_writing(&mut publication, io));
+        wake.min(observer.announce(topology, composer.status.drain_bytes_per_second, io))
+    }
+}
+
+impl Signer {
+    fn publication(&self) -> Request {
+        let notice = Notice::Key { key: self.key.public(), has_unsigned_past: self.has_unsigned_past };
+        Request::Post { body: notice.encode(), stamp: 0 }
+    }
+
+    fn objection(&self, Observer { watcher, .. }: &Observer, topology: &Topology) -> Option<&'static str> {
+        if watcher.key()?.key != self.key.public() {
+            return Some("the base ledger has published another venue's key");
+        }
+        let is_superseded = watcher.view.as_ref()?.standing.tip.generation != topology.generation_name;
+        is_superseded.then_some("the base ledger names another generation of this venue")
+    }
+
+    fn sign(
+        &self,
+        payload: Payload,
+        Observer { watcher, .. }: &Observer,
+        composer: &Composer,
+    ) -> Option<Append> {
+        let standing = &watcher.view.as_ref()?.standing;
+        let (tip, parent) = (standing.tip, standing.head.tip());
+        // An auditor of 0.4 must meet the change of level before any entry that it cannot read.
+        if watcher.key()?.has_unsigned_past && !tip.is_signed && !composer.is_past_switch(&tip.watermarks) {
+            return Some(Append::after(parent, payload.encode()));
+        }
+        Some(Signed { generation: tip.generation, kind: Kind::Batches, payload }.sign(&self.key, parent))
+    }
+}
+
+impl<N: Node> Node for Signing<N> {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            Message::Ledger(_) => {
+                self.parts.iter_mut().for_each(|(observer, _)| observer.receive(&message, io.now()))
+            }
+            // On a thief's word it would prune what is not yet published.
+            Message::Settlement(_) if from.role == Role::Poster && self.is_switched() => {}
+            _ => self.with_archive(io, |archive, io| archive.receive(from, message, io)).0?,
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let id = self.id;
+        let is_local = |to, message: &Message| {
+            to == id || matches!(message, Message::Archive(ArchiveMessage::Lookup { .. }))
+        };
+        let mut loopback = Loopback { io, is_local: &is_local, kept: Vec::new() };
+        let signer_due = if self.is_switched() { self.advance_signer(&mut loopback) } else { Time::MAX };
+        let for_archive = loopback.kept;
+        let (archive_due, has_answered) = self.with_archive(io, |archive, io| {
+            for_archive.into_iter().try_for_each(|message| archive.receive(NodeId::SIGNER, message, io))?;
+            archive.advance(io)
+        });
+        Ok(archive_due?.min(if has_answered { io.now() } else { signer_due }))
+    }
+
+    fn check_invariants(&self) {
+        self.archive.check_invariants();
+        if let Some((observer, composer)) = &self.parts {
+            observer.check_invariants();
+            composer.check_invariants();
+        }
+    }
+
+    fn reconfigure(&mut self, topology: &Topology) {
+        self.topology = topology.clone();
+        self.archive.reconfigure(topology);
+    }
+
+    /// An outage of the ledger must not make an archive unhealthy, so the signer adds only metrics.
+    fn report(&self) -> Report {
+        let parts = self.parts.as_ref();
+        let (skipped_count, status) = parts
+            .map(|(observer, composer)| (observer.watcher.skipped_count, composer.status))
+            .unwrap_or_default();
+        status.add_to(self.archive.report()).counter(
+            "entries_skipped_total",
+            "Entries on the base ledger that bear the venue's name and do not count.",
+            skipped_count,
+        )
+    }
+}
