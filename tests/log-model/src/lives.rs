@@ -5,8 +5,9 @@
 
 use crate::{
     Action as Any, Check, Flaw, State,
-    raft::{self, REPLICAS, Replica, Role},
+    raft::{self, REPLICAS_MAX, Replica, Role},
     recovery,
+    roster::Set,
 };
 
 /// Only the doubled replica's lives are numbered.
@@ -16,12 +17,17 @@ pub struct Lives {
     own: u8,
     aside: Option<(Replica, u8)>,
     /// The newest that each peer knows of.
-    known: [u8; REPLICAS],
+    known: [u8; REPLICAS_MAX],
     /// The least that a peer which has restarted will hear in the first round of a census.
-    in_first_round: [u8; REPLICAS],
+    in_first_round: [u8; REPLICAS_MAX],
 }
 
 impl Lives {
+    /// The peers that have not heard of the process that is in the doubled replica's place.
+    pub fn unaware(&self, doubled: usize, check: &Check) -> Set {
+        (0..check.size).map(|peer| Set::from(peer != doubled && self.known[peer] < self.own) << peer).sum()
+    }
+
     pub fn aside_mut(&mut self) -> Option<&mut Replica> {
         self.aside.as_mut().map(|(replica, _)| replica)
     }
@@ -36,9 +42,9 @@ pub enum Action {
     Announce(usize),
 }
 
-pub fn actions() -> impl Iterator<Item = Action> {
-    let starts = (0..=crate::Bounds::ENTRIES_MAX).map(Some).chain([None]).map(Action::StartTwin);
-    starts.chain((0..REPLICAS).map(Action::Announce)).chain([Action::Swap])
+pub fn actions(size: usize, entries: usize) -> impl Iterator<Item = Action> {
+    let starts = (0..=entries).map(Some).chain([None]).map(Action::StartTwin);
+    starts.chain((0..size).map(Action::Announce)).chain([Action::Swap])
 }
 
 /// `None` if the action is not possible in this state.
@@ -79,8 +85,9 @@ pub fn admit(state: &mut State, action: Any, check: &Check) -> Option<()> {
             if id != doubled {
                 let heard = std::mem::take(&mut state.lives.in_first_round[id]);
                 learn(state, id, heard, doubled);
-            } else if !recovery::is_in_census(&state.replicas[id]) {
-                (0..REPLICAS).all(|peer| peer == id || state.lives.known[peer] >= own).then_some(())?;
+            } else {
+                let needed = if check.history.is_some() { 1 << peer } else { Set::MAX };
+                (state.lives.unaware(id, check) & needed == 0).then_some(())?;
             }
             (peer, id)
         }
@@ -93,10 +100,14 @@ pub fn admit(state: &mut State, action: Any, check: &Check) -> Option<()> {
         Any::Recovery(RestartEmpty(id) | RestartOld(id, _)) => {
             (Some(own) > other).then_some(())?;
             state.lives.known[id] = 0;
-            let heard = state.lives.known.into_iter().max().filter(|_| check.flaw != Some(Flaw::NoHearsay));
+            let awaited = state.committed.last().map_or(Set::MAX, |entry| entry.roster.counted);
+            let known = (0..check.size).filter(|it| awaited & 1 << it != 0).map(|it| state.lives.known[it]);
+            let heard = known.max().filter(|_| check.flaw != Some(Flaw::NoHearsay));
             state.lives.in_first_round[id] = heard.unwrap_or(0);
             return Some(());
         }
+        // A twin is an old disk, of which there may be none once `resume` has overruled a roster.
+        Any::Recovery(Resume { .. }) => return check.history.is_none().then_some(()),
         _ => return Some(()),
     };
     if from == doubled || to == doubled {

@@ -1,22 +1,26 @@
-//! Checks that the replicated log never forks, in every state that three replicas can reach within some bounds.
+//! Checks that the replicated log never forks, in every state that a few replicas can reach within some bounds.
 //!
-//!     cargo run --release --manifest-path tests/log-model/Cargo.toml [TERMS ENTRIES RESTARTS]
+//!     cargo run --release --manifest-path tests/log-model/Cargo.toml [TERMS ENTRIES RESTARTS [FILTER]]
 //!
-//! `raft` has elections and commits, `recovery` has restarts, empty and old disks, `bootstrap` and `resume`, and
-//! `lives` has two processes under one name. Each [`Check`] either must hold, or takes one protection away and must then fork, which shows that the bounds are wide
+//! `raft` has elections and commits, `recovery` has restarts, empty and old disks, `bootstrap` and `resume`, `roster` has
+//! excuses and changes of size, and `lives` has two processes under one name.
+//! Each [`Check`] either must hold, or takes one protection away and must then fork, which shows that the bounds are wide
 //! enough to matter. journal/checking-the-log-by-model.md says what the model leaves out.
 
+mod checks;
 mod lives;
 mod raft;
 mod recovery;
+mod roster;
 
-use std::process::ExitCode;
+use std::{collections::HashMap, process::ExitCode};
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::{
     lives::Lives,
-    raft::{Log, REPLICAS, Replica, Role},
+    raft::{Entry, Leadership, Log, Replica, Role},
+    roster::{Roster, Standing},
 };
 
 const SAFETY: &str = "no committed entry is replaced";
@@ -25,12 +29,13 @@ const PROGRESS: &str = "all take part again after every restart has been used";
 #[derive(Clone, Copy, Debug)]
 struct Bounds {
     terms: u8,
+    /// Beyond those of the history.
     entries: usize,
     restarts: u8,
 }
 
 impl Bounds {
-    const ENTRIES_MAX: usize = 3;
+    const ENTRIES_MAX: usize = 7;
 }
 
 /// Which disks may be old or empty together.
@@ -51,10 +56,27 @@ enum Flaw {
     OlderLivesCount,
     /// A replica knows only of the lives that have spoken to it.
     NoHearsay,
+    ExcusedCount,
+    ExcusesAtOnce,
+    ReadmitsAtOnce,
+    RemovesAtOnce,
+    /// A leader changes the roster again before the last change is committed.
+    ChangesOverlap,
+    /// It changes the roster before it has committed an entry of its own term.
+    ChangesBeforeCommitting,
+    /// A census goes by the asker's roster, and not by the best log's.
+    GoesByItsOwnRoster,
+    /// A disk forgets while the replica that `resume` went on without still believes in its roster.
+    ForgetsAfterOverruling,
 }
 
 #[derive(Clone)]
 struct Check {
+    /// How many replicas there are, and how many of them the log began with.
+    size: usize,
+    founders: usize,
+    /// The entries that are committed at the start, each of which gives a replica a standing. Without any, the roster is fixed.
+    history: Option<&'static [(usize, Standing)]>,
     forgetting: Forgetting,
     /// Whether all that was committed reaches a witness at once. Without that, nobody runs `bootstrap` again.
     has_witnesses: bool,
@@ -65,13 +87,52 @@ struct Check {
     all_actions: Vec<Action>,
 }
 
+impl Check {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    /// How long a log may grow.
+    fn entries(&self) -> usize {
+        Bounds::ENTRIES_MAX.min(self.history.unwrap_or_default().len() + self.bounds.entries)
+    }
+
+    fn with_actions(self) -> Self {
+        let all_actions = raft::actions(self.size, self.entries())
+            .map(Action::Raft)
+            .chain(recovery::actions(self.size, self.entries()).map(Action::Recovery))
+            .chain(
+                lives::actions(self.size, self.entries())
+                    .map(Action::Lives)
+                    .filter(|_| self.doubled.is_some()),
+            )
+            .chain(roster::actions(self.size).map(Action::Roster).filter(|_| self.history.is_some()))
+            // With a fixed roster, a leader that stands again gains nothing by it. With its own, it may.
+            .chain(self.history.map(|_| Action::Raft(raft::Action::Resign(0))))
+            // With four replicas, `resume` makes too many states.
+            .filter(|it| self.size == 3 || !matches!(it, Action::Recovery(recovery::Action::Resume { .. })))
+            .collect();
+        Self { all_actions, ..self }
+    }
+
+    fn name(&self) -> String {
+        let Self { size, forgetting, has_witnesses, doubled, flaw, .. } = self;
+        let history = self.history.map(|history| format!(", after {history:?}")).unwrap_or_default();
+        format!(
+            "{size} replicas, {forgetting:?}, witnesses {has_witnesses}, doubled {doubled:?}, flaw {flaw:?}{history}"
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
-    replicas: [Replica; REPLICAS],
+    replicas: Vec<Replica>,
     lives: Lives,
     /// The most that any leader has committed. It and the rest are the checker's, and no replica reads them.
     committed: Log,
     has_forked: bool,
+    /// Whether `resume` has had an excused replica counted.
+    was_overruled: bool,
     elections: u8,
     restarts: u8,
 }
@@ -81,21 +142,34 @@ enum Action {
     Raft(raft::Action),
     Recovery(recovery::Action),
     Lives(lives::Action),
+    Roster(roster::Change),
 }
 
 impl Model for Check {
     type State = State;
     type Action = Action;
 
-    /// A log that has just elected its first leader. Any later state of a new log is like one that follows this.
+    /// A log whose first leader has committed the history. Each entry has reached only those that it counts.
     fn init_states(&self) -> Vec<State> {
-        let replica = |role| Replica { is_whole: true, term: 1, log: Log::new(), role };
-        let (leader, follower) = (Role::Leader(Default::default()), Role::Follower { has_voted: true });
-        let replicas = [leader, follower, follower].map(replica);
+        let role = Role::Follower { has_voted: true };
+        let mut replicas =
+            vec![Replica { is_whole: true, term: 1, log: Log::new(), role, vouched: 0 }; self.size];
+        let (mut committed, mut roster) = (Log::new(), Roster::of_first(self.founders));
+        let mut leadership = Leadership::default();
+        for &(peer, standing) in self.history.unwrap_or_default() {
+            roster = roster.with(peer, standing);
+            committed.push(Entry { term: 1, election: 0, roster });
+            leadership.committed += 1;
+            for id in (0..self.size).filter(|id| roster.counted & 1 << id != 0) {
+                (replicas[id].log, leadership.matched[id]) = (committed, leadership.committed);
+            }
+        }
+        replicas[0].role = Role::Leader(leadership);
         vec![State {
             replicas,
             lives: Lives::default(),
-            committed: Log::new(),
+            committed,
+            was_overruled: false,
             has_forked: false,
             elections: 0,
             restarts: 0,
@@ -111,7 +185,8 @@ impl Model for Check {
         lives::admit(&mut state, action, self)?;
         match action {
             Action::Lives(action) => lives::act(&mut state, action, self),
-            Action::Raft(action) => raft::act(&mut state, action, &self.bounds),
+            Action::Raft(action) => raft::act(&mut state, action, self),
+            Action::Roster(change) => roster::act(&mut state, change, self),
             Action::Recovery(action) => recovery::act(&mut state, action, self),
         }?;
         Some(state)
@@ -128,44 +203,34 @@ impl Model for Check {
     }
 }
 
+fn findings(checker: impl Checker<Check>) -> (HashMap<&'static str, Vec<Action>>, usize) {
+    let checker = checker.join();
+    let paths = checker.discoveries().into_iter().map(|(name, path)| (name, path.into_actions()));
+    (paths.collect(), checker.unique_state_count())
+}
+
 fn main() -> ExitCode {
     let numbers: Vec<u8> =
-        std::env::args().skip(1).map(|it| it.parse().expect("a bound is a number")).collect();
+        std::env::args().skip(1).take(3).map(|it| it.parse().expect("a bound is a number")).collect();
     let [terms, entries, restarts] = numbers.try_into().unwrap_or([2, 1, 2]);
-    let bounds = Bounds { terms, entries: Bounds::ENTRIES_MAX.min(entries.into()), restarts };
-    let all_actions: Vec<_> = raft::actions()
-        .map(Action::Raft)
-        .chain(recovery::actions().map(Action::Recovery))
-        .chain(lives::actions().map(Action::Lives))
-        .collect();
+    let filter = std::env::args().nth(4).unwrap_or_default();
+    let checks = checks::all(Bounds { terms, entries: entries.into(), restarts });
     let mut outcome = ExitCode::SUCCESS;
-    for (forgetting, has_witnesses, doubled, flaw, must_hold) in [
-        (Forgetting::OneAtATime, false, None, None, true),
-        (Forgetting::AnyEmpty, false, None, None, true),
-        (Forgetting::Any, true, None, None, true),
-        (Forgetting::Any, false, None, None, false),
-        (Forgetting::AnyEmpty, false, None, Some(Flaw::EmptyDisksCount), false),
-        (Forgetting::OneAtATime, false, None, Some(Flaw::UncommittedMarker), false),
-        (Forgetting::OneAtATime, false, None, Some(Flaw::VotesInTheTermOfJoining), false),
-        (Forgetting::Any, true, None, Some(Flaw::ResumesOldDisks), false),
-        (Forgetting::OneAtATime, false, Some(0), Some(Flaw::OlderLivesCount), false),
-        (Forgetting::OneAtATime, false, Some(0), Some(Flaw::NoHearsay), false),
-        (Forgetting::OneAtATime, false, Some(0), None, true),
-        (Forgetting::OneAtATime, false, Some(1), None, true),
-    ] {
-        let check =
-            Check { forgetting, has_witnesses, doubled, flaw, bounds, all_actions: all_actions.clone() };
+    for check in checks.into_iter().filter(|check| check.name().contains(&filter)).map(Check::with_actions) {
+        let must_hold = check.flaw.is_none() && (check.forgetting != Forgetting::Any || check.has_witnesses);
+        print!("{}: ", check.name());
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
-        let checker =
-            check.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-        print!("{forgetting:?}, witnesses {has_witnesses}, doubled {doubled:?}, flaw {flaw:?}: ");
-        let fork = checker.discovery(SAFETY).map(|path| path.into_actions());
+        let checker = check.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+        // Depth first takes less memory, and breadth first finds the shortest fork.
+        let (discoveries, state_count) =
+            if must_hold { findings(checker.spawn_dfs()) } else { findings(checker.spawn_bfs()) };
+        let fork = discoveries.get(SAFETY);
         match &fork {
-            None => println!("holds in all {} states", checker.unique_state_count()),
+            None => println!("holds in all {state_count} states"),
             Some(actions) if must_hold => println!("FORKS: {actions:?}"),
             Some(actions) => println!("forks, as it should, in {} steps", actions.len()),
         }
-        if fork.is_none() != must_hold || (must_hold && checker.discovery(PROGRESS).is_none()) {
+        if fork.is_none() != must_hold || (must_hold && !discoveries.contains_key(PROGRESS)) {
             println!("  That is not as it should be.");
             outcome = ExitCode::FAILURE;
         }

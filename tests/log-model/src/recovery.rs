@@ -1,11 +1,12 @@
 //! Restarts, and how a replica comes to take part again. It follows `crates/platform/replicated-log/src/recovery`.
 //!
 //! A census begins with the first answer of its second round. Each peer answers at a time of its own, and a peer that
-//! restarts before it has answered spoils the census, as its new incarnation does in the code.
+//! restarts before it has answered begins the census anew by its answer, as its new incarnation does in the code.
 
 use crate::{
-    Bounds, Check, Flaw, Forgetting, State,
-    raft::{Position, QUORUM, REPLICAS, Replica, Role},
+    Check, Flaw, Forgetting, State,
+    raft::{Position, Replica, Role},
+    roster::{Roster, Set},
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -13,6 +14,8 @@ pub struct Recovery {
     census: Option<Census>,
     warm: Option<Position>,
     cold: Option<Position>,
+    /// Whether that will do for an empty disk too, since a replica of every quorum has run on.
+    is_covered: bool,
     /// The peer that `resume` has excused.
     absent: Option<usize>,
     pub memory: Memory,
@@ -29,10 +32,12 @@ pub enum Memory {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Census {
-    awaited: [bool; REPLICAS],
-    best: Position,
-    whole_count: u8,
-    joined_count: u8,
+    answered: Set,
+    /// Those whose answer would be a first one.
+    unknown: Set,
+    best: (Position, Roster),
+    whole: Set,
+    joined: Set,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,22 +66,22 @@ pub enum Action {
     },
 }
 
-pub fn actions() -> impl Iterator<Item = Action> {
-    let of_one = |id| {
-        let pairs = (0..REPLICAS).filter(move |&peer| peer != id).flat_map(move |peer| {
-            let copies = (1..=Bounds::ENTRIES_MAX).map(move |length| Action::Copy { id, peer, length });
+pub fn actions(size: usize, entries: usize) -> impl Iterator<Item = Action> {
+    let of_one = move |id| {
+        let pairs = (0..size).filter(move |&peer| peer != id).flat_map(move |peer| {
+            let copies = (1..=entries).map(move |length| Action::Copy { id, peer, length });
             copies.chain([Action::HearAnswer { id, peer }, Action::HearMarker { id, leader: peer }])
         });
         let own = [Action::Restart, Action::RestartEmpty, Action::Join].map(|it| it(id));
-        let old = (0..=Bounds::ENTRIES_MAX).map(move |length| Action::RestartOld(id, length));
+        let old = (0..=entries).map(move |length| Action::RestartOld(id, length));
         pairs.chain(own).chain(old).chain([Action::Resume { absent: id }])
     };
-    (0..REPLICAS).flat_map(of_one).chain([Action::Bootstrap])
+    (0..size).flat_map(of_one).chain([Action::Bootstrap])
 }
 
 /// `None` if the action is not possible in this state.
 pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
-    let has = |flaw| check.flaw == Some(flaw);
+    let has = |flaw| check.has(flaw);
     match action {
         Action::Restart(id) => restart(state, id, Memory::True, check)?,
         Action::RestartEmpty(id) => {
@@ -92,15 +97,7 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
             replica.log.truncate(length);
             replica.term = replica.last().0;
         }
-        Action::HearAnswer { id, peer } => {
-            let [own, peer_replica] = state.replicas.get_disjoint_mut([id, peer]).ok()?;
-            own.term = own.term.max(peer_replica.term);
-            let last = own.last();
-            let recovery = recovery_of(own).filter(|it| it.warm.is_none_or(|target| last < target))?;
-            let awaited = std::array::from_fn(|peer| peer != id && Some(peer) != recovery.absent);
-            recovery.census.get_or_insert(Census { awaited, ..Census::default() });
-            hear_answer(recovery, peer, peer_replica)?;
-        }
+        Action::HearAnswer { id, peer } => hear_answer(state, id, peer, check)?,
         Action::HearMarker { id, leader } => {
             let [own, leader] = state.replicas.get_disjoint_mut([id, leader]).ok()?;
             let Role::Leader(leadership) = leader.role else { return None };
@@ -120,8 +117,10 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
         Action::Join(id) => {
             let is_cleared = !check.has_witnesses || state.replicas[id].log.starts_with(&state.committed);
             let own = &mut state.replicas[id];
-            let Recovery { warm, cold, .. } = *recovery_of(own)?;
-            (own.last() >= warm.or(cold.filter(|_| own.is_whole && is_cleared))?).then_some(())?;
+            let Recovery { warm, cold, is_covered, absent, .. } = *recovery_of(own)?;
+            let cold = cold.filter(|_| (own.is_whole || is_covered) && is_cleared);
+            (own.last() >= warm.or(cold)?).then_some(())?;
+            absent.into_iter().for_each(|absent| vouch(own, absent, check));
             (own.is_whole, own.role) =
                 (true, Role::Follower { has_voted: !has(Flaw::VotesInTheTermOfJoining) });
             // States that differ only in what no longer matters are made equal.
@@ -138,18 +137,32 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
         }
         Action::Resume { absent } => {
             for (_, replica) in state.replicas.iter_mut().enumerate().filter(|&(id, _)| id != absent) {
-                replica.is_whole.then_some(())?;
+                let roster = replica.roster(check);
+                (replica.is_whole && roster.has_majority(!(1 << absent))).then_some(())?;
+                if replica.has_joined() {
+                    vouch(replica, absent, check);
+                }
                 let Some(recovery) = recovery_of(replica) else { continue };
                 (recovery.memory != Memory::Old || has(Flaw::ResumesOldDisks)).then_some(())?;
                 (recovery.absent, recovery.census) = (Some(absent), None);
             }
         }
     }
-    Some(())
+    state.was_overruled |= state.replicas.iter().any(|replica| replica.vouched != 0);
+    let is_sound = !state.was_overruled || state.replicas.iter().all(|it| memory_of(it) == Memory::True);
+    (is_sound || has(Flaw::ForgetsAfterOverruling)).then_some(())
 }
 
-pub fn is_in_census(replica: &Replica) -> bool {
-    matches!(replica.role, Role::Recovering(Recovery { census: Some(_), .. }))
+/// If no quorum is left without the absent one, all the other voters count.
+fn vouch(replica: &mut Replica, absent: usize, check: &Check) {
+    let roster = replica.roster(check);
+    if !roster.has_majority(roster.counted & !(1 << absent)) {
+        replica.vouched = roster.voters & !roster.counted;
+    }
+}
+
+fn memory_of(replica: &Replica) -> Memory {
+    if let Role::Recovering(recovery) = replica.role { recovery.memory } else { Memory::True }
 }
 
 fn recovery_of(replica: &mut Replica) -> Option<&mut Recovery> {
@@ -157,12 +170,8 @@ fn recovery_of(replica: &mut Replica) -> Option<&mut Recovery> {
 }
 
 fn restart(state: &mut State, id: usize, memory: Memory, check: &Check) -> Option<()> {
-    let memory_of = |replica: &Replica| match replica.role {
-        Role::Recovering(recovery) => recovery.memory,
-        _ => Memory::True,
-    };
     let mut others =
-        (0..REPLICAS).filter(|&other| other != id).map(|other| memory_of(&state.replicas[other]));
+        (0..state.replicas.len()).filter(|&other| other != id).map(|other| memory_of(&state.replicas[other]));
     let is_allowed = match check.forgetting {
         _ if memory == Memory::True => true,
         Forgetting::OneAtATime => others.all(|other| other == Memory::True),
@@ -173,11 +182,13 @@ fn restart(state: &mut State, id: usize, memory: Memory, check: &Check) -> Optio
     state.restarts += 1;
     let memory = if memory == Memory::True { memory_of(&state.replicas[id]) } else { memory };
     state.replicas[id].role = Role::Recovering(Recovery { memory, ..Recovery::default() });
+    state.replicas[id].vouched = 0;
     for replica in state.replicas.iter_mut().chain(state.lives.aside_mut()) {
         match &mut replica.role {
             Role::Leader(leadership) => leadership.length_at_start[id] = replica.log.len() as u8,
             Role::Recovering(recovery) => {
-                recovery.census.take_if(|census| census.awaited[id]);
+                recovery.census.iter_mut().for_each(|census| census.unknown |= 1 << id & !census.answered);
+                recovery.census.take_if(|census| census.unknown != 0 && check.history.is_none());
             }
             _ => {}
         }
@@ -185,23 +196,41 @@ fn restart(state: &mut State, id: usize, memory: Memory, check: &Check) -> Optio
     Some(())
 }
 
-fn hear_answer(recovery: &mut Recovery, peer: usize, answer: &Replica) -> Option<()> {
-    let census = recovery.census.as_mut().filter(|census| census.awaited[peer])?;
-    census.awaited[peer] = false;
-    census.best = census.best.max(answer.last());
-    census.whole_count += u8::from(answer.is_whole);
-    census.joined_count += u8::from(answer.has_joined());
-    if let Some(census) = recovery.census.take_if(|census| !census.awaited.contains(&true)) {
-        if usize::from(census.joined_count) >= QUORUM && recovery.absent.is_none() {
-            prove(recovery, census.best);
+fn hear_answer(state: &mut State, id: usize, peer: usize, check: &Check) -> Option<()> {
+    let unknown = if check.doubled == Some(id) { state.lives.unaware(id, check) } else { 0 };
+    let [own, answer] = state.replicas.get_disjoint_mut([id, peer]).ok()?;
+    own.term = own.term.max(answer.term);
+    let (last, own_roster) = (own.last(), own.roster(check));
+    let recovery = recovery_of(own).filter(|it| it.warm.is_none_or(|target| last < target))?;
+    recovery.census.take_if(|census| census.unknown & 1 << peer != 0);
+    let census = recovery.census.get_or_insert(Census { answered: 1 << id, unknown, ..Census::default() });
+    (census.answered & 1 << peer == 0 && recovery.absent != Some(peer)).then_some(())?;
+    census.answered |= 1 << peer;
+    census.best = census.best.max((answer.last(), answer.roster(check)));
+    census.whole |= Set::from(answer.is_whole) << peer;
+    census.joined |= Set::from(answer.has_joined()) << peer;
+    let (_, roster) = if check.has(Flaw::GoesByItsOwnRoster) {
+        (last, own_roster)
+    } else {
+        census.best.max((last, own_roster))
+    };
+    let awaited = roster.awaited & !recovery.absent.map_or(0, |absent| 1 << absent);
+    if let Some(Census { best: (best, _), whole, joined, .. }) =
+        recovery.census.take_if(|census| awaited & !census.answered == 0)
+    {
+        if roster.has_majority(joined) && recovery.absent.is_none() {
+            prove(recovery, best);
         }
-        recovery.cold =
-            (usize::from(census.whole_count) + 1 >= QUORUM && recovery.warm.is_none()).then_some(census.best);
+        if recovery.warm.is_none() {
+            let stopped = (roster.awaited & !joined).count_ones();
+            recovery.is_covered = 2 * stopped < roster.voters.count_ones() && recovery.absent.is_none();
+            recovery.cold = (recovery.is_covered || roster.has_majority(whole | 1 << id)).then_some(best);
+        }
     }
     Some(())
 }
 
 fn prove(recovery: &mut Recovery, target: Position) {
     recovery.warm = Some(recovery.warm.map_or(target, |earlier| earlier.min(target)));
-    recovery.cold = None;
+    (recovery.cold, recovery.is_covered) = (None, false);
 }

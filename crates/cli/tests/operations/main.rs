@@ -30,6 +30,7 @@ mod process;
 mod programs;
 mod reconciliation;
 mod recovery;
+mod rosters;
 mod rotation;
 mod s3_server;
 mod spoilt_store;

@@ -21,6 +21,10 @@ pub trait Io {
     fn send(&mut self, to: NodeId, message: Message);
     /// Starts on their way all messages sent so far. Call it before blocking, as on an fsync.
     fn flush(&mut self) {}
+    /// Whether a node's machine refused the latest connection, which suggests that its process has ended.
+    fn has_stopped(&self, _node: NodeId) -> bool {
+        false
+    }
     /// A number that an earlier life of this node did not draw.
     fn random(&mut self) -> u64;
 }
@@ -42,7 +46,7 @@ pub trait Node {
     /// It is also called after every burst of messages.
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal>;
 
-    /// Learns that nodes were added or removed. Only sequencers, archives and ledgers never are.
+    /// Learns that nodes were added or removed. Only archives never are.
     /// It has no default, as a node that forgot it would never tell a new one anything.
     fn reconfigure(&mut self, topology: &Topology);
 

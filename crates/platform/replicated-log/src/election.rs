@@ -41,6 +41,8 @@ enum Resignation {
     QuorumIsSilent,
     HeirIsQuicker,
     PreferredSiteIsReady,
+    /// A leader never changes its own standing, so another must let it go.
+    IsLeaving,
 }
 
 /// What a leader knows of one follower.
@@ -83,7 +85,7 @@ pub struct Election {
 impl Election {
     pub fn new(member: &Member, topology: &Topology) -> Self {
         Self {
-            sites: topology.of(member.id.role).map(|node| (peer_of(node), topology.site_of(node))).collect(),
+            sites: sites(member, topology),
             ranking: Ranking::new(member),
             last_leader: raft::INVALID_ID,
             outdone: raft::INVALID_ID,
@@ -101,6 +103,15 @@ impl Election {
         }
     }
 
+    pub fn reconfigure(&mut self, member: &Member, topology: &Topology) {
+        self.sites = sites(member, topology);
+    }
+
+    /// A member that is no longer listed is the least preferred.
+    fn site(&self, peer: Peer) -> Site {
+        self.sites.get(&peer).copied().unwrap_or(Site(u16::MAX))
+    }
+
     /// Hands a peer's message to Raft, and sets the timers by what it did.
     pub fn step(&mut self, member: &mut Member, message: Message, incarnation: Incarnation) {
         let Message { msg_type: kind, from, term, commit, reject, log_term, index, .. } = message;
@@ -116,6 +127,7 @@ impl Election {
         if is_ignored || member.raft.step(message).is_err() {
             return;
         }
+        member.follow_roster();
         let last =
             Position { term: member.raft.raft_log.last_term(), index: member.raft.raft_log.last_index() };
         let answer = member.raft.msgs.get_mut(queued_before);
@@ -184,7 +196,11 @@ impl Election {
                 tracing::debug!(%leader, term = member.raft.term, "the leader is silent; asking for pre-votes");
             }
             self.campaign_after(member, member.timers.timeout() / 2);
-            member.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
+            if member.counted().contains(member.raft.id) {
+                member.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
+            } else {
+                member.step_down(member.raft.term);
+            }
         }
         if member.is_leader()
             && let Some(cause) = self.cause_to_resign(member)
@@ -214,7 +230,7 @@ impl Election {
 
     /// Plans the first campaign of a replica that has just joined.
     pub fn on_join(&mut self, member: &Member) {
-        let is_preferred = self.sites.values().all(|&site| self.sites[&member.raft.id] <= site);
+        let is_preferred = self.sites.values().all(|&site| self.site(member.raft.id) <= site);
         let head_start = if is_preferred { Duration::ZERO } else { HEAD_START };
         self.campaign_after(member, member.timers.timeout() + head_start);
     }
@@ -238,7 +254,7 @@ impl Election {
             peer == self.outdone,
             peer == self.last_leader,
             score.is_none(),
-            self.sites[&peer],
+            self.site(peer),
             score,
             after_leader,
         )
@@ -246,7 +262,7 @@ impl Election {
 
     fn campaign_at(&self, member: &Member) -> Duration {
         let own_turn = self.turn(member, member.raft.id);
-        let earlier = member.peers.iter().filter(|&&peer| self.turn(member, peer) < own_turn).count();
+        let earlier = member.counted().iter().filter(|&peer| self.turn(member, peer) < own_turn).count();
         let ((since, wait), wait_max) = (self.planned, self.wait_max(member));
         // A leader that was only idle needs a trip to show that it has the work too.
         let earliest =
@@ -276,7 +292,7 @@ impl Election {
 
     fn on_follower_heard(&mut self, member: &Member, from: Peer) {
         let now = member.now();
-        let Some(follower) = self.followers.get_mut(&from) else { return };
+        let follower = self.followers.entry(from).or_insert(Follower { heard_at: now, steady_since: now });
         if now >= follower.heard_at + member.timers.timeout() {
             follower.steady_since = now;
         }
@@ -286,7 +302,7 @@ impl Election {
     /// Gives a rival that has our pre-vote the time to win. Of two that campaign at once, the one in the preferred
     /// site goes on, or else the lower.
     fn yield_to(&mut self, member: &mut Member, rival: Peer) {
-        let priority = |peer: Peer| (self.sites[&peer], peer);
+        let priority = |peer: Peer| (self.site(peer), peer);
         if member.raft.state == StateRole::PreCandidate && priority(rival) < priority(member.raft.id) {
             member.step_down(member.raft.term);
         }
@@ -300,7 +316,7 @@ impl Election {
             tracing::info!(term = member.raft.term, "elected leader");
             // Every follower gets a full timeout in which to answer.
             let fresh = Follower { heard_at: member.now(), steady_since: member.now() };
-            self.followers = member.peers.iter().map(|&peer| (peer, fresh)).collect();
+            self.followers = member.peers().iter().map(|peer| (peer, fresh)).collect();
             (self.last_leader, self.outdone) = (member.raft.id, raft::INVALID_ID);
             self.ranking.outranked_since = None;
             for (&voter, &(term, last)) in &self.voters {
@@ -320,25 +336,33 @@ impl Election {
 
     fn cause_to_resign(&mut self, member: &Member) -> Option<Resignation> {
         let now = member.now();
-        let heir = member.peers.iter().copied().min_by_key(|&peer| self.turn(member, peer));
+        let heir = (member.peers() & member.counted()).iter().min_by_key(|&peer| self.turn(member, peer));
         let is_outranked = heir.is_some_and(|heir| self.ranking.is_outranked(member, heir));
         let mut heard =
             self.followers.iter().filter(|(_, follower)| now < follower.heard_at + member.timers.timeout());
+        let is_leaving = !member.listed.contains(member.raft.id);
         let can_take_over = |(&peer, follower): (&Peer, &Follower)| {
-            self.sites[&peer] < self.sites[&member.raft.id]
-                && now >= follower.steady_since + self.handover_delay.delay()
+            self.site(peer) < self.site(member.raft.id)
+                && member.counted().contains(peer)
+                && now
+                    >= follower.steady_since
+                        + if is_leaving { member.timers.timeout() } else { self.handover_delay.delay() }
                 && member
                     .raft
                     .prs()
                     .get(peer)
                     .is_some_and(|sent| sent.matched >= member.raft.raft_log.committed)
         };
-        if heard.clone().count() + 1 < member.quorum() {
+        if !member.is_quorum(heard.clone().map(|(&peer, _)| peer).chain([member.raft.id]).collect()) {
             Some(Resignation::QuorumIsSilent)
         } else if is_outranked {
             Some(Resignation::HeirIsQuicker)
         } else {
-            heard.any(can_take_over).then_some(Resignation::PreferredSiteIsReady)
+            heard.any(can_take_over).then_some(if is_leaving {
+                Resignation::IsLeaving
+            } else {
+                Resignation::PreferredSiteIsReady
+            })
         }
     }
 
@@ -352,4 +376,8 @@ impl Election {
         member.step_down(member.raft.term);
         self.campaign_after(member, member.timers.timeout());
     }
+}
+
+fn sites(member: &Member, topology: &Topology) -> BTreeMap<Peer, Site> {
+    topology.of(member.id.role).map(|node| (peer_of(node), topology.site_of(node))).collect()
 }

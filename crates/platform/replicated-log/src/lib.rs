@@ -7,10 +7,12 @@
 //! forgotten. `journal/restarting-without-trusting-the-disk.md` has the argument. Of two processes with one name,
 //! only the newer of those `lives` counts. A log begins, or goes on without
 //! a replica that it should have waited for, only on the word of an [`operator`].
+//! The log's own `roster` says which those are, and `attendance` changes it as replicas come and go.
 //!
 //! Start reading at `replica`. It passes Raft's output through `persistence`, which syncs before anything is promised,
 //! and `ranking` moves the lead to the replica that would commit soonest.
 
+mod attendance;
 mod election;
 mod lives;
 mod log;
@@ -23,11 +25,14 @@ mod ranking;
 mod recovery;
 mod repair;
 mod replica;
+mod roster;
 mod settings;
 mod stopped;
+mod switch;
 mod timers;
 mod wire;
 
 pub use replica::Replica;
 pub use settings::Settings;
 pub use stopped::StoppedLog;
+pub use switch::SWITCH_NOTE;

@@ -8,14 +8,15 @@ use std::{
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{Fatal, Io, NodeId, Topology};
 use raft::{
-    INVALID_ID, ProgressState, Raft, StateRole,
-    eraftpb::{Message, MessageType},
+    Changer, INVALID_ID, ProgressState, Raft, StateRole,
+    eraftpb::{ConfChangeSingle, ConfChangeType, Message, MessageType},
 };
 
 use crate::{
     lives::Lives,
     log::{Log, Position, weight},
     raft_storage::RaftStorage,
+    roster::{Peers, Roster},
     settings::Settings,
     timers::Timers,
     wire::{Peer, PeerMessage},
@@ -28,14 +29,23 @@ const APPENDS_IN_FLIGHT_MAX: usize = 64;
 /// The same for large ones, as when a follower catches up. More would hold up the leader's other traffic, and
 /// overflow the link's queue, after which all would be sent again.
 const LARGE_APPENDS_IN_FLIGHT_MAX: usize = 4;
+/// The library knows only voters that count. So one that does not is a learner there, and its place among the voters
+/// is kept by a placeholder that never answers, whose name is this much higher.
+const PLACEHOLDER: Peer = 1 << 32;
 
 /// One member of a Raft group.
 pub struct Member {
     pub id: NodeId,
-    /// The other members.
-    pub peers: Vec<Peer>,
+    /// The replicas that the cluster's configuration has now.
+    pub listed: Peers,
+    /// What a log goes by until it holds a roster.
+    pub founders: Roster,
+    /// The last one in this replica's log, saved or not.
+    pub roster: Roster,
     /// Those that an operator has said it need not wait for, until it has joined.
-    pub absent: Vec<Peer>,
+    pub absent: Peers,
+    /// The voters that it counts on an operator's word, until the roster changes.
+    vouched: Peers,
     pub lives: Lives,
     pub raft: Raft<RaftStorage>,
     pub timers: Timers,
@@ -51,7 +61,10 @@ impl Member {
         if !topology.nodes.contains(&id) {
             return Err(Fatal::other(format!("{id} is not in the cluster's configuration")));
         }
-        let voters: Vec<Peer> = topology.of(id.role).map(peer_of).collect();
+        if topology.of(id.role).any(|it| peer_of(it) > Peers::PEER_MAX) {
+            return Err(Fatal::other(format!("there can be at most {} {}s", Peers::PEER_MAX, id.role)));
+        }
+        let founders = Roster::of_founders(topology.of(id.role).map(peer_of).collect());
         let config = raft::Config {
             id: peer_of(id),
             pre_vote: true,
@@ -63,16 +76,97 @@ impl Member {
         };
         let log = Log::open(disk, settings)?;
         let lives = Lives { newest: log.lives().clone(), ..Lives::default() };
-        let storage = RaftStorage::new(log, voters.clone());
+        let storage = RaftStorage::new(log);
         let no_logger = slog::Logger::root(slog::Discard, slog::o!());
-        Ok(Self {
+        let mut member = Self {
             id,
-            peers: voters.into_iter().filter(|&peer| peer != config.id).collect(),
-            absent: Vec::new(),
+            listed: Peers::NONE,
+            founders,
+            roster: founders,
+            absent: Peers::NONE,
+            vouched: Peers::NONE,
             lives,
             raft: Raft::new(&config, storage, &no_logger).map_err(Fatal::other)?,
             timers: Timers::new(settings),
-        })
+        };
+        member.reconfigure(topology);
+        member.follow_roster();
+        Ok(member)
+    }
+
+    pub fn reconfigure(&mut self, topology: &Topology) {
+        self.listed = topology.of(self.id.role).map(peer_of).collect();
+        self.configure_raft();
+    }
+
+    /// Goes by the log's last roster. It must follow everything that may change the log.
+    pub fn follow_roster(&mut self) {
+        let unstable = &self.raft.raft_log.unstable;
+        let unsaved = unstable.entries.iter().rev().find_map(|entry| Roster::from_bytes(&entry.context));
+        let roster = unsaved.or_else(|| match &unstable.snapshot {
+            Some(snapshot) => Roster::from_bytes(&snapshot.data),
+            None => self.log().roster_at(unstable.offset - 1),
+        });
+        let roster = roster.unwrap_or(self.founders);
+        if std::mem::replace(&mut self.roster, roster) != roster {
+            self.vouch_for(Peers::NONE);
+        }
+    }
+
+    pub fn vouched(&self) -> Peers {
+        self.vouched
+    }
+
+    pub fn vouch_for(&mut self, voters: Peers) {
+        self.vouched = voters;
+        self.configure_raft();
+    }
+
+    /// The library takes one change at a time, and counts nothing until it has them all.
+    fn configure_raft(&mut self) {
+        let counted = self.counted();
+        if !counted.contains(self.raft.id) && self.raft.state != StateRole::Follower {
+            self.step_down(self.raft.term);
+        }
+        let placeholders = (self.roster.voters - counted).iter().map(|peer| peer + PLACEHOLDER);
+        let learners = (self.peers() | Peers::only(self.raft.id)) - counted;
+        let voters = counted.iter().chain(placeholders).map(|id| (id, ConfChangeType::AddNode));
+        let wanted: Vec<_> =
+            voters.chain(learners.iter().map(|id| (id, ConfChangeType::AddLearnerNode))).collect();
+        let known = self.raft.prs().iter().map(|(&id, _)| (id, ConfChangeType::RemoveNode));
+        let unwanted: Vec<_> = known.filter(|(id, _)| wanted.iter().all(|(other, _)| other != id)).collect();
+        for (node_id, change_type) in wanted.into_iter().chain(unwanted) {
+            let change = ConfChangeSingle { node_id, change_type, ..ConfChangeSingle::default() };
+            let (configuration, changes) = Changer::new(self.raft.prs())
+                .simple(&[change])
+                .expect("voters are added before any is removed");
+            let next_index = self.raft.raft_log.last_index() + 1;
+            self.raft.mut_prs().apply_conf(configuration, changes, next_index);
+        }
+        self.raft.mut_store().configuration = self.raft.post_conf_change();
+    }
+
+    /// The other replicas, in the configuration or in the roster.
+    pub fn peers(&self) -> Peers {
+        (self.listed | self.roster.voters | self.roster.awaited) - Peers::only(self.raft.id)
+    }
+
+    /// Those whose votes and acknowledgements count.
+    pub fn counted(&self) -> Peers {
+        self.roster.counted | self.vouched
+    }
+
+    pub fn is_quorum(&self, peers: Peers) -> bool {
+        (peers & self.counted()).are_most_of(self.roster.voters)
+    }
+
+    /// Whether one of the library's messages should leave. A replica is not told that it no longer counts until that is
+    /// committed. Otherwise it might refuse its vote to all whose logs are shorter, and be unable to stand itself.
+    pub fn should_send(&self, message: &Message) -> bool {
+        let is_early = message.msg_type == MessageType::MsgAppend
+            && !self.counted().contains(message.to)
+            && self.roster.since > self.raft.raft_log.committed;
+        message.to < PLACEHOLDER && !is_early
     }
 
     /// The waking time, on which all of a replica's timers run.
@@ -89,14 +183,9 @@ impl Member {
         self.lives.is_outlived(self.raft.id, self.lives.own)
     }
 
-    /// How many members, this one included, make a quorum.
-    pub fn quorum(&self) -> usize {
-        self.peers.len().div_ceil(2) + 1
-    }
-
     /// The peers that must all answer before anything is taken to exist nowhere.
-    pub fn awaited(&self) -> impl Iterator<Item = &Peer> {
-        self.peers.iter().filter(|peer| !self.absent.contains(peer))
+    pub fn awaited(&self) -> Peers {
+        self.roster.awaited - self.absent - Peers::only(self.raft.id)
     }
 
     /// The last entry that is known to be committed and can be read from this replica's log.
@@ -118,7 +207,7 @@ impl Member {
         if !self.raft.raft_log.match_term(last.index, last.term) {
             return;
         }
-        let progress = self.raft.mut_prs().get_mut(follower).expect("only members vote");
+        let Some(progress) = self.raft.mut_prs().get_mut(follower) else { return };
         progress.become_replicate();
         progress.next_idx = last.index + 1;
         self.raft.msgs.retain(|probe| (probe.to, probe.msg_type) != (follower, MessageType::MsgAppend));
@@ -154,12 +243,16 @@ impl Member {
         NodeId { role: self.id.role, index: (peer - 1) as u16 }
     }
 
+    pub fn nodes_of(&self, peers: Peers) -> Vec<NodeId> {
+        peers.iter().map(|peer| self.node_of(peer)).collect()
+    }
+
     pub fn send(&self, to: Peer, message: &PeerMessage, io: &mut dyn Io) {
         io.send(self.node_of(to), message.encode(&self.lives));
     }
 
     pub fn broadcast(&self, message: &PeerMessage, io: &mut dyn Io) {
-        self.peers.iter().for_each(|&peer| self.send(peer, message, io));
+        self.peers().iter().for_each(|peer| self.send(peer, message, io));
     }
 }
 

@@ -30,6 +30,11 @@ pub struct Survey {
     pub objection: Option<Outage>,
     /// Why its owner does not go by the clocks, if it keeps the time and does not.
     pub clock_doubt: Option<ClockDoubt>,
+    /// The voters by its log. A replica of 0.4 names none.
+    #[serde(default)]
+    pub voters: Vec<NodeId>,
+    /// Those that a cold start from its log would wait for, if the log keeps a roster.
+    pub awaited: Option<Vec<NodeId>>,
 }
 
 impl Survey {
@@ -105,18 +110,31 @@ pub fn resume(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
     if has_started(surveys).is_ok() {
         return Ok(Vec::new());
     }
-    let whole_count = answers(surveys).filter(|(_, survey)| survey.is_whole()).count();
     // The others copy the best log before they join, so it alone must hold what the witnesses do.
     let best = answers(surveys).max_by_key(|(_, survey)| survey.last);
-    let Some((id, best)) = best.filter(|_| 2 * whole_count > surveys.len()) else {
+    let voters = best.map(|(_, best)| best.voters.clone()).filter(|voters| !voters.is_empty());
+    let voters = voters.unwrap_or_else(|| surveys.keys().copied().collect());
+    let whole_count =
+        answers(surveys).filter(|(id, survey)| survey.is_whole() && voters.contains(id)).count();
+    let Some((id, best)) = best.filter(|_| 2 * whole_count > voters.len()) else {
         return Err(Refusal::NotYet(format!(
             "{whole_count} of {} run on a whole disk, which is no majority: start more of them, or else run `keelhaul recover`",
-            surveys.len()
+            voters.len()
         )));
     };
     objection(id, best).map_or(Ok(()), Err)?;
-    let decision = Decision::GoOnWithout(silent(surveys));
+    let unlisted = best.awaited.as_ref().unwrap_or(&voters).iter().filter(|id| !surveys.contains_key(id));
+    let decision = Decision::GoOnWithout(silent(surveys).into_iter().chain(unlisted.copied()).collect());
     Ok(answers(surveys).map(|(id, survey)| (id, survey.order(decision.clone()))).collect())
+}
+
+/// Whether the replicas that answer could all restart without the others. It holds too if they keep no roster, and so never will.
+pub fn have_excused_the_silent(surveys: &Surveys) -> Result<(), Refusal> {
+    let mut awaited = answers(surveys).flat_map(|(_, survey)| survey.awaited.iter().flatten());
+    match awaited.find(|id| surveys.get(id).is_none_or(Option::is_none)) {
+        Some(id) => Err(Refusal::NotYet(format!("a restart would still wait for {id}"))),
+        None => Ok(()),
+    }
 }
 
 /// The orders that make the clocks' time the venue's. There are none if it is already.

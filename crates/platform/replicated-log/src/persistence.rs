@@ -16,6 +16,7 @@ use crate::{
     log::{Entry, weight},
     member::Member,
     raft_storage,
+    roster::Roster,
     settings::Settings,
     wire::{Incarnation, PeerMessage, RaftMessage},
 };
@@ -62,6 +63,8 @@ impl Persistence {
             self.write_through(member, io)?;
         }
         assert!(!has_unsaved_state(member), "nothing is promised before it is saved");
+        let saved = member.log().roster_at(u64::MAX).unwrap_or(member.founders);
+        assert_eq!(member.roster, saved, "a replica goes by the last roster in its log");
         // The library reads whatever is not applied before it campaigns. We apply nothing.
         member.raft.commit_apply(member.raft.raft_log.committed.min(member.raft.raft_log.persisted));
         self.disk.hear(member.log().last().index, io.now());
@@ -76,11 +79,11 @@ impl Persistence {
         self.disk.is_behind() && !self.disk.is_current()
     }
 
-    /// Whether entries may be written on another thread. A leader without followers gains nothing by that. One whose
+    /// Whether entries may be written on another thread. A leader that is a quorum gains nothing by that. One whose
     /// disk is too far behind waits for the disk, and is replaced if that takes long.
     fn may_write_behind(&self, member: &Member) -> bool {
         member.is_leader()
-            && !member.peers.is_empty()
+            && member.roster.quorum() > 1
             && !has_unsaved_hard_state(member)
             && member.log().queued_bytes() < self.write_behind_bytes_max
     }
@@ -116,6 +119,7 @@ impl Persistence {
         let mut encoded = BTreeMap::new();
         for mut message in std::mem::take(&mut member.raft.msgs) {
             match message.msg_type {
+                _ if !member.should_send(&message) => {}
                 MessageType::MsgAppend => {
                     member.bound_in_flight(&mut message);
                     let identity = (message.term, message.index, message.entries.len(), message.commit);
@@ -183,9 +187,10 @@ fn save(member: &mut Member) -> Result<(), Fatal> {
         member.log_mut().set_lives(&member.lives.newest);
         member.log_mut().save_hard_state(member.raft.term, member.raft.vote)?;
     }
-    if let Some(pruned) = member.raft.snap().map(raft_storage::position_of) {
+    if let Some(snapshot) = member.raft.snap() {
+        let (pruned, roster) = (raft_storage::position_of(snapshot), Roster::from_bytes(&snapshot.data));
         tracing::info!(index = pruned.index, "skipping entries that the peers have pruned");
-        member.log_mut().restart_after(pruned)?;
+        member.log_mut().restart_after(pruned, roster)?;
         member.raft.raft_log.stable_snap(pruned.index);
         member.raft.on_persist_snap(pruned.index);
     }

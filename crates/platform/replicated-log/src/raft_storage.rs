@@ -7,14 +7,18 @@ use std::{
 
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 
-use crate::log::{Entry, Log, Position, weight};
+use crate::{
+    log::{Entry, Log, Position, weight},
+    roster::Roster,
+};
 
 /// A full message for each of four followers.
 const READ_BYTES_PER_TURN: usize = 2 << 20;
 
 pub struct RaftStorage {
     pub log: RefCell<Log>,
-    voters: Vec<u64>,
+    /// The library takes its members from each snapshot, so every snapshot has those that it has already.
+    pub configuration: eraftpb::ConfState,
     /// What may still be read for followers in this turn. Left alone, the library would read a follower's whole
     /// window at once, and commits would wait.
     read_budget_bytes: Cell<usize>,
@@ -23,10 +27,10 @@ pub struct RaftStorage {
 }
 
 impl RaftStorage {
-    pub fn new(log: Log, voters: Vec<u64>) -> Self {
+    pub fn new(log: Log) -> Self {
         Self {
             log: RefCell::new(log),
-            voters,
+            configuration: eraftpb::ConfState::default(),
             read_budget_bytes: Cell::new(READ_BYTES_PER_TURN),
             failure: Cell::new(None),
         }
@@ -38,12 +42,13 @@ impl RaftStorage {
         self.failure.take().map_or(Ok(()), Err)
     }
 
-    /// A snapshot holds no state. It only says where the log goes on.
-    pub fn snapshot_at(&self, pruned: Position) -> eraftpb::Snapshot {
-        let mut snapshot = eraftpb::Snapshot::default();
+    /// A snapshot holds no state. It only says where the log goes on, and under which roster.
+    pub fn snapshot_at(&self, pruned: Position, roster: Option<Roster>) -> eraftpb::Snapshot {
+        let mut snapshot =
+            eraftpb::Snapshot { data: Roster::to_bytes(roster), ..eraftpb::Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (pruned.term, pruned.index);
-        metadata.mut_conf_state().voters.clone_from(&self.voters);
+        metadata.mut_conf_state().clone_from(&self.configuration);
         snapshot
     }
 }
@@ -53,7 +58,6 @@ impl raft::Storage for RaftStorage {
         let (log, mut state) = (self.log.borrow(), RaftState::default());
         (state.hard_state.term, state.hard_state.vote) = log.hard_state();
         state.hard_state.commit = log.committed();
-        state.conf_state.voters.clone_from(&self.voters);
         Ok(state)
     }
 
@@ -98,19 +102,24 @@ impl raft::Storage for RaftStorage {
     }
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
-        Ok(self.snapshot_at(self.log.borrow().pruned()))
+        let log = self.log.borrow();
+        Ok(self.snapshot_at(log.pruned(), log.roster_at(log.pruned().index)))
     }
 }
 
 impl From<Entry> for eraftpb::Entry {
-    fn from(Entry { position: Position { term, index }, payload }: Entry) -> Self {
-        Self { term, index, data: payload, ..Self::default() }
+    fn from(Entry { position: Position { term, index }, payload, roster }: Entry) -> Self {
+        Self { term, index, data: payload, context: Roster::to_bytes(roster), ..Self::default() }
     }
 }
 
 impl From<&eraftpb::Entry> for Entry {
     fn from(entry: &eraftpb::Entry) -> Self {
-        Self { position: Position { term: entry.term, index: entry.index }, payload: entry.data.clone() }
+        Self {
+            position: Position { term: entry.term, index: entry.index },
+            payload: entry.data.clone(),
+            roster: Roster::from_bytes(&entry.context),
+        }
     }
 }
 

@@ -93,11 +93,11 @@ impl Ranking {
 
     /// There is none unless a quorum has answered lately.
     fn own_score(&self, member: &Member) -> Option<Duration> {
-        let rivals =
-            self.rivals.values().filter(|it| it.samples > 0 && self.is_recent(member, it.answered_at));
-        let mut round_trips: Vec<_> = rivals.map(|rival| rival.round_trip).collect();
+        let counted = self.rivals.iter().filter(|(peer, _)| member.counted().contains(**peer));
+        let rivals = counted.filter(|(_, it)| it.samples > 0 && self.is_recent(member, it.answered_at));
+        let mut round_trips: Vec<_> = rivals.map(|(_, rival)| rival.round_trip).collect();
         round_trips.sort_unstable();
-        round_trips.get(member.quorum().checked_sub(2)?).copied()
+        round_trips.get(member.roster.quorum().checked_sub(2)?).copied()
     }
 
     /// The score that a member has announced lately.

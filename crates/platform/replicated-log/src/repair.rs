@@ -2,7 +2,7 @@
 //!
 //! A damaged entry keeps its place, and any peer's entry of the same position replaces it. Nobody can
 //! tell a torn write from a flipped bit in a committed entry by looking, so the log is cut at a hole only
-//! when every peer has said that it has no such entry.
+//! when every peer that the roster awaits has said that it has no such entry.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -57,7 +57,7 @@ impl Repair {
             self.ask_at = now;
         }
         let Some(hole) = wanted else { return Ok(false) };
-        if member.awaited().all(|peer| self.lacking.contains(peer))
+        if member.awaited().iter().all(|peer| self.lacking.contains(&peer))
             && hole.index > member.raft.raft_log.committed
         {
             return truncate_at(member, hole).map(|()| true);
@@ -84,7 +84,7 @@ impl Repair {
                 tracing::info!(index = position.index, from = %member.node_of(from), "repaired an entry");
                 self.wanted = None;
                 self.repaired_count += 1;
-                member.log_mut().repair(&Entry { position, payload })?;
+                member.log_mut().repair(&Entry { position, payload, roster: None })?;
             }
             // What one replica may prune, all may.
             EntryCopy::Pruned(index) if position.index <= member.committed() => {
@@ -131,5 +131,6 @@ fn truncate_at(member: &mut Member, hole: Position) -> Result<(), Fatal> {
     member.raft.raft_log.persisted = last;
     member.raft.raft_log.unstable.offset = last + 1;
     member.step_down(member.raft.term);
+    member.follow_roster();
     Ok(())
 }

@@ -28,10 +28,14 @@ impl StoppedLog {
         let mut log = Log::open(disk, &Settings::default())?;
         assert_eq!(log.last(), Position::default(), "the disk is empty");
         if pruned > LogIndex(0) {
-            log.restart_after(Position { term: FIRST_TERM, index: pruned.0 })?;
+            log.restart_after(Position { term: FIRST_TERM, index: pruned.0 }, None)?;
         }
         log.save_hard_state(FIRST_TERM, raft::INVALID_ID)?;
-        let entry = |(index, payload)| Entry { position: Position { term: FIRST_TERM, index }, payload };
+        let entry = |(index, payload)| Entry {
+            position: Position { term: FIRST_TERM, index },
+            payload,
+            roster: None,
+        };
         log.append(&Vec::from_iter((pruned.0 + 1..).zip(payloads).map(entry)), u64::MAX)?;
         log.mark_whole()
     }

@@ -95,6 +95,11 @@ impl Timers {
         self.election * (1 << self.recent_elections)
     }
 
+    /// Whether a waking time is within the last few pings.
+    pub fn is_recent(&self, moment: Duration) -> bool {
+        self.now < moment + self.timeout() * 5
+    }
+
     /// The silence after which a leader is given up while work waits for it. It is about what replacing the leader
     /// costs, so whichever way the stall turns out, no more than twice the necessary time is lost.
     pub fn patience(&self) -> Duration {

@@ -9,10 +9,12 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    attendance::Sightings,
     lives::Lives,
     log::{Entry, Position},
     raft_storage::{self, RaftStorage},
     recovery::Fingerprint,
+    roster::Roster,
 };
 
 /// A replica's name in the Raft library: its node's index plus one.
@@ -52,6 +54,15 @@ pub enum PeerMessage {
     EntryCopy(Position, EntryCopy),
     /// From a replica that is recovering, to a life that it cannot count. The lives that go with it say why.
     Outlived,
+    /// To the leader.
+    Sightings(Sightings),
+    /// Goes in front of a message that has rosters. So a replica of 0.4, which would lose them, can read none of it.
+    Rosters {
+        /// The one that a log ends with, or that a pruned stretch did.
+        base: Option<Roster>,
+        /// Those that its entries carry.
+        changes: Vec<Roster>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +95,9 @@ pub struct LogState {
     pub fingerprint: Fingerprint,
     /// An index at which this log contradicts the asker's fingerprint.
     pub contradiction: Option<u64>,
+    /// The last in its log.
+    #[serde(skip)]
+    pub roster: Option<Roster>,
 }
 
 /// A stretch of a replica's log.
@@ -98,6 +112,9 @@ pub struct LogRange {
     /// The end of the whole log.
     pub last: Position,
     pub committed: u64,
+    /// The last up to the pruned point.
+    #[serde(skip)]
+    pub roster: Option<Roster>,
 }
 
 /// What a replica has of one entry.
@@ -113,13 +130,37 @@ pub enum EntryCopy {
 impl PeerMessage {
     /// Every message goes with what its sender knows of lives.
     pub fn encode(&self, lives: &Lives) -> Message {
-        Message::Consensus(
-            postcard::to_stdvec(&(lives, self)).expect("encoding into memory cannot fail").into(),
-        )
+        let (base, entries) = match self {
+            Self::Raft(RaftMessage { roster, entries, .. })
+            | Self::LogRange(LogRange { roster, entries, .. }) => (*roster, &entries[..]),
+            Self::LogState(_, state) => (state.roster, &[][..]),
+            _ => (None, &[][..]),
+        };
+        let changes: Vec<_> = entries.iter().filter_map(|entry| entry.roster).collect();
+        let bytes = if base.is_none() && changes.is_empty() {
+            postcard::to_stdvec(&(lives, self))
+        } else {
+            postcard::to_stdvec(&(lives, Self::Rosters { base, changes }, self))
+        };
+        Message::Consensus(bytes.expect("encoding into memory cannot fail").into())
     }
 
     pub fn decode(bytes: &[u8]) -> Option<(Lives, Self)> {
-        postcard::from_bytes(bytes).ok()
+        let ((lives, first), rest) = postcard::take_from_bytes(bytes).ok()?;
+        let Self::Rosters { base, changes } = first else { return Some((lives, first)) };
+        base.iter().chain(&changes).all(Roster::is_sound).then_some(())?;
+        let mut message = postcard::from_bytes(rest).ok()?;
+        let (roster, entries) = match &mut message {
+            Self::Raft(RaftMessage { roster, entries, .. })
+            | Self::LogRange(LogRange { roster, entries, .. }) => (roster, &mut entries[..]),
+            Self::LogState(_, state) => (&mut state.roster, &mut [][..]),
+            _ => return None,
+        };
+        *roster = base;
+        for change in changes {
+            entries.iter_mut().find(|entry| entry.position.index == change.since)?.roster = Some(change);
+        }
+        Some((lives, message))
     }
 }
 
@@ -145,6 +186,9 @@ pub struct RaftMessage {
     commit: u64,
     reject_hint: Option<u64>,
     context: Bytes,
+    /// A snapshot's.
+    #[serde(skip)]
+    roster: Option<Roster>,
 }
 
 impl RaftMessage {
@@ -158,12 +202,14 @@ impl RaftMessage {
             commit: message.commit,
             reject_hint: message.reject.then_some(message.reject_hint),
             context: message.context.clone(),
+            roster: message.snapshot.as_ref().and_then(|snapshot| Roster::from_bytes(&snapshot.data)),
         }
     }
 
     pub fn unpack(self, from: Peer, storage: &RaftStorage) -> Option<eraftpb::Message> {
         let msg_type = *KINDS.get(self.kind)?;
-        let snapshot = (msg_type == MessageType::MsgSnapshot).then(|| storage.snapshot_at(self.position));
+        let snapshot =
+            (msg_type == MessageType::MsgSnapshot).then(|| storage.snapshot_at(self.position, self.roster));
         Some(eraftpb::Message {
             msg_type,
             from,

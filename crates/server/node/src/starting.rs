@@ -4,6 +4,7 @@
 //! and the store themselves, so these commands need nothing but the plan and a way to the replicas' HTTP ports.
 
 use std::{
+    collections::BTreeSet,
     fmt::Write,
     path::Path,
     thread,
@@ -20,6 +21,8 @@ use crate::{Plan, files::POLL_PERIOD, probe, process::OPERATOR_PATH};
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long `resume` waits for the sequencers to hear their witnesses. Replicas that are silent for as long are gone.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a log that has resumed has to excuse the silent.
+const EXCUSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Orders = Vec<(NodeId, Order)>;
 
@@ -89,6 +92,12 @@ pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
             decide(SURVEY_TIMEOUT, || confirm_clocks(&plan))?;
             report += "The venue's time is now what most sequencers' clocks show.";
         } else {
+            // Once the log says that they are gone, no later restart needs this command.
+            for role in orders.iter().map(|(id, _)| id.role).collect::<BTreeSet<_>>() {
+                let outcome =
+                    decide(EXCUSE_TIMEOUT, || operator::have_excused_the_silent(&survey(&plan, role)));
+                outcome.or_else(|error| writeln!(report, "The {role}s are at work, but {error}.\n"))?;
+            }
             report +=
                 "They have resumed. Replace each replica that is gone with one that has an empty folder.";
             if doubt.is_some() {

@@ -63,6 +63,7 @@ struct SimulatedIo<'a> {
     wall_clock: Timestamp,
     sent: Vec<(NodeId, Message)>,
     rng: &'a mut ChaCha8Rng,
+    has_stopped: &'a dyn Fn(NodeId) -> bool,
 }
 
 impl Io for SimulatedIo<'_> {
@@ -82,6 +83,10 @@ impl Io for SimulatedIo<'_> {
         self.sent.push((to, message));
     }
 
+    fn has_stopped(&self, node: NodeId) -> bool {
+        (self.has_stopped)(node)
+    }
+
     fn random(&mut self) -> u64 {
         self.rng.random()
     }
@@ -93,6 +98,8 @@ pub struct World {
     rng: ChaCha8Rng,
     network: Network,
     processes: BTreeMap<NodeId, Process>,
+    /// Those that were killed and not started again. Their machines refuse connections.
+    stopped: BTreeSet<NodeId>,
     /// A node's name, and a peer whose link to it leads to its twin.
     twin_links: BTreeSet<(NodeId, NodeId)>,
     events: BTreeMap<(Time, u64), Event>,
@@ -112,6 +119,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             network: Network::reliable(),
             processes: BTreeMap::new(),
+            stopped: BTreeSet::new(),
             twin_links: BTreeSet::new(),
             events: BTreeMap::new(),
             events_made: 0,
@@ -163,6 +171,7 @@ impl World {
 
     /// Starts a node with its clock at zero, in place of any that had its name.
     pub fn start(&mut self, id: NodeId, node: impl Node + Any) {
+        self.stopped.remove(&id);
         let is_instant = self.time_per_byte_max.is_zero();
         let slowness = if is_instant { 0.0 } else { self.rng.random() };
         let process = Process {
@@ -182,6 +191,7 @@ impl World {
 
     /// Ends a node at once.
     pub fn kill(&mut self, id: NodeId) {
+        self.stopped.insert(id);
         self.processes.remove(&id);
     }
 
@@ -360,7 +370,10 @@ impl World {
         let wall_clock = Timestamp(self.wall_clock().0.saturating_add_signed(error_ms));
         let process = self.processes.get_mut(&id).filter(|process| !process.paused)?;
         let now = Cell::new(self.now - process.born + process.jumped);
-        let mut io = SimulatedIo { now, wall_clock, sent: Vec::new(), rng: &mut self.rng };
+        let is_cut =
+            |peer| self.network.cuts.contains(&(id, peer)) || self.network.cuts.contains(&(peer, id));
+        let has_stopped = &|peer| self.stopped.contains(&peer) && !is_cut(peer);
+        let mut io = SimulatedIo { now, wall_clock, sent: Vec::new(), rng: &mut self.rng, has_stopped };
         let result = work(process, &mut io);
         // The time that its looks at the clock took is kept, so that the node's clock never goes back.
         process.jumped = io.now.get() - (self.now - process.born);

@@ -1,5 +1,5 @@
-//! What a replica keeps besides entries: its term, its vote, where its log begins, whether its disk is whole, and the
-//! newest life of each replica.
+//! What a replica keeps besides entries: its term, its vote, where its log begins and under which roster, whether its disk
+//! is whole, and the newest life of each replica.
 //!
 //! Two files take turns, so a save costs one fsync and a torn one leaves the save before it. Lives only grow newer, so
 //! each is a record of its own, and the newest in either file stands.
@@ -11,10 +11,14 @@ use keelhaul_disk::Disk;
 use super::{Position, mirrored};
 use crate::{
     lives::{Life, Lives},
+    roster::Roster,
     wire::{Incarnation, Peer},
 };
 
 const FILES: [&str; 2] = ["head-0", "head-1"];
+/// The numbers in a save, without a roster and with one.
+const SHORT: usize = 6;
+const LONG: usize = 10;
 
 #[derive(Clone, Debug, Default)]
 pub struct Metadata {
@@ -23,6 +27,8 @@ pub struct Metadata {
     pub vote: u64,
     /// The last entry that is gone.
     pub pruned: Position,
+    /// The last roster up to there.
+    pub roster: Option<Roster>,
     /// Whether this disk has ever held all that it had to, as it does when its replica joins.
     pub is_whole: bool,
     pub lives: BTreeMap<Peer, Life>,
@@ -34,15 +40,17 @@ impl Metadata {
         let (mut newest, mut lives) = (Self::default(), Lives::default());
         for name in disk.list()?.iter().filter(|name| FILES.contains(&name.as_str())) {
             let bytes = disk.read(name, 0, usize::MAX)?;
-            let records = bytes.get(mirrored::size(6)..).unwrap_or_default().chunks(mirrored::size(3));
+            let after =
+                |count| bytes.get(mirrored::size(count)..).unwrap_or_default().chunks(mirrored::size(3));
+            let records = after(SHORT).chain(after(LONG));
             for ([id, number, incarnation], _) in records.filter_map(mirrored::parse) {
                 lives.note(id, Life { number, incarnation: Incarnation(incarnation) });
             }
-            if let Some(([generation, term, vote, pruned_term, index, whole], _)) = mirrored::parse(&bytes)
+            if let Some(([generation, term, vote, pruned_term, index, whole], roster)) = parse(&bytes)
                 && generation > newest.generation
             {
                 let pruned = Position { term: pruned_term, index };
-                newest = Self { generation, term, vote, pruned, is_whole: whole != 0, ..newest };
+                newest = Self { generation, term, vote, pruned, roster, is_whole: whole != 0, ..newest };
             }
         }
         Ok(Self { lives: lives.newest, ..newest })
@@ -51,21 +59,23 @@ impl Metadata {
     pub fn save(&mut self, disk: &mut dyn Disk) -> io::Result<()> {
         self.generation += 1;
         let (name, mut bytes) = (FILES[(self.generation % 2) as usize], Vec::new());
-        mirrored::append(
-            &mut bytes,
-            &[
-                self.generation,
-                self.term,
-                self.vote,
-                self.pruned.term,
-                self.pruned.index,
-                self.is_whole.into(),
-            ],
-        );
+        let Self { generation, term, vote, pruned, roster, is_whole, .. } = *self;
+        let mut numbers = vec![generation, term, vote, pruned.term, pruned.index, is_whole.into()];
+        numbers.extend(roster.into_iter().flat_map(Roster::to_words));
+        mirrored::append(&mut bytes, &numbers);
         for (&id, life) in &self.lives {
             mirrored::append(&mut bytes, &[id, life.number, life.incarnation.0]);
         }
         disk.write(name, 0, &bytes)?;
         disk.sync(name)
+    }
+}
+
+fn parse(bytes: &[u8]) -> Option<([u64; SHORT], Option<Roster>)> {
+    match mirrored::parse::<LONG>(bytes) {
+        Some((numbers, _)) => {
+            Some((*numbers.first_chunk()?, Some(Roster::from_words(*numbers.last_chunk()?)?)))
+        }
+        None => Some((mirrored::parse(bytes)?.0, None)),
     }
 }

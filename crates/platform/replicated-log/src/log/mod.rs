@@ -26,7 +26,7 @@ pub use self::{
     segment::{Name, Segment},
     tail_cache::weight,
 };
-use crate::{lives::Life, settings::Settings, wire::Peer};
+use crate::{lives::Life, roster::Roster, settings::Settings, wire::Peer};
 
 /// Old files kept in memory: one each for a few readers that are catching up.
 const LOADED_SEGMENTS_MAX: usize = 4;
@@ -47,6 +47,9 @@ pub struct Position {
 pub struct Entry {
     pub position: Position,
     pub payload: Bytes,
+    /// The roster that begins with this entry. It travels beside the message.
+    #[serde(skip)]
+    pub roster: Option<Roster>,
 }
 
 pub struct Log {
@@ -89,7 +92,7 @@ impl Log {
         log.replace_lost_segments()?;
         let start = Position { index: log.pruned().index + 1, ..log.pruned() };
         if log.segment_of(start.index).is_none() {
-            log.create_segment(start)?;
+            log.create_segment(start, log.metadata.roster)?;
         }
         log.cut(u64::MAX).map(|()| log)
     }
@@ -116,22 +119,24 @@ impl Log {
         })
     }
 
-    /// An entry's term is known only by its file's name, and Raft must never be told a wrong one. So a lost file is made
-    /// again, empty, and its entries are holes. Where too much is lost to tell their terms, this returns where the log
+    /// An entry's term and roster are known only by its file's name, and must never be wrong. So a lost file is made
+    /// again, empty, and its entries are holes. Where too much is lost to tell them, this returns where the log
     /// must end, and recovery makes up for the rest.
     fn replace_lost_segments(&mut self) -> io::Result<Option<u64>> {
         let start = self.metadata.pruned.index + 1;
         let names: Vec<_> = self.segments.range(start + 1..).map(|(_, &name)| name).collect();
-        for Name { first, previous } in names {
+        for Name { first, previous, previous_roster, .. } in names {
             let end = match self.segment_of(first.index - 1) {
-                Some(before) if before.first.term == previous.term => continue,
+                Some(before) if (before.first.term, before.roster) == (previous.term, previous_roster) => {
+                    continue;
+                }
                 Some(before) => Segment::read(&mut self.disk, before)?.end_index(),
                 None => 0,
             };
             if previous.index > start.max(end) || previous.index < end {
                 return Ok(Some(first.index));
             }
-            self.create_segment(previous)?;
+            self.create_segment(previous, previous_roster)?;
         }
         Ok(None)
     }
@@ -213,6 +218,13 @@ impl Log {
         Some(Position { index, ..name.first })
     }
 
+    /// The last roster up to an entry, or up to the pruned point if that is later.
+    pub fn roster_at(&self, index: u64) -> Option<Roster> {
+        let index = index.min(self.last_index);
+        let name = self.segment_of(index).filter(|_| index > self.metadata.pruned.index);
+        name.map_or(self.metadata.roster, |name| name.roster)
+    }
+
     pub fn holes(&self) -> &BTreeSet<u64> {
         &self.holes
     }
@@ -240,7 +252,8 @@ impl Log {
             if bytes > bytes_max && index > first {
                 break;
             }
-            entries.push(Entry { position, payload });
+            let roster = self.roster_at(index).filter(|roster| roster.since == index);
+            entries.push(Entry { position, payload, roster });
         }
         Ok(entries)
     }
@@ -253,7 +266,7 @@ impl Log {
                 entry => return Ok(entry),
             }
         }
-        Ok(Some(Entry { position: Position::default(), payload: Bytes::new() }))
+        Ok(Some(Entry { position: Position::default(), payload: Bytes::new(), roster: None }))
     }
 
     /// Appends consecutive entries, in place of any from the first one's index on.
@@ -263,7 +276,9 @@ impl Log {
             self.truncate(first)?;
         }
         assert_eq!(first, self.last_index + 1, "the log has no gaps");
-        for run in entries.chunk_by(|one, next| one.position.term == next.position.term) {
+        for run in
+            entries.chunk_by(|one, next| one.position.term == next.position.term && next.roster.is_none())
+        {
             self.append_run(run, committed)?;
         }
         self.committed = self.committed.max(committed.min(self.last_index));
@@ -299,7 +314,7 @@ impl Log {
     /// Forgets committed entries up to here. A restart may bring back those whose file is still in use.
     pub fn prune(&mut self, index: u64) -> io::Result<()> {
         let Some(position) = self.position(index) else { return Ok(()) };
-        self.metadata.pruned = position;
+        (self.metadata.roster, self.metadata.pruned) = (self.roster_at(index), position);
         self.holes.retain(|&hole| hole > index);
         let Some(needed) = self.segment_of(index + 1) else { return Ok(()) };
         let kept = self.segments.split_off(&needed.first.index);
@@ -311,9 +326,10 @@ impl Log {
     }
 
     /// Gives up the whole log, to go on after an entry that a peer has pruned.
-    pub fn restart_after(&mut self, pruned: Position) -> io::Result<()> {
+    pub fn restart_after(&mut self, pruned: Position, roster: Option<Roster>) -> io::Result<()> {
         self.tail_cache.drop_last(u64::MAX);
         self.cut(0)?;
+        self.metadata.roster = roster;
         (self.metadata.pruned, self.last_index, self.committed) = (pruned, pruned.index, pruned.index);
         self.metadata.save(&mut self.disk)
     }
@@ -332,15 +348,16 @@ impl Log {
         self.load(index)
     }
 
-    fn create_segment(&mut self, first: Position) -> io::Result<Name> {
-        let name = self.add_segment(first);
+    fn create_segment(&mut self, first: Position, roster: Option<Roster>) -> io::Result<Name> {
+        let name = self.add_segment(first, roster);
         self.disk.write(&name.text(), 0, &[])?;
         self.disk.sync(&name.text()).map(|()| name)
     }
 
-    fn add_segment(&mut self, first: Position) -> Name {
-        let name =
-            Name { first, previous: self.segment_of(first.index).map_or(first, |before| before.first) };
+    fn add_segment(&mut self, first: Position, roster: Option<Roster>) -> Name {
+        let (previous, previous_roster) =
+            self.segment_of(first.index).map_or((first, roster), |before| (before.first, before.roster));
+        let name = Name { first, previous, roster, previous_roster };
         self.segments.insert(first.index, name);
         name
     }
@@ -410,7 +427,7 @@ impl Log {
         // Beyond a lost header nothing can be found, so what is missing there is repaired one by one.
         let start = first.index.max(self.metadata.pruned.index + 1);
         if segment.end_index() < start && start < end {
-            return self.replace_segment(Position { index: start, ..first });
+            return self.replace_segment(Position { index: start, ..first }, name.roster);
         }
         for index in start..end.min(segment.end_index() + 1) {
             match segment.slot(index).and_then(|slot| Some((slot.payload.as_ref()?, slot.has_damaged_header)))
@@ -424,22 +441,25 @@ impl Log {
     }
 
     /// Starts a file afresh after the pruned point, as no peer may have the entry whose header was lost.
-    fn replace_segment(&mut self, first: Position) -> io::Result<Segment> {
-        let name = self.create_segment(first)?;
+    fn replace_segment(&mut self, first: Position, roster: Option<Roster>) -> io::Result<Segment> {
+        let name = self.create_segment(first, roster)?;
         // If this is the last file, its length is not known until it is repaired. Append to another.
         self.last_segment_bytes = u64::MAX;
         self.prune(first.index - 1)?;
         self.inspect(name)
     }
 
-    /// Appends entries of one term, with one write and one sync.
+    /// Appends entries of one term and one roster, with one write and one sync.
     fn append_run(&mut self, run: &[Entry], committed: u64) -> io::Result<()> {
         let start = run[0].position;
         let has_room = self.last_segment_bytes < self.segment_bytes;
-        let name = self.segment_of(start.index).filter(|last| has_room && last.first.term == start.term);
+        let roster = run[0].roster.or(self.roster_at(self.last_index));
+        let name = self
+            .segment_of(start.index)
+            .filter(|last| has_room && (last.first.term, last.roster) == (start.term, roster));
         let name = name.unwrap_or_else(|| {
             (self.last_segment_bytes, self.zeros_end) = (0, 0);
-            self.add_segment(start)
+            self.add_segment(start, roster)
         });
         let mut bytes = Vec::with_capacity(run.iter().map(|entry| segment::size(&entry.payload)).sum());
         for entry in run {

@@ -1,7 +1,7 @@
-//! One file of the log: consecutive entries of one term.
+//! One file of the log: consecutive entries of one term and one roster.
 //!
-//! The file's name gives its first index and its term, so the folder's listing is the log's whole index. It names
-//! the file before it too, so the listing shows a loss.
+//! The file's name gives its first index, its term and its roster, so the folder's listing is the log's whole index. It
+//! names the file before it too, so the listing shows a loss.
 //! Each entry is a [`mirrored`] header and then its payload. A damaged payload thus leaves a *hole* of known
 //! place and size, and the entries after it can still be read. The last entry may be followed by zeros.
 
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use keelhaul_disk::Disk;
 
 use super::{Position, mirrored};
+use crate::roster::Roster;
 
 const HEADER_BYTES: usize = mirrored::size(4);
 
@@ -20,21 +21,34 @@ pub struct Name {
     pub first: Position,
     /// The first entry of the file before, or of this one if there was none.
     pub previous: Position,
+    /// The rosters of the two, once the log has any.
+    pub roster: Option<Roster>,
+    pub previous_roster: Option<Roster>,
 }
 
 impl Name {
     pub fn parse(name: &str) -> Option<Self> {
-        let position = |text: &str| {
-            let (index, term) = text.split_once('-')?;
-            Some(Position { term: term.parse().ok()?, index: index.parse().ok()? })
+        let part = |text: &str| {
+            let numbers: Vec<u64> = text.split('-').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+            let (&[index, term], words) = numbers.split_first_chunk()?;
+            let roster =
+                if words.is_empty() { None } else { Some(Roster::from_words(words.try_into().ok()?)?) };
+            Some((Position { term, index }, roster))
         };
-        let (first, previous) = name.strip_prefix("log-")?.split_once("-after-")?;
-        Some(Self { first: position(first)?, previous: position(previous)? })
+        let (own, before) = name.strip_prefix("log-")?.split_once("-after-")?;
+        let ((first, roster), (previous, previous_roster)) = (part(own)?, part(before)?);
+        Some(Self { first, previous, roster, previous_roster })
     }
 
     pub fn text(self) -> String {
-        let Self { first, previous } = self;
-        format!("log-{:020}-{}-after-{}-{}", first.index, first.term, previous.index, previous.term)
+        let Self { first, previous, .. } = self;
+        let [own, before] = [self.roster, self.previous_roster].map(|roster| {
+            roster.into_iter().flat_map(Roster::to_words).map(|word| format!("-{word}")).collect::<String>()
+        });
+        format!(
+            "log-{:020}-{}{own}-after-{}-{}{before}",
+            first.index, first.term, previous.index, previous.term
+        )
     }
 }
 

@@ -21,6 +21,7 @@ use crate::{
     log::Position,
     member::Member,
     persistence::Durable,
+    roster::{Peers, Roster},
     wire::{Incarnation, LogRange, LogState, Peer, PeerMessage, RecoveryRequest, Stage},
 };
 
@@ -45,6 +46,16 @@ pub struct Recovery {
 }
 
 impl Recovery {
+    /// Draws its conclusions from this turn's answers.
+    pub fn review(&mut self, _: &Durable, member: &Member) {
+        self.target.review(member);
+    }
+
+    /// The roster of the best log that it has heard of lately.
+    pub fn roster(&self, member: &Member) -> Roster {
+        self.target.roster.unwrap_or(member.roster)
+    }
+
     /// Whether the replica may join a majority that is at work.
     pub fn may_join(&self, _: &Durable, member: &Member) -> bool {
         holds(member, self.target.warm())
@@ -52,19 +63,22 @@ impl Recovery {
 
     /// Whether it may join in a cold start, as far as its peers can tell.
     pub fn may_start_cold(&self, member: &Member) -> bool {
-        let target = if member.peers.is_empty() { Some(Position::default()) } else { self.target.cold };
-        member.log().is_whole() && self.target.warm().is_none() && holds(member, target)
+        (member.log().is_whole() || self.target.is_covered)
+            && self.target.warm().is_none()
+            && holds(member, self.target.cold)
     }
 
     /// Whether so many disks are known to be empty that there can be no majority.
     pub fn lacks_whole_disks(&self, member: &Member) -> bool {
-        let empty_peers = self.peers.values().filter(|state| state.stage == Stage::Empty).count();
-        empty_peers + usize::from(!member.log().is_whole()) + member.quorum() > member.peers.len() + 1
+        let empty = self.peers.iter().filter(|(_, state)| state.stage == Stage::Empty).map(|(&peer, _)| peer);
+        let empty: Peers = empty.chain((!member.log().is_whole()).then_some(member.raft.id)).collect();
+        let voters = self.roster(member).voters;
+        !(voters - empty).are_most_of(voters) && !self.target.is_covered
     }
 
     /// A stranger that is still awaited, and the index at which its log differs.
     pub fn stranger(&self, member: &Member) -> Option<(Peer, u64)> {
-        member.awaited().find_map(|peer| Some((*peer, self.strangers.get(peer)?.1)))
+        member.awaited().iter().find_map(|peer| Some((peer, self.strangers.get(&peer)?.1)))
     }
 
     pub fn is_stranger(&self, peer: Peer) -> bool {
@@ -135,7 +149,7 @@ impl Recovery {
 
     /// Takes entries from a log that is more up to date, just as from the leader that made its last.
     pub fn on_log_range(&mut self, member: &mut Member, from: Peer, range: LogRange, lives: &Lives) {
-        let LogRange { incarnation, pruned, previous, entries, last, committed } = range;
+        let LogRange { incarnation, pruned, previous, entries, last, committed, roster } = range;
         let was_compared = self.peers.get(&from).is_some_and(|state| state.incarnation == incarnation);
         let log = &member.raft.raft_log;
         let own_last = Position { term: log.last_term(), index: log.last_index() };
@@ -146,10 +160,11 @@ impl Recovery {
         member.lives.learn_from(lives);
         adopt_term(member, last.term);
         if pruned.index > member.raft.raft_log.committed {
-            member.raft.restore(member.raft.store().snapshot_at(pruned));
+            member.raft.restore(member.raft.store().snapshot_at(pruned, roster));
         }
         let entries: Vec<_> = entries.into_iter().map(Into::into).collect();
         let matched = member.raft.raft_log.maybe_append(previous.index, previous.term, committed, &entries);
+        member.follow_roster();
         // After a mismatch, copying starts again from the last committed entry.
         let copied = matched.map_or(0, |(_, last_copied)| last_copied);
         // Only an answer that moves things on brings the next request, or repeated answers would multiply.

@@ -66,6 +66,7 @@ impl RecoveryServer {
                 marker,
                 fingerprint,
                 contradiction,
+                roster: member.log().roster_at(last.index),
             };
             member.send(peer, &PeerMessage::LogState(request, state), io);
         }
@@ -74,11 +75,9 @@ impl RecoveryServer {
             let pruned = log.pruned();
             let Some(previous) = log.position(after.clamp(pruned.index, last.index)) else { continue };
             let entries = log.read(previous.index + 1, last.index, MESSAGE_BYTES_MAX)?;
-            member.send(
-                peer,
-                &PeerMessage::LogRange(LogRange { incarnation, pruned, previous, entries, last, committed }),
-                io,
-            );
+            let roster = log.roster_at(pruned.index);
+            let range = LogRange { incarnation, pruned, previous, entries, last, committed, roster };
+            member.send(peer, &PeerMessage::LogRange(range), io);
         }
         Ok(())
     }

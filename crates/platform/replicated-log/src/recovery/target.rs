@@ -5,42 +5,54 @@
 //!
 //! - **A marker.** The leader made an entry after this incarnation began, and a majority committed it without
 //!   us. All that we acknowledged is before it, and no candidate that we voted for can win any more.
-//! - **A census.** Every peer answered two rounds running, in the same incarnation. Unless a majority of the
-//!   disks has gone back in time, the best of all logs holds every committed entry, and the highest of
-//!   all terms covers every vote.
+//! - **A census.** Every peer that the best log's roster awaits has answered in this round. A new round begins whenever an
+//!   incarnation is first heard, so all of them ran at one instant before any answered. Unless a majority of the disks has
+//!   gone back in time, the best of their logs holds every committed entry, and the highest of their terms covers every vote.
 //!
 //! A census that finds no majority at work is a *cold start*. An empty disk is no witness to one: it takes a majority of
-//! whole disks, this replica's among them. And since they may all be old, the replica's owner may want to clear it.
+//! whole disks, this replica's among them, or else a replica of every quorum that has run on. And since the disks may
+//! all be old, the replica's owner may want to clear it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
     log::Position,
     member::Member,
+    roster::{Peers, Roster},
     wire::{Incarnation, LogState, Peer, Stage},
 };
 
 #[derive(Debug, Default)]
 pub struct Target {
     pub round: u64,
-    answers: BTreeMap<Peer, LogState>,
-    /// Who answered the round before this one.
+    /// Each peer's latest answer in this round, and when it came.
+    answers: BTreeMap<Peer, (LogState, Duration)>,
     incarnations: BTreeMap<Peer, Incarnation>,
+    /// When all that are awaited had first answered.
+    had_enough_at: Option<Duration>,
+    /// That of the best log among the answers.
+    pub roster: Option<Roster>,
     /// The nearest marker, and the nearest end of the best log in a census that found a majority at work.
     marker: Option<Position>,
     census: Option<Position>,
     /// How far it must reach for a cold start, by the latest census.
     pub cold: Option<Position>,
+    /// Whether that census found a replica of every quorum at work, so that this disk need not be whole.
+    pub is_covered: bool,
 }
 
 impl Target {
     /// Takes in an answer to a request of this incarnation. Returns whether the next round should start at once.
     pub fn on_answer(&mut self, from: Peer, round: u64, state: LogState, member: &Member) -> bool {
         self.marker = nearer(self.marker, state.marker);
-        if round == self.round {
-            self.answers.insert(from, state);
+        let is_new = self.incarnations.insert(from, state.incarnation) != Some(state.incarnation);
+        if is_new {
+            self.round += 1;
+            self.answers.clear();
+        } else if round == self.round {
+            self.answers.insert(from, (state, member.now()));
         }
-        member.awaited().all(|peer| self.answers.contains_key(peer)) && !self.end_round(member)
+        is_new
     }
 
     /// How far the log must reach to join a working majority, once there is a proof.
@@ -53,25 +65,38 @@ impl Target {
         self.warm().or(self.cold)
     }
 
-    /// Returns whether this round completed a census.
-    fn end_round(&mut self, member: &Member) -> bool {
-        let mut answers = std::mem::take(&mut self.answers);
-        answers.retain(|peer, _| !member.absent.contains(peer));
-        let incarnations = answers.iter().map(|(&peer, state)| (peer, state.incarnation)).collect();
-        let is_census = incarnations == self.incarnations;
-        if is_census {
-            let best = answers.values().map(|state| state.last).max().unwrap_or_default();
-            let count = |least| answers.values().filter(|state| state.stage >= least).count();
-            // The best log may have ended in uncommitted entries, and those may since have been lost with its disk.
-            self.census.take_if(|earlier| *earlier > best);
-            if count(Stage::Joined) >= member.quorum() && member.absent.is_empty() {
-                self.census.get_or_insert(best);
-            }
-            self.cold = (count(Stage::Whole) + 1 >= member.quorum()).then_some(best);
+    /// Takes a census, if the answers make one.
+    pub fn review(&mut self, member: &Member) {
+        self.answers
+            .retain(|&peer, &mut (_, at)| !member.absent.contains(peer) && member.timers.is_recent(at));
+        let states = self.answers.iter().map(|(&peer, (state, _))| (peer, state));
+        let best = states.clone().map(|(_, state)| state).max_by_key(|state| state.last);
+        let better = best.filter(|best| best.last > member.log().last());
+        let roster = better.map_or(member.roster, |best| best.roster.unwrap_or(member.founders));
+        self.roster = Some(roster);
+        let at_least =
+            |least| states.clone().filter(|(_, it)| it.stage >= least).map(|(peer, _)| peer).collect();
+        let [answered, whole, joined]: [Peers; 3] = [Stage::Empty, Stage::Whole, Stage::Joined].map(at_least);
+        let own = Peers::only(member.raft.id);
+        let accounted = answered | own | member.absent;
+        // An old disk may be from a time when there were far fewer replicas.
+        if !(roster.awaited - accounted).is_empty() || !accounted.are_most_of(member.listed) {
+            return;
         }
-        self.incarnations = incarnations;
-        self.round += 1;
-        is_census
+        // The others get a moment too, as they may show that more disks are old than were allowed for.
+        let had_enough_at = *self.had_enough_at.get_or_insert(member.now());
+        if !((roster.voters | member.listed) - accounted).is_empty() && member.timers.is_recent(had_enough_at)
+        {
+            return;
+        }
+        let best = best.map(|state| state.last).unwrap_or_default();
+        // The best log may have ended in uncommitted entries, and those may since have been lost with its disk.
+        self.census.take_if(|earlier| *earlier > best);
+        if joined.are_most_of(roster.voters) && member.absent.is_empty() {
+            self.census.get_or_insert(best);
+        }
+        self.is_covered = roster.is_covered_by(joined) && member.absent.is_empty();
+        self.cold = (self.is_covered || (whole | own).are_most_of(roster.voters)).then_some(best);
     }
 }
 

@@ -11,6 +11,7 @@ use crate::{
     log::Position,
     member::{Member, peer_of},
     operator::{Decision, Order, Survey},
+    roster::Peers,
     wire::{Peer, Stage},
 };
 
@@ -44,12 +45,15 @@ impl Replica {
     pub fn answer_operator(&mut self, order: Option<Order>, io: &mut dyn Io) -> Result<Survey, Fatal> {
         let incarnation = self.begin_turn(io);
         let order = order.filter(|order| order.incarnation == incarnation);
-        if let Some(Order { decision, .. }) = order.filter(|_| self.recovery.is_some()) {
+        if let Some(Order { decision, .. }) = order {
             tracing::warn!(?decision, "an operator has given an order");
             match decision {
                 Decision::Begin => self.member.log_mut().mark_whole()?,
                 Decision::GoOnWithout(absent) => {
-                    self.member.absent = absent.into_iter().map(peer_of).collect()
+                    self.member.absent = absent.into_iter().map(peer_of).collect();
+                    if self.recovery.is_none() {
+                        self.give_up_the_absent();
+                    }
                 }
                 Decision::ConfirmClocks => {}
             }
@@ -66,6 +70,8 @@ impl Replica {
             holds_history: self.term() > 0,
             objection: self.objection(),
             clock_doubt: None,
+            voters: self.member.nodes_of(self.member.roster.voters),
+            awaited: (!self.formats().is_old()).then(|| self.member.nodes_of(self.member.roster.awaited)),
         })
     }
 
@@ -89,8 +95,15 @@ impl Replica {
     }
 
     fn lack(&self, kind: OutageKind) -> Outage {
-        let silent = self.member.peers.iter().filter(|&&peer| !self.has_answered(peer));
-        Outage { kind, waiting_for: silent.map(|&peer| self.member.node_of(peer)).collect() }
+        let silent: Peers = self.member.peers().iter().filter(|&peer| !self.has_answered(peer)).collect();
+        let roster = self.recovery.as_ref().map_or(self.member.roster, |it| it.roster(&self.member));
+        let needed = Some(silent & roster.awaited).filter(|needed| !needed.is_empty());
+        Outage { kind, waiting_for: self.member.nodes_of(needed.unwrap_or(silent)) }
+    }
+
+    fn give_up_the_absent(&mut self) {
+        let absent = std::mem::take(&mut self.member.absent);
+        self.attendance.give_up(&mut self.member, absent);
     }
 
     pub(super) fn stage(&self) -> Stage {
@@ -104,7 +117,7 @@ impl Replica {
     pub(super) fn join(&mut self) -> Result<(), Fatal> {
         tracing::info!(term = self.term(), last = self.last().0, "caught up, and voting again");
         self.recovery = None;
-        self.member.absent.clear();
+        self.give_up_the_absent();
         // An earlier incarnation may have voted in this term, so this one counts as having done so.
         self.member.raft.vote = self.member.raft.id;
         self.had_leader_at = self.member.now();
@@ -114,9 +127,7 @@ impl Replica {
 
     /// Whether a peer has answered within the last few pings.
     pub(super) fn has_answered(&self, peer: Peer) -> bool {
-        self.answered_at
-            .get(&peer)
-            .is_some_and(|&at| self.member.now() < at + self.member.timers.timeout() * 5)
+        self.answered_at.get(&peer).is_some_and(|&at| self.member.timers.is_recent(at))
     }
 
     pub(super) fn log_outage(&mut self) {

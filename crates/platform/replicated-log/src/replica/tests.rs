@@ -39,7 +39,6 @@ impl Io for FakeIo {
 struct Script {
     replica: Replica,
     io: FakeIo,
-    round: u64,
 }
 
 impl Script {
@@ -49,7 +48,7 @@ impl Script {
         let topology = Topology { nodes, shards: 1, slot: Duration::ZERO, ..Topology::default() };
         let replica =
             Replica::open(topology.nodes[0], &topology, Settings::default(), Box::new(disk)).unwrap();
-        Self { replica, io: FakeIo::default(), round: 0 }
+        Self { replica, io: FakeIo::default() }
     }
 
     fn tell(&mut self, from: u64, message: &PeerMessage) {
@@ -70,8 +69,13 @@ impl Script {
         self.tell(from, &PeerMessage::Raft(RaftMessage::pack(&message)));
     }
 
-    /// Both peers answer one round, with empty logs in term 5.
+    /// Both peers answer the latest request, with empty logs in term 5.
     fn answer_round(&mut self, incarnations: [u64; 2]) {
+        let asked = self.io.sent.iter().rev().find_map(|message| match message {
+            PeerMessage::RecoveryRequest(request) => Some(request.round),
+            _ => None,
+        });
+        let round = asked.unwrap_or_default();
         for (peer, incarnation) in (2..).zip(incarnations) {
             let state = LogState {
                 fingerprint: Default::default(),
@@ -81,20 +85,16 @@ impl Script {
                 term: 5,
                 last: Position::default(),
                 marker: None,
+                roster: None,
             };
             self.tell(
                 peer,
                 &PeerMessage::LogState(
-                    RecoveryRequest {
-                        incarnation: INCARNATION,
-                        round: self.round,
-                        fingerprint: Default::default(),
-                    },
+                    RecoveryRequest { incarnation: INCARNATION, round, fingerprint: Default::default() },
                     state,
                 ),
             );
         }
-        self.round += 1;
     }
 
     fn after_census(disk: SimulatedDisk) -> Self {
@@ -156,7 +156,7 @@ fn a_vote_for_an_earlier_incarnation_is_not_counted() {
 #[test]
 fn a_replica_with_a_torn_entry_joins_only_once_that_is_repaired() {
     let (mut disk, position) = (SimulatedDisk::new(), Position { term: 1, index: 1 });
-    let entry = Entry { position, payload: "payload".into() };
+    let entry = Entry { position, payload: "payload".into(), roster: None };
     Log::open(Box::new(disk.clone()), &Settings::default())
         .unwrap()
         .append(std::slice::from_ref(&entry), 0)

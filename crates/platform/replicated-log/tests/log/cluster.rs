@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use keelhaul_disk::{Disk, SimulatedDisk};
-use keelhaul_protocol::{NodeId, Role, Topology, log::LogIndex};
+use keelhaul_protocol::{Formats, NodeId, Role, Topology, log::LogIndex};
 use keelhaul_replicated_log::{Replica, Settings, StoppedLog};
 use keelhaul_sim_world::{World, twin_of};
 use rand::Rng;
@@ -19,38 +19,58 @@ pub fn node(index: usize) -> NodeId {
     NodeId { role: Role::Sequencer, index: index as u16 }
 }
 
+/// Files and caches are so small that every test crosses their edges.
+fn small_settings() -> Settings {
+    Settings {
+        segment_bytes: 4096,
+        tail_cache_bytes_max: 4096,
+        uncommitted_bytes_max: 16384,
+        scrub_ms: 50,
+        ..Settings::default()
+    }
+}
+
 pub struct Cluster {
     pub world: World,
     pub disks: Vec<SimulatedDisk>,
     pub history: Rc<RefCell<History>>,
     /// For replicas that start from now on.
     pub settings: Settings,
+    topology: Topology,
     proposals: u64,
 }
 
 impl Cluster {
     /// A cluster that has started from empty disks and committed a little.
     pub fn new(size: usize, seed: u64) -> Self {
-        // Files and caches are so small that every test crosses their edges.
-        let settings = Settings {
-            segment_bytes: 4096,
-            tail_cache_bytes_max: 4096,
-            uncommitted_bytes_max: 16384,
-            scrub_ms: 50,
-            ..Settings::default()
-        };
-        Self::with_settings(size, seed, settings)
+        Self::with_settings(size, seed, small_settings())
     }
 
+    /// One that keeps no roster, as in a venue that has not switched its formats.
     pub fn with_settings(size: usize, seed: u64, settings: Settings) -> Self {
+        Self::begin(size, seed, settings, Formats::V0_4)
+    }
+
+    /// One that excuses a replica after this much silence.
+    pub fn with_roster(size: usize, seed: u64, excuse_ms: u64) -> Self {
+        Self::begin(size, seed, Settings { excuse_ms, ..small_settings() }, Formats::V0_5)
+    }
+
+    fn begin(size: usize, seed: u64, settings: Settings, formats: Formats) -> Self {
         let disks = (0..size).map(|_| SimulatedDisk::new()).collect();
+        let nodes: Vec<_> = (0..size).map(node).collect();
+        let topology = Topology { nodes, shards: 1, formats, ..Topology::default() };
         let mut cluster =
-            Self { world: World::new(seed), disks, history: Rc::default(), settings, proposals: 0 };
+            Self { world: World::new(seed), disks, history: Rc::default(), settings, topology, proposals: 0 };
         cluster.disks.iter().for_each(|disk| StoppedLog::bootstrap(disk.share()).unwrap());
         cluster.all().for_each(|index| cluster.start(index));
         cluster.settle();
         cluster.load_for(60);
         cluster
+    }
+
+    pub fn listed(&self) -> std::ops::Range<usize> {
+        0..self.topology.nodes.len()
     }
 
     pub fn all(&self) -> std::ops::Range<usize> {
@@ -68,16 +88,10 @@ impl Cluster {
     }
 
     pub fn open(&self, index: usize, disk: SimulatedDisk, handle: Box<dyn Disk>) -> Host {
-        let topology = Topology {
-            nodes: self.all().map(node).collect(),
-            shards: 1,
-            slot: Duration::ZERO,
-            ..Topology::default()
-        };
         let id = node(index);
         disk.fail_syncs(false);
         disk.set_full(false);
-        let replica = Replica::open(id, &topology, self.settings, handle).unwrap();
+        let replica = Replica::open(id, &self.topology, self.settings, handle).unwrap();
         let (history, none) = (self.history.clone(), Duration::ZERO);
         Host { id, replica, history, checked: LogIndex(0), disk, sync_time: none, lag: none }
     }

@@ -72,7 +72,9 @@ impl Node for Host {
         Ok(due.saturating_sub(self.lag))
     }
 
-    fn reconfigure(&mut self, _: &keelhaul_protocol::Topology) {}
+    fn reconfigure(&mut self, topology: &keelhaul_protocol::Topology) {
+        self.replica.reconfigure(topology);
+    }
 
     fn report(&self) -> Report {
         self.replica.report()
@@ -92,6 +94,10 @@ impl Io for Lagging<'_> {
 
     fn send(&mut self, to: NodeId, message: Message) {
         self.io.send(to, message);
+    }
+
+    fn has_stopped(&self, node: NodeId) -> bool {
+        self.io.has_stopped(node)
     }
 
     fn random(&mut self) -> u64 {

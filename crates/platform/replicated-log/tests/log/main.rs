@@ -8,6 +8,8 @@ mod forks;
 mod host;
 mod operator;
 mod restarts;
+mod roster_storms;
+mod rosters;
 mod stalling_disk;
 mod storms;
 mod twins;

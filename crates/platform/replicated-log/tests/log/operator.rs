@@ -14,21 +14,21 @@ impl Cluster {
         self.world.call(id, |host: &mut Host, io| host.replica.answer_operator(order, io).unwrap())
     }
 
-    fn survey(&mut self) -> Surveys {
+    pub fn survey(&mut self) -> Surveys {
         self.all().map(node).map(|id| (id, self.tell(id, None))).collect()
     }
 
-    fn give(&mut self, orders: Vec<(NodeId, Order)>) {
+    pub fn give(&mut self, orders: Vec<(NodeId, Order)>) {
         orders.into_iter().for_each(|(id, order)| drop(self.tell(id, Some(order))));
     }
 
-    fn restart_empty(&mut self, index: usize) {
+    pub fn restart_empty(&mut self, index: usize) {
         self.disks[index].wipe();
         self.start(index);
     }
 
     #[track_caller]
-    fn assert_stands_still(&mut self) {
+    pub fn assert_stands_still(&mut self) {
         let elections = self.elections();
         assert!(self.load_for(1000) >= 1000 && self.elections() == elections, "it went on");
     }

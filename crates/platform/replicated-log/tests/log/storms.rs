@@ -108,7 +108,7 @@ impl Storm {
     }
 }
 
-fn seeds() -> Range<u64> {
+pub fn seeds() -> Range<u64> {
     let Ok(seeds) = std::env::var("SEEDS") else { return 0..300 };
     let (first, end) = seeds.split_once("..").expect("SEEDS looks like 100..200");
     first.parse().unwrap()..end.parse().unwrap()

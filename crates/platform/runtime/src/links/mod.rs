@@ -65,6 +65,8 @@ pub struct TrafficCounters {
 
 pub struct Links {
     pub traffic: TrafficCounters,
+    /// The peers whose machines have refused a dial since their last connection.
+    pub stopped: Vec<NodeId>,
     membership: Membership,
     registry: Registry,
     listener: TcpListener,
@@ -91,6 +93,7 @@ impl Links {
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
             traffic: TrafficCounters::default(),
+            stopped: Vec::new(),
             peers: membership.listings.keys().map(|&id| (id, Peer::default())).collect(),
             membership,
             registry,
@@ -120,6 +123,7 @@ impl Links {
         let gone: Vec<_> = self.peers.keys().copied().filter(|&id| !self.stays(id, &listings)).collect();
         self.connections.retain(|_, connection| connection.peer().is_none_or(|id| !gone.contains(&id)));
         self.peers.retain(|id, _| !gone.contains(id));
+        self.stopped.retain(|id| !gone.contains(id));
         for &id in listings.keys() {
             self.peers.entry(id).or_default();
         }
@@ -290,6 +294,7 @@ impl Links {
         }
         tracing::debug!(peer = %id, "link up");
         self.traffic.connections_opened += 1;
+        self.stopped.retain(|&stopped| stopped != id);
         self.unauthenticated.remove(&token);
         let peer = self.peers.get_mut(&id).expect("only a member can finish a handshake");
         let new = &self.connections[&token];
@@ -322,6 +327,10 @@ impl Links {
     }
 
     fn close(&mut self, token: Token, reason: &io::Error) {
+        if reason.kind() == ErrorKind::ConnectionRefused {
+            let dialed = self.connections.get(&token).and_then(|connection| connection.dialed);
+            self.stopped.extend(dialed.filter(|id| !self.stopped.contains(id)));
+        }
         self.unauthenticated.remove(&token);
         if let Some(Stage::Open(id)) = self.connections.remove(&token).map(|connection| connection.stage) {
             tracing::info!(peer = %id, %reason, "link down");

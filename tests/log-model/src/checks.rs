@@ -1,0 +1,92 @@
+//! What is checked.
+
+use crate::{
+    Bounds, Check,
+    Flaw::{self, *},
+    Forgetting::{Any, AnyEmpty, OneAtATime},
+    roster::Standing::{self, *},
+};
+
+/// A whole cycle is too long for one search. So each check begins after some of these steps, and takes any next ones.
+const AWAY_AND_BACK: &[(usize, Standing)] = &[(2, Suspended), (2, Excused), (2, Suspended), (2, Counted)];
+const IN_AND_OUT: &[(usize, Standing)] = &[(3, Learner), (3, Counted), (3, Learner)];
+/// An entry that changes nothing.
+const UNCHANGED: &[(usize, Standing)] = &[(0, Counted)];
+
+pub fn all(bounds: Bounds) -> Vec<Check> {
+    let plain = Check {
+        size: 3,
+        founders: 3,
+        history: None,
+        forgetting: OneAtATime,
+        has_witnesses: false,
+        doubled: None,
+        flaw: None,
+        bounds,
+        all_actions: Vec::new(),
+    };
+    [fixed_roster(&plain), flawed_rosters(&plain), excuses(&plain), sizes(&plain)].concat()
+}
+
+fn fixed_roster(plain: &Check) -> Vec<Check> {
+    [
+        (OneAtATime, false, None, None),
+        (AnyEmpty, false, None, None),
+        (Any, true, None, None),
+        (Any, false, None, None),
+        (AnyEmpty, false, None, Some(EmptyDisksCount)),
+        (OneAtATime, false, None, Some(UncommittedMarker)),
+        (OneAtATime, false, None, Some(VotesInTheTermOfJoining)),
+        (Any, true, None, Some(ResumesOldDisks)),
+        (OneAtATime, false, Some(0), Some(OlderLivesCount)),
+        (OneAtATime, false, Some(0), Some(NoHearsay)),
+        (OneAtATime, false, Some(0), None),
+        (OneAtATime, false, Some(1), None),
+    ]
+    .map(|(forgetting, has_witnesses, doubled, flaw)| Check {
+        forgetting,
+        has_witnesses,
+        doubled,
+        flaw,
+        ..plain.clone()
+    })
+    .into()
+}
+
+/// Each has the bounds that its fork needs.
+fn flawed_rosters(plain: &Check) -> Vec<Check> {
+    let check = |flaw: Flaw, size, history, (terms, entries, restarts)| Check {
+        size,
+        founders: size,
+        history: Some(history),
+        flaw: Some(flaw),
+        bounds: Bounds { terms, entries, restarts },
+        ..plain.clone()
+    };
+    vec![
+        check(ExcusesAtOnce, 3, UNCHANGED, (2, 1, 1)),
+        check(ExcusedCount, 3, &AWAY_AND_BACK[..2], (2, 1, 1)),
+        check(ReadmitsAtOnce, 3, &AWAY_AND_BACK[..2], (2, 1, 1)),
+        check(ForgetsAfterOverruling, 3, &AWAY_AND_BACK[..2], (2, 1, 1)),
+        check(GoesByItsOwnRoster, 3, AWAY_AND_BACK, (2, 1, 1)),
+        check(ChangesOverlap, 3, UNCHANGED, (2, 2, 1)),
+        check(ChangesBeforeCommitting, 4, &[], (3, 2, 0)),
+        check(RemovesAtOnce, 4, UNCHANGED, (2, 1, 1)),
+    ]
+}
+
+fn excuses(plain: &Check) -> Vec<Check> {
+    let histories = (1..=AWAY_AND_BACK.len()).map(|steps| &AWAY_AND_BACK[..steps]).chain([UNCHANGED]);
+    let mut checks: Vec<_> = histories.map(|it| Check { history: Some(it), ..plain.clone() }).collect();
+    let excused = checks[1].clone();
+    checks.push(Check { forgetting: AnyEmpty, ..excused.clone() });
+    checks.extend([0, 1].map(|doubled| Check { doubled: Some(doubled), ..excused.clone() }));
+    checks
+}
+
+/// More replicas have far more states, so these have one restart fewer.
+fn sizes(plain: &Check) -> Vec<Check> {
+    let bounds = Bounds { restarts: plain.bounds.restarts.saturating_sub(1), ..plain.bounds };
+    let check = |steps| Check { size: 4, history: Some(&IN_AND_OUT[..steps]), bounds, ..plain.clone() };
+    (1..=IN_AND_OUT.len()).map(check).collect()
+}
