@@ -17,6 +17,8 @@ const DOUBLINGS_MAX: u32 = 5;
 const STABLE_TIMEOUTS: u32 = 2;
 /// What a change of leader takes: the pre-vote, the vote, the gateways' resends and the first commit.
 const FAILOVER_ROUND_TRIPS: u32 = 4;
+/// A candidate needs one to hear its votes. More would only put off the start of the election.
+const TIMEOUT_ROUND_TRIPS: u32 = 2;
 /// A leader that replicates more than this is slow from its load. Its heir would be too, and would first be sent all that
 /// is in flight again. The close is about 7 MB.
 const BUSY_BYTES_PER_SECOND: f64 = 10e6;
@@ -90,9 +92,9 @@ impl Timers {
         self.clock + due.saturating_sub(self.now).min(self.heartbeat)
     }
 
-    /// The silence after which a leader, or a leader's majority, is given up.
+    /// The silence after which a leader, or a leader's majority, is given up. A round of votes must fit into it.
     pub fn timeout(&self) -> Duration {
-        self.election * (1 << self.recent_elections)
+        self.election.max(TIMEOUT_ROUND_TRIPS * self.round_trip) * (1 << self.recent_elections)
     }
 
     /// Whether a waking time is within the last few pings.

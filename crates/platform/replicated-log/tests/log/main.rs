@@ -3,6 +3,7 @@
 mod batches;
 mod cluster;
 mod damage;
+mod distance;
 mod failover;
 mod forks;
 mod host;
