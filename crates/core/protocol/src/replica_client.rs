@@ -36,6 +36,13 @@ impl ReplicaClient {
         }
     }
 
+    /// Learns which nodes `role` has now, and stays with the one that is being asked if that is among them.
+    pub fn reconfigure(&mut self, role: Role, topology: &Topology) {
+        let current = self.current();
+        self.nodes = topology.of(role).collect();
+        current.into_iter().for_each(|node| self.choose(node));
+    }
+
     /// Every node that could be asked.
     pub fn nodes(&self) -> &[NodeId] {
         &self.nodes

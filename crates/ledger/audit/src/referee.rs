@@ -302,8 +302,9 @@ impl Node for Referee {
         assert!(self.page.back().map(|entry| entry.height) <= finalized, "only what is final is judged");
     }
 
-    /// It speaks only to the ledgers, which never change.
-    fn reconfigure(&mut self, _: &Topology) {}
+    fn reconfigure(&mut self, topology: &Topology) {
+        self.ledger.reconfigure(Role::Ledger, topology);
+    }
 
     fn report(&self) -> Report {
         let obstacle = self.too_old.filter(|_| self.open.last() > Some(&self.auditor.verified.batch));

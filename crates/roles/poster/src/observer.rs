@@ -43,6 +43,11 @@ impl Observer {
         }
     }
 
+    /// Learns which ledgers there are now.
+    pub fn reconfigure(&mut self, topology: &Topology) {
+        self.ledger.reconfigure(Role::Ledger, topology);
+    }
+
     /// Looks at a message, which may be an answer to one of its own.
     pub fn receive(&mut self, message: &Message, now: Time) {
         match message {

@@ -132,6 +132,7 @@ impl Node for Poster {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
+        self.observer.reconfigure(topology);
     }
 
     fn report(&self) -> Report {

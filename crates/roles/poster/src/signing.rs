@@ -196,6 +196,7 @@ impl<N: Node> Node for Signing<N> {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
+        self.parts.iter_mut().for_each(|(observer, _)| observer.reconfigure(topology));
         self.archive.reconfigure(topology);
     }
 

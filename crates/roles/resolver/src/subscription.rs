@@ -62,7 +62,7 @@ struct Tentative {
 
 #[derive(Default)]
 pub(crate) struct Subscription {
-    /// Those in this resolver's site first.
+    /// Those in this resolver's site first, and any that were added since it started last.
     sequencers: Vec<NodeId>,
     /// How far each has said that its own log is committed, and when it said so.
     committed: BTreeMap<NodeId, (LogIndex, Time)>,
@@ -96,6 +96,9 @@ impl Subscription {
     }
 
     pub fn on_status(&mut self, from: NodeId, status: &SequencerStatus, now: Time) {
+        if !self.sequencers.contains(&from) {
+            self.sequencers.push(from);
+        }
         self.committed.insert(from, (status.committed, now));
         let Some(leader) = status.leader else { return };
         // Terms go back only if the whole log was restored, and then the later leader is no longer named.
