@@ -232,6 +232,17 @@ fn the_ledger_token_can_neither_stop_the_venue_nor_add_to_its_history() {
     let foreign = Signed { generation: Default::default(), kind: Kind::Batches, payload };
     venue.append(|tip| foreign.sign(&SigningKey::derive(&[6; 32]), tip));
     venue.append(|tip| Append::after(tip, "twelve bytes".into()));
+    let mut rehearsal = Command::new(PROGRAM);
+    let output = rehearsal
+        .args(["recover", "--json", "--dir"])
+        .arg(venue.folder.path().join("venue"))
+        .output()
+        .unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(
+        report["kept_through"] == venue.submitted && report["anchored_through"] == venue.submitted,
+        "{report}"
+    );
 
     venue.while_stopped(&venue.own_nodes(), |_, _| {});
     venue.cluster.wait_until_ready(&venue.own_nodes()).unwrap();

@@ -1,6 +1,7 @@
 //! Faults that a seed reaches too seldom, dealt by hand to the same cluster and held to the same checks.
 
 mod rosters;
+mod thief;
 mod upkeep;
 
 use keelhaul_disk::Disk;

@@ -263,6 +263,28 @@ fn a_gateway_that_restarts_does_not_take_the_stages_from_a_poster_that_is_cut_of
     Ok(())
 }
 
+#[test]
+fn a_gateway_that_restarts_does_not_take_the_stages_from_archives_that_are_cut_off_from_the_ledger()
+-> Result<(), Violation> {
+    let mut run = seasoned_venue()?;
+    run.cluster.world.set_filter(|from, to, _| {
+        if from.role == Role::Ledger && ARCHIVES[..2].contains(&to) { Delivery::Drop } else { Delivery::Pass }
+    });
+    run.pass(Duration::from_secs(2))?;
+    run.await_service()?;
+    let finalized = run.await_finality()?;
+    run.nemesis.keep_down(&[archive(2)], &mut run.cluster);
+    restart_gateways_without(&mut run, &[])?;
+    // A poster's word lets it serve a second before it has read the stages for itself.
+    run.wait(|run| match settlement(run) {
+        Ok(Some(settled)) => {
+            assert!(settled.finalized >= finalized, "`final` went back");
+            None
+        }
+        _ => Some("no gateway knows the stages".to_owned()),
+    })
+}
+
 /// Puts the venue back to a copy that is as old as the first poster's view, and checks that it is never served.
 fn restore_beside_a_poster_that_is_cut_off(
     mut run: Run,

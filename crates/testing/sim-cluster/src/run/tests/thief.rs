@@ -1,0 +1,86 @@
+//! A thief who has a poster's file, and so may append to the base ledger and send all that a poster may.
+
+use keelhaul_audit::LedgerSource;
+use keelhaul_ledger_format::{BodyEncoder, Kind, Signed, SigningKey, compose};
+use keelhaul_protocol::{
+    Message,
+    ledger::{Append, LedgerMessage},
+    settlement::{Finding, ForkCheck, Header, SettlementProgress},
+};
+
+use super::*;
+
+/// Appends the header of a batch that was never sequenced, or rubbish.
+fn append_a_forgery(run: &mut Run, thief: NodeId, round: u32) {
+    let newest = run.cluster.headers_from(BatchNumber(u64::MAX)).unwrap().pop().unwrap();
+    let standing = run.cluster.standing().unwrap();
+    let (marks, tip) = (standing.tip.watermarks, standing.head.tip());
+    let (number, first) = (marks.anchored.next_batch(), marks.anchored.next_seq());
+    let header = Header {
+        number,
+        first,
+        last: first,
+        parent: marks.header_hash,
+        previous_root: newest.root,
+        ..newest
+    };
+    let payload = compose(&marks, &[header], &BodyEncoder::default()).unwrap();
+    let append = match round % 3 {
+        0 => Append::after(tip, "twelve bytes".into()),
+        1 => Append::after(tip, payload.encode()),
+        _ => Signed { generation: standing.tip.generation, kind: Kind::Batches, payload }
+            .sign(&SigningKey::derive(&[6; 32]), tip),
+    };
+    let ledger = run.cluster.of(Role::Ledger)[0];
+    run.cluster.world.send(
+        thief,
+        ledger,
+        LedgerMessage::Request { id: 1, request: Request::Append(append) }.into(),
+    );
+}
+
+/// Tells the archives that they may prune everything, and the gateways that the venue has forked.
+fn lie_about_the_ledger(run: &mut Run, thief: NodeId) {
+    let far = Seq(1 << 40);
+    let (anchored, published, finalized, released) = (far, far, far, far);
+    let settled = SettlementProgress {
+        revision: u64::MAX,
+        anchored,
+        published,
+        finalized,
+        released,
+        ..Default::default()
+    };
+    let forked = ForkCheck { batch: BatchNumber(1), seq: far, finding: Finding::Different, is_stale: false };
+    for id in run.cluster.of(Role::Gateway) {
+        run.cluster.world.send(thief, id, Message::ForkCheck(forked));
+    }
+    for id in [Role::Gateway, Role::Archive].map(|role| run.cluster.of(role)).concat() {
+        run.cluster.world.send(thief, id, Message::Settlement(settled.clone()));
+    }
+}
+
+#[test]
+fn a_hostile_poster_neither_stops_the_venue_nor_misleads_its_recovery() -> Result<(), Violation> {
+    let mut run = seasoned_venue()?;
+    let thief = run.cluster.of(Role::Poster)[0];
+    for round in 0..12 {
+        lie_about_the_ledger(&mut run, thief);
+        append_a_forgery(&mut run, thief, round);
+        run.challenge();
+        run.pass(Duration::from_millis(700))?;
+    }
+    run.await_service()?;
+    let end = run.await_finality()?;
+    let settled = run.cluster.call_and_wait(Call::Overview)?.unwrap_overview().settled;
+    assert_eq!(settled.map(|settled| settled.finalized), Some(end));
+    assert!(run.cluster.report(archive(0)).metric("entries_skipped_total") >= 6);
+    // These are the last entries that the recovery finds.
+    for round in 0..3 {
+        append_a_forgery(&mut run, thief, round);
+        run.pass(Duration::from_millis(700))?;
+    }
+    run.suffer_disaster()?;
+    run.heal()?;
+    run.check()
+}
