@@ -30,7 +30,12 @@ impl Checkpointer {
 
     /// The auditor that was last saved, and the last entry that it had read.
     pub fn load(&mut self) -> Option<(Auditor, EntryRef)> {
-        let bytes = self.disk.read(FILE, 0, usize::MAX).ok()?;
+        // It only saves time, as all that it holds follows from the base ledger.
+        let bytes = keelhaul_disk::or_missing(self.disk.read(FILE, 0, usize::MAX).map(Some))
+            .inspect_err(
+                |error| tracing::warn!(%error, "cannot read its checkpoint: verifying from the first batch"),
+            )
+            .ok()??;
         let Some(saved) = state_file::decode(&bytes) else {
             tracing::warn!("its checkpoint is damaged: verifying from the first batch");
             return None;

@@ -53,6 +53,11 @@ impl Folder {
             }
             other => other,
         }
+        .map_err(|error| self.failure(name, &error))
+    }
+
+    fn failure(&self, name: &str, error: &io::Error) -> io::Error {
+        io::Error::new(error.kind(), format!("{}: {error}", self.path.join(name).display()))
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -146,7 +151,9 @@ impl Disk for FileDisk {
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let available = self.length(name)?.saturating_sub(offset);
         let mut bytes = vec![0; available.min(length as u64) as usize];
-        self.file(name, false)?.read_exact_at(&mut bytes, offset)?;
+        self.file(name, false)?
+            .read_exact_at(&mut bytes, offset)
+            .map_err(|error| self.folder.failure(name, &error))?;
         Ok(bytes)
     }
 

@@ -78,6 +78,7 @@ pub struct DiskImage(BTreeMap<String, File>);
 struct Device {
     files: BTreeMap<String, File>,
     failing_syncs: bool,
+    reads_before_failure: Option<u64>,
     full: bool,
     capacity_bytes: Option<u64>,
     syncs: u64,
@@ -91,6 +92,12 @@ impl Device {
 
     fn free_bytes(&self) -> u64 {
         self.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.used_bytes()))
+    }
+
+    fn count_read(&mut self) -> io::Result<()> {
+        let left = self.reads_before_failure;
+        self.reads_before_failure = left.and_then(|left| left.checked_sub(1));
+        if left == Some(0) { Err(io::Error::other("a simulated failure of a read")) } else { Ok(()) }
     }
 
     fn file(&mut self, name: &str) -> io::Result<&mut File> {
@@ -165,6 +172,11 @@ impl SimulatedDisk {
         self.0.lock().failing_syncs = failing;
     }
 
+    /// Makes one read or listing fail, after so many more. Returns what was left of the count before.
+    pub fn fail_read(&self, after: Option<u64>) -> Option<u64> {
+        std::mem::replace(&mut self.0.lock().reads_before_failure, after)
+    }
+
     /// Gives it a size, or with `None` room without end.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.0.lock().capacity_bytes = capacity_bytes;
@@ -201,6 +213,7 @@ impl SimulatedDisk {
 
 impl Disk for SimulatedDisk {
     fn list(&self) -> io::Result<Vec<String>> {
+        self.0.lock().count_read()?;
         Ok(self.0.lock().files.keys().cloned().collect())
     }
 
@@ -210,6 +223,7 @@ impl Disk for SimulatedDisk {
 
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut device = self.0.lock();
+        device.count_read()?;
         let rest = device.file(name)?.contents.get(offset as usize..).unwrap_or_default();
         let bytes = rest[..length.min(rest.len())].to_vec();
         device.bytes_read += bytes.len() as u64;

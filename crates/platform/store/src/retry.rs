@@ -54,7 +54,7 @@ impl Retrying {
                 _ => return answer,
             };
             let is_simulated = self.objects.is_simulated();
-            if waited >= patience || !is_simulated && waited > Duration::ZERO && began.elapsed() >= patience {
+            if waited >= patience || !is_simulated && began.elapsed() >= patience.max(WAIT_MAX) {
                 return answer;
             }
             let wait = (waited + WAIT_MIN).min(WAIT_MAX);

@@ -6,7 +6,7 @@ use keelhaul_archive::Settings;
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_disk::Disk;
 use keelhaul_protocol::settlement::SettlementProgress;
-use keelhaul_store::{Condition, Store};
+use keelhaul_store::{Call, Condition, Fault, Store};
 
 use crate::{
     faults::contents,
@@ -192,6 +192,47 @@ fn an_intact_backup_is_never_taken_for_damaged_while_the_archives_prune() {
     }
     assert!(total(&rig, "pruned_seq") > 0 && total(&rig, "backup_checks_total") > 6);
     assert_eq!(total(&rig, "backup_damage_total") + total(&rig, "refills_total"), 0);
+}
+
+#[test]
+fn nothing_is_deleted_from_the_backup_until_a_later_snapshot_has_been_read() {
+    let forgetful = Settings { history_bytes: 0, history_ms: 0, history_batches: 0, ..Settings::small() };
+    let mut rig = Rig::new(3, 3000, forgetful);
+    rig.play_out();
+    rig.store.fail_when(|call, key| {
+        (call == Call::Read && key.starts_with("snapshots/parts")).then_some(Fault::Refused)
+    });
+    rig.world.run_for(A_WHILE);
+    let (seq, first) = (rig.position().seq, keys(&rig, "backup/0/pieces").remove(0));
+    rig.post(&SettlementProgress { finalized: seq, released: seq, ..Default::default() });
+    rig.world.run_for(2 * A_WHILE);
+    assert!(total(&rig, "pruned_seq") > 0 && total(&rig, "backup_holes") > 0);
+    assert!(keys(&rig, "backup/0/pieces").contains(&first));
+    rig.store.fail_when(|_, _| None);
+    rig.world.run_for(2 * A_WHILE);
+    assert!(!keys(&rig, "backup/0/pieces").contains(&first));
+    assert_eq!(total(&rig, "backup_holes") + total(&rig, "backup_damage_total"), 0);
+}
+
+#[test]
+fn a_refill_gives_up_no_history_that_the_store_will_not_give_back() {
+    let mut rig = backed_up_venue(600);
+    let history = |rig: &Rig| {
+        Vec::from_iter(rig.disks[0].list().unwrap().into_iter().filter(|it| it.starts_with("history-")))
+    };
+    let before = history(&rig);
+    let pieces = keys(&rig, "backup/0/pieces");
+    let refused = pieces[..pieces.len() / 2].to_vec();
+    rig.store.fail_when(move |call, key| {
+        (call == Call::Read && refused.iter().any(|it| it == key)).then_some(Fault::Refused)
+    });
+    rig.disks.iter().for_each(|disk| disk.flip_bit_in(&before[1], 200));
+    rig.world.run_for(3 * A_WHILE);
+    assert_eq!(history(&rig), before);
+    rig.store.fail_when(|_, _| None);
+    rig.world.run_for(3 * A_WHILE);
+    assert!(rig.metric(0, "refills_total") > 0);
+    rig.examine(0).unwrap();
 }
 
 #[test]

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     history::Statement,
     log::Reference,
 };
-use keelhaul_store::Store;
+use keelhaul_store::{Call, Fault, Store};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -110,6 +110,25 @@ fn a_file_of_transactions_that_is_harmed_together_with_the_index_is_made_again()
     rig.store.delete(&keys[3]).unwrap();
     rig.run_for(A_WHILE);
     assert!(objects(&rig, "") == intact);
+    assert_eq!(Vec::from_iter(objects(&rig, "set-aside").into_values()), ["rubbish"]);
+}
+
+#[test]
+fn a_file_counts_as_safely_stored_only_while_it_can_be_read() {
+    let mut rig = Rig::new(book(1, 1_900, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    rig.execute(u32::MAX.into());
+    let end = rig.book.end();
+    for (is_refused, stored, safe) in
+        [(true, Seq(0), Seq(0)), (false, end, end), (true, end, Seq(0)), (false, end, end)]
+    {
+        rig.store.fail_when(move |call, key| {
+            (is_refused && call == Call::Read && key.starts_with("transactions")).then_some(Fault::Refused)
+        });
+        rig.run_for(A_WHILE);
+        assert_eq!((rig.historians[0].stored(), rig.historians[0].safely_stored()), (stored, safe));
+        assert_eq!(rig.metric(0, "history_unchecked_files") > 0, is_refused);
+        assert_eq!(rig.metric(0, "history_damage_total") + rig.metric(0, "history_lost_files"), 0);
+    }
 }
 
 #[test]

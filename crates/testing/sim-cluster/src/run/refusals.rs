@@ -46,6 +46,7 @@ impl Run {
     /// A venue whose oldest transactions are in the tables alone.
     fn pruned() -> Result<Self, Violation> {
         let mut run = Self::forgetful()?;
+        run.cluster.scenario.request_gap = Duration::from_millis(120);
         let stored = run.trade_until("history_files_total", 2)?;
         run.trade_until("pruned_seq", stored)?;
         run.pass(Duration::from_secs(8))?;
@@ -54,9 +55,18 @@ impl Run {
     }
 
     fn try_recovery(&mut self, survivors: &[NodeId]) -> Result<(Recovered, Kept), String> {
+        self.try_recovery_with(survivors, || {})
+    }
+
+    fn try_recovery_with(
+        &mut self,
+        survivors: &[NodeId],
+        after_rehearsal: impl FnOnce(),
+    ) -> Result<(Recovered, Kept), String> {
         self.with_sources(survivors, |sources| {
             sources.store = sources.store.clone().patient();
             let rehearsal = keelhaul_recovery::rehearse(sources);
+            after_rehearsal();
             let outcome = keelhaul_recovery::recover(sources, rehearsal);
             outcome
                 .map(|(recovered, report)| (recovered, report.kept.unwrap()))
@@ -102,15 +112,17 @@ fn wreck() -> Result<(Run, Objects), Violation> {
 fn whichever_call_fails_a_recovery_destroys_nothing_and_keeps_as_much_or_stops() -> Result<(), Violation> {
     let (mut run, objects) = wreck()?;
     let count = fail_calls(&run.cluster.store, 0..0, Fault::Passing);
-    let expected = essence(&run.try_recovery(&[]).unwrap().1);
+    // The recovery itself repeats every kind of call that its rehearsal makes.
+    let expected = essence(&run.try_recovery_with(&[], || count.store(0, Ordering::Relaxed)).unwrap().1);
     let call_count = count.load(Ordering::Relaxed);
     assert!(!run.cluster.store.list("set-aside/1/transactions").unwrap().is_empty());
     for number in 0..call_count {
         for (fault, length) in [(Fault::Refused, 1), (Fault::BadSector, 2), (Fault::Passing, 10)] {
             let case = format!("{fault:?} at call {number} of {call_count}");
             run.restock(&objects);
-            fail_calls(&run.cluster.store, number..number + length, fault);
-            let outcome = run.try_recovery(&[]);
+            let store = run.cluster.store.clone();
+            let outcome =
+                run.try_recovery_with(&[], || _ = fail_calls(&store, number..number + length, fault));
             assert_none_destroyed(&objects, &run.cluster.store, &case);
             let (_, kept) = outcome.unwrap_or_else(|error| {
                 assert!(fault != Fault::Passing && error.contains("a simulated failure"), "{case}: {error}");
@@ -185,8 +197,28 @@ fn whichever_folder_is_refused_a_live_venue_trades_on_and_harms_nothing() -> Res
     Ok(())
 }
 
-/// A venue's jobs come round again and again. So each kind of call in each folder fails in turn, once in so many times,
-/// which falls on every step of every job.
+#[test]
+fn whichever_read_of_a_disk_fails_a_recovery_stops() -> Result<(), Violation> {
+    let (mut run, _) = wreck()?;
+    for node in [Role::Archive, Role::Sequencer].map(|role| run.cluster.of(role)[0]) {
+        let disk = run.cluster.drive(node).disk.clone();
+        for number in 0.. {
+            disk.fail_read(Some(number));
+            let refusal = run.rehearse(&[node]).refusal;
+            if disk.fail_read(None).is_some() {
+                assert!(number > 2 && refusal.is_none(), "{node} was read {number} times: {refusal:?}");
+                break;
+            }
+            assert!(
+                refusal.as_ref().is_some_and(|it| it.contains("simulated")),
+                "{node}, {number}: {refusal:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// A venue's jobs come round again and again, so a failure of one call in so many falls on all their steps in turn.
 #[test]
 fn whichever_single_calls_fail_a_live_venue_harms_nothing() -> Result<(), Violation> {
     for period in [2, 3, 5, 7, 11, 13] {
