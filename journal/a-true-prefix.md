@@ -1,0 +1,37 @@
+# A recovery keeps a true prefix
+
+## The problem
+
+Version 0.4 kept the whole of the best sequencer's log that survived, since its last entries might have been acknowledged. An outside check showed that this pays twice, with right clocks and an honest broker:
+
+1. A leader appends request X alone, and dies.
+2. The others go on, and later call X `expired`. The broker pays under a new id, Y.
+3. Everything is lost but the old leader's disk, the base ledger, and a copy of the store from before.
+4. `recover` keeps X. The broker finds that Y is missing, and sends it again, as the guide says.
+
+The report did say that only the numbers up to `certain_through` were certain. But no broker asks again about an id that it was told has expired.
+
+## Options
+
+| keep | loses | may contradict an answer |
+|---|---|---|
+| the best log, always (0.4) | least | yes |
+| only what is known to be committed | the last round trip, even if every disk survives | no |
+| **that, or the best log if most logs survive** | the last round trip, only if most disks are lost | no |
+
+The third is Raft's own rule for an election: a majority holds every committed entry, so its best log contradicts none. A loss is something that brokers are told to look for, and a revived request is not.
+What is dropped is listed as `left_out`, by id or stream. In the simulated test, a lone sequencer of the new majority knew all of its 108 entries but the last to be committed, and kept all 794 transactions. We did not measure the loss under load.
+
+## What changed besides
+
+The old code asked whether *any* log knew an index to be committed, and then took the entry from the *best* log. Now the log that vouches for an index also names its term, and any log with that term may supply the bytes.
+
+## Wrong guesses
+
+We expected to delete over a hundred lines of the survey and the lineage. They serve lost revocations and gaps, not uncertain entries, so only a warning and half of an operator's step went.
+
+The first version of [the test](../crates/testing/sim-cluster/src/run/prefix.rs) proved nothing: its leader was cut off and appended no request. It now asserts that something was left out.
+
+## What stays
+
+A disk that was put back to an old copy counts towards the majority. Together with a deposed leader's disk and a store that is as old, it makes an overruled end look known. Only the base ledger can show otherwise, and only for what was anchored.
