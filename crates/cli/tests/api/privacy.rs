@@ -152,3 +152,12 @@ async fn a_broker_sees_no_bound_of_a_range_beyond_its_own_accounts() {
     }
     assert_eq!(shown(&venue, 0, issue).await["tx"]["count"], 15);
 }
+
+#[tokio::test]
+async fn a_listing_that_failed_is_seen_by_its_issuers_broker_and_no_other() {
+    let venue = Venue::funded().await;
+    let fund = json!({"op": "list_asset", "asset": 1, "symbol": "F", "kind": "fund", "cash": 1, "issuer": 10, "price": 1});
+    let path = format!("/v1/transactions/{}", submit(&venue, 0, json!([fund])).await);
+    assert_eq!(venue.broker(1, 0).get(&path).await.unwrap()["entry"]["status"], "already_exists");
+    crate::assert_refused(venue.broker(2, 0).get(&path).await, 404, "not_found");
+}

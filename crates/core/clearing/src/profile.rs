@@ -1,6 +1,6 @@
 //! What the rest of the system must know of an operation without executing it, in one table.
 
-use crate::{AccountId, FeatureLevel, Movement, Operation, Transaction};
+use crate::{Listing, AccountId, FeatureLevel, Movement, Operation, Transaction};
 
 /// One operation's line of the table.
 #[derive(Clone, Copy)]
@@ -41,6 +41,10 @@ impl Profile {
         self.naming_range(account, 1)
     }
 
+    fn naming_issuer(self, listing: &Listing) -> Self {
+        listing.security.map_or(self, |security| self.naming(security.issuer))
+    }
+
     const fn naming_range(mut self, first: AccountId, count: u32) -> Self {
         self.named[self.named[0].is_some() as usize] = Some((first, count));
         self
@@ -65,15 +69,15 @@ impl Operation {
             Self::Retire { account, .. } | Self::SetFrozen { account, .. } => {
                 LEVEL_1.venue_only().naming(account)
             }
-            Self::ListAsset { .. } | Self::SetDate { .. } | Self::SetRule { .. } => {
-                LEVEL_1.venue_only().public()
-            }
+            Self::ListAsset { ref listing, .. } => LEVEL_1.venue_only().public().naming_issuer(listing),
+            Self::SetDate { .. } | Self::SetRule { .. } => LEVEL_1.venue_only().public(),
             Self::SetPrice { .. }
             | Self::InstallRule { .. }
             | Self::SetDateLimit { .. }
             | Self::SetFeatureLevel { .. } => LEVEL_1.venue_only(),
 
-            Self::ListBond { .. } | Self::SetAsset { .. } => LEVEL_2.venue_only().public(),
+            Self::ListBond { ref listing, .. } => LEVEL_2.venue_only().public().naming_issuer(listing),
+            Self::SetAsset { .. } => LEVEL_2.venue_only().public(),
             Self::SetAccount { account, .. } => LEVEL_2.venue_only().naming(account),
             Self::SetOpenLimit { .. } => LEVEL_2.venue_only(),
             Self::Reserve { account, ref pledge, .. } => LEVEL_2.naming(account).naming(pledge.to),
