@@ -6,8 +6,11 @@ import { accountLink, grid, html, link, note, whole } from "./page.js";
 
 const PAGE_ACCOUNTS = 20;
 
-// An account never changes its broker, so each is asked about once.
+// An account is seldom opened or moved, so each is asked about only this often.
+const VERDICT_MS = 15_000;
+
 const verdicts = new Map();
+setInterval(() => verdicts.clear(), VERDICT_MS);
 
 export async function isOwn(account) {
   const unlessForeign = (error) => (["forbidden", "not_found", "malformed"].includes(error.code) ? false : Promise.reject(error));

@@ -7,6 +7,8 @@ const ANSWER_MS_MAX = 7000;
 export const session = {
   // Whether the last answer came through the demo, which can kill and restart nodes.
   isDemo: false,
+  // Whose key it is, once a status has said so.
+  broker: undefined,
   get key() {
     return sessionStorage.getItem(KEY_ITEM);
   },
@@ -33,5 +35,6 @@ export async function call(path, body) {
   }
   if (answer.error) throw answer.error;
   if (path.startsWith("v1/")) session.isDemo = response.headers.has("keelhaul-demo");
+  if (path === "v1/status") session.broker = answer.broker;
   return answer;
 }

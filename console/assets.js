@@ -17,21 +17,22 @@ async function fetchAll() {
   }
 }
 
-async function refetch() {
-  // Without symbols, assets are shown by number.
-  if (Date.now() - fetched.at > REFETCH_MS) fetched = { at: Date.now(), done: fetchAll().catch(() => {}) };
-  await fetched.done;
+function refetch(notBefore = -Infinity) {
+  const now = performance.now();
+  if (fetched.at < Math.max(now - REFETCH_MS, notBefore)) fetched = { at: now, done: fetchAll() };
+  return fetched.done;
 }
 
 export async function learnSymbols(assets) {
-  if (assets.some((asset) => asset !== undefined && !symbols.has(Number(asset)))) await refetch();
+  // Without symbols, assets are shown by number.
+  if (assets.some((asset) => asset !== undefined && !symbols.has(Number(asset)))) await refetch().catch(() => {});
 }
 
-// The asset that has this symbol, whatever its case, or undefined.
-export async function assetCalled(name) {
-  const find = () => [...symbols].find(([, symbol]) => symbol.toLowerCase() === name.toLowerCase())?.[0];
-  if (find() === undefined) await refetch();
-  return find();
+// The assets that have this symbol, and those that have it in any case, in a list that is newer than the question.
+export async function assetsCalled(name, askedAt) {
+  await refetch(askedAt);
+  const alike = [...symbols.keys()].filter((asset) => symbols.get(asset).toLowerCase() === name.toLowerCase());
+  return { exact: alike.filter((asset) => symbols.get(asset) === name), alike };
 }
 
 export const assetLink = (asset) => link(`asset ${asset}`, symbols.get(Number(asset)) ?? `asset ${asset}`);

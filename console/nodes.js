@@ -47,11 +47,12 @@ function makeGroup(role, nodes) {
   return html("div", { class: "role" }, heading, tiles);
 }
 
-function showTile({ name, up, ready, leader, metrics }, span) {
+function showTile({ name, up, ready, not_ready, leader, metrics }, span) {
   const tile = byId(name);
   const [tone, state] = !up ? ["red", "down"] : ready ? ["teal", "healthy"] : ["amber", "not ready"];
   const load = span.rate(name, "cpu_seconds_total");
   const details = () => [
+    ...(not_ready ? [`since ${not_ready}`] : []),
     `its main thread is busy ${percent(span.rate(name, "loop_busy_seconds_total"))} of the time`,
     bytes(metrics.memory_resident_bytes ?? 0),
     `up ${duration(1000 * (metrics.uptime_seconds ?? 0))}`,

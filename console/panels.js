@@ -18,8 +18,10 @@ const CAUSES = {
   record: "a record changed",
 };
 
-// Beside a leader of the sequencers, the venue needs one of each of these.
-const VITAL_ROLES = ["resolver", "gateway", "archive"];
+// Beside a leader of the sequencers, the venue needs one of each of these. Each is not ready without those before it.
+const VITAL_ROLES = ["archive", "resolver", "gateway"];
+
+const counter = (nodes) => (role, test) => nodes.filter((node) => node.role === role && test(node)).length;
 
 export function showHealth(tone, text) {
   byId("health").className = `pill ${tone}`;
@@ -27,8 +29,8 @@ export function showHealth(tone, text) {
 }
 
 // A tone, and the one thing that an operator most needs to know.
-export function health({ nodes, halted }) {
-  const count = (role, test) => nodes.filter((node) => node.role === role && test(node)).length;
+export function health({ nodes, halted, outage }) {
+  const count = counter(nodes);
   const [down, behind] = [nodes.filter((node) => !node.up), nodes.filter((node) => node.up && !node.ready)];
   const named = (some) => (some.length === 1 ? some[0].name : `${some.length} nodes`);
   if (halted !== null) return ["red", `Halted: the challenge of batch ${halted} was upheld`];
@@ -36,12 +38,18 @@ export function health({ nodes, halted }) {
     const advice = count("sequencer", (node) => !node.up) > 0 ? ". Restart every sequencer" : "";
     return ["red", `No majority: transactions are refused${advice}`];
   }
+  const stopped = VITAL_ROLES.find((role) => count(role, (node) => node.up) === 0);
+  if (stopped) return ["red", `No ${stopped} is running`];
   const missing = VITAL_ROLES.find((role) => count(role, (node) => node.ready) === 0);
   if (missing) return ["red", `No ${missing} is ready`];
+  if (outage) return ["red", `Transactions are refused: ${outage}`];
   if (down.length > 0) return ["amber", `Serving, with ${named(down)} down`];
-  if (behind.length > 0) return ["amber", `Serving, with ${named(behind)} catching up`];
+  if (behind.length > 0) return ["amber", `Serving, with ${named(behind)} not ready`];
   return ["teal", `All ${nodes.length} nodes healthy`];
 }
+
+const timeToDrain = (seconds) =>
+  seconds === null ? "not known yet" : seconds === 0 ? "under 1 s" : duration(seconds * 1000);
 
 export function showStages(status) {
   const stage = ([name, meaning], place) => {
@@ -53,11 +61,18 @@ export function showStages(status) {
     return html("li", {}, heading, number, html("span", { class: "quiet" }, meaning));
   };
   update(byId("stages"), Object.entries(STAGES).map(stage));
-  write("backlog", `${bytes(status.backlog_bytes)} of ${bytes(status.backlog_budget_bytes)}`);
-  const seconds = status.backlog_seconds;
-  write("drain", seconds === null ? "not known yet" : seconds === 0 ? "under 1 s" : duration(seconds * 1000));
-  write("backed-up", whole(status.backed_up));
-  write("stored", whole(status.stored));
+  const count = counter(status.nodes);
+  const hasArchive = count("archive", (node) => node.up) > 0;
+  const backlog = `${bytes(status.backlog_bytes)} of ${bytes(status.backlog_budget_bytes)}`;
+  write("backlog", hasArchive ? backlog : "unknown");
+  // The gateway works the time out from the ledger's last pace, however long ago that was.
+  const hasLedger = 2 * count("ledger", (node) => node.up) > count("ledger", () => true);
+  const isDraining = hasArchive && hasLedger && count("poster", (node) => node.ready) > 0;
+  write("drain", isDraining ? timeToDrain(status.backlog_seconds) : "not draining");
+  // Both are 0 for as long as the archives cannot say what the store has.
+  const heard = (seq) => (seq === "0" && status.executed !== "0" ? "unknown" : whole(seq));
+  write("backed-up", heard(status.backed_up));
+  write("stored", heard(status.stored));
   write("rewrites", whole(status.rewrites));
   if (status.batch) {
     write("batch", whole(status.batch.number));
@@ -73,7 +88,7 @@ export function showReruns(span) {
   const counted = (metric) => span.roleGrowth("resolver", metric);
   // Both resolvers execute every transaction, so their sums overstate the traffic and the re-runs alike.
   const transactions = counted("transactions_total");
-  const reruns = Math.max(counted("executions_total") - transactions, 0);
+  const reruns = Math.max(counted("executions_total") - counted("cross_checks_total") - transactions, 0);
   const causes = Object.entries(CAUSES).map(([cause, name]) => [name, counted(`reruns_${cause}_total`)]);
   // A resolver knows the cause only of what it runs again itself.
   causes.push(["redone on executors", Math.max(reruns - sum(causes.map(([, count]) => count)), 0)]);

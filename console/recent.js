@@ -75,7 +75,8 @@ export async function showRecent(status) {
     status.batch ? fetchBatches(status.batch) : [],
   ]);
   const headings = ["seq", "time (UTC)", "operation", "asset", "accounts", "result", "amount"];
-  update(byId("recent"), [entries.length ? grid(headings, entries.map(entryRow)) : note("None lately.")]);
+  const excuse = accounts.reason ? `Cannot be shown: ${accounts.reason.message}` : "None lately.";
+  update(byId("recent"), [entries.length ? grid(headings, entries.map(entryRow)) : note(excuse)]);
   if (accounts.value) update(byId("accounts"), accounts.value);
   if (headers.value) {
     const rows = headers.value.map((header) => batchRow(header, status));

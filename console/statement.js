@@ -7,24 +7,24 @@ import { accountLink, grid, html, link, moment, note, table, whole } from "./pag
 const BALANCES_SHOWN_MAX = 8;
 const LINES_SHOWN_MAX = 12;
 const PAGE_LINES = 300;
-// Each try looks at a sixteenth of what the one before did, so this many cover any history.
-const TRIES_MAX = 10;
 
-// For each account, a transaction from which one page reached the end of its statement.
+// For each account, the first transaction of the lines that were last shown. No later search need look before it.
 const starts = new Map();
 
-// The API pages forwards only, so the latest lines are found by starting ever closer to the end.
+// The API pages forwards only, so the latest lines are found by bisection. `before` holds the last lines before `low`,
+// and `after` all those after `high`.
 async function latestPage(account, end) {
-  let page;
-  for (let tries = 0, from = starts.get(account) ?? 1; tries < TRIES_MAX; tries++) {
-    const later = await call(`v1/accounts/${account}/statement?from=${from}&to=${end}&limit=${PAGE_LINES}`);
-    if (page && later.lines.length === 0) break;
-    page = later;
-    starts.set(account, from);
-    if (!page.next) break;
-    from = Math.max(Number(page.next) - LINES_SHOWN_MAX, end - Math.floor((end - from) / 16));
+  let [low, high, before, after] = [starts.get(account) ?? 1, end, [], []];
+  for (let from = low; low <= high && after.length < LINES_SHOWN_MAX; from = Math.ceil((low + high) / 2)) {
+    const { lines, next } = await call(`v1/accounts/${account}/statement?from=${from}&to=${high}&limit=${PAGE_LINES}`);
+    if (!next) [high, after] = [from - 1, [...lines, ...after]];
+    else if (Number(next) > from && lines.length > 0) [low, before] = [Number(next), lines];
+    else throw { code: "unavailable", message: "the archives are behind" };
   }
-  return { ...page, lines: page.lines.slice(-LINES_SHOWN_MAX) };
+  // A page ends with a whole transaction, so it may be short. Then nothing is known of the lines before it.
+  const lines = [...before, ...after].slice(-LINES_SHOWN_MAX);
+  if (lines.length === LINES_SHOWN_MAX) starts.set(account, Number(lines[0].seq));
+  return { lines };
 }
 
 function lineRow({ seq, time, kind, asset, amount, counterparty }) {

@@ -67,21 +67,28 @@ fn print_nodes(nodes: &[NodeStatus], feature_level: u32) {
 }
 
 fn print_stages(status: &StatusReply) {
+    let has = |role: &str| status.nodes.iter().any(|node| node.role == role && node.up);
+    // These are 0 for as long as the archives cannot say what the store has.
+    let heard = |seq| Some(seq).filter(|&seq| seq > 0 || status.executed == 0);
     let stages = [
         ("sequenced", Some(status.sequenced)),
         ("executed", Some(status.executed)),
         ("anchored", status.anchored),
         ("published", status.published),
         ("final", status.r#final),
-        ("backed up", Some(status.backed_up)),
-        ("stored", Some(status.stored)),
+        ("backed up", heard(status.backed_up)),
+        ("stored", heard(status.stored)),
     ];
     for (stage, seq) in stages {
         say!("{stage:<10} {}", seq.map_or_else(|| "unknown".to_owned(), |seq| HumanCount(seq).to_string()));
     }
     let (backlog, budget) = (HumanBytes(status.backlog_bytes), HumanBytes(status.backlog_budget_bytes));
-    let drain =
-        status.backlog_seconds.map(|seconds| format!(", about {seconds} s to drain")).unwrap_or_default();
+    let has_poster = status.nodes.iter().any(|node| node.role == "poster" && node.ready);
+    let drain = match status.backlog_seconds {
+        _ if !has("archive") => ", when an archive was last heard".into(),
+        _ if !has("ledger") || !has_poster => ", not draining".into(),
+        seconds => seconds.map(|seconds| format!(", about {seconds} s to drain")).unwrap_or_default(),
+    };
     say!("\nbacklog    {backlog} of {budget}{drain}\nrewrites   {}", status.rewrites);
     if let Some(batch) = &status.batch {
         say!("batch      {}, with root {}", batch.number, batch.root);

@@ -8,6 +8,7 @@ use std::{
     sync::mpsc::Receiver,
 };
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use rustix::process::{Pid, Signal, geteuid, kill_process_group};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -51,6 +52,20 @@ impl Browser {
 
     pub fn visit(&mut self, url: &str) {
         self.call("Page.navigate", json!({"url": url}));
+    }
+
+    /// Loads the page anew, and waits until the old one is gone.
+    pub fn reload(&mut self) {
+        self.evaluate("window.isOld = true; location.reload()");
+        until(|| (self.evaluate("!window.isOld") == true).then_some(()).ok_or("the old page".into()));
+    }
+
+    /// Saves a screenshot in the folder that `KEELHAUL_PICTURES` names, if it is set.
+    pub fn keep_picture(&mut self, name: &str) {
+        let Some(folder) = std::env::var_os("KEELHAUL_PICTURES") else { return };
+        let picture = self.call("Page.captureScreenshot", json!({"captureBeyondViewport": true}));
+        let bytes = BASE64_STANDARD.decode(picture["data"].as_str().unwrap()).unwrap();
+        std::fs::write(Path::new(&folder).join(format!("{name}.png")), bytes).unwrap();
     }
 
     /// Makes the page this many pixels wide.

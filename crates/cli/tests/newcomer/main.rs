@@ -2,6 +2,7 @@
 
 mod browser;
 mod console;
+mod console_answers;
 mod guides;
 #[path = "../common/programs.rs"]
 mod programs;

@@ -1,6 +1,6 @@
 //! What the rest of the system must know of an operation without executing it, in one table.
 
-use crate::{Listing, AccountId, FeatureLevel, Movement, Operation, Transaction};
+use crate::{AccountId, FeatureLevel, Listing, Movement, Operation, Transaction};
 
 /// One operation's line of the table.
 #[derive(Clone, Copy)]
