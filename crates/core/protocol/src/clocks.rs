@@ -51,7 +51,7 @@ impl fmt::Display for Skew {
     }
 }
 
-/// What a sequencer is told of the time, by another or by a resolver.
+/// What a sequencer is told of the time, by another.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ClockReading {
     /// Its machine's time of day.
@@ -81,8 +81,8 @@ pub enum ClockDoubt {
     #[display("waits for most sequencers' clocks to agree: correct them")]
     Split,
     /// All have started anew, after what may have been a stop or a jump of the clocks.
-    #[display("waits some seconds to see whether the clocks stay {_0} the venue's last time")]
-    Settling(Skew),
+    #[display("waits, as most clocks are {_0} the venue's last time, and the store's clock does not bear that out: {CONFIRM}")]
+    Unconfirmed(Skew),
     /// All have started anew, and only an operator can say that the clocks are right.
     #[display("waits, as most clocks are {_0} the venue's last time: {CONFIRM}")]
     Implausible(Skew),
@@ -94,6 +94,6 @@ pub enum ClockDoubt {
 impl ClockDoubt {
     /// Whether nothing can be sequenced while it lasts, which is for longer than an election.
     pub fn is_outage(self) -> bool {
-        matches!(self, Self::Split | Self::Settling(_) | Self::Implausible(_))
+        matches!(self, Self::Split | Self::Unconfirmed(_) | Self::Implausible(_))
     }
 }

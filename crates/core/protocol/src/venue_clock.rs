@@ -1,19 +1,17 @@
 //! The venue's time on a node that is no sequencer. Its own machine's time of day plays no part.
 //!
 //! Gateways issue keys and end them by it. Resolvers keep it only to pass it on, since a gateway that starts while no
-//! majority of the sequencers is up can still serve reads, and sequencers that have all restarted have nothing else but their clocks.
+//! majority of the sequencers is up can still serve reads.
 
 use std::time::Duration;
 
-use crate::{Io, NodeId, Time, Timestamp, clocks::ClockReading, log::LogMessage};
+use crate::{Io, NodeId, Time, Timestamp, log::LogMessage};
 
 /// How often it asks for the time, and how often while it knows none.
 const PERIOD: Duration = Duration::from_millis(200);
 const HASTY_PERIOD: Duration = Duration::from_millis(20);
 /// An answer that took longer says too little of the present. A time that is earlier by less has only been delayed.
 const DELAY_MAX: Duration = Duration::from_secs(1);
-/// A longer time between two questions may have been a leap of the uptime.
-const PAUSE_MAX: Duration = Duration::from_secs(30);
 
 /// Runs on from the last answer. Each `Time` here is an [uptime](Io::uptime), so a suspension does not stop it.
 #[derive(Debug, Default)]
@@ -22,8 +20,6 @@ pub struct VenueClock {
     heard: Option<(Timestamp, Time)>,
     /// Whether a majority of the sequencers had borne that out.
     is_borne_out: bool,
-    /// Whether there has been no long pause since a majority last answered.
-    has_run_on: bool,
     asked_at: Option<Time>,
 }
 
@@ -39,21 +35,11 @@ impl VenueClock {
         self.is_borne_out
     }
 
-    /// What a sequencer is told. One node's word does not count as kept, or it could come back as that of several.
-    pub fn reading(&self, io: &dyn Io) -> ClockReading {
-        let now = io.uptime();
-        ClockReading { shown: io.wall_clock(), reckoning: self.at(now), is_kept: self.has_run_on_until(now) }
-    }
-
-    fn has_run_on_until(&self, now: Time) -> bool {
-        self.has_run_on && self.asked_at.is_some_and(|asked_at| now <= asked_at + PAUSE_MAX)
-    }
-
     /// Asks these nodes, if that is due.
     pub fn ask(&mut self, nodes: impl Iterator<Item = NodeId>, io: &mut dyn Io) {
         let (now, period) = (io.uptime(), if self.heard.is_some() { PERIOD } else { HASTY_PERIOD });
         if self.asked_at.is_none_or(|asked_at| now >= asked_at + period) {
-            (self.has_run_on, self.asked_at) = (self.has_run_on_until(now), Some(now));
+            self.asked_at = Some(now);
             io.send_each(nodes, LogMessage::AskTime(now));
         }
     }
@@ -64,7 +50,6 @@ impl VenueClock {
         if !(asked_at..asked_at.saturating_add(DELAY_MAX)).contains(&uptime) {
             return;
         }
-        self.has_run_on |= is_borne_out;
         let is_news = match (self.at(uptime), self.is_borne_out, is_borne_out) {
             (None, ..) | (_, false, true) => true,
             (_, true, false) => false,

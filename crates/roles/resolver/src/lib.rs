@@ -302,9 +302,6 @@ impl Node for Resolver {
                     io.send(from, LogMessage::Time(asked_at, time, false).into());
                 }
             }
-            Message::Log(LogMessage::AskClock(asked_at)) => {
-                io.send(from, LogMessage::Clock(asked_at, self.clock.reading(io)).into());
-            }
             Message::Log(LogMessage::Time(asked_at, time, is_borne_out)) => {
                 self.clock.hear(asked_at, time, is_borne_out, io.uptime());
             }

@@ -5,9 +5,9 @@
 //! its uptime, and a stamp is a reckoning that a majority has reached. The time of day that most clocks show can only
 //! steer the reckonings, by a tenth of the time that passes, and not at all in a short or an implausible jump.
 //!
-//! A sequencer that starts takes its reckoning from a peer. If none has kept one, the leader sets it by the clocks, once
-//! they are plausible after the last time that was saved. But if resolvers ran on and agree, it goes by them, since
-//! they can tell a stop from a jump. An operator can set it by the clocks at any time.
+//! A sequencer that starts takes its reckoning from a peer. If none has kept one, a stop and a jump of the clocks look
+//! alike here. So the leader sets it by the clocks only if the store's clock has run on by as much since the last time
+//! that was saved. An operator can set it by the clocks at any time.
 
 use std::{cmp::Reverse, collections::BTreeMap, io, time::Duration};
 
@@ -16,7 +16,7 @@ use keelhaul_protocol::{
     Io, NodeId, Role, Time, Timestamp, Topology,
     clocks::{ClockDoubt, ClockReading, Skew},
     log::LogMessage,
-    timing::{Periodic, log_limited},
+    timing::{LEASE_RENEWAL_PERIOD, Periodic, log_limited},
 };
 
 /// How often a sequencer asks the others for the time, and how often while it cannot tell the time itself or is outvoted.
@@ -36,20 +36,25 @@ const TOLERANCE: Duration = Duration::from_secs(5);
 const DRIFT_MAX: Duration = Duration::from_millis(500);
 /// A reckoning gains or loses at most this part of the time that passes.
 const SLEW_DIVISOR: u32 = 10;
-/// A stop of all sequencers is believed at once if it seems no longer than this.
+/// While the store is away, a stop of all sequencers is believed only if it seems no longer than this.
 const SHORT_STOP_MAX: Duration = Duration::from_secs(120);
-/// One that seems no longer than this is believed once the clocks have been steady for a while.
+/// A longer stop than this needs an operator even if the store's clock bears it out, since that may share a jump.
 const STOP_MAX: Duration = Duration::from_secs(7 * 86_400);
 /// A jump that passes within this time leaves no trace.
 const SETTLING_TIME: Duration = Duration::from_secs(30);
-/// How long a leader that would go by the clocks waits for a resolver that is silent.
-const RESOLVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// For how long a reading of the store's clock counts, and how long a leader waits for one.
+const STORE_TIMEOUT: Duration = LEASE_RENEWAL_PERIOD.saturating_mul(3);
 const SAVE_PERIOD: Duration = Duration::from_secs(10);
 const FILE: &str = "reckoning";
+const STORE_SKEW_FILE: &str = "store-skew";
 
 /// Notes on a sequencer's disk that the venue's time has come this far.
 pub fn save_reckoning(disk: &mut dyn Disk, time: Timestamp) -> io::Result<()> {
     record::replace(disk, FILE, &time.0.to_le_bytes())
+}
+
+fn load(disk: &mut dyn Disk, file: &str) -> Option<[u8; 8]> {
+    record::read(disk, file, 0).ok()?.ok()?.try_into().ok()
 }
 
 /// Another node's reading, which it took at some moment between two of this node's uptimes.
@@ -81,6 +86,10 @@ impl Span {
         time.clamp(self.earliest, self.latest)
     }
 
+    fn skew_at(self, time: Duration) -> Skew {
+        Skew::between(timestamp(time), timestamp(self.nearest_to(time)))
+    }
+
     fn agrees_with(self, time: Duration) -> bool {
         self.earliest.abs_diff(time).max(self.latest.abs_diff(time)) <= TOLERANCE
     }
@@ -89,7 +98,6 @@ impl Span {
 /// Each `Time` here is an uptime, and each `Duration` that is a time counts from 1970.
 pub struct Clocks {
     peers: Vec<NodeId>,
-    resolvers: Vec<NodeId>,
     /// The time, if it `is_kept`. Otherwise the last time that is known to have been reached, if any is.
     reckoning: Option<Duration>,
     is_kept: bool,
@@ -97,8 +105,13 @@ pub struct Clocks {
     now: Time,
     shown: Duration,
     answers: BTreeMap<NodeId, Answer>,
-    resolvers_answers: BTreeMap<NodeId, Answer>,
     asked_at: Option<Time>,
+    /// When most clocks last seemed to have stepped, and to where. No answer to an earlier question counts.
+    step: (Time, Skew),
+    /// When the store's clock was last read, and what it showed.
+    store_clock: Option<(Time, Timestamp)>,
+    /// How far that was ahead of the venue's time when both were last known.
+    store_skew: Skew,
     /// Since when it has led without a reckoning.
     leads_since: Option<Time>,
     /// Since when most clocks have been off and have run without a step, and what they showed then.
@@ -115,17 +128,17 @@ pub struct Clocks {
 
 impl Clocks {
     pub fn new(id: NodeId, topology: &Topology, mut disk: Box<dyn Disk>) -> Self {
-        let saved = record::read(&mut *disk, FILE, 0).ok().and_then(|it| it.ok()?.try_into().ok());
         Self {
             peers: topology.of(Role::Sequencer).filter(|&peer| peer != id).collect(),
-            resolvers: topology.of(Role::Resolver).collect(),
-            reckoning: saved.map(|bytes| Duration::from_millis(u64::from_le_bytes(bytes))),
+            reckoning: load(&mut *disk, FILE).map(|bytes| Duration::from_millis(u64::from_le_bytes(bytes))),
             is_kept: false,
             now: Time::ZERO,
             shown: Duration::ZERO,
             answers: BTreeMap::new(),
-            resolvers_answers: BTreeMap::new(),
             asked_at: None,
+            step: Default::default(),
+            store_clock: None,
+            store_skew: Skew(load(&mut *disk, STORE_SKEW_FILE).map_or(0, i64::from_le_bytes)),
             leads_since: None,
             steady: None,
             stamp: None,
@@ -135,10 +148,6 @@ impl Clocks {
             saver: Worker::new("reckoning", disk.is_simulated()),
             disk,
         }
-    }
-
-    pub fn reconfigure(&mut self, topology: &Topology) {
-        self.resolvers = topology.of(Role::Resolver).collect();
     }
 
     /// The venue's time at the last turn, and how far most clocks were from it.
@@ -162,7 +171,7 @@ impl Clocks {
 
     /// How long a bundle may have to wait for those answers.
     pub fn stamp_wait_max(&self) -> Duration {
-        if self.is_outvoted { ANSWER_LIFE } else { Duration::ZERO }
+        if self.is_outvoted || self.has_just_stepped() { ANSWER_LIFE } else { Duration::ZERO }
     }
 
     /// Tells a gateway or a resolver the venue's time, or without a majority its own reckoning, unless the last turn was long ago.
@@ -198,11 +207,15 @@ impl Clocks {
     }
 
     pub fn hear(&mut self, from: NodeId, asked_at: Time, reading: ClockReading, io: &dyn Io) {
-        let answers =
-            if from.role == Role::Sequencer { &mut self.answers } else { &mut self.resolvers_answers };
-        let is_newest = answers.get(&from).is_none_or(|known| known.asked_at <= asked_at);
-        if is_newest && Some(asked_at) <= self.asked_at {
-            answers.insert(from, Answer { reading, asked_at, heard_at: io.uptime() });
+        let oldest = self.answers.get(&from).map_or(self.step.0, |known| known.asked_at);
+        if oldest <= asked_at && Some(asked_at) <= self.asked_at {
+            self.answers.insert(from, Answer { reading, asked_at, heard_at: io.uptime() });
+        }
+    }
+
+    pub fn hear_store(&mut self, shown: Timestamp, io: &dyn Io) {
+        if self.store_clock.replace((io.uptime(), shown)).is_none() {
+            self.save_timer = Periodic::new(SAVE_PERIOD);
         }
     }
 
@@ -218,6 +231,7 @@ impl Clocks {
     /// Only a leader sets a reckoning that nobody has kept, since most of the disks are then whole.
     pub fn advance(&mut self, is_leader: bool, io: &mut dyn Io) {
         let passed = self.run_on(io);
+        self.ask_again_after_step();
         let clocks = self.clocks();
         self.steady = clocks.map(|Span { earliest, .. }| {
             let has_held =
@@ -243,8 +257,7 @@ impl Clocks {
             if self.stamp.is_some() && !(is_leader && self.is_outvoted) { PERIOD } else { HASTY_PERIOD };
         if self.asked_at.is_none_or(|asked_at| self.now >= asked_at + period) {
             self.asked_at = Some(self.now);
-            let resolvers = self.resolvers.iter().filter(|_| !self.is_kept);
-            io.send_each(self.peers.iter().chain(resolvers).copied(), LogMessage::AskClock(self.now));
+            io.send_each(self.peers.iter().copied(), LogMessage::AskClock(self.now));
         }
         self.save();
     }
@@ -254,9 +267,8 @@ impl Clocks {
         let (now, shown) = (io.uptime(), since_1970(io.wall_clock()));
         let passed = now - std::mem::replace(&mut self.now, now);
         let step = shown.abs_diff(std::mem::replace(&mut self.shown, shown) + passed);
-        for answers in [&mut self.answers, &mut self.resolvers_answers] {
-            answers.retain(|_, answer| now <= answer.asked_at + ANSWER_LIFE);
-        }
+        self.answers.retain(|_, answer| now <= answer.asked_at + ANSWER_LIFE);
+        self.store_clock.take_if(|(read_at, _)| now > *read_at + STORE_TIMEOUT);
         if passed >= PAUSE_MIN {
             self.steady = None;
             // A leap of the uptime cannot explain a step that is larger than itself.
@@ -288,6 +300,31 @@ impl Clocks {
         self.majority(self.shown, |reading| Some(reading.shown))
     }
 
+    /// Clocks that were wrong one after the other can seem to be a majority. So when most seem to have stepped away from
+    /// the reckoning, only those count that still say so afterwards.
+    fn ask_again_after_step(&mut self) {
+        let Some((clocks, own)) = self.clocks().zip(self.reckoning.filter(|_| self.is_kept)) else { return };
+        let skew = clocks.skew_at(own);
+        let is_off = skew.size() > TOLERANCE;
+        if is_off && Skew(skew.0.wrapping_sub(self.step.1.0)).size() > TOLERANCE {
+            (self.step, self.asked_at) = ((self.now, skew), None);
+            self.answers.clear();
+        } else if is_off {
+            self.step.1 = skew;
+        } else if !self.has_just_stepped() {
+            self.step.1 = Skew::default();
+        }
+    }
+
+    fn has_just_stepped(&self) -> bool {
+        self.step.1 != Skew::default() && self.now <= self.step.0 + ANSWER_LIFE
+    }
+
+    /// What the store's clock shows now, if it has been read lately.
+    fn store_time(&self) -> Option<Timestamp> {
+        self.store_clock.map(|(read_at, shown)| timestamp(since_1970(shown) + (self.now - read_at)))
+    }
+
     fn have_settled(&self) -> bool {
         self.steady.is_some_and(|(since, _)| self.now >= since + SETTLING_TIME)
     }
@@ -304,59 +341,49 @@ impl Clocks {
         }
     }
 
-    /// Judges how long all the sequencers seem to have been stopped, and if it may, goes on from what the resolvers have
-    /// kept, or else from what the clocks show.
+    /// Judges how long all the sequencers seem to have been stopped, and if it may, goes on from what the clocks show.
     fn start(&mut self, clocks: Span) -> Result<(), ClockDoubt> {
         let shown = clocks.nearest_to(self.shown);
         if !clocks.agrees_with(shown) {
             return Err(ClockDoubt::Split);
         }
         let stop = self.stop_until(shown)?;
-        let kept = self.kept_by_resolvers(shown, stop);
-        if kept.is_none() && stop.is_ahead() && stop.size() > SHORT_STOP_MAX && !self.have_settled() {
-            return Err(ClockDoubt::Settling(stop));
-        }
-        let leads_since = self.leads_since.ok_or(ClockDoubt::Unheard)?;
-        let is_one_awaited =
-            self.resolvers_answers.len() < self.resolvers.len() && self.now < leads_since + RESOLVER_TIMEOUT;
-        match kept {
-            Some(time) => self.set(time, "no sequencer has kept the time: taking it from the resolvers"),
-            None if is_one_awaited && self.resolvers.len() > 1 => return Err(ClockDoubt::Unheard),
-            None => {
-                // Clocks that are behind the saved time only steer, as they would have without the stop.
-                let time = if stop.is_ahead() { shown } else { shown + stop.size() };
-                self.set(time, "no sequencer has kept the time: going on from what most clocks show");
-            }
-        }
+        let store_wait = match (stop, self.store_time()) {
+            // A new venue believes its clocks.
+            (None, _) => Duration::ZERO,
+            (_, Some(store_time)) if self.is_borne_out_by(store_time, shown) => Duration::ZERO,
+            (Some(stop), None) if !stop.is_ahead() || stop.size() <= SHORT_STOP_MAX => STORE_TIMEOUT,
+            (Some(stop), _) => return Err(ClockDoubt::Unconfirmed(stop)),
+        };
+        self.leads_since.filter(|&since| self.now >= since + store_wait).ok_or(ClockDoubt::Unheard)?;
+        // Clocks that are behind the saved time only steer, as they would have without the stop.
+        let behind = stop.filter(|stop| !stop.is_ahead()).unwrap_or_default();
+        self.set(shown + behind.size(), "no sequencer has kept the time: going on from what most clocks show");
         Ok(())
     }
 
-    /// How long the sequencers were stopped if this is the time now, unless that is implausible.
-    fn stop_until(&self, time: Duration) -> Result<Skew, ClockDoubt> {
+    /// How long the sequencers were stopped if this is the time now, unless that is implausible. None may have saved a time.
+    fn stop_until(&self, time: Duration) -> Result<Option<Skew>, ClockDoubt> {
         let saved = self.answers.values().filter_map(|answer| answer.reading.reckoning);
         let stops = saved.chain(self.reckoning.map(timestamp)).map(|it| Skew::between(it, timestamp(time)));
         let is_plausible = |stop: Skew| stop.is_plausible() || stop.is_ahead() && stop.size() <= STOP_MAX;
-        let stop = stops.min_by_key(|&stop| (!is_plausible(stop), stop.size())).unwrap_or_default();
-        if is_plausible(stop) { Ok(stop) } else { Err(ClockDoubt::Implausible(stop)) }
+        match stops.min_by_key(|&stop| (!is_plausible(stop), stop.size())) {
+            Some(stop) if !is_plausible(stop) => Err(ClockDoubt::Implausible(stop)),
+            stop => Ok(stop),
+        }
     }
 
-    /// The time on which most of the resolvers that ran on agree. It takes two, since one machine's uptime may be wrong.
-    ///
-    /// One that is far ahead of its own clock, when the saved time bears the clocks out, has missed that a jump was taken back.
-    fn kept_by_resolvers(&self, shown: Duration, stop: Skew) -> Option<Duration> {
-        let kept = |answer: &Answer| {
-            let latest = since_1970(answer.reading.shown) + Skew::PLAUSIBLE_MAX;
-            answer.kept_at(self.now).filter(|&time| time <= latest || stop.size() > SHORT_STOP_MAX)
-        };
-        let times = Vec::from_iter(self.resolvers_answers.values().filter_map(kept));
-        let votes = |time: Duration| times.iter().filter(|other| other.abs_diff(time) <= TOLERANCE).count();
-        let agreed = times.iter().copied().filter(|&time| votes(time) > (times.len() / 2).max(1));
-        agreed.min_by_key(|time| time.abs_diff(shown)).filter(|&time| self.stop_until(time).is_ok())
+    /// Whether the store's clock has run on by as much as the venue's time would, if that were set to `time`. If the two
+    /// then show the same, one of them may also have been corrected meanwhile.
+    fn is_borne_out_by(&self, store_time: Timestamp, time: Duration) -> bool {
+        let skew = Skew::between(timestamp(time), store_time);
+        let change = Skew(skew.0.wrapping_sub(self.store_skew.0));
+        change.size() <= TOLERANCE || skew.size() <= TOLERANCE && change.is_plausible()
     }
 
     /// Turns the reckoning towards the clocks, and gives the stamp.
     fn steer(&mut self, clocks: Span, passed: Duration) -> Option<(Timestamp, Skew)> {
-        let skew = |time| Skew::between(timestamp(time), timestamp(clocks.nearest_to(time)));
+        let skew = |time| clocks.skew_at(time);
         let mut own = self.reckoning.filter(|_| self.is_kept)?;
         let is_near = skew(own).size() <= DRIFT_MAX;
         if is_near {
@@ -387,8 +414,12 @@ impl Clocks {
             && !self.saver.is_busy()
             && self.save_timer.due(self.now)
         {
-            let mut disk = self.disk.share();
-            self.saver.start(move || save_reckoning(&mut *disk, time));
+            self.store_skew = self.store_time().map_or(self.store_skew, |shown| Skew::between(time, shown));
+            let (mut disk, store_skew) = (self.disk.share(), self.store_skew.0.to_le_bytes());
+            self.saver.start(move || {
+                save_reckoning(&mut *disk, time)?;
+                record::replace(&mut *disk, STORE_SKEW_FILE, &store_skew)
+            });
         }
     }
 }

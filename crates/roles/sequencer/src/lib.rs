@@ -120,6 +120,11 @@ impl Sequencer {
         Ok(survey)
     }
 
+    /// Takes a reading of the store's clock, by which it tells a stop from a jump of the sequencers' own.
+    pub fn hear_store_clock(&mut self, shown: keelhaul_protocol::Timestamp, io: &dyn Io) {
+        self.clocks.hear_store(shown, io);
+    }
+
     fn on_log_message(&mut self, from: NodeId, message: LogMessage, io: &mut dyn Io) -> Result<(), Fatal> {
         self.track_leadership(io.now())?;
         match message {
@@ -301,7 +306,6 @@ impl Node for Sequencer {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
-        self.clocks.reconfigure(topology);
     }
 
     fn check_invariants(&self) {

@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology, VenueClock,
+    Message, NodeId, Role, Timestamp, Topology,
     archive::Position,
     chain::{ChainHash, ChainKey},
     keys::{HaltKey, HaltOrder, KeyProof},
@@ -27,6 +27,8 @@ struct Scene {
     disks: [SimulatedDisk; 3],
     /// What sequencers have said to other roles, and who said it.
     heard: Rc<RefCell<Vec<(NodeId, LogMessage)>>>,
+    /// How far the store's clock is ahead, unless the store is away.
+    store_error_ms: Option<i64>,
 }
 
 impl Scene {
@@ -49,7 +51,7 @@ impl Scene {
             }
             Delivery::Pass
         });
-        let mut scene = Self { world, topology, disks, heard };
+        let mut scene = Self { world, topology, disks, heard, store_error_ms: Some(0) };
         scene.start_cold(Position::default());
         scene
     }
@@ -76,6 +78,12 @@ impl Scene {
 
     fn wait(&mut self, duration_ms: u64) -> Vec<(NodeId, LogMessage)> {
         self.heard.take();
+        if let Some(error_ms) = self.store_error_ms {
+            let shown = Timestamp(self.world.wall_clock().0.saturating_add_signed(error_ms));
+            for id in self.sequencers() {
+                self.world.call(id, |it: &mut Sequencer, io| it.hear_store_clock(shown, io));
+            }
+        }
         self.world.run_for(Duration::from_millis(duration_ms));
         self.heard.take()
     }
@@ -549,9 +557,9 @@ fn a_short_jump_that_all_restart_in_is_waited_out() {
 }
 
 #[test]
-fn a_stop_of_a_long_weekend_needs_a_short_wait_and_only_a_longer_one_an_operator() {
+fn a_stop_of_a_long_weekend_needs_no_wait_and_only_a_longer_one_an_operator() {
     for (stop_ms, wait_ms) in
-        [(60_000, 0), (10 * HOUR_MS, 31_000), (110 * HOUR_MS, 31_000), (MONTH_MS, 60_000)]
+        [(60_000, 0), (10 * HOUR_MS, 0), (110 * HOUR_MS, 0), (MONTH_MS, 60_000)]
     {
         let mut scene = Scene::new();
         scene.leader().unwrap();
@@ -595,12 +603,17 @@ fn a_jump_while_all_are_paused_for_a_moment_is_not_taken_for_a_stop() {
 }
 
 #[test]
-fn sequencers_that_all_start_with_slow_clocks_go_on_from_the_time_that_they_saved() {
-    let mut scene = Scene::new();
-    scene.leader().unwrap();
-    scene.set_clock_errors(-600_000);
-    scene.start_cold(Position::default());
-    assert!((-2..=0).contains(&scene.seconds_ahead(0)));
+fn sequencers_that_all_start_with_slow_clocks_go_on_from_their_saved_time_unless_the_store_objects() {
+    for (store_error_ms, wait_ms) in [(Some(-600_000), 0), (None, 3_000)] {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        scene.kill_sequencers();
+        scene.set_clock_errors(-600_000);
+        scene.store_error_ms = store_error_ms;
+        scene.start_cold(Position::default());
+        scene.wait(wait_ms);
+        assert!((-2..=0).contains(&(scene.seconds_ahead(0) + wait_ms as i64 / 1_000)));
+    }
 }
 
 #[test]
@@ -726,12 +739,14 @@ fn two_clocks_that_differ_wait_after_a_stop_until_one_is_corrected_or_the_third_
 
 /// The sequencers see just what they would after a stop of nine hours.
 #[test]
-fn a_jump_that_all_restart_in_is_believed_if_it_lasts_and_an_operator_can_take_it_back() {
+fn a_jump_that_all_restart_in_is_believed_if_the_store_shares_it_and_an_operator_can_take_it_back() {
     let mut scene = Scene::new();
     scene.leader().unwrap();
     scene.set_clock_errors(9 * HOUR_MS);
+    scene.store_error_ms = Some(9 * HOUR_MS);
     scene.start_cold(Position::default());
     scene.wait(35_000);
+    scene.store_error_ms = Some(0);
     scene.set_clock_errors(0);
     assert_eq!(scene.seconds_ahead(0), 9 * 3_600);
     scene.wait(35_000);
@@ -755,132 +770,82 @@ fn a_wrong_step_of_some_minutes_is_followed_while_it_lasts_and_leaves_no_trace()
     assert_eq!(scene.last_stamp(2), (0, 0));
 }
 
-const RESOLVERS: [NodeId; 2] = [RESOLVER, NodeId { role: Role::Resolver, index: 1 }];
-
-/// Keeps the time as a resolver does, and does nothing else.
-#[derive(Default)]
-struct Timekeeper(VenueClock);
-
-impl Node for Timekeeper {
-    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
-        match message {
-            Message::Log(LogMessage::AskClock(at)) => {
-                io.send(from, LogMessage::Clock(at, self.0.reading(io)).into())
-            }
-            Message::Log(LogMessage::Time(at, time, is_borne_out)) => {
-                self.0.hear(at, time, is_borne_out, io.uptime())
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        self.0.ask((0..3).map(|index| NodeId { role: Role::Sequencer, index }), io);
-        Ok(io.now() + Duration::from_secs(5))
-    }
-
-    fn reconfigure(&mut self, _: &Topology) {}
-
-    fn report(&self) -> Report {
-        Report::default()
-    }
-}
-
 impl Scene {
-    fn with_resolvers() -> Self {
-        let mut scene = Self::new();
-        scene.topology.nodes.extend([RESOLVERS[1]]);
-        scene.world.reconfigure(&scene.topology);
-        scene.leader().unwrap();
-        RESOLVERS.into_iter().for_each(|id| scene.world.start(id, Timekeeper::default()));
-        scene.wait(1_000);
-        scene
-    }
-
     fn kill_sequencers(&mut self) {
         self.sequencers().into_iter().for_each(|id| self.world.kill(id));
     }
 
-    /// Starts them all, and waits for less than the clocks take to settle.
-    fn start_sequencers(&mut self) {
+    /// Stops them all for so long, and starts them with clocks that are so far ahead.
+    fn stop_and_start(&mut self, stop_ms: i64, error_ms: i64) {
+        self.kill_sequencers();
+        self.set_clock_errors(error_ms);
+        self.wait(stop_ms as u64);
         self.start_cold(Position::default());
-        self.wait(2_000);
     }
 
-    /// Puts a node's uptime an hour ahead, in steps that pass for short pauses.
-    fn hasten(&mut self, id: NodeId) {
-        for _ in 0..180 {
-            self.world.jump_clock(id, Duration::from_secs(20));
-            self.wait(5_000);
-        }
+    /// The store's clock is read each second meanwhile, as the lease has it.
+    fn wait_seconds(&mut self, count: u32) {
+        (0..count).for_each(|_| drop(self.wait(1_000)));
     }
 }
 
 #[test]
-fn resolvers_that_ran_on_tell_a_jump_from_a_stop_at_once() {
-    for (stop_ms, error_ms) in
-        [(0, 80_000), (0, 9 * HOUR_MS), (60_000, -600_000), (10 * HOUR_MS, -9 * HOUR_MS), (60 * HOUR_MS, 0)]
-    {
-        let mut scene = Scene::with_resolvers();
-        scene.kill_sequencers();
-        scene.set_clock_errors(error_ms);
-        scene.wait(stop_ms as u64);
-        scene.start_sequencers();
-        assert_eq!(scene.last_stamp(0), (0, error_ms / 1_000));
-    }
-}
-
-#[test]
-fn a_leader_waits_a_moment_for_a_resolver_before_it_goes_by_the_clocks() {
-    let mut scene = Scene::with_resolvers();
-    scene.set_clock_errors(80_000);
-    scene.world.set_paused(RESOLVERS[1], true);
-    scene.start_cold(Position::default());
-    (0..10).find_map(|_| scene.leader()).unwrap();
-    scene.world.set_paused(RESOLVERS[1], false);
-    assert_eq!(scene.last_stamp(0), (0, 80));
-}
-
-#[test]
-fn one_wrong_resolver_neither_stops_nor_misleads_sequencers_whose_clocks_are_right() {
-    for is_other_dead in [false, true] {
-        let mut scene = Scene::with_resolvers();
-        scene.kill_sequencers();
-        scene.hasten(RESOLVER);
-        if is_other_dead {
-            scene.world.kill(RESOLVERS[1]);
-        }
-        scene.start_sequencers();
-        scene.wait(30_000);
+fn a_lasting_jump_that_every_sequencer_restarts_in_is_told_from_a_stop_by_the_stores_clock() {
+    let jumps = [(0, 20_000), (0, 80_000), (0, 9 * HOUR_MS), (60_000, -600_000), (9 * HOUR_MS, -9 * HOUR_MS)];
+    for (stop_ms, error_ms) in jumps.into_iter().chain([(10 * HOUR_MS, -9 * HOUR_MS)]) {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        scene.stop_and_start(stop_ms, error_ms);
+        scene.wait_seconds(40);
+        assert!(!scene.commit(0), "a jump of {error_ms} ms was believed");
+        assert!(scene.complaint().contains("the store's clock"), "{}", scene.complaint());
+        scene.wait(1_000);
+        scene.set_clock_errors(0);
         assert_eq!(scene.last_stamp(0), (0, 0));
     }
 }
 
 #[test]
-fn resolvers_whose_uptime_has_leapt_together_are_not_believed() {
-    let mut scene = Scene::with_resolvers();
-    scene.kill_sequencers();
-    RESOLVERS.into_iter().for_each(|id| scene.world.jump_clock(id, Duration::from_millis(HOUR_MS as u64)));
-    scene.start_sequencers();
-    assert_eq!(scene.last_stamp(0), (0, 0));
+fn a_store_whose_clock_is_always_wrong_or_has_been_corrected_still_bears_out_a_weekends_stop() {
+    for (before_ms, after_ms) in [(3 * HOUR_MS, 3 * HOUR_MS), (-MONTH_MS, -MONTH_MS), (300_000, 0)] {
+        let mut scene = Scene::new();
+        scene.store_error_ms = Some(before_ms);
+        scene.wait_seconds(12);
+        scene.store_error_ms = Some(after_ms);
+        scene.stop_and_start(60 * HOUR_MS, 0);
+        assert_eq!(scene.last_stamp(0), (0, 0));
+    }
 }
 
 #[test]
-fn one_wrong_sequencers_word_does_not_come_back_from_the_resolvers() {
-    let mut scene = Scene::with_resolvers();
-    scene.sequencers()[1..].iter().for_each(|&id| scene.world.kill(id));
-    let lone = scene.sequencers()[0];
-    for _ in 0..200 {
-        scene.world.jump_clock(lone, Duration::from_millis(500));
-        scene.wait(100);
-    }
-    RESOLVERS.into_iter().for_each(|id| scene.world.start(id, Timekeeper::default()));
+fn a_jump_of_the_stores_clock_never_sets_the_time_and_an_operator_can_overrule_it() {
+    let mut scene = Scene::new();
+    scene.leader().unwrap();
+    scene.store_error_ms = Some(9 * HOUR_MS);
+    scene.stop_and_start(60_000, 0);
+    scene.wait_seconds(5);
+    assert!(!scene.commit(0));
     scene.wait(1_000);
-    let kept = |it: &mut Timekeeper, io: &mut dyn Io| it.0.reading(io).reckoning.unwrap().0;
-    assert!(scene.world.call(RESOLVER, kept).unwrap() > scene.world.wall_clock().0 + 60_000);
-    scene.start_sequencers();
+    scene.confirm_clocks();
     assert_eq!(scene.last_stamp(0), (0, 0));
+    scene.store_error_ms = Some(-MONTH_MS);
+    scene.wait_seconds(40);
+    assert_eq!(scene.last_stamp(1), (0, 0));
+}
+
+#[test]
+fn while_the_store_is_away_only_a_short_stop_is_believed() {
+    for (stop_ms, is_believed) in [(60_000, true), (600_000, false)] {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        scene.store_error_ms = None;
+        scene.stop_and_start(stop_ms, 0);
+        scene.wait_seconds(40);
+        assert_eq!(scene.commit(0), is_believed);
+        scene.wait(1_000);
+        scene.store_error_ms = Some(0);
+        assert_eq!(scene.last_stamp(u64::from(is_believed)), (0, 0));
+    }
 }
 
 /// The leader's own clock, whether it was wrong too or not, is outvoted by what its peers said before the correction.
@@ -923,38 +888,17 @@ fn a_leader_whose_own_clock_is_wrong_or_flaps_commits_within_moments() {
 }
 
 #[test]
-fn a_weekends_stop_needs_no_operator_whether_the_resolvers_were_paused_or_restarted() {
-    for are_paused in [true, false] {
-        let mut scene = Scene::with_resolvers();
-        scene.kill_sequencers();
-        RESOLVERS.into_iter().for_each(|id| scene.world.set_paused(id, true));
-        scene.wait(60 * HOUR_MS as u64);
-        RESOLVERS.into_iter().for_each(|id| scene.world.set_paused(id, false));
-        if !are_paused {
-            RESOLVERS.into_iter().for_each(|id| scene.world.start(id, Timekeeper::default()));
-        }
-        scene.start_sequencers();
-        scene.wait(30_000);
-        assert_eq!(scene.last_stamp(0), (0, 0));
+fn a_jump_that_was_confirmed_and_taken_back_does_not_hold_up_the_next_start() {
+    let mut scene = Scene::new();
+    scene.leader().unwrap();
+    for error_ms in [9 * HOUR_MS, 0] {
+        scene.set_clock_errors(error_ms);
+        scene.wait(1_000);
+        scene.confirm_clocks();
+        scene.wait_seconds(11);
     }
-}
-
-#[test]
-fn a_jump_that_was_taken_back_does_not_return_from_resolvers_that_missed_that() {
-    for are_paused in [false, true] {
-        let mut scene = Scene::with_resolvers();
-        for error_ms in [9 * HOUR_MS, 0] {
-            RESOLVERS.into_iter().for_each(|id| scene.world.set_paused(id, are_paused && error_ms == 0));
-            scene.set_clock_errors(error_ms);
-            scene.wait(1_000);
-            scene.confirm_clocks();
-            scene.wait(11_000);
-        }
-        scene.kill_sequencers();
-        RESOLVERS.into_iter().for_each(|id| scene.world.set_paused(id, false));
-        scene.start_sequencers();
-        assert_eq!(scene.last_stamp(0), (0, 0));
-    }
+    scene.stop_and_start(0, 0);
+    assert_eq!(scene.last_stamp(0), (0, 0));
 }
 
 /// The gateway has one bundle in flight, and repeats it after pauses that have grown.
@@ -979,20 +923,21 @@ fn a_leader_whose_own_clock_is_wrong_commits_though_its_peers_are_far_away() {
     assert!(commits(1, 10_000), "the bundle was never committed");
 }
 
-/// No two clocks are ever wrong at once. But a peer's last answer counts for 2 s, so ids may go by the false time too.
+/// No two clocks are ever wrong at once, but the first one's last answer is still fresh when the second goes wrong.
 #[test]
-#[should_panic(expected = "the two made a majority")]
-fn known_issue_two_clocks_that_are_wrong_one_after_the_other_make_no_majority() {
-    let mut scene = Scene::new();
-    let leader = scene.leader().unwrap();
-    let peer = scene.sequencers().into_iter().find(|&id| id != leader).unwrap();
-    scene.world.set_wall_clock_error(peer, 70_000);
-    scene.wait(1_000);
-    scene.world.kill(peer);
-    scene.world.set_wall_clock_error(peer, 0);
-    scene.world.set_wall_clock_error(leader, 70_000);
-    let (stamp_ahead, clocks_ahead) = scene.last_stamp(0);
-    scene.wait(2_000);
-    assert_eq!((stamp_ahead, scene.last_stamp(1)), (0, (0, 0)));
-    assert_eq!(clocks_ahead, 0, "the two made a majority");
+fn two_clocks_that_are_wrong_one_after_the_other_make_no_majority() {
+    for is_second_the_leaders in [true, false] {
+        let mut scene = Scene::new();
+        let leader = scene.leader().unwrap();
+        let peers: Vec<_> = scene.sequencers().into_iter().filter(|&id| id != leader).collect();
+        scene.world.set_wall_clock_error(peers[0], 70_000);
+        scene.wait(1_000);
+        scene.world.kill(peers[0]);
+        scene.world.set_wall_clock_error(peers[0], 0);
+        scene.world.set_wall_clock_error(if is_second_the_leaders { leader } else { peers[1] }, 70_000);
+        let (stamp_ahead, clocks_ahead) = scene.last_stamp(0);
+        scene.wait(2_000);
+        assert_eq!((stamp_ahead, scene.last_stamp(1)), (0, (0, 0)));
+        assert_eq!(clocks_ahead, 0, "the two made a majority");
+    }
 }
