@@ -4,17 +4,15 @@ use std::path::PathBuf;
 
 use anyhow::bail;
 
-const OLD_VENUE: &str = "Make sure that no broker can reach the old nodes. If they run out of reach of both the store \
-                         and this machine, they do not learn of a recovery, and go on acknowledging.";
-
 /// Checks that the venue could be brought back after a disaster, or brings it back
 ///
 /// It rebuilds the venue from the store, the base ledger and the data folders that survive under DIR, and says what it
 /// would keep. That changes nothing, so beside a live venue it is a rehearsal, and a check of the backup.
 ///
-/// With --confirm it then waits for the venue's lease to run out, sees that no old sequencer or archive answers, shuts
-/// the old nodes out of the store, and makes the sequencers' and the archives' folders anew. It fails rather than
-/// contradict the base ledger, or drop anything that is known to have been committed. If it is interrupted, run it again.
+/// With --confirm it then sees that the venue has stopped, takes the store and the base ledger for a new generation, waits
+/// about a minute for the old one's lease to run out, and makes the sequencers' and the archives' folders anew. It fails
+/// rather than contradict the base ledger, or drop anything that is known to have been committed. If it is interrupted, run
+/// it again.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that `up` or `init` was given, or one with a copy of its plan.json
@@ -23,7 +21,7 @@ pub struct Args {
     /// Recover the venue
     #[arg(long)]
     confirm: bool,
-    /// Do so even if it still runs somewhere: stop its sequencers and archives, and lose what only its own disks hold
+    /// Do so even if it still runs somewhere: shut it out, and lose what only its own disks hold
     #[arg(long, requires = "confirm")]
     take_over: bool,
     /// Go on even if the revocation of some API key is in no source, so that the key works again
@@ -47,14 +45,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     match (report.refusal, records) {
         (Some(reason), _) => bail!("the venue cannot be recovered, and nothing was changed: {reason}"),
-        _ if args.json => {}
-        (_, None) => say!(
-            "Nothing was changed. To recover the venue, stop it and run this with --confirm.\n{OLD_VENUE}"
+        (_, Some(records)) if report.halted_at.is_some() => bail!(
+            "the venue is still halted, and will take no transactions. Its folders are made anew, so that it can serve \
+             reads, and the old ones are in {}",
+            records.display()
         ),
+        _ if args.json => {}
+        (_, None) => say!("Nothing was changed. To recover the venue, stop it and run this with --confirm."),
         (_, Some(records)) => say!(
             "The venue is recovered, and the old folders are in {}.\n\
              Tell the brokers: whatever was acknowledged after that history is lost, and its sequence numbers will be given \
-             out again. Each must ask where its streams stand, and for its last requests' ids.\n{OLD_VENUE}",
+             out again. Each must ask where its streams stand, and for its last requests' ids.",
             records.display()
         ),
     }

@@ -207,19 +207,32 @@ fn a_gateway_that_starts_without_a_majority_learns_the_time_from_a_resolver_and_
 }
 
 #[test]
-fn sequencers_that_all_restart_in_a_jump_do_not_believe_it_if_the_resolvers_ran_on() {
-    let (dir, clock) = (TempDir::new().unwrap(), WrongClock::new("sequencer", 0));
+fn a_jump_that_every_node_restarts_in_is_not_believed_and_leaves_no_trace_once_it_is_corrected() {
+    let (dir, clock) = (TempDir::new().unwrap(), WrongClock::new("node", 0));
     let mut cluster = clock.start(dir.path());
     until("an id is taken", || send(&cluster, 0)["error"].is_null());
-    // The resolvers ask for the time five times a second.
-    thread::sleep(Duration::from_secs(2));
-    clock.set(80);
-    restart_all(&mut cluster, Role::Sequencer);
-    until("an id is taken again", || {
-        let error = send(&cluster, 0)["error"].take();
-        assert_ne!(error["code"], "expired", "the jump was believed");
-        error.is_null()
-    });
+    let key = add_key(&cluster, 0, 3_600);
+    let restart_with = |cluster: &mut LocalCluster, seconds_ahead| {
+        clock.set(seconds_ahead);
+        let nodes = Role::ALL.map(|role| kill_all(cluster, role)).concat();
+        nodes.into_iter().for_each(|id| cluster.restart(id).unwrap());
+        until("the gateway answers", || cluster.metric(node("gateway-0"), "keys_version").is_some());
+    };
+    for seconds_ahead in [80, DAY / 2, -600] {
+        restart_with(&mut cluster, seconds_ahead);
+        until("brokers are told why", || {
+            let error = send(&cluster, seconds_ahead)["error"].take();
+            assert!(!error.is_null(), "the jump was believed");
+            error.to_string().contains("the store's clock does not bear that out")
+        });
+        restart_with(&mut cluster, 0);
+        until("an id is taken again", || {
+            let error = send(&cluster, 0)["error"].take();
+            assert_ne!(error["code"], "expired", "the jump was believed");
+            error.is_null()
+        });
+        until("the key still works", || read(&cluster, 0, &key).is_null());
+    }
 }
 
 #[test]

@@ -81,7 +81,9 @@ pub enum ClockDoubt {
     #[display("waits for most sequencers' clocks to agree: correct them")]
     Split,
     /// All have started anew, after what may have been a stop or a jump of the clocks.
-    #[display("waits, as most clocks are {_0} the venue's last time, and the store's clock does not bear that out: {CONFIRM}")]
+    #[display(
+        "waits, as most clocks are {_0} the venue's last time, and the store's clock does not bear that out: {CONFIRM}"
+    )]
     Unconfirmed(Skew),
     /// All have started anew, and only an operator can say that the clocks are right.
     #[display("waits, as most clocks are {_0} the venue's last time: {CONFIRM}")]

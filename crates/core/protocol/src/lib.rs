@@ -11,6 +11,7 @@ pub mod file_runs;
 mod formats;
 pub mod history;
 pub mod keys;
+pub mod lease;
 pub mod ledger;
 pub mod log;
 mod node;
@@ -71,12 +72,14 @@ pub enum Message {
     /// Between gateways, ten times a second: the number of changes to the keys that the sender knows of.
     #[from(skip)]
     KeysVersion(u64),
-    /// To the sequencers, from a node that has found that a recovery gave the store to this later generation.
+    /// To the sequencers, from a node that has found that a recovery has made this generation, or a later one.
     #[from(skip)]
     Superseded(u32),
     /// Between gateways: the sender is about to propose that these assets get these rules, each with its `cost_max`.
     #[from(skip)]
     ComingRules(Vec<(keelhaul_clearing::AssetId, keelhaul_clearing::RuleId, u32)>),
+    /// About the sequencers' lease.
+    Lease(lease::LeaseMessage),
 }
 
 /// How much room a node's disk has left.

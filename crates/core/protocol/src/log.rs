@@ -329,6 +329,11 @@ pub enum OutageKind {
     Estranged { peer: NodeId, index: LogIndex },
     /// The sequencers cannot tell the time.
     Clocks(ClockDoubt),
+    /// A recovery may have replaced its generation.
+    #[display(
+        "holds no lease, as neither the base ledger nor the store confirms that no recovery has replaced it"
+    )]
+    NoLease,
 }
 
 impl From<OutageKind> for Outage {

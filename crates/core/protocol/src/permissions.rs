@@ -16,6 +16,7 @@ use crate::{
     Role::{self, Archive, Executor, Gateway, Ledger, Poster, Referee, Resolver, Sequencer},
     api::REQUEST_BYTES_MAX,
     archive::{ArchiveMessage, Lookup},
+    lease::LeaseMessage,
     ledger::{LedgerMessage, Request},
     log::{Bundle, LogMessage, Reference, STREAM_NAME_BYTES_MAX},
     results::ResultMessage,
@@ -57,6 +58,9 @@ impl Message {
             Self::ForkCheck(_) => link.is(&[Poster, Archive], &[Gateway]),
             Self::KeysVersion(_) | Self::ComingRules(_) => link.is(&[Gateway], &[Gateway]),
             Self::Superseded(_) => link.is(&[Archive, Sequencer], &[Archive, Sequencer]),
+            Self::Lease(LeaseMessage::Ask(_)) => link.is(&[Sequencer], &[Archive, Sequencer]),
+            Self::Lease(LeaseMessage::Answer { .. }) => link.is(&[Archive, Sequencer], &[Sequencer]),
+            Self::Lease(LeaseMessage::ReadLedger { .. }) => link.is(&[Sequencer], &[Ledger]),
             Self::Room(_) => link.is(&[Sequencer, Archive], &[Gateway]) || link.is(&[Sequencer], &[Archive]),
             Self::Report(_) => link.is(&Role::ALL, &[Gateway]),
         }
@@ -109,8 +113,9 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
         LogMessage::Time(.., is_borne_out) => {
             link.is(&[Sequencer], &[Gateway, Resolver]) || link.is(&[Resolver], &[Gateway]) && !is_borne_out
         }
+        // A sequencer of 0.4 asks the resolvers too.
         LogMessage::AskClock(_) => link.is(&[Sequencer], &[Sequencer, Resolver]),
-        LogMessage::Clock(..) => link.is(&[Sequencer, Resolver], &[Sequencer]),
+        LogMessage::Clock(..) => link.is(&[Sequencer], &[Sequencer]),
         LogMessage::AskWitness => link.is(&[Sequencer], &[Archive, Resolver, Executor]),
         LogMessage::Witness { store_end: Some(_), .. } => link.is(&[Archive], &[Sequencer]),
         LogMessage::Witness { store_end: None, .. } => link.is(&[Archive, Resolver, Executor], &[Sequencer]),

@@ -105,8 +105,18 @@ pub const LOG_SUBSCRIPTION_TIMEOUT: Duration = LOG_SUBSCRIPTION_PERIOD.saturatin
 
 /// Each archive and sequencer renews the venue's lease in the store this often, and so learns whose the store is.
 pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(1);
-/// A recovery takes the venue to have stopped when nobody has renewed the lease for this long.
-pub const LEASE_TERM: Duration = LEASE_RENEWAL_PERIOD.saturating_mul(10);
+/// A sequencer goes by the store's word alone once the base ledger has been silent for this long.
+pub const LEASE_LEDGER_TIMEOUT: Duration = LEASE_RENEWAL_PERIOD.saturating_mul(5);
+/// The shortest lease leaves as long again to turn to the store. A recovery takes the venue to have stopped when nobody has
+/// renewed the lease there for this long.
+pub const LEASE_TERM_MIN: Duration = LEASE_LEDGER_TIMEOUT.saturating_mul(2);
+/// A recovery must wait about this many slots for finality anyway, so a lease of as many costs it nothing.
+pub const LEASE_SLOTS: u32 = 5;
+
+/// For how long a sequencer may acknowledge after it has asked whether its generation is the venue's, and was told so.
+pub fn lease_term(slot: Duration) -> Duration {
+    slot.saturating_mul(LEASE_SLOTS).clamp(LEASE_TERM_MIN, Duration::from_secs(60))
+}
 
 /// Every node sends the gateways its health and metrics this often.
 pub const REPORT_PERIOD: Duration = millis(500);

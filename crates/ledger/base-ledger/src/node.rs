@@ -15,6 +15,7 @@ use std::{
 use keelhaul_disk::{Disk, DiskWatch};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    lease::LeaseMessage,
     ledger::{Author, Head, LedgerMessage, Request, Response},
     log::LogIndex,
 };
@@ -348,6 +349,9 @@ impl Node for Ledger {
                 if let Some(Forwarded { caller, .. }) = self.forwarded.remove(&id) {
                     caller.respond(response, io);
                 }
+            }
+            (_, Message::Lease(LeaseMessage::ReadLedger { id, request })) => {
+                self.route(Author::Public, request, Caller::Node(from, id), io);
             }
             (role, Message::Ledger(LedgerMessage::Request { id, request })) => {
                 let author = match role {

@@ -5,10 +5,9 @@ use std::{
     future::poll_fn,
     io,
     mem::replace,
-    net::SocketAddr,
     pin::pin,
     sync::Arc,
-    task::{Context, Poll},
+    task::Poll,
     time::{Duration, Instant},
 };
 
@@ -85,15 +84,6 @@ pub trait Routes: Send + Sync + 'static {
     fn between_turns(&self) -> impl Future<Output = ()> + Send {
         async {}
     }
-
-    /// Takes the next connection that waits at the port.
-    fn poll_accept(
-        &self,
-        listener: &TcpListener,
-        context: &mut Context<'_>,
-    ) -> Poll<io::Result<(TcpStream, SocketAddr)>> {
-        listener.poll_accept(context)
-    }
 }
 
 impl Routes for Router {
@@ -138,8 +128,7 @@ pub async fn serve(
             while connections.is_full_of_newcomers(Instant::now()) {
                 sleep(PAUSE).await;
             }
-            let next = poll_fn(|context| routes.poll_accept(&listener, context));
-            (take(&unbegun).await, take(&files).await, next.await)
+            (take(&unbegun).await, take(&files).await, listener.accept().await)
         };
         let Some((place, file, accepted)) = stopping.run_until_cancelled(accept).await else { break };
         let Ok((socket, address)) = accepted else {

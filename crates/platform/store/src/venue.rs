@@ -4,11 +4,13 @@
 //! Four things keep them apart, and all rest on a key that the store never holds:
 //!
 //! - Empty objects under `owner/` say, by their names alone, whose store it is and which generation is the newest.
+//!   Two copies of a store can both reach a generation's number, so further ones give the generation's name.
 //! - A private object ends with a proof of its name and its venue, so none can stand in for another.
 //! - Each generation has a folder of its own for its backup, which the late writes of an older one cannot reach.
 //! - A file that generations share says which one wrote it, and counts only as far as recoveries have kept that one's.
 
 use std::{
+    collections::BTreeSet,
     hash::{BuildHasher, RandomState},
     io,
     ops::Range,
@@ -66,6 +68,9 @@ pub enum Standing {
     /// A recovery has given it to this later generation.
     #[display("the venue was recovered, and the store has gone to its generation {_0}")]
     Superseded(u32),
+    /// It is this venue's, but its generation of this number is the work of another recovery.
+    #[display("the store is a copy that another recovery has taken; put this generation's own back")]
+    Rival,
 }
 
 /// The store, held to its owner. As a [`Store`] it keeps objects as they are given, for others to read.
@@ -77,6 +82,7 @@ pub enum Standing {
 pub struct VenueStore {
     objects: SharedStore,
     owner: Owner,
+    name: [u8; 16],
     url: Arc<str>,
     tables_kept: Arc<[u64]>,
     /// Once it is known, nothing more is read: the same keys may now hold another history.
@@ -88,8 +94,17 @@ pub struct VenueStore {
 impl VenueStore {
     /// Nothing is read or written yet, so this succeeds while the store is away.
     pub fn new(objects: SharedStore, owner: Owner) -> Self {
-        let (url, tables_kept, successor) = Default::default();
-        Self { objects, owner, url, tables_kept, successor, is_for_reading: false, if_unread: IfUnread::Fail }
+        let (name, url, tables_kept, successor) = Default::default();
+        Self {
+            objects,
+            owner,
+            name,
+            url,
+            tables_kept,
+            successor,
+            is_for_reading: false,
+            if_unread: IfUnread::Fail,
+        }
     }
 
     /// The same view, with [a command's patience](crate::patient).
@@ -100,6 +115,16 @@ impl VenueStore {
     /// The same view, but knowing the URL by which it is reached.
     pub fn at(self, url: &str) -> Self {
         Self { url: url.into(), ..self }
+    }
+
+    /// The same view, but knowing its generation's name. That is zeros unless a recovery has drawn one.
+    pub fn named(self, name: [u8; 16]) -> Self {
+        Self { name, ..self }
+    }
+
+    /// What it was told of [that](Self::named).
+    pub fn name(&self) -> [u8; 16] {
+        self.name
     }
 
     /// A venue's store in memory, for simulations and tests. It is marked as that venue's in any condition.
@@ -118,7 +143,8 @@ impl VenueStore {
     /// The same store, as another generation of the venue sees it.
     pub fn of_generation(&self, generation: u32) -> Self {
         let owner = Owner { generation, ..self.owner.clone() };
-        Self::new(self.objects.clone(), owner).at(&self.url).keeping(&self.tables_kept)
+        let name = if generation == self.owner.generation { self.name } else { Default::default() };
+        Self::new(self.objects.clone(), owner).named(name).at(&self.url).keeping(&self.tables_kept)
     }
 
     /// The same view, but knowing for each generation from 0 on the last transaction of its tables that was kept.
@@ -205,7 +231,12 @@ impl VenueStore {
         let (mut newest, mut other, mut marks) = (None, None, self.list_valid(OWNER_FOLDER)?);
         let leaving_mark = self.leaving_mark();
         let is_left = marks.extract_if(.., |mark| mark.key == leaving_mark).count() > 0;
+        let mut names = BTreeSet::new();
         for Object { key, .. } in marks {
+            if let Some((generation, name)) = self.read_name_mark(&key) {
+                names.extend((generation == self.owner.generation).then_some(name));
+                continue;
+            }
             let mut parts = key[OWNER_FOLDER.len() + 1..].split('.');
             let (venue, generation) = (parts.next(), parts.next().and_then(|it| it.parse().ok()));
             match generation.filter(|&it| self.marks(it).any(|mark| mark == key)) {
@@ -217,9 +248,40 @@ impl VenueStore {
             None => other.map_or(Standing::Empty, Standing::Foreign),
             Some(newest) if newest < self.owner.generation => Standing::Outdated(newest),
             Some(newest) if newest == self.owner.generation && is_left => Standing::Left,
-            Some(newest) if newest == self.owner.generation => Standing::Ours,
+            Some(newest) if newest == self.owner.generation => {
+                if names.into_iter().eq(self.drawn_name()) {
+                    Standing::Ours
+                } else {
+                    Standing::Rival
+                }
+            }
             Some(newest) => Standing::Superseded(*self.successor.get_or_init(|| newest)),
         })
+    }
+
+    /// The number and the name of every recovery that has taken this store, and had drawn a name.
+    pub fn names(&self) -> io::Result<BTreeSet<(u32, [u8; 16])>> {
+        Ok(self.list_valid(OWNER_FOLDER)?.iter().filter_map(|mark| self.read_name_mark(&mark.key)).collect())
+    }
+
+    fn drawn_name(&self) -> Option<[u8; 16]> {
+        Some(self.name).filter(|name| *name != [0; 16])
+    }
+
+    /// The marks of a generation's number stay as 0.4 knows them, so that they shut its nodes out too.
+    fn name_marks(&self, generation: u32, name: [u8; 16]) -> impl Iterator<Item = String> {
+        (0..MARK_COPIES).map(move |copy| {
+            let name = u128::from_be_bytes(name);
+            let text = format!("{OWNER_FOLDER}/{}.{generation}.{copy}.{name:032x}", self.owner.venue);
+            format!("{text}.{}", blake3::Hash::from(self.prove(&text, &[])))
+        })
+    }
+
+    fn read_name_mark(&self, key: &str) -> Option<(u32, [u8; 16])> {
+        let [_, generation, _, name, _] = Vec::from_iter(key.split('.'))[..] else { return None };
+        let (generation, name) =
+            (generation.parse().ok()?, u128::from_str_radix(name, 16).ok()?.to_be_bytes());
+        self.name_marks(generation, name).any(|mark| mark == key).then_some((generation, name))
     }
 
     /// Makes a store that holds nothing the venue's, or takes back one that it has left. It may be repeated.
@@ -270,7 +332,9 @@ impl VenueStore {
     }
 
     fn mark(&self) -> io::Result<()> {
-        self.marks(self.owner.generation).try_for_each(|key| self.objects.put(&key, Bytes::new()))?;
+        let generation = self.owner.generation;
+        let name_marks = self.drawn_name().into_iter().flat_map(|name| self.name_marks(generation, name));
+        name_marks.chain(self.marks(generation)).try_for_each(|key| self.objects.put(&key, Bytes::new()))?;
         self.check()
     }
 
@@ -344,6 +408,10 @@ impl Store for VenueStore {
 
     fn size(&self, key: &str) -> io::Result<u64> {
         self.read(key, |objects| objects.size(key))
+    }
+
+    fn modified(&self, key: &str) -> io::Result<std::time::SystemTime> {
+        self.objects.modified(key)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<Object>> {

@@ -162,6 +162,9 @@ impl Sequencers {
             Some((sequencer, Outage { kind: OutageKind::Clocks(doubt), .. })) => {
                 format!("the sequencers cannot tell the time: {sequencer} {doubt}")
             }
+            Some((sequencer, outage @ Outage { kind: OutageKind::NoLease, .. })) => {
+                format!("{sequencer} {outage}")
+            }
             Some((sequencer, outage)) => {
                 format!("this gateway reaches no majority of the sequencers: {sequencer} {outage}")
             }

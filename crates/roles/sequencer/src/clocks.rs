@@ -11,7 +11,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, io, time::Duration};
 
-use keelhaul_disk::{Disk, Worker, record};
+use keelhaul_disk::{Disk, Worker, or_missing, record};
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Timestamp, Topology,
     clocks::{ClockDoubt, ClockReading, Skew},
@@ -53,8 +53,9 @@ pub fn save_reckoning(disk: &mut dyn Disk, time: Timestamp) -> io::Result<()> {
     record::replace(disk, FILE, &time.0.to_le_bytes())
 }
 
-fn load(disk: &mut dyn Disk, file: &str) -> Option<[u8; 8]> {
-    record::read(disk, file, 0).ok()?.ok()?.try_into().ok()
+/// Gives nothing for a file that is missing or damaged.
+fn load(disk: &mut dyn Disk, file: &str) -> io::Result<Option<[u8; 8]>> {
+    or_missing(record::read(disk, file, 0).map(|read| read.ok()?.try_into().ok()))
 }
 
 /// Another node's reading, which it took at some moment between two of this node's uptimes.
@@ -127,10 +128,10 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    pub fn new(id: NodeId, topology: &Topology, mut disk: Box<dyn Disk>) -> Self {
-        Self {
+    pub fn new(id: NodeId, topology: &Topology, mut disk: Box<dyn Disk>) -> io::Result<Self> {
+        Ok(Self {
             peers: topology.of(Role::Sequencer).filter(|&peer| peer != id).collect(),
-            reckoning: load(&mut *disk, FILE).map(|bytes| Duration::from_millis(u64::from_le_bytes(bytes))),
+            reckoning: load(&mut *disk, FILE)?.map(|bytes| Duration::from_millis(u64::from_le_bytes(bytes))),
             is_kept: false,
             now: Time::ZERO,
             shown: Duration::ZERO,
@@ -138,7 +139,7 @@ impl Clocks {
             asked_at: None,
             step: Default::default(),
             store_clock: None,
-            store_skew: Skew(load(&mut *disk, STORE_SKEW_FILE).map_or(0, i64::from_le_bytes)),
+            store_skew: Skew(load(&mut *disk, STORE_SKEW_FILE)?.map_or(0, i64::from_le_bytes)),
             leads_since: None,
             steady: None,
             stamp: None,
@@ -147,7 +148,7 @@ impl Clocks {
             save_timer: Periodic::new(SAVE_PERIOD),
             saver: Worker::new("reckoning", disk.is_simulated()),
             disk,
-        }
+        })
     }
 
     /// The venue's time at the last turn, and how far most clocks were from it.
@@ -358,7 +359,10 @@ impl Clocks {
         self.leads_since.filter(|&since| self.now >= since + store_wait).ok_or(ClockDoubt::Unheard)?;
         // Clocks that are behind the saved time only steer, as they would have without the stop.
         let behind = stop.filter(|stop| !stop.is_ahead()).unwrap_or_default();
-        self.set(shown + behind.size(), "no sequencer has kept the time: going on from what most clocks show");
+        self.set(
+            shown + behind.size(),
+            "no sequencer has kept the time: going on from what most clocks show",
+        );
         Ok(())
     }
 

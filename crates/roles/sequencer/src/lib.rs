@@ -79,7 +79,7 @@ impl Sequencer {
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
         let disk_watch = DiskWatch::new(&*disk);
-        let clocks = Clocks::new(id, topology, disk.share());
+        let clocks = Clocks::new(id, topology, disk.share())?;
         let (formats, notes) = (switch::recall(&*disk, topology)?, disk.share());
         let mut replica = Replica::open(id, topology, settings, disk)?;
         Ok(Self {

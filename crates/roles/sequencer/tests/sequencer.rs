@@ -558,9 +558,7 @@ fn a_short_jump_that_all_restart_in_is_waited_out() {
 
 #[test]
 fn a_stop_of_a_long_weekend_needs_no_wait_and_only_a_longer_one_an_operator() {
-    for (stop_ms, wait_ms) in
-        [(60_000, 0), (10 * HOUR_MS, 0), (110 * HOUR_MS, 0), (MONTH_MS, 60_000)]
-    {
+    for (stop_ms, wait_ms) in [(60_000, 0), (10 * HOUR_MS, 0), (110 * HOUR_MS, 0), (MONTH_MS, 60_000)] {
         let mut scene = Scene::new();
         scene.leader().unwrap();
         scene.sequencers().into_iter().for_each(|id| scene.world.kill(id));

@@ -13,6 +13,7 @@ use keelhaul_clearing::{BrokerId, PARTITIONS};
 use keelhaul_protocol::{
     Formats, Hash, NodeId, Role, Site, Topology,
     keys::{HaltKey, KeyGrant, Keyring, MemoKey},
+    settlement::GenerationName,
 };
 use keelhaul_runtime::{ClusterView, Faults, Identity, Listing, NodeKey, Tls};
 use keelhaul_store::{Location, Owner, SharedStore, VenueStore};
@@ -45,6 +46,8 @@ pub struct Config {
     /// How many times the venue has been recovered. Nodes of different generations have nothing to do with each other.
     #[serde(default)]
     pub generation: u32,
+    /// The name that the base ledger knows this generation by, if a recovery has drawn one.
+    pub generation_name: Option<GenerationName>,
     /// For each earlier generation, the last transaction of its tables that the recoveries since have kept.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tables_kept: Vec<u64>,
@@ -205,7 +208,7 @@ impl Config {
             slot: Duration::from_millis(self.slot_ms),
             sites: sites.collect(),
             formats: self.formats,
-            generation_name: Default::default(),
+            generation_name: self.generation_name.unwrap_or_default(),
         }
     }
 
@@ -226,12 +229,17 @@ impl Config {
         let voters = self.nodes.keys().filter(|id| VOTING_ROLES.contains(&id.role));
         BTreeMap::from([
             ("venue", self.venue.clone()),
-            ("generation", self.generation.to_string()),
+            ("generation", self.generation_label()),
             ("tables_kept", format!("{:?}", self.tables_kept)),
             ("shards", self.shards.to_string()),
             ("slot_ms", self.slot_ms.to_string()),
             ("nodes", voters.map(NodeId::to_string).collect()),
         ])
+    }
+
+    /// The generation's number and name, which no generation from another copy of the store shares.
+    pub(crate) fn generation_label(&self) -> String {
+        self.generation_name.map_or(self.generation.to_string(), |name| format!("{}-{name}", self.generation))
     }
 
     pub(crate) fn identity(&self) -> anyhow::Result<Identity> {
@@ -273,6 +281,7 @@ impl Config {
     /// Opens the store as this generation of the venue, which takes the store's key.
     pub fn open_store(&self) -> anyhow::Result<VenueStore> {
         Ok(VenueStore::new(self.open_public_store()?, self.store_owner()?)
+            .named(self.generation_name.unwrap_or_default().0)
             .at(&self.store)
             .keeping(&self.tables_kept))
     }

@@ -1,32 +1,21 @@
-//! What a recovery must know of the base ledger, and how it reads a ledger whose replicas are stopped.
+//! What a recovery must know of the base ledger.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
-    sync::mpsc,
-    time::Duration,
 };
 
 use bytes::Bytes;
 use keelhaul_audit::{DecodedFrame, Error, LedgerSource, Published};
-use keelhaul_base_ledger::Ledger;
 use keelhaul_clearing::{Packed, Seq, Transaction};
-use keelhaul_disk::{Disk, OverlayDisk};
 use keelhaul_ledger_format::Memo;
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Time, Timestamp, Topology,
+    Timestamp,
     keys::MemoKey,
-    ledger::{Author, PAGE_NOTES_MAX, Reply, Request, Response},
+    ledger::{PAGE_NOTES_MAX, Reply, Request},
     settlement::{BatchNumber, Header},
 };
-use keelhaul_replicated_log::StoppedLog;
 use keelhaul_sequencing::Closures;
-
-/// The stopped replicas run on a clock of their own, in steps of this.
-const STEP: Duration = Duration::from_millis(1);
-/// A request that comes before they have a leader is dropped, so it is made again after this many steps.
-const STEPS_PER_ATTEMPT: u32 = 200;
-const ATTEMPTS_MAX: u32 = 3_000;
 
 /// What the ledger binds the venue to. Pending entries count, as they will be included.
 pub(crate) struct Anchors {
@@ -226,91 +215,5 @@ impl Bodies {
             self.frame = Some(frame);
         }
         Ok(self.frame.as_ref())
-    }
-}
-
-/// The ledger's replicas, run in this process on views of their disks, which therefore do not change.
-pub struct StoppedLedger {
-    replicas: BTreeMap<NodeId, Ledger>,
-    network: Network,
-}
-
-#[derive(Default)]
-struct Network {
-    now: Time,
-    sent: VecDeque<(NodeId, Message)>,
-}
-
-impl Io for Network {
-    fn now(&self) -> Time {
-        self.now
-    }
-
-    fn send(&mut self, to: NodeId, message: Message) {
-        self.sent.push_back((to, message));
-    }
-
-    fn random(&mut self) -> u64 {
-        rand::random()
-    }
-}
-
-impl StoppedLedger {
-    /// Opens each replica on its disk.
-    pub fn open(topology: &Topology, disks: Vec<(NodeId, Box<dyn Disk>)>) -> Result<Self, Fatal> {
-        // No slot may end, or entries would become final here that the real ledger can still rewrite.
-        let topology =
-            Topology { slot: 2 * STEP * STEPS_PER_ATTEMPT * ATTEMPTS_MAX * 1_000, ..topology.clone() };
-        let open = |(id, disk)| {
-            // However few folders survive, the best log among them is all that can be known.
-            let view = OverlayDisk::new(disk);
-            StoppedLog::bootstrap(view.share())?;
-            Ok((id, Ledger::new(id, &topology, Default::default(), Box::new(view))?))
-        };
-        let replicas = disks.into_iter().map(open).collect::<Result<_, Fatal>>()?;
-        Ok(Self { replicas, network: Network::default() })
-    }
-
-    fn step(&mut self) -> Result<(), Fatal> {
-        self.network.now += STEP;
-        for id in self.replicas.keys().copied().collect::<Vec<_>>() {
-            self.replicas.get_mut(&id).expect("it is listed").advance(&mut self.network)?;
-            self.deliver(id)?;
-        }
-        Ok(())
-    }
-
-    /// Delivers what a replica has sent, and all that follows from it.
-    fn deliver(&mut self, from: NodeId) -> Result<(), Fatal> {
-        for (to, message) in std::mem::take(&mut self.network.sent) {
-            if let Some(replica) = self.replicas.get_mut(&to) {
-                replica.receive(from, message, &mut self.network)?;
-                self.deliver(to)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn attempt(&mut self, request: Request) -> Result<Option<Response>, Fatal> {
-        let (sender, response) = mpsc::channel();
-        let (&id, replica) = self.replicas.iter_mut().next().expect("a ledger has a replica");
-        replica.ask(Author::Public, request, move |answer| drop(sender.send(answer)), &mut self.network);
-        self.deliver(id)?;
-        for _ in 0..STEPS_PER_ATTEMPT {
-            self.step()?;
-            if let Ok(response) = response.try_recv() {
-                return Ok(Some(response));
-            }
-        }
-        Ok(None)
-    }
-}
-
-impl LedgerSource for StoppedLedger {
-    fn ask(&mut self, request: Request) -> Result<Response, Error> {
-        let answer = (0..ATTEMPTS_MAX).find_map(|_| self.attempt(request.clone()).transpose());
-        let answer =
-            answer.ok_or_else(|| Error::Unchecked("the base ledger's folders give no answer".into()))?;
-        answer.map_err(|error| Error::Unchecked(format!("cannot read the base ledger's folders: {error}")))
     }
 }

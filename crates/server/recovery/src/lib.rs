@@ -8,10 +8,11 @@
 //!
 //! | module | is |
 //! |---|---|
-//! | `lease` | how a running venue shows that it lives, and learns that it has been replaced |
+//! | `lease` | how a running venue learns that it may still acknowledge, or has been replaced |
+//! | `succession` | how a new generation takes the base ledger, and waits out the old one's lease |
 //! | `lineage` | which generation is the last, where each earlier one was cut off, and what was lost on the way |
 //! | `survey` | what each source holds, and what is wrong with it |
-//! | `ledger`, `logs` | the base ledger and the sequencers' logs, as sources |
+//! | `ledger`, `stopped_ledger`, `logs` | the base ledger and the sequencers' logs, as sources |
 //! | `replay` | the pass itself |
 //! | `report` | what the operator is told |
 
@@ -21,6 +22,8 @@ mod lineage;
 mod logs;
 mod replay;
 mod report;
+mod stopped_ledger;
+mod succession;
 mod survey;
 mod unread;
 
@@ -28,23 +31,28 @@ use std::{io, time::Duration};
 
 use anyhow::Context;
 use keelhaul_archive::StoredKeys;
-use keelhaul_audit::LedgerSource;
 use keelhaul_disk::Disk;
+use keelhaul_ledger_format::SigningKey;
 use keelhaul_protocol::{
     NodeId, Timestamp,
     archive::Position,
     keys::{Keyring, MemoKey},
+    settlement::GenerationName,
 };
 use keelhaul_store::VenueStore;
 
 pub use crate::{
-    lease::{Leaseholder, Leases},
-    ledger::StoppedLedger,
-    lineage::unused_generation,
+    lease::Leaseholder,
     logs::write_log,
     report::{Bridged, Condition, Kept, LeftOut, Report, Source},
+    stopped_ledger::StoppedLedger,
+    succession::BaseLedger,
 };
-use crate::{replay::Rebuilt, survey::Survey};
+use crate::{
+    replay::Rebuilt,
+    succession::{Predecessor, Successor},
+    survey::Survey,
+};
 
 /// The disk of an archive or a sequencer that is not running. It is only read.
 pub struct Folder {
@@ -63,7 +71,13 @@ pub struct Sources<'a> {
     /// The store, as the newest generation that the operator knows of.
     pub store: VenueStore,
     /// The base ledger.
-    pub ledger: &'a mut dyn LedgerSource,
+    pub ledger: &'a mut dyn BaseLedger,
+    /// Its slot.
+    pub slot: Duration,
+    /// What the archives sign its entries with.
+    pub signing_key: SigningKey,
+    /// A random name for the generation that is to be made.
+    pub successor: GenerationName,
     /// The disks that survive.
     pub folders: Vec<Folder>,
     /// How many sequencers the venue has.
@@ -74,8 +88,6 @@ pub struct Sources<'a> {
     pub memo_key: MemoKey,
     /// Whether to go on even if some key that was revoked may work again.
     pub accepts_lost_revocations: bool,
-    /// The latest generation that the base ledger knows of. An old copy of the store knows nothing of it.
-    pub ledger_generation: u32,
     /// The clock of the machine that recovers. If that is wrong, the memos' word stands alone.
     pub clock: Box<Clock>,
 }
@@ -88,6 +100,8 @@ pub type Clock = dyn Fn(Duration) -> Timestamp;
 pub struct Recovered {
     /// Its number.
     pub generation: u32,
+    /// Its name, which the base ledger now bears.
+    pub name: GenerationName,
     /// Where its log starts.
     pub start: Position,
     /// The venue's last time, which is 0 if no source had any.
@@ -102,6 +116,17 @@ pub struct Rehearsal {
     pub report: Report,
     /// The generation that it read, what it made of that, and the copies of keys.
     rebuilt: Option<(u32, Rebuilt, StoredKeys)>,
+    predecessor: Option<Predecessor>,
+}
+
+impl Rehearsal {
+    /// Fails, changing nothing, if the base ledger would refuse a successor, or if the venue may still run and is not to be
+    /// taken over.
+    pub fn ensure_way_is_clear(&self, sources: &mut Sources, take_over: bool) -> anyhow::Result<()> {
+        let predecessor = self.predecessor.as_ref().context("the rehearsal failed")?;
+        predecessor.ensure_may_be_succeeded()?;
+        if take_over { Ok(()) } else { predecessor.ensure_has_stopped(sources) }
+    }
 }
 
 /// Rebuilds the venue in memory and checks it. It changes nothing, and may run beside a live venue.
@@ -109,36 +134,50 @@ pub fn rehearse(sources: &mut Sources) -> Rehearsal {
     let mut report = Report::default();
     let rebuild =
         |mut survey: Survey| Ok((survey.lineage.generation, survey.rebuild(None, None)?, survey.keys));
+    let found = Predecessor::find(sources);
     let rebuilt = Survey::take(sources, StoredKeys::default(), &mut report).and_then(rebuild);
     match &rebuilt {
         Ok((_, rebuilt, _)) => report.kept = Some(rebuilt.kept.clone()),
         Err(error) => report.refusal = Some(format!("{error:#}")),
     }
-    Rehearsal { report, rebuilt: rebuilt.ok() }
+    match &found {
+        Ok(predecessor) => predecessor.describe(&mut report),
+        Err(error) => (report.kept, report.refusal) = (None, report.refusal.or(Some(format!("{error:#}")))),
+    }
+    Rehearsal { report, rebuilt: rebuilt.ok(), predecessor: found.ok() }
 }
 
 /// Shuts every earlier generation out of the store, and only then reads what it keeps and writes the next one's backup.
+/// It then takes the base ledger for that generation, and waits until no earlier one can acknowledge anything.
 ///
 /// It does nothing unless the rehearsal succeeded. If it fails later or is interrupted, the generation that it began
 /// must not be started, and it can be called again.
 pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(Recovered, Report)> {
-    let (rehearsed, earlier, keys) =
-        rehearsal.rebuilt.context(rehearsal.report.refusal.unwrap_or_default())?;
+    let ((rehearsed, earlier, keys), predecessor) =
+        rehearsal.rebuilt.zip(rehearsal.predecessor).context(rehearsal.report.refusal.unwrap_or_default())?;
     let generation = lineage::unused_generation(sources)?;
-    let store = sources.store.of_generation(generation);
+    let store = sources.store.of_generation(generation).named(sources.successor.0);
     store.take_over().context("cannot take the store over")?;
+    let store_taken_at = predecessor.store_taken_at(sources)?;
 
     let mut report = Report::default();
+    let successor = Successor::of(sources);
     let mut survey = Survey::take(sources, keys, &mut report)?;
     let earlier = (survey.lineage.generation == rehearsed).then_some(earlier);
-    let rebuilt = survey.rebuild(Some(&store), earlier)?;
+    let mut rebuilt = survey.rebuild(Some(&store), earlier)?;
+    predecessor.qualify(&mut rebuilt.kept);
+    // The generation counts in the store only once no other can win the base ledger.
+    let ledger_taken_at = predecessor.yield_ledger(survey.ledger, &successor, &rebuilt.headers)?;
     survey.lineage.succeed(rebuilt.cut, survey.tables.last_intact(), &rebuilt.kept, &store)?;
     // Until the new generation counts, another run would need these as sources.
     remove_lost_snapshots(&store, &rebuilt.headers).context("cannot write to the store")?;
     survey.trim_tables(&store).context("cannot write to the store")?;
+    successor.outlast_lease(survey.ledger, store_taken_at.max(ledger_taken_at))?;
+    (report.generation, report.halted_at) = (Some(successor.name), predecessor.halted_at);
     Ok((
         Recovered {
             generation,
+            name: successor.name,
             start: rebuilt.start,
             time: rebuilt.time,
             tables_kept: survey.lineage.tables_kept,

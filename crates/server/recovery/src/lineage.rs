@@ -12,11 +12,9 @@ use keelhaul_protocol::archive::Position;
 use keelhaul_store::{Object, Standing, VenueStore, if_intact};
 use serde::{Deserialize, Serialize};
 
-use crate::{Kept, Leases, Sources};
+use crate::{Kept, Sources, lease::Leases};
 
 const FOLDER: &str = "generations";
-/// A stolen ledger could name any generation, and each that is skipped costs every later recovery some work.
-const SKIPPED_MAX: u32 = 100;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Lineage {
@@ -42,11 +40,10 @@ fn newest_known(sources: &Sources) -> u32 {
     sources.folders.iter().filter_map(|folder| folder.generation).fold(sources.store.generation(), u32::max)
 }
 
-/// A number that no recovery has used, finished or not.
-pub fn unused_generation(sources: &Sources) -> anyhow::Result<u32> {
+/// A number that no recovery from this store has used, finished or not.
+pub(crate) fn unused_generation(sources: &Sources) -> anyhow::Result<u32> {
     let marked = marked_generation(&sources.store)?.unwrap_or(0);
-    let known = Lineage::read(sources)?.generation.max(marked);
-    Ok(sources.ledger_generation.clamp(known, known + SKIPPED_MAX) + 1)
+    Ok(Lineage::read(sources)?.generation.max(marked) + 1)
 }
 
 /// The generation that the store is marked for. It has none if the marks are lost, but its tables prove whose it is.
@@ -54,7 +51,7 @@ pub(crate) fn marked_generation(store: &VenueStore) -> anyhow::Result<Option<u32
     // A view remembers the first successor that it met, and there may be a later one by now.
     let store = store.of_generation(store.generation());
     Ok(match store.standing().context("cannot read the store")? {
-        Standing::Ours => Some(store.generation()),
+        Standing::Ours | Standing::Rival => Some(store.generation()),
         // Only that generation is told if the venue has left the store.
         Standing::Outdated(generation) | Standing::Superseded(generation) => {
             marked_generation(&store.of_generation(generation))?

@@ -14,6 +14,15 @@ pub struct Report {
     /// Why it cannot.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub refusal: Option<String>,
+    /// The name of the generation that was made, if one was.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub generation: Option<keelhaul_protocol::settlement::GenerationName>,
+    /// The batch for which a challenge was upheld. A recovery does not lift that halt.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub halted_at: Option<u64>,
+    /// What stands in the way of `--confirm`, though nothing is wrong with the sources.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
     /// Every source.
     pub sources: Vec<Source>,
 }
@@ -139,7 +148,14 @@ impl fmt::Display for Report {
             let line = format!("{name:width$}  {:7}  {detail}", format!("{condition:?}").to_lowercase());
             writeln!(formatter, "{}", line.trim_end())?;
         }
-        self.kept.as_ref().map_or(Ok(()), |kept| write!(formatter, "\n{kept}"))
+        self.kept.as_ref().map_or(Ok(()), |kept| write!(formatter, "\n{kept}"))?;
+        if let Some(batch) = self.halted_at {
+            writeln!(
+                formatter,
+                "The venue is halted, as a challenge of batch {batch} was upheld. A recovery does not lift that."
+            )?;
+        }
+        self.warnings.iter().try_for_each(|warning| writeln!(formatter, "Warning: {warning}."))
     }
 }
 

@@ -35,7 +35,7 @@ pub(crate) struct Survey<'a> {
     pub lineage: Lineage,
     /// It skips what cannot be read, which [`Self::rebuild`] answers for.
     pub store: VenueStore,
-    pub ledger: &'a mut dyn LedgerSource,
+    pub ledger: &'a mut dyn crate::BaseLedger,
     pub anchors: Anchors,
     pub memos: Memos,
     pub clock: &'a Clock,

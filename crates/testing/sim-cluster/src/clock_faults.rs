@@ -1,7 +1,7 @@
 //! Sets the sequencers' clocks hours or a month ahead or back, for some seconds at a time, whatever else goes wrong
-//! meanwhile. Any number of them may restart during a jump.
+//! meanwhile. Any number of them may restart during a jump. The store's clock stays right.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use keelhaul_protocol::{Role, Time};
 use rand::{Rng, SeedableRng};
@@ -37,6 +37,7 @@ impl ClockFaults {
 
     pub fn step(&mut self, cluster: &mut Cluster) {
         let now = cluster.world.now();
+        cluster.store.set_time(UNIX_EPOCH + Duration::from_millis(cluster.world.wall_clock().0));
         if now < self.next_change {
             return;
         }

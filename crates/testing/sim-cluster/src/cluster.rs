@@ -23,6 +23,7 @@ use keelhaul_protocol::{
     keys::{HaltKey, KeyGrant, KeyProof, Keyring, MemoKey},
     ledger::{Author, Request, Response},
 };
+use keelhaul_recovery::Leaseholder;
 use keelhaul_replicated_log::StoppedLog;
 use keelhaul_resolver::Resolver;
 use keelhaul_sequencer::Sequencer;
@@ -63,6 +64,8 @@ const COVERAGE_METRICS: [(Role, &str, &str); 23] = [
     (Role::Referee, "verdicts_total", "verdicts"),
 ];
 
+type Happening = Box<dyn FnMut(&mut Cluster)>;
+
 pub(crate) struct Cluster {
     pub world: World,
     /// The object store, which all archives share.
@@ -76,6 +79,8 @@ pub(crate) struct Cluster {
     pub generation: u32,
     pub tables_kept: Vec<u64>,
     pub scenario: Scenario,
+    /// What happens at each step while a recovery waits.
+    pub meanwhile: Vec<Happening>,
     drives: BTreeMap<NodeId, FaultyDisk>,
     connections: BTreeMap<NodeId, Rc<RefCell<Connection>>>,
     /// The gateways that were stopped or paused since the clients last looked.
@@ -110,6 +115,7 @@ impl Cluster {
             generation: 0,
             tables_kept: Vec::new(),
             scenario,
+            meanwhile: Vec::new(),
             drives,
             connections,
             disturbed,
@@ -124,7 +130,10 @@ impl Cluster {
 
     /// The store, as the running generation sees it.
     pub fn venue_store(&self) -> VenueStore {
-        VenueStore::simulated(&self.store).of_generation(self.generation).keeping(&self.tables_kept)
+        VenueStore::simulated(&self.store)
+            .of_generation(self.generation)
+            .named(self.scenario.topology.generation_name.0)
+            .keeping(&self.tables_kept)
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
@@ -175,8 +184,11 @@ impl Cluster {
                     GatewayHost { gateway, connection: self.connections.entry(id).or_default().clone() },
                 );
             }
-            Role::Sequencer => world
-                .start(process, Sequencer::new(id, topology, scenario.sequencer, "venue", HALT_KEY, disk)?),
+            Role::Sequencer => {
+                let sequencer =
+                    Sequencer::new(id, topology, scenario.sequencer, "venue", HALT_KEY, disk.clone())?;
+                world.start(process, Leaseholder::sequencer(sequencer, id, topology, store, disk));
+            }
             Role::Resolver => world.start(
                 id,
                 Resolver::new(id, topology, scenario.resolver, initial_keys(), scenario.workers(id)),
@@ -188,10 +200,11 @@ impl Cluster {
                     let owner = Owner { venue: "simulated".to_owned(), generation: 0, key: [0; 32] };
                     destination = VenueStore::new(Arc::new(self.empty_folder.clone()), owner);
                 }
-                let archive = Archive::new(id, topology, scenario.archive, disk, destination)?;
+                let archive = Archive::new(id, topology, scenario.archive, disk, destination.clone())?;
                 let (key, has_unsigned_past) = (SigningKey::derive(&[0; 32]), topology.formats.is_old());
                 let signer = Signer { key, has_unsigned_past, compression };
-                world.start(id, Signing::new(archive, Archive::formats, id, topology, signer));
+                let signing = Signing::new(archive, Archive::formats, id, topology, signer);
+                world.start(id, Leaseholder::archive(signing, id, topology, destination));
             }
             Role::Poster => world.start(id, Poster::new(id, topology, compression)),
             Role::Ledger => world.start(process, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),

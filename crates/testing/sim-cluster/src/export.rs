@@ -91,7 +91,7 @@ impl LedgerSource for Cluster {
     fn ask(&mut self, request: Request) -> Result<Response, Error> {
         let (replicas, mut answer) = (self.of(Role::Ledger), None);
         for &replica in &replicas {
-            let receiver = self.ask_ledger(replica, Author::Public, request.clone());
+            let receiver = self.ask_ledger(replica, Author::Archive, request.clone());
             let has_answered = |_: &mut _| {
                 answer = receiver.try_recv().ok();
                 answer.is_some()
@@ -101,5 +101,22 @@ impl LedgerSource for Cluster {
             }
         }
         answer.ok_or_else(|| Error::Unchecked("the ledger does not answer".into()))
+    }
+}
+
+impl keelhaul_recovery::BaseLedger for Cluster {
+    fn pause(&mut self, duration: Duration) -> keelhaul_protocol::Time {
+        let end = self.world.now() + duration;
+        loop {
+            for place in 0..self.meanwhile.len() {
+                let mut happen = self.meanwhile.remove(place);
+                happen(self);
+                self.meanwhile.insert(place, happen);
+            }
+            if self.world.now() >= end {
+                return self.world.now();
+            }
+            self.world.run_for(Duration::from_millis(10).min(end - self.world.now()));
+        }
     }
 }

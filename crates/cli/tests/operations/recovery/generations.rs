@@ -1,8 +1,9 @@
 //! A recovery beside a venue that lives, and one that is interrupted.
 
-use std::{io::Write, net::TcpStream, os::unix::fs::MetadataExt};
+use std::{net::TcpStream, os::unix::fs::MetadataExt, sync::mpsc, time::Instant};
 
 use keelhaul_client::Code;
+use keelhaul_manifest::Manifest;
 use rustix::process::{Pid, WaitOptions, waitpid};
 
 use super::*;
@@ -41,6 +42,13 @@ fn assert_stops_acknowledging(venue: &Venue, cluster: &LocalCluster) {
     let has_stopped = |name| health(cluster, name).contains("the venue was recovered");
     until("the old nodes learn of it", || SEQUENCERS.into_iter().chain(ARCHIVES).all(has_stopped));
     assert_takes_nothing(venue, cluster);
+}
+
+/// Archives learn of a recovery only from the store.
+fn assert_ledger_stops_it(venue: &Venue, cluster: &LocalCluster) {
+    assert_takes_nothing(venue, cluster);
+    let has_stopped = |name| health(cluster, name).contains("the venue was recovered");
+    until("the old sequencers learn of it", || SEQUENCERS.into_iter().all(has_stopped));
 }
 
 fn assert_takes_nothing(venue: &Venue, cluster: &LocalCluster) {
@@ -108,15 +116,11 @@ fn a_venue_that_lives_without_its_store_is_found_by_its_sequencers_and_is_stoppe
     let reason = failure(&mut recover_command(&spare, " --confirm"));
     assert!(reason.contains("nothing was changed") && reason.contains("sequencer-0 answers"), "{reason}");
 
-    // Nobody without the plan can give that order.
-    let url = cluster.manifest().nodes.into_iter().find(|it| it.name == SEQUENCERS[0]).unwrap().url;
-    let forged = serde_json::json!({"generation": 1, "proof": ([0; 32])});
-    let order = reqwest::Client::new().post(format!("{url}/generation")).json(&forged);
-    assert_eq!(connection.threads.block_on(async { order.send().await }).unwrap().status(), 401);
     venue.submit(&connection, REQUEST_SIZE);
 
     let report = recover(&spare, " --confirm --take-over");
-    assert!(kept(&report) == 1_000 && report.to_string().contains("was stopped"));
+    assert_eq!(kept(&report), 1_000);
+    assert_ledger_stops_it(&venue, &cluster);
     let has_stopped =
         |cluster: &LocalCluster, name| health(cluster, name).contains("the venue was recovered");
     SEQUENCERS.into_iter().for_each(|name| cluster.kill(node(name)).unwrap());
@@ -137,24 +141,19 @@ fn sequencers_that_hang_without_their_store_while_it_is_taken_over_stop_when_the
     let pause = || SEQUENCERS.into_iter().for_each(|name| cluster.pause(node(name)).unwrap());
     let wake = || SEQUENCERS.into_iter().for_each(|name| cluster.resume(node(name)).unwrap());
 
-    // A pause alone heals, and so does one in which somebody without the plan has left an order.
+    // A pause alone heals.
     pause();
-    let forged = serde_json::json!({"generation": 1, "proof": ([0; 32])}).to_string();
-    for sequencer in cluster.manifest().nodes.iter().filter(|it| SEQUENCERS.contains(&&*it.name)) {
-        let mut socket = TcpStream::connect(sequencer.url.trim_start_matches("https://")).unwrap();
-        socket.write_all(forged.as_bytes()).unwrap();
-    }
     thread::sleep(Duration::from_millis(1_500));
     wake();
     venue.submit(&connection, REQUEST_SIZE);
 
     pause();
-    let report = recover(&spare(&venue, &store), " --confirm --take-over");
+    recover(&spare(&venue, &store), " --confirm --take-over");
     let answer = connection.threads.block_on(async {
         let options = keelhaul_client::Options::of(&cluster.manifest());
         let client = Client::new(keelhaul_client::Options { timeout: Duration::from_secs(6), ..options });
         let stream = client.unwrap().stream("late", 1);
-        // The request waits in the sequencers' sockets, beside the order.
+        // The request waits in the sequencers' sockets.
         let wake_soon = async {
             tokio::time::sleep(Duration::from_millis(300)).await;
             wake();
@@ -162,10 +161,74 @@ fn sequencers_that_hang_without_their_store_while_it_is_taken_over_stop_when_the
         tokio::join!(stream.submit(venue.transactions[..1].iter().collect()), wake_soon).0
     });
     assert!(answer.is_err(), "the old venue went on");
-    assert!(report.to_string().contains("was left at its port"));
     for name in SEQUENCERS {
-        until("it keeps the order", || venue.path(&format!("data/{name}/superseded-by.1")).exists());
+        until("it keeps a note of that", || venue.path(&format!("data/{name}/disk/superseded")).exists());
     }
+}
+
+#[test]
+fn an_isolated_venues_last_acknowledgement_precedes_its_successors_first() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let (cluster, store) = (venue.start(), elsewhere.path().join("store"));
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 1_000));
+    // The successor's nodes have other ports, and share only the ledgers.
+    let (spare, names) =
+        (spare(&venue, &store), Vec::from_iter(cluster.manifest().nodes.into_iter().map(|it| it.name)));
+    let plan_path = spare.path().join("plan.json");
+    let read_plan = || serde_json::from_slice::<Value>(&fs::read(&plan_path).unwrap()).unwrap();
+    let old_plan = read_plan();
+    crate::ports::move_to_next_block(spare.path());
+    let mut plan = read_plan();
+    LEDGERS.into_iter().for_each(|name| plan["members"][name] = old_plan["members"][name].clone());
+    fs::write(&plan_path, plan.to_string()).unwrap();
+    let others = || names.iter().filter(|name| !LEDGERS.contains(&name.as_str()));
+
+    for name in others() {
+        let (config, cuts) = (
+            venue.path(&format!("config/{name}.toml")),
+            LEDGERS.map(|to| format!("{{from = {name:?}, to = {to:?}}}")).join(", "),
+        );
+        fs::write(&config, format!("{}\n[faults]\ncuts = [{cuts}]\n", fs::read_to_string(&config).unwrap()))
+            .unwrap();
+    }
+    until("the ledger is cut off", || {
+        SEQUENCERS.iter().all(|name| connection.metric(name, "lease_ledger_silent") == 1)
+    });
+    take_store_away(&venue, &cluster, &store);
+
+    let pays = |manifest: &Manifest| {
+        let body = serde_json::json!({"txs": [{"op": "set_date", "date": "2031-01-01"}]});
+        let request = reqwest::Client::new().post(format!("{}/v1/transactions", manifest.gateways[0]));
+        let answer = connection
+            .threads
+            .block_on(async { request.bearer_auth(&manifest.keys[&0]).json(&body).send().await });
+        answer.is_ok_and(|answer| answer.status() == 200)
+    };
+    let (old, (stop, stopped)) = (cluster.manifest(), mpsc::channel::<()>());
+    thread::scope(|scope| {
+        let broker = scope.spawn(|| {
+            let (stopped, mut last) = (stopped, None);
+            while stopped.recv_timeout(REQUEST_PAUSE) == Err(mpsc::RecvTimeoutError::Timeout) {
+                last = pays(&old).then(Instant::now).or(last);
+            }
+            last
+        });
+        let (stop, began) = (stop, Instant::now());
+        assert_eq!(kept(&recover(&spare, " --confirm --take-over")), 1_000);
+        let ended = Instant::now();
+        let _nodes = Vec::from_iter(others().map(|name| {
+            let files =
+                format!("node --config config/{name}.toml --data-dir data/{name} --log-file {name}.log");
+            Running::start(Command::new(PROGRAM).args(files.split(' ')).current_dir(&spare))
+        }));
+        let new = Manifest::read(&spare.path().join("cluster.json")).unwrap();
+        until("the successor acknowledges", || pays(&new));
+        assert_takes_nothing(&venue, &cluster);
+        drop(stop);
+        assert!((began..ended).contains(&broker.join().unwrap().unwrap()));
+    });
+    assert!(health(&cluster, SEQUENCERS[0]).contains("holds no lease"));
 }
 
 /// A venue that runs again after a recovery, and spare machines with its plan and a `store` from before that.
@@ -176,33 +239,33 @@ fn recovered_beside_a_stale_copy(store: &Path) -> (Venue, LocalCluster, TempDir)
     await_settlement(&connection, venue.submit(&connection, 1_000));
     drop(cluster);
     copy(&venue.path("store"), store);
+    let spare = spare(&venue, store);
     recover(&venue.dir, " --confirm --take-over");
-    let (cluster, spare) = (venue.start(), spare(&venue, store));
-    let mut plan: Value = serde_json::from_slice(&fs::read(spare.path().join("plan.json")).unwrap()).unwrap();
-    (plan["generation"], plan["tables_kept"]) = (0.into(), serde_json::json!([]));
-    fs::write(spare.path().join("plan.json"), plan.to_string()).unwrap();
+    let cluster = venue.start();
     (venue, cluster, spare)
 }
 
 #[test]
-fn a_plan_and_a_store_from_before_the_last_recovery_do_not_take_over_a_venue_that_hangs() {
+fn a_plan_and_a_store_from_before_the_last_recovery_must_take_over_and_then_shut_out_a_venue_that_hangs() {
     let elsewhere = TempDir::new().unwrap();
     let stale_store = elsewhere.path().join("store");
-    let (venue, mut cluster, spare) = recovered_beside_a_stale_copy(&stale_store);
-    SEQUENCERS.into_iter().chain(ARCHIVES).for_each(|name| cluster.pause(node(name)).unwrap());
-
-    let before = contents(&stale_store);
-    let assert_is_refused = || {
-        let reason = failure(&mut recover_command(&spare, " --confirm --take-over"));
-        assert!(reason.contains("of a later generation") && contents(&stale_store) == before, "{reason}");
-    };
-    assert_is_refused();
+    let (venue, cluster, spare) = recovered_beside_a_stale_copy(&stale_store);
+    let holders = || SEQUENCERS.into_iter().chain(ARCHIVES).map(node);
+    holders().for_each(|id| cluster.pause(id).unwrap());
+    // Copies of the ledgers' folders must not pass for the ledger that runs.
     fs::create_dir(spare.path().join("data")).unwrap();
     for name in LEDGERS {
-        cluster.kill(node(name)).unwrap();
+        cluster.pause(node(name)).unwrap();
         copy(&venue.path(&format!("data/{name}")), &spare.path().join(format!("data/{name}")));
+        cluster.resume(node(name)).unwrap();
     }
-    assert_is_refused();
+
+    let before = contents(&stale_store);
+    let reason = failure(&mut recover_command(&spare, " --confirm"));
+    assert!(reason.contains("another copy of the store") && contents(&stale_store) == before, "{reason}");
+    recover(&spare, " --confirm --take-over");
+    holders().for_each(|id| cluster.resume(id).unwrap());
+    assert_ledger_stops_it(&venue, &cluster);
 }
 
 #[test]
@@ -217,29 +280,31 @@ fn a_plan_and_a_store_from_before_the_last_recovery_shut_out_a_venue_that_is_dow
 
     fs::remove_dir_all(venue.path("store")).unwrap();
     fs::rename(stale_store, venue.path("store")).unwrap();
+    let before = contents(&venue.path("store"));
     nodes().for_each(|id| cluster.restart(id).unwrap());
-    assert_stops_acknowledging(&venue, &cluster);
+    assert_ledger_stops_it(&venue, &cluster);
+    until("the archives leave the store alone", || {
+        ARCHIVES.into_iter().all(|name| health(&cluster, name).contains("another recovery has taken"))
+    });
+    assert!(contents(&venue.path("store")) == before);
 }
 
 #[test]
-fn a_stale_copy_does_not_take_over_a_venue_that_hangs_and_whose_ledgers_kept_their_old_files() {
+fn ledgers_that_have_a_successors_files_still_tell_an_old_venue_that_has_its_own_store() {
     let elsewhere = TempDir::new().unwrap();
     let (venue, mut cluster, spare) = recovered_beside_a_stale_copy(&elsewhere.path().join("store"));
+    let holders = || SEQUENCERS.into_iter().chain(ARCHIVES).map(node);
+    holders().for_each(|id| cluster.pause(id).unwrap());
+    recover(&spare, " --confirm --take-over");
     for name in LEDGERS {
-        let config = venue.path(&format!("config/{name}.toml"));
-        let old = fs::read_to_string(&config).unwrap().replace("generation = 1", "generation = 0");
+        let config = format!("config/{name}.toml");
         cluster.kill(node(name)).unwrap();
-        fs::write(&config, old).unwrap();
+        fs::copy(spare.path().join(&config), venue.path(&config)).unwrap();
     }
     LEDGERS.into_iter().for_each(|name| cluster.restart(node(name)).unwrap());
     cluster.wait_until_ready(&LEDGERS.map(node)).unwrap();
-    SEQUENCERS.into_iter().chain(ARCHIVES).for_each(|name| cluster.pause(node(name)).unwrap());
-    // The ledgers may be too busy to answer at first.
-    until("it has an opinion", || {
-        let output = recover_command(&spare, " --confirm --take-over").output().unwrap();
-        assert!(!spare.path().join("recovery-1").exists(), "the order is one that the venue ignores");
-        output.status.success() || String::from_utf8_lossy(&output.stderr).contains("of a later generation")
-    });
+    holders().for_each(|id| cluster.resume(id).unwrap());
+    assert_ledger_stops_it(&venue, &cluster);
 }
 
 /// Leaves only the ledgers running, as they are in a recovery on several machines.
@@ -272,12 +337,14 @@ fn a_stale_copy_makes_no_twin_of_a_generation_whose_files_the_ledgers_have_never
     until("they listen", || holders().all(|name| TcpStream::connect(address(&cluster, name)).is_ok()));
 
     holders().for_each(|name| cluster.pause(node(name)).unwrap());
-    let reason = failure(&mut recover_command(&second, " --confirm --take-over"));
-    assert!(reason.contains("of a later generation"), "{reason}");
+    let reason = failure(&mut recover_command(&second, " --confirm"));
+    assert!(reason.contains("another copy of the store"), "{reason}");
 
-    holders().for_each(|name| cluster.kill(node(name)).unwrap());
     assert_eq!(kept(&recover(&second, " --confirm --take-over")), 1_000);
-    assert!(second.path().join("recovery-2").exists());
+    holders().for_each(|name| cluster.resume(node(name)).unwrap());
+    until("the first one stops", || {
+        SEQUENCERS.into_iter().all(|name| health(&cluster, name).contains("was recovered"))
+    });
 }
 
 fn address(cluster: &LocalCluster, name: &str) -> String {
@@ -286,80 +353,77 @@ fn address(cluster: &LocalCluster, name: &str) -> String {
 }
 
 #[test]
-fn a_recovery_makes_no_files_for_a_number_that_most_ledgers_have_given_to_another() {
-    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
-    let cluster = dead_beside_its_ledgers(&venue, &elsewhere.path().join("store"));
-    let claim = reqwest::Client::new().put(format!("http://{}/generation", address(&cluster, LEDGERS[0])));
-    let answer = Connection::new(&cluster.manifest()).threads.block_on(async { claim.json(&1).send().await });
-    assert!(answer.unwrap().status() == 401 && !venue.path("data/ledger-0/generation.1").exists());
-
-    // It skips at most 100, so to it these are like the claim of a rival that began at the same time.
-    let give_away = |name, number| fs::write(venue.path(&format!("data/{name}/generation.{number}")), "");
-    LEDGERS[1..].iter().for_each(|name| give_away(name, 101).unwrap());
-    let spare = spare(&venue, &venue.path("store"));
-    let reason = failure(&mut recover_command(&spare, " --confirm --take-over"));
-    assert!(reason.contains("another recovery has") && !spare.path().join("config").exists(), "{reason}");
-
-    // One ledger alone, which may be stolen, keeps no recovery from its end.
-    give_away(&LEDGERS[0], u32::MAX).unwrap();
-    assert_eq!(kept(&recover(&spare, " --confirm --take-over")), 1_000);
-
-    // Nor does a plan whose secrets the ledgers do not know.
-    let mut plan: Value = serde_json::from_slice(&fs::read(spare.path().join("plan.json")).unwrap()).unwrap();
-    plan["secrets"]["root"] = "0".repeat(64).into();
-    fs::write(spare.path().join("plan.json"), plan.to_string()).unwrap();
-    assert!(recover(&spare, " --confirm --take-over").to_string().contains("has no note of this recovery"));
-}
-
-#[test]
-fn a_take_over_that_could_not_claim_its_number_changes_nothing() {
-    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
-    let store = elsewhere.path().join("store");
-    let cluster = dead_beside_its_ledgers(&venue, &store);
-    let (spare, before) = (spare(&venue, &store), contents(&store));
-    put_out_of_reach(&spare, &LEDGERS);
-    // It can read the base ledger only through a proxy, for which a ledger stands in.
-    let mut command = recover_command(&spare, " --confirm --take-over");
-    let proxy = format!("http://{}", address(&cluster, LEDGERS[0]));
-    let reason = failure(command.env_clear().env("http_proxy", proxy));
-    assert!(reason.contains("nothing was changed: no ledger says") && contents(&store) == before, "{reason}");
-}
-
-#[test]
-#[should_panic(expected = "they are twins")]
-fn known_issue_recoveries_from_two_copies_of_the_ledgers_folders_make_two_generations() {
-    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
-    let stale_store = elsewhere.path().join("store");
-    drop(dead_beside_its_ledgers(&venue, &stale_store));
-    let is_first = [venue.path("store"), stale_store].map(|store| {
-        let spare = spare(&venue, &store);
-        copy(&venue.path("data"), &spare.path().join("data"));
-        recover(&spare, " --confirm --take-over");
-        spare.path().join("recovery-1").exists()
-    });
-    assert!(is_first != [true, true], "they are twins");
-}
-
-#[test]
-#[should_panic(expected = "they are twins")]
-fn known_issue_recoveries_that_reach_different_ledgers_make_two_generations() {
+fn of_two_recoveries_at_once_from_two_copies_of_the_store_only_one_makes_files() {
     let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
     let stale_store = elsewhere.path().join("store");
     let _cluster = dead_beside_its_ledgers(&venue, &stale_store);
-    let is_first =
-        [(venue.path("store"), &LEDGERS[1..]), (stale_store, &LEDGERS[..1])].map(|(store, far)| {
-            let spare = spare(&venue, &store);
-            put_out_of_reach(&spare, far);
-            recover(&spare, " --confirm --take-over");
-            spare.path().join("recovery-1").exists()
-        });
-    assert!(is_first != [true, true], "they are twins");
+    let rivals = [(venue.path("store"), &LEDGERS[1..]), (stale_store, &LEDGERS[..1])].map(|(store, far)| {
+        let spare = spare(&venue, &store);
+        put_out_of_reach(&spare, far);
+        (recover_command(&spare, " --confirm").spawn().unwrap(), spare)
+    });
+    let mut outcomes = rivals.map(|(mut recovery, spare)| {
+        [recovery.wait().unwrap().success(), spare.path().join("config").exists()]
+    });
+    outcomes.sort_unstable();
+    assert_eq!(outcomes, [[false; 2], [true; 2]]);
+}
+
+#[test]
+fn a_take_over_that_the_ledger_would_refuse_or_cannot_record_changes_nothing() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let store = elsewhere.path().join("store");
+    let cluster = dead_beside_its_ledgers(&venue, &store);
+    let assert_is_refused = |change: &dyn Fn(&mut Value, &Path), words| {
+        let (spare, before) = (spare(&venue, &store), contents(&store));
+        let mut plan: Value =
+            serde_json::from_slice(&fs::read(spare.path().join("plan.json")).unwrap()).unwrap();
+        change(&mut plan, spare.path());
+        fs::write(spare.path().join("plan.json"), plan.to_string()).unwrap();
+        assert!(recover(&spare, "")["warnings"].to_string().contains(words));
+        let reason = failure(&mut recover_command(&spare, " --confirm --take-over"));
+        assert!(reason.contains("nothing was changed") && reason.contains(words), "{reason}");
+        assert!(contents(&store) == before && !spare.path().join("config").exists());
+    };
+    assert_is_refused(&|plan, _| plan["secrets"]["root"] = "0".repeat(64).into(), "would not take");
+    drop(cluster);
+    let on_many_machines = |plan: &mut Value, dir: &Path| {
+        plan["is_store_beside"] = false.into();
+        copy(&venue.path("data"), &dir.join("data"));
+    };
+    assert_is_refused(&on_many_machines, "start the ledgers");
+}
+
+/// A venue on one machine takes its base ledger along, so each copy of its folder has its own.
+#[test]
+fn of_recoveries_from_two_copies_of_the_ledgers_folders_only_one_runs_beside_either_copy() {
+    let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
+    let stale_store = elsewhere.path().join("store");
+    drop(dead_beside_its_ledgers(&venue, &stale_store));
+    let spare = spare(&venue, &stale_store);
+    copy(&venue.path("data"), &spare.path().join("data"));
+    let [first, second] = [&venue.dir, &spare].map(|dir| recover(dir, " --confirm --take-over"));
+    assert_ne!(first["generation"], second["generation"]);
+
+    let mut cluster = venue.start();
+    cluster.topology().nodes.into_iter().for_each(|id| cluster.kill(id).unwrap());
+    let mut command = Command::new(PROGRAM);
+    command.args(["node", "--config"]).arg(venue.path("config/sequencer-0.toml"));
+    assert!(
+        failure(command.arg("--data-dir").arg(spare.path().join("data/sequencer-0")))
+            .contains("belongs to another")
+    );
+    venue.destroy(&LEDGERS);
+    for folder in LEDGERS.map(|name| format!("data/{name}")) {
+        copy(&spare.path().join(&folder), &venue.path(&folder));
+    }
+    cluster.topology().nodes.into_iter().for_each(|id| cluster.restart(id).unwrap());
+    assert_ledger_stops_it(&venue, &cluster);
 }
 
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "they are twins")]
-fn known_issue_recoveries_beside_ledgers_that_cannot_write_make_two_generations() {
+fn recoveries_beside_ledgers_that_can_write_only_their_logs_make_no_twins() {
     let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
     let link = |name, to: &Path| std::os::unix::fs::symlink(to, venue.path(&format!("data/{name}"))).unwrap();
     fs::create_dir_all(venue.path("data")).unwrap();
@@ -374,23 +438,13 @@ fn known_issue_recoveries_beside_ledgers_that_cannot_write_make_two_generations(
         fs::remove_file(venue.path(&format!("data/{name}"))).unwrap();
         link(name, Path::new("/proc"));
     }
-    let is_first = [venue.path("store"), stale_store].map(|store| {
-        let spare = spare(&venue, &store);
-        let report = recover(&spare, " --confirm --take-over").to_string();
-        assert!(report.contains("has no note of this recovery"), "{report}");
-        spare.path().join("recovery-1").exists()
-    });
-    assert!(is_first != [true, true], "they are twins");
-}
-
-fn delete_claims(venue: &Venue, number: u32) {
-    for name in LEDGERS {
-        fs::remove_file(venue.path(&format!("data/{name}/generation.{number}"))).unwrap();
-    }
+    recover(&spare(&venue, &venue.path("store")), " --confirm --take-over");
+    let reason = failure(&mut recover_command(&spare(&venue, &stale_store), " --confirm"));
+    assert!(reason.contains("another copy of the store"), "{reason}");
 }
 
 #[test]
-fn a_drill_that_was_confirmed_holds_up_a_take_over_of_a_node_that_hangs_until_its_claim_is_deleted() {
+fn a_drill_that_was_confirmed_does_not_hold_up_a_take_over_of_a_node_that_hangs() {
     let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
     let copied_store = elsewhere.path().join("store");
     let mut cluster = dead_beside_its_ledgers(&venue, &copied_store);
@@ -401,25 +455,17 @@ fn a_drill_that_was_confirmed_holds_up_a_take_over_of_a_node_that_hangs_until_it
     until("it listens", || TcpStream::connect(address(&cluster, hung)).is_ok());
     cluster.pause(node(hung)).unwrap();
     let spare = spare(&venue, &venue.path("store"));
-    let reason = failure(&mut recover_command(&spare, " --confirm --take-over"));
-    assert!(reason.contains("nothing was changed") && reason.contains("of a later generation"), "{reason}");
-
-    delete_claims(&venue, 1);
     assert_eq!(kept(&recover(&spare, " --confirm --take-over")), 1_000);
 }
 
 #[test]
-fn a_claim_of_the_highest_number_holds_up_a_recovery_until_it_is_deleted() {
+fn a_claim_of_the_highest_number_that_0_4_took_holds_up_no_recovery() {
     let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
     let _cluster = dead_beside_its_ledgers(&venue, &elsewhere.path().join("store"));
     for name in LEDGERS {
         fs::write(venue.path(&format!("data/{name}/generation.{}", u32::MAX)), "").unwrap();
     }
     let spare = spare(&venue, &venue.path("store"));
-    let reason = failure(&mut recover_command(&spare, " --confirm --take-over"));
-    assert!(reason.contains("another recovery has"), "{reason}");
-
-    delete_claims(&venue, u32::MAX);
     assert_eq!(kept(&recover(&spare, " --confirm --take-over")), 1_000);
 }
 
@@ -459,7 +505,7 @@ fn folders_on_another_file_system_are_left_there_and_the_recovery_finishes() {
 fn a_second_recovery_does_not_discard_what_a_venue_acknowledged_while_it_could_not_reach_its_store() {
     let (venue, elsewhere) = (Venue::new(), TempDir::new().unwrap());
     let (mut cluster, store) = (venue.start(), elsewhere.path().join("store"));
-    // These sequencers never reach the store, so they can learn of the recovery only from the archives.
+    // These sequencers never reach the store, so they can learn of the recovery only from others.
     for name in SEQUENCERS {
         let config = venue.path(&format!("config/{name}.toml"));
         fs::write(&config, fs::read_to_string(&config).unwrap().replace("/store", "/nowhere")).unwrap();
@@ -472,8 +518,8 @@ fn a_second_recovery_does_not_discard_what_a_venue_acknowledged_while_it_could_n
     // The spare machines have other addresses, so they do not reach the old nodes either.
     let spare = spare(&venue, &store);
     put_out_of_reach(&spare, &[SEQUENCERS, ARCHIVES].concat());
-    assert_eq!(kept(&recover(&spare, " --confirm")), 1_000);
     (0..5).for_each(|_| _ = venue.submit(&connection, 1_000));
+    assert_eq!(kept(&recover(&spare, " --confirm")), 1_000);
 
     let before = contents(&store);
     fs::rename(&store, venue.path("store")).unwrap();
@@ -491,7 +537,7 @@ fn a_second_recovery_does_not_discard_what_a_venue_acknowledged_while_it_could_n
 fn one_archive_and_one_sequencer_are_enough_without_a_snapshot_and_the_old_nodes_are_shut_out() {
     let venue = Venue::new();
     let LastWords { anchored, .. } = venue.trade_and_die();
-    fs::create_dir(venue.path("old-config")).unwrap();
+    copy(&venue.path("config"), &venue.path("old-config"));
     venue.destroy(&["sequencer-0", "sequencer-1", "archive-1", "archive-2"]);
     fs::remove_dir_all(venue.path("store/snapshots")).unwrap();
     let report = venue.recover();
@@ -510,9 +556,6 @@ fn one_archive_and_one_sequencer_are_enough_without_a_snapshot_and_the_old_nodes
     };
     cluster.kill(node("archive-0")).unwrap();
     assert!(failure(&mut node_command("config", "archive-0")).contains("predates a recovery"));
-    let config = fs::read_to_string(venue.path("config/archive-0.toml")).unwrap();
-    fs::write(venue.path("old-config/archive-0.toml"), config.replace("generation = 1", "generation = 0"))
-        .unwrap();
     let _old = Running::start(&mut node_command("old-config", "archive-0"));
     let has_logged =
         |words| fs::read_to_string(venue.path("old-archive-0.log")).is_ok_and(|log| log.contains(words));
@@ -536,4 +579,19 @@ fn a_recovery_that_is_stopped_while_it_writes_the_store_or_moves_the_folders_is_
     let last = kept(&venue.recover());
     assert!(last >= acknowledged);
     venue.check(last);
+}
+
+#[test]
+fn trading_outlasts_the_lease_without_the_ledger_even_if_only_the_archives_reach_the_store() {
+    let venue = Venue::new();
+    let mut cluster = venue.start();
+    for name in SEQUENCERS {
+        let config = venue.path(&format!("config/{name}.toml"));
+        fs::write(&config, fs::read_to_string(&config).unwrap().replace("/store", "/nowhere")).unwrap();
+        cluster.restart(node(name)).unwrap();
+        cluster.wait_until_ready(&[node(name)]).unwrap();
+    }
+    LEDGERS.into_iter().for_each(|name| cluster.kill(node(name)).unwrap());
+    thread::sleep(2 * keelhaul_protocol::timing::LEASE_TERM_MIN);
+    assert_eq!(venue.submit(&Connection::new(&cluster.manifest()), 1_000), 1_000);
 }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, io, ops::RangeInclusive};
 
-use keelhaul_protocol::{Hash, NodeId};
+use keelhaul_protocol::{Hash, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -18,6 +18,9 @@ use crate::{
 const WIRE_VERSION: u32 = 8;
 /// A release works with the one before and the one after, so that nodes can be upgraded one at a time.
 const WIRE_VERSIONS_ACCEPTED: RangeInclusive<u32> = WIRE_VERSION - 1..=WIRE_VERSION + 1;
+/// The only terms that count on a link with a ledger. The base ledger outlives every generation of the venue, and an old
+/// one must still reach it, to learn that it has been replaced.
+const LEDGER_TERMS: [&str; 3] = ["venue", "slot_ms", "nodes"];
 /// Room for a dozen terms.
 pub const HELLO_BYTES_MAX: usize = 512;
 
@@ -74,7 +77,9 @@ impl Membership {
         if *from == self.identity.id || dialed.is_some_and(|dialed| dialed != *from) {
             return Err(invalid(format!("{from} was not expected on this connection")));
         }
-        match self.hello.terms.iter().find(|&(name, value)| terms.get(name) != Some(value)) {
+        let is_with_ledger = [from.role, self.identity.id.role].contains(&Role::Ledger);
+        let counts = |name: &str| !is_with_ledger || LEDGER_TERMS.contains(&name);
+        match self.hello.terms.iter().find(|&(name, value)| counts(name) && terms.get(name) != Some(value)) {
             Some((name, _)) => Err(invalid(format!(
                 "{from}'s file and this node's differ in `{name}`: restart the one that is out of date with a fresh copy"
             ))),

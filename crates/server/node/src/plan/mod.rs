@@ -92,6 +92,8 @@ pub struct Plan {
     slot_ms: Option<u64>,
     pub(crate) venue: String,
     pub(crate) generation: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) generation_name: Option<keelhaul_protocol::settlement::GenerationName>,
     #[serde(default)]
     pub(crate) tables_kept: Vec<u64>,
     store: Option<String>,
@@ -334,6 +336,7 @@ impl Plan {
             public_certificate: self.public_certificate.clone().filter(|_| id.role == Role::Gateway),
             venue: self.venue.clone(),
             generation: self.generation,
+            generation_name: self.generation_name,
             tables_kept: self.tables_kept.clone(),
             formats: self.formats(),
             store: self.store(),

@@ -20,41 +20,6 @@ const FORMAT: &str = ".format-4";
 
 /// An empty file too, whose name says how many sequencers, archives and ledgers there are.
 const VOTERS_PREFIX: &str = "voters.";
-/// Another, whose name ends with a generation.
-const SUCCESSOR_PREFIX: &str = "superseded-by.";
-/// And so does this one's. A ledger's folder outlives recoveries, so its stamp cannot say which it has seen.
-const GENERATION_PREFIX: &str = "generation.";
-
-/// The generation that a recovery has ordered a node to give way to. A restart must not undo that.
-#[derive(Clone)]
-pub struct Successor(pub(super) PathBuf);
-
-impl Successor {
-    pub fn save(&self, generation: u32) -> io::Result<()> {
-        File::create(self.0.join(format!("{SUCCESSOR_PREFIX}{generation}")))?;
-        File::open(&self.0)?.sync_all()
-    }
-
-    pub fn load(&self) -> io::Result<Option<u32>> {
-        Ok(names_after(SUCCESSOR_PREFIX, &self.0)?.iter().filter_map(|it| it.parse().ok()).max())
-    }
-}
-
-/// The generations that a ledger has served, or has given to a recovery. No recovery may use one of them again.
-#[derive(Clone)]
-pub struct Generations(pub PathBuf);
-
-impl Generations {
-    pub fn latest(&self) -> io::Result<u32> {
-        Ok(names_after(GENERATION_PREFIX, &self.0)?.iter().filter_map(|it| it.parse().ok()).fold(0, u32::max))
-    }
-
-    /// Fails with [`io::ErrorKind::AlreadyExists`] if it has that one.
-    pub fn add(&self, generation: u32) -> io::Result<()> {
-        File::create_new(self.0.join(format!("{GENERATION_PREFIX}{generation}")))?;
-        File::open(&self.0)?.sync_all()
-    }
-}
 
 pub struct DataDir {
     path: PathBuf,
@@ -74,11 +39,7 @@ impl DataDir {
         for name in [format!("{STAMP_PREFIX}{}", owner(config))].into_iter().chain(voters) {
             File::create(path.join(name)).with_context(unwritable)?;
         }
-        let folder = Self { path: path.to_owned(), _lock: lock };
-        if config.name.role == Role::Ledger && folder.generations().latest()? < config.generation {
-            folder.generations().add(config.generation).with_context(unwritable)?;
-        }
-        Ok(folder)
+        Ok(Self { path: path.to_owned(), _lock: lock })
     }
 
     fn check_owner(path: &Path, config: &Config) -> anyhow::Result<()> {
@@ -107,14 +68,6 @@ impl DataDir {
             );
         }
         Ok(VOTING_ROLES.contains(&config.name.role).then_some(voters))
-    }
-
-    pub fn successor(&self) -> Successor {
-        Successor(self.path.clone())
-    }
-
-    pub fn generations(&self) -> Generations {
-        Generations(self.path.clone())
     }
 
     /// The role's own part of the folder.
@@ -148,7 +101,7 @@ fn is_unused(path: &Path) -> io::Result<bool> {
         return Ok(false);
     };
     let files = if disk.is_dir() { names_after("", &disk)? } else { Vec::new() };
-    let is_blank = match id.role {
+    Ok(match id.role {
         Role::Archive => files == ["floors"],
         Role::Sequencer | Role::Ledger => {
             (files == ["head-1"] || files == ["head-0", "head-1"]) && {
@@ -157,14 +110,13 @@ fn is_unused(path: &Path) -> io::Result<bool> {
             }
         }
         _ => files.is_empty(),
-    };
-    Ok(is_blank && names_after(SUCCESSOR_PREFIX, path)?.is_empty())
+    })
 }
 
 /// Empties a folder that is unused. No file of its disk outlives the stamp.
 fn clear(path: &Path) -> io::Result<()> {
     let disk = path.join("disk");
-    let all = [(&*disk, ""), (path, GENERATION_PREFIX), (path, VOTERS_PREFIX), (path, STAMP_PREFIX)];
+    let all = [(&*disk, ""), (path, VOTERS_PREFIX), (path, STAMP_PREFIX)];
     for (folder, prefix) in all.into_iter().filter(|(folder, _)| folder.is_dir()) {
         for rest in names_after(prefix, folder)? {
             fs::remove_file(folder.join(format!("{prefix}{rest}")))?;
@@ -175,8 +127,11 @@ fn clear(path: &Path) -> io::Result<()> {
 
 /// The name that a node's folder bears. A recovery gives the log another future, but not the base ledger.
 fn owner(config: &Config) -> String {
-    let generation =
-        if matches!(config.name.role, Role::Sequencer | Role::Archive) { config.generation } else { 0 };
+    let generation = if matches!(config.name.role, Role::Sequencer | Role::Archive) {
+        config.generation_label()
+    } else {
+        "0".into()
+    };
     format!("{}.{}.{generation}{FORMAT}", config.name, config.venue)
 }
 
@@ -199,5 +154,5 @@ fn names_after(prefix: &str, path: &Path) -> io::Result<Vec<String>> {
 /// The node and the generation in such a name, unless it is of another venue or format.
 pub fn parse_stamp(stamp: &str, venue: &str) -> Option<(NodeId, u32)> {
     let (node, generation) = stamp.strip_suffix(FORMAT)?.split_once(&format!(".{venue}."))?;
-    Some((node.parse().ok()?, generation.parse().ok()?))
+    Some((node.parse().ok()?, generation.split('-').next()?.parse().ok()?))
 }

@@ -4,10 +4,8 @@
 
 mod config_watcher;
 pub(crate) mod data_dir;
-pub(crate) mod generation_api;
 #[cfg(target_os = "linux")]
 mod kernel;
-mod letterbox;
 mod logging;
 mod monitor;
 mod operator_api;
@@ -28,7 +26,6 @@ use anyhow::Context;
 use axum::Router;
 use keelhaul_http_server::{Budgets, Routes, Stopping};
 use keelhaul_protocol::{Fatal, Node, Role};
-use keelhaul_recovery::Leaseholder;
 use keelhaul_runtime::{Handle, Runtime, Sockets};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::{
@@ -39,8 +36,8 @@ use tokio::{
 use crate::{Config, files::retry_until_released};
 use config_watcher::ConfigWatcher;
 pub(crate) use data_dir::DataDir;
-use letterbox::{Letterbox, WithLetterbox};
 pub use logging::{LogFormat, start_logging};
+pub(crate) use monitor::VENUE_PATH;
 pub(crate) use operator_api::PATH as OPERATOR_PATH;
 
 /// Rules run on the role's thread, to their full depth of frames. Untouched pages cost nothing.
@@ -94,7 +91,7 @@ impl Process {
         self.serve(|runtime, stopped, handle, routes| {
             let role = thread::Builder::new().name(self.config.name.to_string()).stack_size(ROLE_STACK_BYTES);
             role.spawn(move || stopped.send(open().and_then(|node| runtime.run(node))))?;
-            Ok(api(handle, routes))
+            Ok(api(handle, routes.merge(monitor::venue_route(&self.config.venue))))
         })
     }
 
@@ -135,25 +132,6 @@ impl Process {
             stopping.cancel();
         });
         Ok(())
-    }
-
-    /// As [`Self::host`], for an archive or a sequencer, which hold the venue's lease.
-    fn host_with_lease<N: Node + 'static>(
-        &self,
-        open: impl FnOnce() -> Result<N, Fatal> + Send + 'static,
-        api: impl FnOnce(Handle<Leaseholder<N>>, Router) -> Router,
-    ) -> anyhow::Result<()> {
-        let (id, topology, store) = (self.config.name, self.config.topology(), self.config.open_store()?);
-        let letterbox = Letterbox::open(store.clone(), self.data.successor())?;
-        let (venue, own_store, orders) =
-            (self.config.venue.clone(), store.clone(), letterbox.clone().reader());
-        self.host(
-            move || Ok(Leaseholder::new(open()?, id, &topology, own_store).obeying(orders)),
-            |handle, routes| {
-                let own_routes = generation_api::routes(handle.clone(), venue, store, letterbox.clone());
-                WithLetterbox(api(handle, routes.merge(own_routes)), letterbox)
-            },
-        )
     }
 }
 

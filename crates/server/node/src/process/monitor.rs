@@ -2,7 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Json, Router, extract::State, http::StatusCode, response::IntoResponse, routing::get};
+use axum::{
+    Json, Router,
+    extract::State,
+    http::StatusCode,
+    response::IntoResponse,
+    routing::{get, post},
+};
 use keelhaul_api_server::{PrometheusPage, prometheus_page};
 use keelhaul_http_server::Coalesced;
 use keelhaul_protocol::{Node, NodeId, Report, Role};
@@ -10,6 +16,9 @@ use keelhaul_runtime::Handle;
 
 /// A turn takes about a millisecond, so a node that needs this long is stuck, or still opening its disk.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Where `recover` asks whose a node is. Those of 0.4 answer here too.
+pub const VENUE_PATH: &str = "/generation";
 
 /// Anyone may ask for these pages, so however many do, the role's thread is asked only now and then.
 struct Monitor<N> {
@@ -29,6 +38,10 @@ pub fn routes<N: Node + 'static>(id: NodeId, handle: Handle<N>) -> Router {
         report: Coalesced::default(),
         metrics_page: Coalesced::default(),
     }))
+}
+
+pub fn venue_route(venue: &str) -> Router {
+    Router::new().route(VENUE_PATH, post(Json(serde_json::json!({ "venue": venue }))))
 }
 
 async fn report<N: Node + 'static>(handle: Handle<N>) -> Report {

@@ -10,11 +10,12 @@ use keelhaul_gateway::Gateway;
 use keelhaul_ledger_format::SigningKey;
 use keelhaul_poster::{Compression, Poster, Signer, Signing};
 use keelhaul_protocol::Role;
+use keelhaul_recovery::Leaseholder;
 use keelhaul_resolver::Resolver;
 use keelhaul_runtime::Handle;
 use keelhaul_sequencer::Sequencer;
 
-use super::{Leaseholder, Process, generation_api, operator_api};
+use super::{Process, operator_api};
 
 const COMPRESSION: Compression = Compression { has_thread: true, segment_bytes: None };
 
@@ -49,10 +50,12 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                 )
                 .merge(routes)
             };
-            process.host_with_lease(
-                move || Sequencer::new(id, &topology, settings, &venue, halt_keys, disk),
-                api,
-            )
+            let (store, own_disk) = (config.open_store()?, disk.share());
+            let open = move || {
+                let sequencer = Sequencer::new(id, &topology, settings, &venue, halt_keys, disk)?;
+                Ok(Leaseholder::sequencer(sequencer, id, &topology, store, own_disk))
+            };
+            process.host(open, api)
         }
         Role::Resolver => {
             let settings: keelhaul_resolver::Settings = config.settings()?;
@@ -72,10 +75,11 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                 compression: COMPRESSION,
             };
             let start = move || {
-                let archive = Archive::new(id, &topology, settings, disk, store)?;
-                Ok(Signing::new(archive, Archive::formats, id, &topology, signer))
+                let archive = Archive::new(id, &topology, settings, disk, store.clone())?;
+                let signing = Signing::new(archive, Archive::formats, id, &topology, signer);
+                Ok(Leaseholder::archive(signing, id, &topology, store))
             };
-            process.host_with_lease(start, no_api)
+            process.host(start, no_api)
         }
         Role::Ledger => {
             let (settings, disk, venue) =
@@ -87,11 +91,6 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     Ledger::answer_operator,
                 )
                 .merge(routes)
-                .merge(generation_api::ledger_routes(
-                    config.venue.clone(),
-                    data.generations(),
-                    process.watcher.operator_hashes.subscribe(),
-                ))
                 .fallback_service(keelhaul_base_ledger::http::router(
                     handle,
                     venue,

@@ -12,10 +12,7 @@ use keelhaul_protocol::{NodeId, Role};
 use keelhaul_recovery::{Condition, Folder, Report};
 use rustix::fs::Access;
 
-use crate::{
-    Config, Plan,
-    process::data_dir::{self, Generations},
-};
+use crate::{Config, Plan, process::data_dir};
 
 /// Deep enough for a copy of a whole machine, as in `saved/HOST/var/lib/keelhaul/NAME`.
 const DEPTH_MAX: usize = 8;
@@ -30,8 +27,6 @@ pub struct Survivors {
     pub others: Report,
     /// The nodes that are running on their folders.
     pub running: Vec<NodeId>,
-    /// The latest generation that a ledger's folder knows of.
-    pub noted_generation: u32,
 }
 
 impl Survivors {
@@ -93,7 +88,6 @@ impl Survivors {
                 }
             }
             Some((node, generation)) if ROLES.contains(&node.role) && has_disk => {
-                self.noted_generation = self.noted_generation.max(Generations(path.to_owned()).latest()?);
                 let disk = Box::new(FileDisk::inspect(&path.join("disk"))?);
                 self.folders.push(Folder { name: name.to_owned(), node, generation, disk });
             }
@@ -111,17 +105,6 @@ impl Survivors {
 pub fn homes(plan: &Plan, id: NodeId) -> Vec<PathBuf> {
     let beside = (!plan.is_local).then(|| Config::default_data_dir(&plan.config_path(id)));
     [plan.dir.join(format!("data/{id}"))].into_iter().chain(beside).collect()
-}
-
-/// Leaves a recovery's number in the folders of a base ledger that has stopped. A rescued disk may be read-only.
-pub fn claim_generation(plan: &Plan, generation: u32, report: &mut Report) {
-    for id in plan.nodes(Role::Ledger) {
-        for home in homes(plan, id).into_iter().filter(|home| home.join("disk").is_dir()) {
-            if Generations(home).add(generation).is_err() {
-                report.note(id, Condition::Unused, super::UNCLAIMED);
-            }
-        }
-    }
 }
 
 /// A recovery that could not make the new folders would fail only after it had taken the store.

@@ -74,6 +74,7 @@ impl Run {
                 keelhaul_recovery::write_log(drive.share(), &recovered).expect("the disk works");
             }
         }
+        self.cluster.scenario.topology.generation_name = recovered.name;
         self.cluster.tables_kept = recovered.tables_kept;
         self.fork_detector = ForkDetector::install(&mut self.cluster.world);
         self.file_runs.forget();
@@ -145,7 +146,9 @@ impl Run {
             initial_keys: cluster::initial_keys(),
             memo_key: cluster::MEMO_KEY,
             accepts_lost_revocations: false,
-            ledger_generation: 0,
+            slot: cluster.scenario.topology.slot,
+            signing_key: keelhaul_ledger_format::SigningKey::derive(&[0; 32]),
+            successor: keelhaul_protocol::settlement::GenerationName(cluster.world.rng().random()),
             clock: Box::new(move |_| now),
             ledger: cluster,
         })

@@ -83,7 +83,8 @@ impl Run {
         self.set_clocks(time);
         self.pass(Duration::from_secs(1))?;
         for id in self.cluster.of(Role::Sequencer) {
-            self.cluster.world.call(id, |sequencer: &mut Sequencer, io| {
+            self.cluster.world.call(id, |host: &mut keelhaul_recovery::Leaseholder<Sequencer>, io| {
+                let sequencer = host.node();
                 let survey = sequencer.answer_operator(None, io).unwrap();
                 for (_, order) in operator::confirm_clocks(&[(id, Some(survey))].into()) {
                     sequencer.answer_operator(Some(order), io).unwrap();

@@ -195,7 +195,9 @@ impl Cluster {
     pub(super) fn tell_replica(&mut self, id: NodeId, order: Option<Order>) -> Option<Survey> {
         let answer = match id.role {
             Role::Sequencer => {
-                self.world.call(id, |node: &mut Sequencer, io| node.answer_operator(order, io))
+                self.world.call(id, |host: &mut keelhaul_recovery::Leaseholder<Sequencer>, io| {
+                    host.node().answer_operator(order, io)
+                })
             }
             _ => self.world.call(id, |node: &mut Ledger, io| node.answer_operator(order, io)),
         };

@@ -15,6 +15,8 @@ mod refusals;
 #[cfg(test)]
 mod remains;
 #[cfg(test)]
+mod succession;
+#[cfg(test)]
 mod tests;
 
 use std::{cell::RefCell, ops::Range, panic, rc::Rc, time::Duration};

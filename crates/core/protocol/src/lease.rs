@@ -1,0 +1,20 @@
+//! How the sequencers learn that their generation is still the venue's.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Timestamp, ledger::Request};
+
+/// From or to a sequencer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum LeaseMessage {
+    /// To the archives and the other sequencers, with a random id.
+    Ask(u64),
+    /// For how much longer the sender's own confirmation lasts, and what the store's clock shows, if it has just read that.
+    Answer { id: u64, left: Duration, store_clock: Option<Timestamp> },
+    /// To a replica of the ledger, which answers as it would the public. One of 0.4 skips this, where it would take a plain
+    /// request from a sequencer for a sign of theft.
+    ReadLedger { id: u64, request: Request },
+}

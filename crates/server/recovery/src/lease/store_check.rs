@@ -1,0 +1,131 @@
+//! Renewing the lease in the store, which also shows whose the store is and what its clock says.
+//!
+//! The object holds no time, as clocks may be wrong. A recovery reads it twice, and sees whether it has changed.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use keelhaul_disk::Worker;
+use keelhaul_protocol::{
+    Io, NodeId, Time, Timestamp,
+    timing::{LEASE_RENEWAL_PERIOD, Periodic},
+};
+use keelhaul_store::{Standing, Store, VenueStore, if_intact};
+
+const FOLDER: &str = "leases";
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+/// A reading of the store's clock counts for this long after it was asked for, which bounds its error too.
+const CLOCK_READING_LIFE: Duration = LEASE_RENEWAL_PERIOD.saturating_mul(3);
+
+enum Renewal {
+    /// With the time since 1970 that the store gave the object.
+    Written(Option<Duration>),
+    Failed(io::Result<Standing>),
+}
+
+/// Each `Time` here is an uptime.
+pub struct StoreCheck {
+    key: String,
+    store: VenueStore,
+    worker: Worker<(Time, Renewal)>,
+    timer: Periodic,
+    standing: Option<Standing>,
+    /// When the last renewal that succeeded was begun, and its time by the store's clock.
+    renewed: Option<(Time, Option<Duration>)>,
+}
+
+impl StoreCheck {
+    pub fn new(id: NodeId, store: VenueStore) -> Self {
+        Self {
+            key: format!("{FOLDER}/{}/{id}", store.generation()),
+            worker: Worker::new("lease", store.is_simulated()),
+            store,
+            timer: Periodic::new(LEASE_RENEWAL_PERIOD),
+            standing: None,
+            renewed: None,
+        }
+    }
+
+    pub fn generation(&self) -> u32 {
+        self.store.generation()
+    }
+
+    /// What the store said when it was last in reach.
+    pub fn standing(&self) -> Option<&Standing> {
+        self.standing.as_ref()
+    }
+
+    /// A moment after which the store was still this generation's. Only a write counts, since a recovery can see that.
+    pub fn confirmed_at(&self) -> Option<Time> {
+        self.renewed.map(|(asked_at, _)| asked_at)
+    }
+
+    /// What the store's clock shows, if it has just been read.
+    pub fn clock(&self, now: Time) -> Option<Timestamp> {
+        let (asked_at, shown) = self.renewed.filter(|&(asked_at, _)| now < asked_at + CLOCK_READING_LIFE)?;
+        Some(Timestamp((shown? + (now - asked_at)).as_millis() as u64))
+    }
+
+    /// Says when to be called again, as [`Io::now`] counts.
+    pub fn advance(&mut self, io: &mut dyn Io) -> Time {
+        match self.worker.poll() {
+            Some((asked_at, Renewal::Written(shown))) => {
+                self.renewed = Some((asked_at, shown));
+                self.learn(Standing::Ours);
+            }
+            Some((_, Renewal::Failed(Ok(standing)))) => self.learn(standing),
+            Some((_, Renewal::Failed(Err(_)))) | None => {}
+        }
+        if self.timer.due(io.now()) && !self.worker.is_busy() {
+            let (store, key, nonce, asked_at) =
+                (self.store.clone(), self.key.clone(), io.random(), io.uptime());
+            self.worker.start(move || (asked_at, renew(&store, &key, nonce)));
+        }
+        if self.worker.is_busy() { io.now() + POLL_PERIOD } else { self.timer.next() }
+    }
+
+    fn learn(&mut self, standing: Standing) {
+        match standing {
+            _ if self.standing.as_ref() == Some(&standing) => {}
+            Standing::Ours => tracing::info!("{standing}"),
+            _ => tracing::error!("{standing}; nothing is written to it"),
+        }
+        self.standing = Some(standing);
+    }
+}
+
+fn renew(store: &VenueStore, key: &str, nonce: u64) -> Renewal {
+    match store.private().put(key, nonce.to_le_bytes().to_vec().into()) {
+        Ok(()) => {
+            Renewal::Written(store.modified(key).ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok()))
+        }
+        // A store that is full still says whose it is.
+        Err(_) => Renewal::Failed(store.standing()),
+    }
+}
+
+/// What each node that ever ran has last written to show that it lives.
+pub struct Leases(BTreeMap<String, Vec<u8>>);
+
+impl Leases {
+    /// Reads the intact ones of every generation.
+    pub fn read(store: &VenueStore) -> io::Result<Self> {
+        let objects = store.private();
+        let read = |key: String| if_intact(objects.get(&key).map(|nonce| (key, nonce.to_vec()))).transpose();
+        objects.list(FOLDER)?.into_iter().filter_map(|it| read(it.key)).collect::<Result<_, _>>().map(Self)
+    }
+
+    /// A node that has renewed its lease since an earlier reading.
+    pub fn renewed_since(&self, earlier: &Self) -> Option<&str> {
+        let (key, _) = self.0.iter().find(|(key, nonce)| earlier.0.get(*key) != Some(nonce))?;
+        key.rsplit('/').next()
+    }
+
+    /// The generations that have run.
+    pub(crate) fn generations(&self) -> impl Iterator<Item = u32> {
+        self.0.keys().filter_map(|key| key.split('/').nth(1)?.parse().ok())
+    }
+}

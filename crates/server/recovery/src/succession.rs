@@ -1,0 +1,212 @@
+//! How a new generation takes the base ledger from the old one, and waits until that can acknowledge nothing more.
+//!
+//! An append names its parent, so of two recoveries that go on from one generation only one wins. The old generation's
+//! [lease](crate::lease) comes from the ledger or the store, so it has run out one term after both were taken.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use keelhaul_archive::Batch;
+use keelhaul_audit::LedgerSource;
+use keelhaul_ledger_format::{BatchEnd, Notice, SigningKey, Succession};
+use keelhaul_protocol::{
+    Time,
+    ledger::{Append, Height, Rejection, Reply, Request},
+    settlement::GenerationName,
+    timing::{LEASE_RENEWAL_PERIOD, LEASE_SLOTS, LEASE_TERM_MIN, REQUEST_DEADLINE, lease_term},
+};
+
+use crate::{Kept, Report, Sources, lease::Leases, lineage::Lineage};
+
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// A succession takes five slots, and nine if a rewrite drops it. A ledger that needs this many is kept busy by somebody.
+const SLOTS_MAX: u32 = 50;
+const WAIT_MIN: Duration = Duration::from_secs(60);
+
+const FORBIDDEN: &str = "the base ledger would not take this plan's succession: the ledgers must run 0.5 or later, \
+                         with files from this plan.json";
+
+/// The base ledger, asked as its operator, and the clock by which a recovery waits for it.
+pub trait BaseLedger: LedgerSource {
+    /// Lets so much time pass, and gives the uptime then.
+    fn pause(&mut self, duration: Duration) -> Time;
+
+    /// Whether it answers nobody else, and has not since the recovery began.
+    fn is_stopped(&self) -> bool {
+        false
+    }
+}
+
+/// What a recovery has found of the generation that it would replace.
+pub(crate) struct Predecessor {
+    leases: Leases,
+    /// When those had been read.
+    read_at: Time,
+    /// The chain's generation, and any that a rewrite could bring back.
+    names: BTreeSet<GenerationName>,
+    /// The chain's generation, if it was made from another copy of the store.
+    rival: Option<GenerationName>,
+    /// Whether the chain's generation is the one whose sources are read.
+    is_newest: bool,
+    may_append: bool,
+    pub halted_at: Option<u64>,
+}
+
+impl Predecessor {
+    pub fn find(sources: &mut Sources) -> anyhow::Result<Self> {
+        let store = sources.store.for_reading(0);
+        let leases = Leases::read(&store).context("cannot read the store")?;
+        let read_at = sources.ledger.pause(Duration::ZERO);
+        let standing = sources.ledger.standing()?;
+        let newest = standing.tip.generation;
+        let mut known = store.names().context("cannot read the store")?;
+        let generation = Lineage::read(sources)?.generation;
+        known.extend([(sources.store.generation(), sources.store.name()), (generation, Default::default())]);
+
+        // No entry has the height 0, so this only shows whether the ledger knows the operator.
+        let probe = Append { height: Height(0), parent: Default::default(), payload: Default::default() };
+        let may_append =
+            sources.ledger.ask(Request::Append(probe))?.reply == Reply::Rejected(Rejection::Stale);
+        let mut halted_at = None;
+        sources.ledger.read_notes(&mut |note| {
+            if let Some(Notice::Verdict(verdict)) = Notice::read(note) {
+                halted_at = halted_at.or(verdict.wrong.map(|batch| batch.0));
+            }
+        })?;
+        Ok(Self {
+            leases,
+            read_at,
+            names: [standing.finalized, standing.included, standing.tip].map(|state| state.generation).into(),
+            rival: known.iter().all(|&(_, name)| name != newest.0).then_some(newest),
+            is_newest: known.contains(&(generation, newest.0)),
+            may_append,
+            halted_at,
+        })
+    }
+
+    /// The sequencers' logs cannot show where a later generation ended.
+    pub fn qualify(&self, kept: &mut Kept) {
+        kept.is_end_known &= self.is_newest;
+    }
+
+    pub fn describe(&self, report: &mut Report) {
+        report.kept.iter_mut().for_each(|kept| self.qualify(kept));
+        report.halted_at = self.halted_at;
+        report.warnings.extend(self.rival.map(describe_rival));
+        report.warnings.extend((!self.may_append).then(|| FORBIDDEN.to_owned()));
+    }
+
+    /// Fails if anything shows that it may still run. That takes until a running one would have renewed its lease.
+    pub fn ensure_has_stopped(&self, sources: &mut Sources) -> anyhow::Result<()> {
+        if let Some(rival) = self.rival {
+            bail!(describe_rival(rival));
+        }
+        let (end, mut now) = (self.read_at + LEASE_TERM_MIN, sources.ledger.pause(Duration::ZERO));
+        loop {
+            if let Some(node) = self.renewer(sources)? {
+                bail!(
+                    "the venue is still running, as {node} has renewed its lease; stop it, or shut it out with --take-over"
+                );
+            } else if now >= end {
+                return Ok(());
+            }
+            now = sources.ledger.pause(LEASE_RENEWAL_PERIOD.min(end - now));
+        }
+    }
+
+    fn renewer(&self, sources: &Sources) -> anyhow::Result<Option<String>> {
+        let leases = Leases::read(&sources.store.for_reading(0)).context("cannot read the store")?;
+        Ok(leases.renewed_since(&self.leases).map(str::to_owned))
+    }
+
+    /// A recovery that the ledger refuses would fail only after it had shut the venue out of its store.
+    pub fn ensure_may_be_succeeded(&self) -> anyhow::Result<()> {
+        ensure!(self.may_append, FORBIDDEN);
+        Ok(())
+    }
+
+    /// Once the store has been taken, gives a moment after which it has confirmed no lease.
+    pub fn store_taken_at(&self, sources: &mut Sources) -> anyhow::Result<Time> {
+        Ok(if self.renewer(sources)?.is_some() { sources.ledger.pause(Duration::ZERO) } else { self.read_at })
+    }
+
+    /// Appends the succession of a generation that has kept these batches, until it is final. Gives a moment after which
+    /// the ledger has confirmed no lease.
+    pub fn yield_ledger(
+        &self,
+        ledger: &mut dyn BaseLedger,
+        successor: &Successor,
+        kept: &[Batch],
+    ) -> anyhow::Result<Time> {
+        let Successor { name, signing_key, slot } = successor;
+        ledger.publish_key(signing_key, true)?;
+        let cut = kept.last().map(|batch| BatchEnd::after(&batch.header)).unwrap_or_default();
+        let deadline = ledger.pause(Duration::ZERO) + WAIT_MIN.max(SLOTS_MAX * *slot);
+        // The count of rewrites, the slot and the uptime when the succession was first seen after the last rewrite.
+        let mut seen = None::<(u64, u64, Time)>;
+        while ledger.pause(Duration::ZERO) < deadline {
+            let standing = ledger.standing()?;
+            let (head, previous) = (&standing.head, standing.tip.generation);
+            seen.take_if(|(rewrites, ..)| *rewrites != head.rewrites);
+            if previous == *name {
+                let (_, slot, at) =
+                    *seen.get_or_insert((head.rewrites, head.slot, ledger.pause(Duration::ZERO)));
+                // The ledger's own slots cover a term even if this plan names a shorter slot than the old venue's.
+                if standing.finalized.generation == *name && head.slot > slot + u64::from(LEASE_SLOTS) {
+                    return Ok(if ledger.is_stopped() { self.read_at } else { at });
+                }
+            } else {
+                ensure!(self.names.contains(&previous), lost_to(previous));
+                let anchored = standing.tip.watermarks;
+                let own = anchored.anchored.batch.0.checked_sub(1).map(|place| kept.get(place as usize));
+                ensure!(
+                    own.is_none_or(|own| own.is_some_and(|batch| batch.header.hash() == anchored.header_hash)),
+                    "batch {} has been anchored meanwhile, so the old venue runs on another copy of the store",
+                    anchored.anchored.batch.0
+                );
+                ledger.append_succession(
+                    signing_key,
+                    &standing,
+                    Succession { previous, name: *name, cut },
+                )?;
+            }
+            ledger.pause(POLL_PERIOD);
+        }
+        bail!("the base ledger has not made the succession final in time")
+    }
+}
+
+/// The generation that a recovery makes.
+pub(crate) struct Successor {
+    pub name: GenerationName,
+    signing_key: SigningKey,
+    slot: Duration,
+}
+
+impl Successor {
+    pub fn of(sources: &Sources) -> Self {
+        Self { name: sources.successor, signing_key: sources.signing_key.clone(), slot: sources.slot }
+    }
+
+    /// Waits until the last lease from before `taken_at` has run out, and the last request under it has had its answer.
+    pub fn outlast_lease(&self, ledger: &mut dyn BaseLedger, taken_at: Time) -> anyhow::Result<()> {
+        let (end, now) = (taken_at + lease_term(self.slot) + REQUEST_DEADLINE, ledger.pause(Duration::ZERO));
+        ledger.pause(end.saturating_sub(now));
+        let newest = ledger.standing()?.tip.generation;
+        ensure!(newest == self.name, lost_to(newest));
+        Ok(())
+    }
+}
+
+fn lost_to(winner: GenerationName) -> String {
+    format!(
+        "another recovery has just given the base ledger to generation {winner}, so first find out whose that is"
+    )
+}
+
+fn describe_rival(name: GenerationName) -> String {
+    format!(
+        "the base ledger belongs to generation {name}, which was recovered from another copy of the store; use that \
+         store, or shut that generation out with --take-over and lose all that it has not published"
+    )
+}
