@@ -10,7 +10,7 @@ use anyhow::Context;
 use keelhaul_disk::FileDisk;
 use keelhaul_protocol::{NodeId, Role};
 use keelhaul_recovery::{Condition, Folder, Report};
-use rustix::fs::Access;
+use rustix::{fs::Access, io::Errno};
 
 use crate::{Config, Plan, process::data_dir};
 
@@ -51,12 +51,17 @@ impl Survivors {
             let (path, shown) = (plan.dir.join(&relative), relative.to_string_lossy());
             let is_records =
                 shown.strip_prefix(super::RECORDS_PREFIX).is_some_and(|number| number.parse::<u32>().is_ok());
-            if !path.is_dir() || is_records || name == "disk" || path.join("leases").is_dir() {
+            if is_records || ["disk", "lost+found"].contains(&&*name) || path.join("leases").is_dir() {
                 continue;
             }
-            if let Err(error) = fs::read_dir(&path) {
-                self.leave_out(&shown, &format!("it cannot be read: {error}"));
-                continue;
+            // To open `.` takes both the right to list a folder and the right to enter it.
+            match fs::read_dir(path.join(".")) {
+                Ok(_) => {}
+                Err(error) if leads_to_no_folder(&error) => continue,
+                Err(error) => {
+                    self.others.note(&shown, Condition::Unreadable, error);
+                    continue;
+                }
             }
             self.consider(&path, &shown, name.trim_end_matches(".data").parse().ok(), plan)?;
             if relative.components().count() < DEPTH_MAX {
@@ -99,6 +104,21 @@ impl Survivors {
     fn leave_out(&mut self, name: &str, reason: &str) {
         self.others.note(name, Condition::Unused, reason);
     }
+}
+
+/// Makes a report a refusal, if a folder that could not be read may hold what the other sources lack.
+pub fn heed_unreadable(others: &Report, report: &mut Report) {
+    let Some(folder) = others.sources.iter().find(|it| it.condition == Condition::Unreadable) else { return };
+    if report.kept.take_if(|kept| !kept.is_end_known || !kept.bridged.is_empty()).is_some() {
+        report.refusal = Some(format!(
+            "{} cannot be read, and may hold a node's disk: {}. Put that right, or move it out of the venue's folder",
+            folder.name, folder.detail
+        ));
+    }
+}
+
+fn leads_to_no_folder(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP))
 }
 
 /// Where a node looks for its files: where `up` and the guide put them, and beside its configuration by default.

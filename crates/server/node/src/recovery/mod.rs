@@ -43,6 +43,7 @@ pub fn rehearse(dir: &Path, accepts_lost_revocations: bool) -> anyhow::Result<Re
     let (mut sources, others) =
         (gather(&plan, survivors.folders, ledger.as_mut(), accepts_lost_revocations)?, survivors.others);
     let mut report = with_others(keelhaul_recovery::rehearse(&mut sources).report, &others);
+    folders::heed_unreadable(&others, &mut report);
     report.warnings.extend((sources.ledger.is_stopped() && !plan.is_local).then(|| LEDGERS_MUST_RUN.into()));
     Ok(report)
 }
@@ -67,7 +68,8 @@ pub fn recover(
     let (mut ledger, mut on_own_folders) = (ledger::open(&plan, &mut survivors, began_at)?, None);
     let (mut sources, others) =
         (gather(&plan, survivors.folders, ledger.as_mut(), accepts_lost_revocations)?, survivors.others);
-    let rehearsal = keelhaul_recovery::rehearse(&mut sources);
+    let mut rehearsal = keelhaul_recovery::rehearse(&mut sources);
+    folders::heed_unreadable(&others, &mut rehearsal.report);
     if rehearsal.report.refusal.is_some() {
         return Ok((with_others(rehearsal.report, &others), dir));
     }
