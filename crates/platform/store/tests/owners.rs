@@ -87,3 +87,19 @@ fn a_private_object_proves_its_name_and_its_venue() {
         assert_eq!(store.get("a/1").unwrap_err().kind(), ErrorKind::InvalidData);
     }
 }
+
+#[test]
+fn a_generation_of_the_same_number_and_another_name_cannot_use_the_store() {
+    let first = VenueStore::simulated(&MemoryStore::default());
+    let own = first.of_generation(1).named([1; 16]);
+    own.take_over().unwrap();
+    for rival in [[2; 16], [0; 16]].map(|name| first.of_generation(1).named(name)) {
+        assert_eq!(rival.standing().unwrap(), Standing::Rival);
+        assert!(
+            rival.put("object", "bytes".into()).is_err()
+                && rival.take_over().is_err()
+                && rival.found().is_err()
+        );
+    }
+    assert_eq!((own.standing().unwrap(), first.names().unwrap()), (Standing::Ours, [(1, [1; 16])].into()));
+}

@@ -44,23 +44,10 @@ fn assert_stops_acknowledging(venue: &Venue, cluster: &LocalCluster) {
     assert_takes_nothing(venue, cluster);
 }
 
-/// Archives learn of a recovery only from the store.
+/// For a venue that has just woken or started, and must take nothing even before it has learnt why.
 fn assert_ledger_stops_it(venue: &Venue, cluster: &LocalCluster) {
     assert_takes_nothing(venue, cluster);
-    let has_stopped = |name| health(cluster, name).contains("the venue was recovered");
-    until("the old sequencers learn of it", || SEQUENCERS.into_iter().all(has_stopped));
-}
-
-fn assert_takes_nothing(venue: &Venue, cluster: &LocalCluster) {
-    let (threads, manifest) = (Connection::new(&cluster.manifest()).threads, cluster.manifest());
-    let answer = threads.block_on(async {
-        let options = keelhaul_client::Options {
-            timeout: Duration::from_secs(6),
-            ..keelhaul_client::Options::of(&manifest)
-        };
-        Client::new(options).unwrap().stream("late", 1).submit(venue.transactions[..1].iter().collect()).await
-    });
-    assert!(matches!(answer.unwrap_err().code, Code::Unavailable | Code::OutcomeUnknown));
+    assert_stops_acknowledging(venue, cluster);
 }
 
 #[test]
@@ -283,9 +270,6 @@ fn a_plan_and_a_store_from_before_the_last_recovery_shut_out_a_venue_that_is_dow
     let before = contents(&venue.path("store"));
     nodes().for_each(|id| cluster.restart(id).unwrap());
     assert_ledger_stops_it(&venue, &cluster);
-    until("the archives leave the store alone", || {
-        ARCHIVES.into_iter().all(|name| health(&cluster, name).contains("another recovery has taken"))
-    });
     assert!(contents(&venue.path("store")) == before);
 }
 

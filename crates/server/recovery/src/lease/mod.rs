@@ -46,7 +46,7 @@ pub struct Leaseholder<N> {
     /// Only a sequencer has one.
     lease: Option<Lease>,
     hear_store_clock: fn(&mut N, Timestamp, &dyn Io),
-    /// Once it has stopped for good, when to tell the sequencers so again.
+    /// Once it has stopped for good, when to tell the others so again.
     stopped: Option<Periodic>,
 }
 
@@ -215,23 +215,22 @@ impl<N: Node> Node for Leaseholder<N> {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        let id = self.id;
+        let due = if self.stopped.is_none() { self.store.advance(io) } else { Time::MAX };
+        if let (None, Some(Standing::Superseded(_))) = (&self.stopped, self.store.standing()) {
+            self.stop("the store")?;
+        }
+        let holders = self.topology.of(Role::Archive).chain(self.topology.of(Role::Sequencer));
+        let others = holders.filter(|&other| other != self.id);
         if let Some(timer) = &mut self.stopped {
             if timer.due(io.now()) {
-                let others = self.topology.of(Role::Sequencer).filter(|&other| other != id);
                 io.send_each(others, Message::Superseded(self.store.generation() + 1));
             }
             return Ok(timer.next());
         }
-        let due = self.store.advance(io);
-        if let Some(Standing::Superseded(_)) = self.store.standing() {
-            return self.stop("the store").map(|()| io.now());
-        }
         let store_end = self.store_end();
         if let Some(lease) = &mut self.lease {
             lease.store_end = lease.store_end.max(store_end);
-            let others = self.topology.of(Role::Archive).chain(self.topology.of(Role::Sequencer));
-            lease.advance(others.filter(|&other| other != id), io);
+            lease.advance(others, io);
             if let Some(shown) = self.store.clock(io.uptime()) {
                 (self.hear_store_clock)(&mut self.node, shown, io);
             }
