@@ -50,6 +50,18 @@ fn assert_ledger_stops_it(venue: &Venue, cluster: &LocalCluster) {
     assert_stops_acknowledging(venue, cluster);
 }
 
+fn assert_takes_nothing(venue: &Venue, cluster: &LocalCluster) {
+    let (threads, manifest) = (Connection::new(&cluster.manifest()).threads, cluster.manifest());
+    let answer = threads.block_on(async {
+        let options = keelhaul_client::Options {
+            timeout: Duration::from_secs(6),
+            ..keelhaul_client::Options::of(&manifest)
+        };
+        Client::new(options).unwrap().stream("late", 1).submit(venue.transactions[..1].iter().collect()).await
+    });
+    assert!(matches!(answer.unwrap_err().code, Code::Unavailable | Code::OutcomeUnknown));
+}
+
 #[test]
 fn a_live_venue_is_not_disturbed_by_rehearsals_and_is_replaced_only_if_it_is_taken_over() {
     let venue = Venue::new();

@@ -310,6 +310,10 @@ impl Io for Fenced<'_> {
         self.io.wall_clock()
     }
 
+    fn has_stopped(&self, node: NodeId) -> bool {
+        self.io.has_stopped(node)
+    }
+
     fn flush(&mut self) {
         self.io.flush();
     }
