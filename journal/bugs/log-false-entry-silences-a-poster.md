@@ -6,6 +6,8 @@
 
 **Fix.** It goes by what is final, and by the least such mark that it has seen.
 
-**Test.** [In the simulation](../../crates/testing/sim-cluster/src/run/gaps/thief.rs): `a_poster_that_started_at_a_false_entry_still_tells_of_what_a_thief_publishes`.
+**Test.** In the simulation: `a_poster_that_started_at_a_false_entry_still_tells_of_what_a_thief_publishes`.
 
 **Cost.** A poster that starts posts the memos of the ledger's last few entries again. Nothing waits for those.
+
+[The annex](../the-annex.md) has since replaced this mechanism and its tests.

@@ -8,6 +8,8 @@ A like memo of closed times had slow clocks apply an id that had been called `ex
 **Fix.** The list takes no such stretch. Any other only adds to what it holds, since stretches are joined and never dropped.
 A thief can still [leave a true memo out](log-thief-publishes-without-memos.md), or [weaken the guard against slow clocks](store-false-memo-blocks-recovery.md).
 
-**Test.** In [the simulation](../../crates/testing/sim-cluster/src/run/gaps/clocks.rs): `a_false_memo_of_ids_that_ends_before_it_begins_does_not_hide_the_true_ones` and the one after it. Also `no_stretch_hides_another`, beside [the list](../../crates/core/sequencing/src/gaps.rs).
+**Test.** In [the simulation](../../crates/testing/sim-cluster/src/run/gaps/clocks.rs): `a_false_memo_of_ids_that_ends_before_it_begins_does_not_hide_the_true_ones` and the one after it. Also `no_stretch_hides_another`, beside the list.
 
 **Cost.** None.
+
+[The annex](../the-annex.md) has since replaced this mechanism and its tests.

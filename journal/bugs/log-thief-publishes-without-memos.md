@@ -24,7 +24,9 @@ What is left needs the thief and wrong clocks together: a slow one where `recove
 A hidden id can also be used again for *other* transactions, and a hidden stream opened again with others. Neither repeats a payment.
 Only a proof that no poster can make would close those. The archives hold the store's key, and could vouch with it for each memo, also for transactions that have no ids. That changes the archives' answers, the memos and the registry, and has not been tried.
 
-**Test.** [In the simulation](../../crates/testing/sim-cluster/src/run/gaps/thief.rs): `a_payment_that_a_thief_published_without_its_true_memo_is_not_taken_again_after_a_gap` and the two after it, which recover by a useless clock. For the spans, `a_payment_that_only_a_thief_had_read_is_not_taken_again_after_a_gap` and the four after it. The three `known_issue_…` after those show what is left.
+**Test.** In the simulation: `a_payment_that_a_thief_published_without_its_true_memo_is_not_taken_again_after_a_gap` and the two after it, which recover by a useless clock. For the spans, `a_payment_that_only_a_thief_had_read_is_not_taken_again_after_a_gap` and the four after it. The three `known_issue_…` after those show what is left.
 
 **Cost.** A poster that has fallen behind the other posts memos again: at least one for each 2 s that it missed in the current segment, and one for each 16,384 transactions, so some 5 to 10 for each 2 s at the full rate. Publishing does not wait for those. They can widen the doubt at a gap's edge by the ids of 2 s, or of 16,384 transactions while the log's time stands still.
 After any gap from the base ledger, an id of its span that was never applied gets `unavailable` for ever in a lookup, or with a payment like one of the gap's. That includes the ids of the outage, and all earlier ones if no time from before the gap survives. Ids that are made after `recover` are not affected, except by a fast clock there, and then only up to the new log's first request. The registry's format has changed.
+
+[The annex](../the-annex.md) has since replaced this mechanism and its tests.

@@ -10,7 +10,7 @@ If that is short of the noted transaction, the request is sent back. So a late c
 The gateway [holds a stream's requests in order](../../crates/roles/gateway/src/gateway/recalls.rs) while it asks. At first it overlooked those that the venue's key sent on a broker's stream while they waited for admission, and later ones got `out_of_order`. It is believed, as a gateway that has a broker's key could leave out the stream anyway.
 Brokers take turns at the historian, so that one's questions cannot keep another from opening a stream.
 
-A recovery may leave [holes](../../crates/core/sequencing/src/holes.rs) in the history. A stream that may have ended in one is then never forgotten. If some are forgotten already, the broker's unknown names are in doubt, as after any gap.
+A recovery may leave holes in the history. A stream that may have ended in one is then never forgotten. If some are forgotten already, the broker's unknown names are in doubt, as after any gap.
 
 An allowance that grows with time would have been far simpler. But 200 brokers with a file a minute would add 2.5 GB a year to every resolver and every checkpoint, and hostile ones more.
 
@@ -22,3 +22,5 @@ and [real processes](../../crates/cli/tests/operations/maxima.rs). One seed in s
 On eight shared cores the archives answered about 500 such lookups a second in all. Beside two brokers that asked for more, a third opened its streams in 26 ms and not 10, and other traffic was served in time.
 A stream takes 32 bytes of memory and not 24. Each recovery with a hole can keep up to 65,536 more of a broker's for good. The store's index gains a row for each stream, and the base ledger [8 bytes of a memo](../../docs/auditors/settlement.md#memos), which its replicas [keep on disk](settle-memos-fill-the-notice-board.md).
 The log, the registry's pages and the messages have new formats.
+
+[The annex](../the-annex.md) has since replaced this mechanism and its tests.

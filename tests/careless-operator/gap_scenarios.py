@@ -4,7 +4,7 @@ import copy
 import json
 import shutil
 
-from brokers import ACCOUNTS, Request, code_of, last_seq
+from brokers import ACCOUNTS, Request, last_seq
 from operator_steps import (
     ask_about_everything,
     begin,
@@ -144,16 +144,15 @@ def streams_after_a_gap(venue, brokers, names, also_lost=()):
     require(anonymous, "nothing came from the base ledger")
 
     def ask(path, body=None):
-        status, answer = venue.ask(venue.gateways[0], path, venue.keys["1"], body)
-        return None if code_of(answer) == "unavailable" else answer
+        return venue.ask(venue.gateways[0], path, venue.keys["1"], body)[1]
 
     for name, expected in numbers.items():
         answer = ask(f"/v1/streams/{name}")
-        require(answer is None or int(answer["next"]) == expected, f"the stream {name} is at {expected}, not {answer}")
+        require(int(answer.get("next", 0)) == expected, f"the stream {name} is at {expected}, not {answer}")
     for request in [request for request in brokers.requests if request.reference.get("stream") in names]:
         path = "/v1/streams/{stream}/{first}".format(**request.reference)
         answer, seq = ask(path), request.acknowledgements()[0].body["results"][0]["seq"]
-        require(answer is None or answer.get("seq") == seq, f"{path} is at {seq}, but gave {answer}")
+        require(answer.get("seq") == seq, f"{path} is at {seq}, but gave {answer}")
         other = Request(1, request.reference, [brokers.transaction(1)])
         require(brokers.send(other).status != 200, f"{request.reference} was applied a second time")
     ask_about_everything(brokers)
@@ -170,7 +169,7 @@ def stream_within_a_gap(venue, brokers, chance):
 
 
 def stream_within_a_gap_that_has_no_index(venue, brokers, chance):
-    """Only a memo on the base ledger tells the stream from a new one."""
+    """Only its annex on the base ledger tells the stream from a new one."""
     streams_after_a_gap(venue, brokers, ["in"], ["index"])
 
 

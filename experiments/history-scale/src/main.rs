@@ -177,6 +177,9 @@ fn main() -> std::io::Result<()> {
             {
                 driver.fed = driver.fed.max(bundle.last());
                 driver.historian.feed(vec![bundle])?;
+                if let Some(wanted) = driver.historian.wanted_annex() {
+                    driver.historian.feed_annex(wanted, driver.fed, Default::default());
+                }
             }
             driver.step();
         }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::bail;
+use keelhaul_protocol::Timestamp;
 
 /// Checks that the venue could be brought back after a disaster, or brings it back
 ///
@@ -27,16 +28,26 @@ pub struct Args {
     /// Go on even if the revocation of some API key is in no source, so that the key works again
     #[arg(long)]
     accept_lost_revocations: bool,
+    /// No id of the old venue's was made after this, as in 2027-01-31T18:00:00Z. The report says if it needs to know
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    ids_made_by: Option<Timestamp>,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
+fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
+    let time = chrono::DateTime::parse_from_rfc3339(text)?;
+    Ok(Timestamp(time.timestamp_millis().try_into()?))
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (report, records) = match args.confirm {
-        true => keelhaul_node::recover(&args.dir, args.take_over, args.accept_lost_revocations)
-            .map(|(report, records)| (report, Some(records)))?,
-        false => (keelhaul_node::rehearse(&args.dir, args.accept_lost_revocations)?, None),
+        true => {
+            keelhaul_node::recover(&args.dir, args.take_over, args.accept_lost_revocations, args.ids_made_by)
+                .map(|(report, records)| (report, Some(records)))?
+        }
+        false => (keelhaul_node::rehearse(&args.dir, args.accept_lost_revocations, args.ids_made_by)?, None),
     };
     if args.json {
         say!("{}", serde_json::to_string_pretty(&report)?);

@@ -31,7 +31,7 @@ fn tar(dir: &TempDir, mode: &str, archive: &Path, members: &[&str]) {
     );
 }
 
-fn unpack(archive: &Path) -> TempDir {
+pub fn unpack(archive: &Path) -> TempDir {
     let dir = TempDir::new().unwrap();
     tar(&dir, "-xzf", archive, &[]);
     ports::move_to_next_block(dir.path());

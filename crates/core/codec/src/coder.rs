@@ -59,6 +59,7 @@ pub struct BitWriter {
 }
 
 impl BitWriter {
+    /// One whose block begins with these bytes.
     pub fn after(prefix: Vec<u8>) -> Self {
         Self { interval: Interval::WHOLE, bytes: prefix }
     }
@@ -91,6 +92,7 @@ pub struct BitReader<'a> {
 }
 
 impl<'a> BitReader<'a> {
+    /// One at the start of a block.
     pub fn new(bytes: &'a [u8]) -> Self {
         let window = u64::from_be_bytes(std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0)));
         Self { interval: Interval::WHOLE, bytes, window, position: 0 }

@@ -10,7 +10,7 @@
 
 mod accounts;
 mod assets;
-mod coder;
+pub mod coder;
 mod mixing;
 mod model;
 mod movements;

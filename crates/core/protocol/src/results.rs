@@ -49,6 +49,8 @@ pub enum Disposition {
     MayRepeat,
     /// The run was recorded.
     RunRecorded,
+    /// The run was not recorded, as its broker has filled its room in the open batch's annex.
+    TooManyRuns,
 }
 
 /// Why a request's reference cannot be taken for a new one.

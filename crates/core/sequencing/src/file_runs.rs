@@ -1,18 +1,17 @@
 //! The runs of `keelhaul submit` that are unfinished, or whose streams their files' contents do not name.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
-    file_runs::{EarlierRun, FileRun, NAME_PREFIX, RunChange, name_of_forgotten, parse_name, stream_name},
+    file_runs::{
+        EarlierRun, FileRun, NAME_PREFIX, RunChange, name_of_forgotten, name_of_lost, parse_name, stream_name,
+    },
     log::StreamId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    forgotten_runs::{Filter, ForgottenRuns},
-    lost_runs::LostRuns,
-};
+use crate::forgotten_runs::{Filter, ForgottenRuns};
 
 /// The most runs that are remembered of one broker's streams.
 pub const FILE_RUNS_MAX: usize = 1_024;
@@ -28,10 +27,24 @@ pub(crate) struct FileRuns {
     /// Each broker's, from the oldest. No broker's can push out another's.
     pub lists: BTreeMap<BrokerId, Arc<Vec<Remembered>>>,
     pub forgotten: ForgottenRuns,
-    pub lost: LostRuns,
+    /// Where each broker's key may have sent lines in batches that were recovered without an annex, until it gives those runs up.
+    pub lost: BTreeMap<BrokerId, RangeInclusive<Seq>>,
 }
 
 impl FileRuns {
+    /// Whether it only ends again what has ended, as each rerun of a finished file does.
+    pub fn is_unchanged_by(&self, change: &RunChange) -> bool {
+        let RunChange::End(stream, Some(_)) = change else { return false };
+        let has_ended = |it: &Remembered| it.is_finished || it.run.stream != *stream;
+        self.lists.get(&stream.broker).is_some_and(|runs| runs.iter().all(has_ended))
+    }
+
+    /// All of a broker's lost runs go by one name.
+    fn lost_of(&self, broker: BrokerId) -> Option<EarlierRun> {
+        let stream = StreamId { broker, name: name_of_lost(self.lost.get(&broker)?) };
+        Some(EarlierRun { stream, is_same_file: false, is_finished: false })
+    }
+
     pub fn change(&mut self, change: &RunChange) {
         let runs = Arc::make_mut(self.lists.entry(change.stream().broker).or_default());
         match change {
@@ -51,8 +64,10 @@ impl FileRuns {
                 if contents.is_none() && stream.name == name_of_forgotten(stream.broker) {
                     self.forgotten.abandon(stream.broker);
                 }
-                if contents.is_none() && self.lost.of(stream.broker).is_some_and(|it| it.stream == *stream) {
-                    self.lost.stretches.remove(&stream.broker);
+                if contents.is_none()
+                    && self.lost.get(&stream.broker).is_some_and(|it| name_of_lost(it) == stream.name)
+                {
+                    self.lost.remove(&stream.broker);
                 }
                 let is_other_version =
                     |it: &&mut Remembered| contents.is_some_and(|own| it.run.contents != own);
@@ -94,7 +109,7 @@ impl FileRuns {
         };
         let forgotten = lists.clone().filter_map(|(&owner, _)| self.among_forgotten(owner, reader, file));
         let known = lists.flat_map(|(_, runs)| runs.iter().filter_map(earlier));
-        known.chain(forgotten).chain(self.lost.of(reader)).collect()
+        known.chain(forgotten).chain(self.lost_of(reader)).collect()
     }
 
     /// The same of one broker's forgotten runs, which all go by one name.
@@ -116,16 +131,8 @@ impl FileRuns {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_clearing::{Date, Operation, Packed, Seq, Transaction};
-    use keelhaul_protocol::{
-        NodeId, RequestId, Role,
-        file_runs::{digest, digest_of_first, name_of_lost, parse_lost},
-        keys::KeyProof,
-        log::{Bundle, Channel, Command, Reference, Request},
-    };
-
     use super::*;
-    use crate::{Registry, STREAMS_KEPT, StreamKey, lost_runs::TALLY_LOOKS};
+    use crate::Registry;
 
     const ONE: BrokerId = BrokerId(1);
 
@@ -163,30 +170,6 @@ mod tests {
         for (first, contents) in [(7, 1), (8, 2)] {
             assert_eq!(runs.earlier(two, &file(two, first, contents)), []);
         }
-    }
-
-    #[test]
-    fn after_a_recovery_from_the_tables_the_last_file_that_began_alike_counts_as_unfinished() {
-        let line = Transaction { by: ONE, operation: Operation::SetDate { date: Date(2) } };
-        let alike = |contents| file(ONE, u128::from_be_bytes(digest_of_first(Some(&line))), contents);
-        let requests = [1, 2].map(|contents| {
-            let reference = Some(Reference::Stream(alike(contents).stream, 1));
-            (
-                Request::Submit { reference, transactions: [&line].into_iter().collect(), recall: None },
-                KeyProof::of("key"),
-            )
-        });
-        let gateway = NodeId { role: Role::Gateway, index: 0 };
-        let bundle = Bundle::new(Channel { gateway, nonce: 0, opened: Default::default() }, 0, requests);
-        let mut registry = Registry::default();
-        registry.assume(bundle.time, &Command::Bundle(bundle), &[true; 2], Seq(1));
-
-        let mut loaded = Registry::default();
-        registry.into_pages().for_each(|page| loaded.load_page(&page).unwrap());
-        let unfinished = EarlierRun { stream: alike(2).stream, is_same_file: false, is_finished: false };
-        let stream = StreamId { broker: ONE, name: name_of_lost(&(Seq(1)..=Seq(2))) };
-        let lost = EarlierRun { stream, ..unfinished.clone() };
-        assert_eq!(loaded.earlier_runs(ONE, &alike(3)), [unfinished, lost]);
     }
 
     fn through_a_checkpoint(file_runs: FileRuns) -> FileRuns {
@@ -239,161 +222,18 @@ mod tests {
         }
     }
 
-    fn lines(days: &[u16]) -> Packed<Transaction> {
-        let line =
-            |&day: &u16| Transaction { by: ONE, operation: Operation::SetDate { date: Date(day.into()) } };
-        days.iter().map(line).collect()
-    }
-
-    /// The file that has these lines.
-    fn file_of(days: &[u16]) -> FileRun {
-        let (first, contents) = (lines(days).iter().next(), digest(blake3::hash(lines(days).bytes())));
-        file(ONE, u128::from_be_bytes(digest_of_first(first.as_ref())), u128::from_be_bytes(contents))
-    }
-
-    fn send_in_a_gap(runs: &mut FileRuns, file: &FileRun, number: u64, days: &[u16]) {
-        runs.assume(Some(&Reference::Stream(file.stream.clone(), number)), &lines(days), Seq(1));
-    }
-
-    fn give_up_the_lost(runs: &mut FileRuns) {
-        runs.change(&RunChange::End(runs.lost.of(ONE).unwrap().stream, None));
-    }
-
     #[test]
-    fn each_key_that_may_have_had_a_run_in_a_gap_is_told_where_until_it_gives_those_up() {
-        let (mut runs, two) = (FileRuns::default(), BrokerId(2));
-        runs.assume(Some(&Reference::Id(ONE, RequestId([0; 16]))), &lines(&[1]), Seq(4));
-        runs.assume(Some(&Reference::Stream(file_of(&[2, 3]).stream, 1)), &lines(&[2, 3]), Seq(5));
-        runs.assume(None, &lines(&[4]), Seq(9));
-        runs.end_recovery();
+    fn each_key_that_may_have_had_a_lost_run_is_told_until_it_gives_those_up() {
+        let (mut runs, two, lines) = (FileRuns::default(), BrokerId(2), Seq(5)..=Seq(9));
+        runs.lost.extend([ONE, BrokerId::VENUE].map(|broker| (broker, lines.clone())));
         let mut runs = through_a_checkpoint(runs);
-        let told = |runs: &FileRuns| {
-            [ONE, BrokerId::VENUE, two].map(|reader| {
-                runs.earlier(reader, &file_of(&[1, 2, 3])).iter().find_map(|it| parse_lost(&it.stream.name))
-            })
+        let mut give_up = |broker, lines| {
+            runs.change(&RunChange::End(StreamId { broker, name: name_of_lost(&lines) }, None));
+            [ONE, BrokerId::VENUE, two].map(|reader| runs.earlier(reader, &file(ONE, 7, 1)).len())
         };
-        let stretch = Some(Seq(5)..=Seq(9));
-        for (broker, last) in [(two, 9), (ONE, 6)] {
-            let name = name_of_lost(&(Seq(5)..=Seq(last)));
-            runs.change(&RunChange::End(StreamId { broker, name }, None));
-        }
-        assert_eq!(told(&runs), [stretch.clone(), stretch.clone(), None]);
-        give_up_the_lost(&mut runs);
-        assert_eq!(told(&runs), [None, stretch, None]);
-    }
-
-    #[test]
-    fn a_file_that_was_mended_in_a_gap_is_known_however_many_began_alike_since() {
-        for later_count in [1, FILE_RUNS_MAX as u16] {
-            let (mut runs, stopped) = (FileRuns::default(), file_of(&[1, 2]));
-            send_in_a_gap(&mut runs, &stopped, 1, &[1]);
-            send_in_a_gap(&mut runs, &stopped, 2, &[3, 4]);
-            let later = Vec::from_iter((10..10 + later_count).map(|day| [1, day]));
-            later.iter().for_each(|days| send_in_a_gap(&mut runs, &file_of(days), 1, days));
-            runs.end_recovery();
-            let mut runs = through_a_checkpoint(runs);
-            runs.change(&end(&file_of(later.last().unwrap())));
-            give_up_the_lost(&mut runs);
-            assert!(runs.earlier(ONE, &file_of(&[1, 3, 4])).iter().any(|it| it.is_same_file));
-            assert_eq!(runs.earlier(ONE, &file_of(&[1, 3, 5])), []);
-        }
-    }
-
-    #[test]
-    fn a_run_that_was_under_way_when_a_gap_began_stays_unfinished_though_the_next_began_alike() {
-        let (mut runs, stopped, next) = (FileRuns::default(), file_of(&[1, 2]), file_of(&[1, 9]));
-        runs.change(&RunChange::Begin(stopped.clone()));
-        send_in_a_gap(&mut runs, &stopped, 2, &[3]);
-        send_in_a_gap(&mut runs, &next, 1, &[1, 9]);
-        runs.end_recovery();
-        runs.change(&end(&next));
-        give_up_the_lost(&mut runs);
-        assert_eq!(runs.earlier(ONE, &file_of(&[1, 3]))[0].stream, stopped.stream);
-    }
-
-    #[test]
-    fn only_the_other_key_is_told_of_a_name_that_was_used_in_a_gap_and_only_until_it_gives_those_runs_up() {
-        let (mut runs, venue, two) = (FileRuns::default(), BrokerId::VENUE, BrokerId(2));
-        let named = |broker, name: &str| StreamId { broker, name: name.into() };
-        // The second was opened before the gap.
-        for (stream, number) in [(named(venue, "monday"), 1), (named(ONE, "friday"), 5)] {
-            send_in_a_gap(&mut runs, &FileRun { stream, ..file_of(&[1]) }, number, &[1]);
-        }
-        runs.lost.stretches.insert(two, Seq(1)..=Seq(1));
-        let told = |runs: &FileRuns, reader, name| {
-            let runs = through_a_checkpoint(runs.clone());
-            let lost = runs.lost_namesakes(reader, &named(reader, name), |_| false);
-            Vec::from_iter(lost.into_iter().map(|it| it.stream.broker))
-        };
-        assert_eq!(told(&runs, ONE, "monday"), [venue]);
-        for (reader, name) in
-            [(ONE, "tuesday"), (ONE, "friday"), (venue, "monday"), (two, "monday"), (two, "friday")]
-        {
-            assert_eq!(told(&runs, reader, name), []);
-        }
-        give_up_the_lost(&mut runs);
-        assert_eq!(told(&runs, ONE, "monday"), []);
-        assert_eq!(told(&runs, venue, "friday"), [ONE]);
-    }
-
-    #[test]
-    fn the_base_ledger_may_have_had_any_name_that_the_other_key_used_before_even_one_that_is_forgotten() {
-        for (stream_count, expected) in [(1, [true, false]), (STREAMS_KEPT + 1, [true, true])] {
-            let mut registry = Registry::default();
-            let named = |broker, number: u32| StreamId { broker, name: number.to_string() };
-            for number in 1..=stream_count {
-                registry.streams.advance(StreamKey::of(&named(ONE, number)), 1, 1, Seq(number.into()));
-            }
-            registry.file_runs.assume(None, &lines(&[1]), Seq(100_000));
-            registry.lose_streams(lines(&[1]).iter());
-            let is_told = |number| {
-                let file = FileRun { stream: named(BrokerId::VENUE, number), ..file_of(&[2, 1]) };
-                registry.earlier_runs(BrokerId::VENUE, &file).iter().any(|it| it.stream.broker == ONE)
-            };
-            assert_eq!([1, 0].map(is_told), expected);
-        }
-    }
-
-    #[test]
-    fn a_name_that_went_on_after_the_base_ledgers_gap_may_have_had_anyones_lines_in_it() {
-        let named = |broker| StreamId { broker, name: "monday".into() };
-        let line = Transaction { by: BrokerId(2), operation: Operation::SetDate { date: Date(2) } };
-        // The stream had the gap's line only if it goes on at 2.
-        for (number, is_told) in [(2, true), (1, false)] {
-            let mut registry = Registry::default();
-            registry.file_runs.assume(None, &lines(&[1]), Seq(1));
-            registry.lose_streams(lines(&[1]).iter());
-            let reference = Some(Reference::Stream(named(BrokerId::VENUE), number));
-            let request =
-                Request::Submit { reference, transactions: [&line].into_iter().collect(), recall: None };
-            let gateway = NodeId { role: Role::Gateway, index: 0 };
-            let channel = Channel { gateway, nonce: 0, opened: Default::default() };
-            let bundle = Bundle::new(channel, 0, [(request, KeyProof::of("key"))]);
-            registry.assume(bundle.time, &Command::Bundle(bundle), &[true], Seq(2));
-
-            let runs = registry.earlier_runs(ONE, &FileRun { stream: named(ONE), ..file_of(&[3, 1]) });
-            assert_eq!(runs.iter().any(|it| it.stream.broker == BrokerId::VENUE), is_told, "from {number}");
-        }
-    }
-
-    #[test]
-    fn a_file_in_a_gap_costs_one_pass_over_the_tallies_however_many_unfinished_runs_began_alike() {
-        let (mut runs, most) = (FileRuns::default(), FILE_RUNS_MAX as u16);
-        (1..most).for_each(|day| runs.change(&RunChange::Begin(file_of(&[1, day]))));
-        for (tally_count, day) in (most..2 * most).enumerate() {
-            TALLY_LOOKS.set(0);
-            send_in_a_gap(&mut runs, &file_of(&[1, day]), 1, &[1, day]);
-            let looks = TALLY_LOOKS.get();
-            assert!(
-                (tally_count..=2 * tally_count + 2).contains(&looks),
-                "{looks} looks at {tally_count} tallies"
-            );
-        }
-        assert_eq!(
-            runs.earlier(ONE, &file_of(&[1])).len(),
-            FILE_RUNS_MAX + 1,
-            "all of them, and the lost ones"
-        );
+        assert_eq!(give_up(two, lines.clone()), [1, 1, 0]);
+        assert_eq!(give_up(ONE, Seq(5)..=Seq(6)), [1, 1, 0]);
+        assert_eq!(give_up(ONE, lines), [0, 1, 0]);
     }
 
     #[test]

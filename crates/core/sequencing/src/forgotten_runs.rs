@@ -1,6 +1,6 @@
 //! What is left of the [runs](crate::file_runs) that had to make room: enough to stop a file that may be one of theirs.
 //!
-//! Each broker has three Bloom filters, of which only the words that are not zero take room. However many runs there are, a
+//! Each broker has two Bloom filters, of which only the words that are not zero take room. However many runs there are, a
 //! filter stays under 1 MiB and misses none. It only takes more and more other files for theirs.
 
 use keelhaul_clearing::BrokerId;
@@ -16,8 +16,7 @@ pub(crate) enum Filter {
     Mended,
     /// The first lines and the paths of runs that had not finished.
     Unfinished,
-    /// The names of the streams that were used in a gap, for each broker that had lines on them, or for all if that is
-    /// not known. It is never emptied.
+    /// Only a recovery by 0.4 made any such marks, and nothing reads them.
     Named,
 }
 
@@ -43,7 +42,7 @@ impl ForgottenRuns {
         }
     }
 
-    pub fn mark(&mut self, owner: BrokerId, filter: Filter, broker: BrokerId, digest: &Digest) {
+    fn mark(&mut self, owner: BrokerId, filter: Filter, broker: BrokerId, digest: &Digest) {
         let (place, bits) = locate(owner, filter, broker, digest);
         self.0.insert(place, self.0.get(place).unwrap_or(0) | bits);
     }

@@ -13,13 +13,18 @@ use std::collections::BTreeMap;
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
-    RequestId, Timestamp,
+    Formats, RequestId, Timestamp,
     clocks::Skew,
     results::{Disposition, Precedent},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{closed::Closed, gaps::Gaps, paged_map::PagedMap};
+use crate::{
+    closed::Closed,
+    paged_map::PagedMap,
+    spans::Spans,
+    v0_4::{IdDoubts, Traded},
+};
 
 /// The room that all brokers' ids share, which is about 250 MB. A broker may hold only as many as there is room left
 /// for. So one alone can use half of it, which is 100,000 requests a second, and whoever holds the most is refused first.
@@ -30,6 +35,8 @@ const IDS_ASSURED: usize = 3 << 19;
 pub const IDS_MAX: usize = 21 << 20;
 /// How much of the ids' own time one bucket covers.
 const PERIOD_MS: u64 = 4_096;
+/// Lost ids that were made no further apart than this count as one span.
+pub(crate) const LOST_REACH_MS: u64 = 10_000;
 const AGE_MAX_MS: u64 = RequestId::AGE_MAX.as_millis() as u64;
 
 /// A period's number, and a broker.
@@ -57,7 +64,13 @@ pub(crate) struct Ids {
     total: usize,
     /// For each broker, the times of the ids that have been forgotten or found too old.
     pub closed: Closed,
-    pub gaps: Gaps,
+    pub traded: Traded,
+    /// When the ids were made that a recovery found no record of, whoever's they were.
+    pub lost: Spans<1_024, LOST_REACH_MS>,
+    pub old_doubts: IdDoubts,
+    /// Whether some were lost that may have been made at any time.
+    #[serde(skip)]
+    pub are_all_lost: bool,
 }
 
 /// The time of a bundle, as its ids are judged by it.
@@ -102,17 +115,23 @@ impl Ids {
             return Some(Precedent::Id { first: Seq(bucket.base.0 + u64::from(offset)) });
         }
         let is_closed = self.closed.contains(broker, id.made_at_ms());
-        let may_be_lost = self.gaps.may_hold(id);
+        let may_be_lost = self.are_all_lost || self.lost.contains(id.made_at_ms());
         (may_be_lost || is_closed).then_some(Precedent::OldId { may_be_lost })
     }
 
     /// Why a request in the log cannot have its id, if it cannot. Its sender may be told that it never will.
-    pub fn judge(&mut self, broker: BrokerId, id: RequestId, now: Now) -> Result<(), Disposition> {
+    pub fn judge(
+        &mut self,
+        broker: BrokerId,
+        id: RequestId,
+        now: Now,
+        formats: Formats,
+    ) -> Result<(), Disposition> {
         let window = id.window_ms();
         let (is_old, is_ahead) = (*window.end() < now.earliest, now.latest < *window.start());
         let is_in_dispute = (is_old || is_ahead) && window.contains(&now.shown);
         if is_old && !is_in_dispute {
-            self.closed.add(broker, id.made_at_ms(), id.made_at_ms());
+            self.closed.add(broker, id.made_at_ms()..=id.made_at_ms(), formats);
         }
         match self.precedent(broker, id) {
             Some(precedent) => Err(Disposition::Repeat(precedent)),
@@ -123,10 +142,10 @@ impl Ids {
     }
 
     /// Remembers the id of a request that was sequenced, whatever the time. If there is no room, it is closed.
-    pub fn assume(&mut self, broker: BrokerId, id: RequestId, first: Seq) {
+    pub fn assume(&mut self, broker: BrokerId, id: RequestId, first: Seq, formats: Formats) {
         let is_known = matches!(self.precedent(broker, id), Some(Precedent::Id { .. }));
         if !is_known && self.take(broker, id, first).is_err() {
-            self.closed.add(broker, id.made_at_ms(), id.made_at_ms());
+            self.closed.add(broker, id.made_at_ms()..=id.made_at_ms(), formats);
         }
     }
 
@@ -147,12 +166,16 @@ impl Ids {
     }
 
     /// Drops the buckets whose ids are all too old to be taken.
-    pub fn forget_old(&mut self, now: Now) {
+    pub fn forget_old(&mut self, now: Now, formats: Formats) {
         while let Some(oldest) = self.buckets.first_entry()
             && (oldest.key().0 + 1) * PERIOD_MS + AGE_MAX_MS <= now.earliest
         {
             let ((period, broker), bucket) = oldest.remove_entry();
-            self.closed.forget(broker, period * PERIOD_MS, (period + 1) * PERIOD_MS - 1);
+            let (first, last) = (period * PERIOD_MS, (period + 1) * PERIOD_MS - 1);
+            self.closed.add(broker, first..=last, formats);
+            if formats.is_old() {
+                self.traded.add(first, last);
+            }
             let count = bucket.offsets.len();
             *self.held.get_mut(&broker).expect("every id is counted") -= count;
             self.total -= count;

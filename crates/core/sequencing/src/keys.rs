@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     results::Disposition,
 };
 
-use crate::Registry;
+use crate::{Registry, annex::Change};
 
 /// The most added keys that can be in force at once. They make a message of 3 MB.
 pub const KEYS_MAX: usize = 65_536;
@@ -87,9 +87,14 @@ impl Registry {
     pub(crate) fn age_keys(&mut self, stamp: Timestamp) {
         if self.key_time.0.saturating_sub(stamp.0) <= STAMP_JITTER_MS {
             self.key_time = self.key_time.max(stamp);
-            return;
+        } else {
+            self.set_keys_back(self.key_time, stamp);
         }
-        let would_revive = |grant: KeyGrant| grant.has_expired(self.key_time) && !grant.has_expired(stamp);
+    }
+
+    pub(crate) fn set_keys_back(&mut self, from: Timestamp, stamp: Timestamp) {
+        self.note_change(Change::SetBack { from, to: stamp });
+        let would_revive = |grant: KeyGrant| grant.has_expired(from) && !grant.has_expired(stamp);
         let lapsed: Vec<_> = self.standing_keys().filter(|it| it.1.is_some_and(would_revive)).collect();
         self.keys_version += u64::from(!lapsed.is_empty());
         self.lapsed_keys.extend(lapsed.into_iter().map(|(id, _)| (id, stamp)));
@@ -106,6 +111,7 @@ impl Registry {
     }
 
     pub(crate) fn change_key(&mut self, id: Hash, grant: Option<KeyGrant>) {
+        self.note_change(Change::Key(id, grant));
         self.keys.insert(id, grant);
         self.keys_version += 1;
         self.revocation_count += u64::from(grant.is_none());

@@ -4,51 +4,51 @@
 //! resolver and archive reaches the same decision without talking. Repeats are dropped twice over: a
 //! gateway's bundles by their number in its channel, and a broker's requests by their id or their number in its stream.
 
+mod annex;
 mod authorization;
 mod channels;
 mod closed;
 mod file_runs;
 mod forgotten_runs;
-mod gaps;
-mod holes;
 mod ids;
 mod keys;
-mod lost_runs;
-mod orphans;
 mod paged_map;
 mod pages;
 mod recovery;
+mod spans;
 mod streams;
 mod switch;
+mod v0_4;
 
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Formats, Hash, Timestamp,
+    Formats, Hash, RequestId, Timestamp,
     archive::Position,
     chain::{Fork, Link},
     clocks::Skew,
-    file_runs::{EarlierRun, FileRun},
+    file_runs::{EarlierRun, FileRun, RunChange},
     keys::KeyGrant,
     log::{Bundle, Command, LogIndex, Recall, Reference, Request, StreamId},
-    results::{Closure, Disposition, Precedent, Standing},
+    results::{Disposition, Precedent, Standing},
     settlement::BatchNumber,
 };
 use serde::{Deserialize, Serialize};
 
+pub use crate::annex::{Annex, AnnexKey, BROKER_CHANGES_MAX};
 pub use crate::authorization::{Authorizer, Submitter};
 pub use crate::file_runs::FILE_RUNS_MAX;
-pub use crate::gaps::Closures;
-pub use crate::holes::Holes;
 pub use crate::ids::IDS_MAX;
 pub use crate::keys::{EXPIRED_KEYS_SHOWN, KEYS_MAX};
+pub use crate::recovery::Bridge;
 pub use crate::streams::{STREAMS_KEPT, StreamKey, simulate_streams_kept};
 use crate::{
+    annex::{Change, Draft},
     channels::Channels,
     file_runs::FileRuns,
     ids::{Ids, Now},
-    streams::Streams,
+    streams::{Kept, Streams},
 };
 
 const LOST: Precedent = Precedent::OldId { may_be_lost: true };
@@ -60,8 +60,8 @@ pub enum Admitted {
     Nothing,
     /// A bundle that counts, with what became of each request.
     Bundle(Vec<Disposition>),
-    /// The end of this batch.
-    Sealed(BatchNumber),
+    /// The end of this batch, with its annex if it began with the switch on.
+    Sealed(BatchNumber, Option<Box<Annex>>),
 }
 
 impl Admitted {
@@ -117,6 +117,11 @@ pub struct Registry {
     file_runs: FileRuns,
     #[serde(skip)]
     formats: Formats,
+    /// The last transaction before the switch.
+    #[serde(skip)]
+    switched_at: Seq,
+    #[serde(skip)]
+    draft: Draft,
 }
 
 impl Registry {
@@ -131,20 +136,24 @@ impl Registry {
         Ok(match command {
             Command::Bundle(bundle) => self.admit_bundle(index, bundle),
             Command::Seal if self.position.seq > self.sealed => {
-                self.sealed = self.position.seq;
-                self.position.batch.0 += 1;
-                Admitted::Sealed(self.position.batch)
+                let annex = self.end_batch();
+                Admitted::Sealed(self.position.batch, annex)
             }
-            Command::Halt(batch) => {
-                self.halted.get_or_insert(*batch);
+            Command::Halt(batch) if self.halted.is_none() => {
+                self.halt(*batch);
                 Admitted::Nothing
             }
             Command::SwitchFormats => {
-                self.formats = Formats::V0_5;
+                self.switch_formats();
                 Admitted::Nothing
             }
-            Command::Seal | Command::EndRange | Command::Nothing => Admitted::Nothing,
+            Command::Seal | Command::Halt(_) | Command::EndRange | Command::Nothing => Admitted::Nothing,
         })
+    }
+
+    fn halt(&mut self, batch: BatchNumber) {
+        self.halted.get_or_insert(batch);
+        self.note_change(Change::Halt(batch));
     }
 
     fn admit_bundle(&mut self, index: LogIndex, bundle: &Bundle) -> Admitted {
@@ -153,7 +162,7 @@ impl Registry {
         }
         let now = self.take_stamp(bundle.time, bundle.skew);
         self.age_keys(bundle.time);
-        self.ids.gaps.pass(now.at_most());
+        self.ids.old_doubts.pass(now.at_most());
         Admitted::Bundle(bundle.requests.iter().map(|request| self.admit_request(request, now)).collect())
     }
 
@@ -161,7 +170,7 @@ impl Registry {
     fn take_stamp(&mut self, stamp: Timestamp, skew: Skew) -> Now {
         let now = Now::new(stamp, skew);
         self.time = self.time.max(stamp);
-        self.ids.forget_old(now);
+        self.ids.forget_old(now, self.formats);
         now
     }
 
@@ -179,12 +188,21 @@ impl Registry {
                 Disposition::Sequenced { first, count }
             }
             Request::SetKey(change) => self.set_key(change),
+            Request::FileRun(change) if self.file_runs.is_unchanged_by(change) => Disposition::RunRecorded,
             Request::FileRun(change) => {
-                self.file_runs.change(change);
+                if !self.reserve_change(change.stream().broker) {
+                    return Disposition::TooManyRuns;
+                }
+                self.change_run(change);
                 Disposition::RunRecorded
             }
             Request::Unauthorized => Disposition::Unauthorized,
         }
+    }
+
+    fn change_run(&mut self, change: &RunChange) {
+        self.file_runs.change(change);
+        self.note_change(Change::Run(change.clone()));
     }
 
     /// A repeat comes before the halt, so that a broker can still learn what it was told before.
@@ -200,52 +218,94 @@ impl Registry {
         match reference {
             None => unless_halted,
             Some(&(Reference::Id(broker, id) | Reference::Piece(broker, id, _))) => {
-                let is_orphan = || self.streams.orphans.has_first_of(transactions);
-                match self.ids.judge(broker, id, now) {
+                let verdict = self.judge_id(broker, id, now);
+                let (doubts, is_orphan) =
+                    (&self.ids.old_doubts, || self.streams.orphans.has_first_of(transactions));
+                match verdict {
                     known @ Err(Disposition::Repeat(Precedent::Id { .. })) => known,
-                    _ if self.ids.gaps.may_hide(id) && is_orphan() => Err(Disposition::Repeat(LOST)),
+                    _ if doubts.may_hide(id) && is_orphan() => Err(Disposition::Repeat(LOST)),
                     repeat @ Err(Disposition::Repeat(_)) => repeat,
-                    Ok(()) if self.ids.gaps.may_have_refused(broker, id, is_orphan) => {
+                    Ok(()) if doubts.may_have_refused(broker, id, is_orphan) => {
                         unless_halted.and(Err(Disposition::IdInDispute))
                     }
                     verdict => unless_halted.and(verdict).and_then(|()| self.ids.take(broker, id, first)),
-                }
+                }?;
+                self.draft().into_iter().for_each(|draft| draft.note_id(id, transactions.len()));
+                Ok(())
             }
             Some(&Reference::Stream(ref stream, number)) => {
                 let key = StreamKey::of(stream);
-                let next = self.streams.recall(key, recall);
-                let next = next.map_err(|through| Disposition::Repeat(Precedent::Forgotten { through }))?;
-                if number < next {
-                    return Err(Disposition::Repeat(Precedent::Stream { next }));
+                let found = self.streams.find(key, recall);
+                let (kept, is_recalled) =
+                    found.map_err(|through| Disposition::Repeat(Precedent::Forgotten { through }))?;
+                // One that is not kept is only recalled again.
+                if is_recalled && self.reserve_change(stream.broker) {
+                    self.keep_recalled(key, kept);
+                }
+                if number < kept.next {
+                    return Err(Disposition::Repeat(Precedent::Stream { next: kept.next }));
                 }
                 unless_halted?;
-                if self.streams.orphans.may_repeat(key, number, transactions)
-                    || self.streams.orphans.has_opened(stream)
+                if self.streams.is_closed(stream, key, kept, self.position.seq)
+                    || self.streams.orphans.may_repeat(key, number, transactions)
                 {
                     return Err(Disposition::MayRepeat);
                 }
-                if number > next {
-                    return Err(Disposition::OutOfOrder { next });
+                if number > kept.next {
+                    return Err(Disposition::OutOfOrder { next: kept.next });
                 }
-                self.streams.advance(key, number, transactions.len() as u64, first);
+                self.use_stream(stream, key, number, transactions);
                 Ok(())
             }
         }
     }
 
-    /// Why a request with this reference would not be taken for a new one, if it came next. It allows for the request's
-    /// transactions being a gap's.
+    fn judge_id(&mut self, broker: BrokerId, id: RequestId, now: Now) -> Result<(), Disposition> {
+        let verdict = self.ids.judge(broker, id, now, self.formats);
+        if verdict == Err(Disposition::Repeat(Precedent::OldId { may_be_lost: false }))
+            && let Some(draft) = self.draft()
+        {
+            draft.annex.expired.add(broker, id.made_at_ms()..=id.made_at_ms(), Formats::V0_5);
+        }
+        verdict
+    }
+
+    fn keep_recalled(&mut self, key: StreamKey, kept: Kept) {
+        self.streams.keep(key, kept);
+        if self.streams.orphans.are_before(key.broker(), kept.last_used) {
+            self.streams.orphans.note_used(key, kept.next);
+        }
+        self.note_change(Change::Recalled(key, kept));
+    }
+
+    /// Gives the next transactions a stream's numbers from `number` on, and opens the stream if it is new.
+    fn use_stream(
+        &mut self,
+        stream: &StreamId,
+        key: StreamKey,
+        number: u64,
+        transactions: &Packed<Transaction>,
+    ) {
+        let (before, count) = (self.position.seq, transactions.len() as u64);
+        self.streams.keep(key, Kept { next: number + count, last_used: Seq(before.0 + count) });
+        self.streams.orphans.note_used(key, number);
+        self.draft()
+            .into_iter()
+            .for_each(|draft| draft.note_use(stream, number, Seq(before.0 + 1), transactions));
+    }
+
+    /// Why a request with this reference would not be taken for a new one, if it came next.
     pub fn precedent(&self, reference: &Reference) -> Option<Precedent> {
         match *reference {
             Reference::Id(broker, id) | Reference::Piece(broker, id, _) => {
                 match self.ids.precedent(broker, id) {
-                    None | Some(Precedent::OldId { .. }) if self.ids.gaps.may_hide(id) => Some(LOST),
+                    None | Some(Precedent::OldId { .. }) if self.ids.old_doubts.may_hide(id) => Some(LOST),
                     precedent => precedent,
                 }
             }
-            Reference::Stream(ref stream, number) => match self.stream(stream, None) {
-                Standing::Known { next, .. } => (number < next).then_some(Precedent::Stream { next }),
-                Standing::Forgotten { through } => Some(Precedent::Forgotten { through }),
+            Reference::Stream(ref stream, number) => match self.streams.find(StreamKey::of(stream), None) {
+                Ok((Kept { next, .. }, _)) => (number < next).then_some(Precedent::Stream { next }),
+                Err(through) => Some(Precedent::Forgotten { through }),
             },
         }
     }
@@ -255,14 +315,14 @@ impl Registry {
         self.ids.len()
     }
 
-    /// All the ids that this log may have called expired.
-    pub fn closures(&self) -> Vec<Closure> {
-        self.ids.closed.closures()
-    }
-
     /// How much of the log it has taken in.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// The last transaction of the last batch.
+    pub fn sealed(&self) -> Seq {
+        self.sealed
     }
 
     /// When the last bundle that counted was sequenced. It never decreases.
@@ -272,42 +332,21 @@ impl Registry {
 
     /// Where a stream stands. If that is not known, ask again with what the history says of it.
     pub fn stream(&self, stream: &StreamId, recall: Option<Recall>) -> Standing {
-        let (least, is_in_doubt) = (self.stream_next(stream), self.is_stream_in_doubt(stream));
-        let Err(through) = self.streams.next(StreamKey::of(stream)) else {
-            return Standing::Known { next: least, is_in_doubt };
-        };
-        match recall.filter(|recall| recall.holds_for(through)) {
-            Some(Recall { next, last_used, .. }) => Standing::Known {
-                next: next.max(least),
-                is_in_doubt: !self.streams.orphans.are_before(stream.broker, last_used),
-            },
-            None => Standing::Forgotten { through },
+        let key = StreamKey::of(stream);
+        match self.streams.find(key, recall) {
+            Err(through) => Standing::Forgotten { through },
+            Ok((kept, _)) => {
+                let is_in_doubt = self.streams.is_closed(stream, key, kept, self.position.seq);
+                Standing::Known { next: kept.next.max(1 + u64::from(is_in_doubt)), is_in_doubt }
+            }
         }
     }
 
-    /// The least that a stream may expect next. It is exact unless the stream is in doubt or [forgotten](Self::stream).
-    pub fn stream_next(&self, stream: &StreamId) -> u64 {
-        let next = self.streams.next(StreamKey::of(stream)).unwrap_or(1);
-        next.max(1 + u64::from(self.streams.orphans.has_opened(stream)))
-    }
-
-    /// Whether a stream may be further than that, as it may have been used in a stretch that lost its streams.
-    pub fn is_stream_in_doubt(&self, stream: &StreamId) -> bool {
-        self.streams.orphans.is_in_doubt(StreamKey::of(stream))
-    }
-
     /// The runs of `keelhaul submit` that may have sent some of a file's lines, as far as `reader` may know of them. If
-    /// its stream may have been used in a gap, that counts as an unfinished one.
+    /// its stream is closed, that counts as an unfinished one.
     pub fn earlier_runs(&self, reader: BrokerId, file: &FileRun) -> Vec<EarlierRun> {
-        let is_doubted = |stream: &StreamId| self.is_stream_in_doubt(stream) && self.stream_next(stream) > 1;
-        // Any name may be that of a stream which was forgotten before the gap.
-        let may_be_forgotten = |stream: &StreamId| {
-            self.is_stream_in_doubt(stream) && self.streams.next(StreamKey::of(stream)).is_err()
-        };
-        let mut runs =
-            self.file_runs.lost_namesakes(reader, &file.stream, |it| is_doubted(it) || may_be_forgotten(it));
-        runs.extend(self.file_runs.earlier(reader, file));
-        if is_doubted(&file.stream) {
+        let mut runs = self.file_runs.earlier(reader, file);
+        if matches!(self.stream(&file.stream, None), Standing::Known { is_in_doubt: true, .. }) {
             runs.push(EarlierRun { stream: file.stream.clone(), is_same_file: false, is_finished: false });
         }
         runs

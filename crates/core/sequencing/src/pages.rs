@@ -11,14 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Registry, StreamKey,
+    annex::{Change, Draft, Recent},
     file_runs::Remembered,
     forgotten_runs::Place,
     ids::{Bucket, BucketKey, Suffix},
-    orphans::Use,
-    streams::Kept,
+    streams::{Holes, Kept},
+    v0_4::Use,
 };
 
-/// At under 50 bytes an entry, a page has at most 200 KB.
+/// At under 50 bytes an entry, a page has at most 200 KB. One of changes can have four times as much.
 const PAGE_ENTRIES: usize = 4_096;
 
 #[derive(Serialize, Deserialize)]
@@ -36,8 +37,16 @@ enum Page {
     OpenedByOrphans(Vec<(u64, ())>),
     ForgottenRuns(Vec<(Place, u64)>),
     LostRuns(Vec<(BrokerId, RangeInclusive<Seq>)>),
-    /// The switch is on.
-    Switched,
+    /// The switch is on. No later page is written without it.
+    Switched {
+        at: Seq,
+        are_all_ids_lost: bool,
+        /// Without its changes and its recent streams.
+        draft: Box<Draft>,
+    },
+    Changes(Vec<(u64, Change)>),
+    RecentStreams(BrokerId, Recent),
+    Holes(Vec<(BrokerId, Holes)>),
 }
 
 impl Registry {
@@ -46,16 +55,20 @@ impl Registry {
         let keys = in_pages(std::mem::take(&mut self.keys).into_iter());
         let runs = std::mem::take(&mut self.file_runs.lists).into_iter();
         let forgotten = in_pages(std::mem::take(&mut self.file_runs.forgotten.0).into_entries());
-        let lost = in_pages(std::mem::take(&mut self.file_runs.lost.stretches).into_iter());
+        let lost = in_pages(std::mem::take(&mut self.file_runs.lost).into_iter());
         let streams = in_pages(std::mem::take(&mut self.streams.kept).into_entries());
         let ids =
             std::mem::take(&mut self.ids.buckets).into_iter().flat_map(|(key, Bucket { base, offsets })| {
                 in_pages(offsets.into_entries()).map(move |offsets| Page::Ids(key, base, offsets))
             });
         let orphans = in_pages(std::mem::take(&mut self.streams.orphans.words).into_entries());
-        let opened = in_pages(std::mem::take(&mut self.streams.orphans.opened).into_entries());
+        let opened = in_pages(std::mem::take(&mut self.streams.opened).into_entries());
         let uses = in_pages(std::mem::take(&mut self.streams.orphans.uses).into_entries());
-        let switched = (!self.formats.is_old()).then_some(Page::Switched);
+        let changes = in_pages(std::mem::take(&mut self.draft.annex.changes).into_iter());
+        let recent = std::mem::take(&mut self.draft.recent.lists).into_iter();
+        let holes = in_pages(std::mem::take(&mut self.streams.holes).into_iter());
+        let (are_all_ids_lost, draft) = (self.ids.are_all_lost, Box::new(std::mem::take(&mut self.draft)));
+        let switched = self.switched_at().map(|at| Page::Switched { at, are_all_ids_lost, draft });
         let pages = std::iter::once(Page::Head(Box::new(self)))
             .chain(keys.map(Page::Keys))
             .chain(runs.map(|(broker, runs)| Page::FileRuns(broker, Arc::unwrap_or_clone(runs))))
@@ -66,7 +79,10 @@ impl Registry {
             .chain(opened.map(Page::OpenedByOrphans))
             .chain(forgotten.map(Page::ForgottenRuns))
             .chain(lost.map(Page::LostRuns))
-            .chain(switched);
+            .chain(switched)
+            .chain(changes.map(Page::Changes))
+            .chain(recent.map(|(broker, list)| Page::RecentStreams(broker, Arc::unwrap_or_clone(list))))
+            .chain(holes.map(Page::Holes));
         pages.map(|page| postcard::to_stdvec(&page).expect("encoding into memory cannot fail").into())
     }
 
@@ -74,13 +90,19 @@ impl Registry {
     pub fn load_page(&mut self, page: &[u8]) -> postcard::Result<()> {
         match postcard::from_bytes(page)? {
             Page::Head(head) => *self = *head,
-            Page::Switched => self.formats = Formats::V0_5,
+            Page::Switched { at, are_all_ids_lost, draft } => {
+                (self.formats, self.switched_at, self.draft) = (Formats::V0_5, at, *draft);
+                self.ids.are_all_lost = are_all_ids_lost;
+            }
+            Page::Changes(changes) => self.draft.annex.changes.extend(changes),
+            Page::RecentStreams(broker, list) => _ = self.draft.recent.lists.insert(broker, list.into()),
+            Page::Holes(holes) => self.streams.holes.extend(holes),
             Page::Keys(keys) => self.keys.extend(keys),
             Page::FileRuns(broker, runs) => _ = self.file_runs.lists.insert(broker, runs.into()),
             Page::ForgottenRuns(words) => {
                 words.into_iter().for_each(|(place, word)| self.file_runs.forgotten.0.insert(place, word))
             }
-            Page::LostRuns(stretches) => self.file_runs.lost.stretches.extend(stretches),
+            Page::LostRuns(stretches) => self.file_runs.lost.extend(stretches),
             Page::Streams(streams) => {
                 streams.into_iter().for_each(|(key, kept)| self.streams.kept.insert(key, kept))
             }
@@ -93,7 +115,7 @@ impl Registry {
                 words.into_iter().for_each(|(place, word)| self.streams.orphans.words.insert(place, word))
             }
             Page::OpenedByOrphans(streams) => {
-                streams.into_iter().for_each(|(hash, ())| self.streams.orphans.opened.insert(hash, ()))
+                streams.into_iter().for_each(|(hash, ())| self.streams.opened.insert(hash, ()))
             }
             Page::UsesAfterOrphans(uses) => {
                 uses.into_iter().for_each(|(key, it)| self.streams.orphans.uses.insert(key, it))

@@ -1,8 +1,8 @@
-//! What only a recovery does to a registry: follow a log that has gaps, and begin another log.
+//! What only a recovery does to a registry: take in a batch whose entries it does not all have, and begin another log.
 
 use std::ops::RangeInclusive;
 
-use keelhaul_clearing::{Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Hash, Timestamp,
     archive::Position,
@@ -10,66 +10,152 @@ use keelhaul_protocol::{
     log::{Command, Reference, Request},
 };
 
-use crate::{Closures, Registry, StreamKey};
+use crate::{
+    Annex, Registry, StreamKey,
+    annex::{Change, RecentStreams},
+};
 
-impl Registry {
-    /// Takes in an entry that follows a gap, on the word of whoever executed it. `sequenced` says for each request
-    /// whether it got sequence numbers, and `first` is the first of those.
-    pub fn assume(&mut self, time: Timestamp, command: &Command, sequenced: &[bool], mut first: Seq) {
-        let time_before = self.time;
-        self.time = self.time.max(time);
-        if let Command::Halt(batch) = *command {
-            self.halted.get_or_insert(batch);
+/// Takes the rest of the open batch into a registry, on the word of whoever executed it.
+///
+/// With the batch's annex, the registry becomes just what the log made it, but for the ids that are missing.
+pub struct Bridge<'a> {
+    registry: &'a mut Registry,
+    annex: Option<&'a Annex>,
+    knows_streams: bool,
+}
+
+impl<'a> Bridge<'a> {
+    /// The batch may now end sooner than its `annex` says.
+    pub fn new(registry: &'a mut Registry, annex: Option<&'a Annex>) -> Self {
+        let Some(known) = annex else { return Self { registry, annex, knows_streams: false } };
+        assert_eq!(known.after, registry.sealed, "the annex is the open batch's");
+        // Only the annex shows that a recovery has turned the switch on here, or has begun the ranks afresh.
+        registry.switch_formats();
+        if known.recent_digest == 0 && registry.position.seq == registry.sealed {
+            registry.forget_recent_streams();
         }
-        if *command == Command::SwitchFormats {
-            self.formats = keelhaul_protocol::Formats::V0_5;
-        }
-        let Command::Bundle(bundle) = command else { return };
-        let now = self.take_stamp(bundle.time, bundle.skew);
+        let knows_streams = !known.has_streams() || known.recent_digest == registry.draft.annex.recent_digest;
+        Self { registry, annex, knows_streams }
+    }
+
+    /// Whether it can tell which stream any transaction was on.
+    pub fn knows_streams(&self) -> bool {
+        self.knows_streams
+    }
+
+    /// Takes in an entry, and gives its transactions any streams that they lack. `sequenced` says for each request whether
+    /// it got sequence numbers.
+    pub fn take(&mut self, time: Timestamp, command: &mut Command, sequenced: &mut Vec<bool>) {
+        let (has_annex, time_before) = (self.annex.is_some(), self.registry.time);
+        self.registry.time = time_before.max(time);
+        let bundle = match command {
+            Command::Bundle(bundle) if sequenced.len() == bundle.requests.len() => bundle,
+            Command::Halt(batch) if !has_annex => return self.registry.halt(*batch),
+            Command::SwitchFormats => return self.registry.switch_formats(),
+            _ => return,
+        };
+        let now = self.registry.take_stamp(bundle.time, bundle.skew);
         // The tables have no stamps but the log's time, which stands still after a jump that was taken back.
-        if bundle.time != time_before {
-            self.age_keys(bundle.time);
+        if !has_annex && bundle.time != time_before {
+            self.registry.age_keys(bundle.time);
         }
-        for pair in bundle.requests.iter().zip(sequenced) {
-            match pair {
-                (Request::SetKey(change), _) => _ = self.set_key(change),
-                (Request::FileRun(change), _) => self.file_runs.change(change),
-                (Request::Submit { reference, transactions, .. }, true) => {
-                    let count = transactions.len() as u32;
-                    reference.iter().for_each(|reference| self.assume_used(reference, first, count));
-                    self.file_runs.assume(reference.as_ref(), transactions, first);
-                    self.switch_on_activation(reference.as_ref(), transactions);
-                    first.0 += u64::from(count);
+        let mut taken = Vec::new();
+        for (request, is_sequenced) in
+            std::mem::take(&mut bundle.requests).into_iter().zip(sequenced.drain(..))
+        {
+            match &request {
+                Request::Submit { reference: None, transactions, .. } if is_sequenced => {
+                    self.restore_streams(transactions, |request| taken.push((request, true)));
+                    continue;
+                }
+                Request::Submit { reference, transactions, .. } if is_sequenced => {
+                    self.submit(reference.as_ref(), transactions);
                 }
                 // Its sender may have been told that it has expired.
-                (
-                    &Request::Submit {
-                        reference: Some(Reference::Id(broker, id) | Reference::Piece(broker, id, _)),
-                        ..
-                    },
-                    false,
-                ) => {
-                    _ = self.ids.judge(broker, id, now);
+                Request::Submit { reference: Some(reference), .. } => {
+                    _ = reference.id().map(|id| self.registry.judge_id(reference.broker(), id, now));
                 }
+                Request::SetKey(change) if !has_annex => _ = self.registry.set_key(change),
+                Request::FileRun(change) if !has_annex => self.registry.change_run(change),
                 _ => {}
             }
+            taken.push((request, is_sequenced));
+        }
+        (bundle.requests, *sequenced) = taken.into_iter().unzip();
+    }
+
+    fn restore_streams(&mut self, transactions: &Packed<Transaction>, mut keep: impl FnMut(Request)) {
+        let mut rest = transactions.iter().peekable();
+        while let Some(by) = rest.peek().map(|next| next.by) {
+            let done = self.registry.position.seq.0 - self.registry.sealed.0;
+            let annex = self.annex.filter(|_| self.knows_streams);
+            let (count, stream) =
+                annex.map_or((u64::MAX, None), |it| self.registry.draft.next_use(it, done, by));
+            let reference = stream.map(|(stream, number)| Reference::Stream(stream, number));
+            let transactions = rest.by_ref().take(count as usize).collect();
+            self.submit(reference.as_ref(), &transactions);
+            keep(Request::Submit { reference, transactions, recall: None });
         }
     }
 
-    /// There was room for it when it was sequenced, and this registry knows no more than that one did.
-    fn assume_used(&mut self, reference: &Reference, first: Seq, count: u32) {
-        match *reference {
-            Reference::Stream(ref stream, number) => {
-                let key = StreamKey::of(stream);
-                if self.is_stream_in_doubt(stream) && number > self.streams.next(key).unwrap_or(1) {
-                    self.file_runs.assume_skipped(stream);
-                }
-                self.streams.advance(key, number, count.into(), first);
+    fn submit(&mut self, reference: Option<&Reference>, transactions: &Packed<Transaction>) {
+        self.apply_changes();
+        let (first, registry) = (Seq(self.registry.position.seq.0 + 1), &mut *self.registry);
+        match reference {
+            Some(&Reference::Stream(ref stream, number)) => {
+                registry.use_stream(stream, StreamKey::of(stream), number, transactions);
             }
-            Reference::Id(broker, id) | Reference::Piece(broker, id, _) => self.ids.assume(broker, id, first),
+            Some(&(Reference::Id(broker, id) | Reference::Piece(broker, id, _))) => {
+                registry.ids.assume(broker, id, first, registry.formats);
+                registry.draft().into_iter().for_each(|draft| draft.note_id(id, transactions.len()));
+            }
+            None => {}
+        }
+        registry.position.seq.0 += transactions.len() as u64;
+        registry.switch_on_activation(reference, transactions);
+    }
+
+    /// Applies those that came before the next transaction. Each adds itself to the draft, which so shows the next.
+    fn apply_changes(&mut self) {
+        let (registry, changes) = (&mut *self.registry, self.annex.map_or(&[][..], |annex| &annex.changes));
+        let done = registry.position.seq.0 - registry.sealed.0;
+        let due =
+            changes.iter().skip(registry.draft.annex.changes.len()).take_while(|(after, _)| *after <= done);
+        for (_, change) in due {
+            match *change {
+                Change::Key(id, grant) => registry.change_key(id, grant),
+                Change::SetBack { from, to } => registry.set_keys_back(from, to),
+                Change::Run(ref change) => registry.change_run(change),
+                Change::Recalled(key, kept) => registry.keep_recalled(key, kept),
+                Change::Halt(batch) => registry.halt(batch),
+                Change::IdsLost(made_by) => registry.lose_ids_made_by(made_by),
+            }
         }
     }
 
+    /// Ends the batch. It gives the times of the ids that only the annex knew of, and the annex as it is made again.
+    pub fn seal(mut self) -> (Vec<RangeInclusive<Timestamp>>, Option<Box<Annex>>) {
+        self.apply_changes();
+        let (registry, mut lost) = (self.registry, Vec::new());
+        if let Some(annex) = self.annex {
+            registry.time = registry.time.max(annex.time);
+            registry.key_time = Timestamp(annex.time.0 - annex.key_lag_ms);
+            annex
+                .expired
+                .iter()
+                .for_each(|(broker, times)| registry.ids.closed.add(broker, times, registry.formats));
+            let draft = &mut registry.draft.annex;
+            if draft.id_count != annex.id_count {
+                lost.extend(annex.id_times.iter().map(|it| Timestamp(*it.start())..=Timestamp(*it.end())));
+            }
+            (draft.id_count, draft.id_times) = (annex.id_count, annex.id_times.clone());
+            draft.expired = annex.expired.clone();
+        }
+        (lost, registry.end_batch())
+    }
+}
+
+impl Registry {
     /// Adds the keys that it does not know, and revokes those that have no grant. These grants replace its own, since after
     /// a gap it may have taken a late copy of a request for the one that added the key.
     pub fn merge_keys(&mut self, changes: Vec<(Hash, Option<KeyGrant>)>) {
@@ -87,55 +173,55 @@ impl Registry {
         }
     }
 
-    /// Notes that requests were recovered without their ids, which were made at these times, in the order of their use.
-    /// An id of such a time is never again taken for new, nor said to have expired.
-    pub fn lose_ids(&mut self, times: impl IntoIterator<Item = RangeInclusive<Timestamp>>) {
-        self.ids.gaps.add(times);
+    /// Notes that the history lacks ids that were made at these times. An id of such a time is never again taken for new,
+    /// nor said to have expired.
+    pub fn lose_ids(&mut self, times: RangeInclusive<Timestamp>) {
+        self.ids.lost.add(times.start().0..=times.end().0, self.formats);
     }
 
-    /// Notes that the lost ids may have been made at these times too. Such an id is in doubt only for a gap's transactions,
-    /// and in a lookup.
-    pub fn doubt_ids(&mut self, spans: impl IntoIterator<Item = RangeInclusive<Timestamp>>) {
-        self.ids.gaps.add_spans(spans);
+    /// The same for a history that ends without an annex. Until somebody knows a time, every id is taken for lost.
+    pub fn lose_ids_made_by(&mut self, time: Option<Timestamp>) {
+        self.ids.are_all_lost = time.is_none();
+        time.into_iter().for_each(|time| self.lose_ids(Timestamp(0)..=time));
+        self.note_change(Change::IdsLost(time));
     }
 
-    /// Notes that it may have missed entries that called ids expired, up to this time. Neither the tables nor the base
-    /// ledger have those.
-    pub fn lose_refusals(&mut self, until: Timestamp) {
-        self.ids.gaps.add_end(until);
+    /// Whether it waits for that time.
+    pub fn are_all_ids_lost(&self) -> bool {
+        self.ids.are_all_lost
     }
 
-    /// Notes that the last of the lost ids may instead have been made at this time.
-    pub fn doubt_last_id(&mut self, made_at: Timestamp) {
-        self.ids.gaps.add_last_id(made_at);
+    /// Closes each of a broker's streams that may have been last used in a stretch whose streams the history lacks. A
+    /// registry that `has_seen` that stretch still knows those that it has not forgotten.
+    pub fn lose_streams(&mut self, broker: BrokerId, hole: RangeInclusive<Seq>, has_seen: bool) {
+        let hides_names = !has_seen || self.streams.forgotten_through(broker) >= *hole.start();
+        self.streams.add_hole(broker, *hole.end(), hides_names, |_| !has_seen);
     }
 
-    /// Notes that entries which it has missed may have called these ids expired.
-    pub fn lose_closed(&mut self, closures: &Closures) {
-        self.ids.gaps.closed.include(closures);
-    }
-
-    /// Becomes a registry from after a gap. That one may have forgotten streams, and the store lacks their uses in the
-    /// gap. So it must still be able to tell a resend by its transactions.
-    pub fn adopt(&mut self, later: Self) {
-        let earlier = std::mem::replace(self, later);
-        self.streams.orphans.recognize(earlier.streams.orphans);
-    }
-
-    /// Notes that the latest transactions were recovered without their streams. No stream that may have had them takes
-    /// them again.
-    pub fn lose_streams(&mut self, transactions: impl Iterator<Item = Transaction>) {
-        transactions.for_each(|transaction| self.streams.orphans.add(&transaction));
-    }
-
-    /// Notes that streams with these short hashes were opened by such transactions.
-    pub fn lose_openings(&mut self, streams: Vec<i64>) {
-        streams.into_iter().for_each(|hash| self.streams.orphans.opened.insert(hash.cast_unsigned(), ()));
+    /// Notes that a broker's key may have sent these transactions in runs of `submit` that are not known.
+    pub fn lose_runs(&mut self, broker: BrokerId, lines: RangeInclusive<Seq>) {
+        let known = self.file_runs.lost.entry(broker).or_insert(lines.clone());
+        *known = *known.start()..=*lines.end();
     }
 
     /// Makes it the registry at the start of a new log, just after a seal.
     pub fn restart_at(&mut self, position: Position) {
-        (self.position, self.sealed, self.channels) = (position, position.seq, Default::default());
-        self.file_runs.end_recovery();
+        assert_eq!([self.position.seq, self.sealed], [position.seq; 2], "it has taken in the whole history");
+        (self.position, self.channels) = (position, Default::default());
+        // A later recovery may know more or less than this one did, and must still be able to read the new annexes.
+        self.forget_recent_streams();
+    }
+
+    /// What is left without its ids and its place in a log. All that comes through any gap that has its annexes.
+    #[must_use]
+    pub fn without_ids(self) -> Self {
+        let position = Position { seq: self.position.seq, batch: self.position.batch, ..Position::default() };
+        let mut rest = Self { ids: Default::default(), ..self };
+        rest.restart_at(position);
+        rest
+    }
+
+    fn forget_recent_streams(&mut self) {
+        (self.draft.recent, self.draft.annex.recent_digest) = (RecentStreams::default(), 0);
     }
 }

@@ -4,6 +4,9 @@
 //! those that each broker used last, and leaves the others to the history. Once it has forgotten any of a broker's, it
 //! cannot tell a new name from an old one. A request with such a name is taken only with a [`Recall`], and only if that
 //! covers the last use of every stream that was forgotten. So no copy that comes late can open a stream again.
+//!
+//! A batch that was recovered from the base ledger without an annex leaves a *hole*: the history does not say which streams
+//! it used. Each stream that may have been last used there is *closed*, and takes no new number.
 
 use std::{cell::Cell, collections::BTreeMap, ops::RangeInclusive};
 
@@ -11,7 +14,7 @@ use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::log::{Recall, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::{holes::Hole, orphans::Orphans, paged_map::PagedMap};
+use crate::{paged_map::PagedMap, v0_4::Orphans};
 
 /// How many of one broker's streams are kept. With one more, the half that has been idle longest is forgotten.
 pub const STREAMS_KEPT: u32 = 65_536;
@@ -40,7 +43,7 @@ impl StreamKey {
         Self(bytes)
     }
 
-    fn all_of(broker: BrokerId) -> RangeInclusive<Self> {
+    pub(crate) fn all_of(broker: BrokerId) -> RangeInclusive<Self> {
         Self::join(broker, &[0; 14])..=Self::join(broker, &[u8::MAX; 14])
     }
 
@@ -52,13 +55,37 @@ impl StreamKey {
 /// What is kept of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Kept {
-    next: u64,
-    /// Its last transaction, or [`NOT_IN_HISTORY`].
-    last_used: Seq,
+    pub next: u64,
+    /// Its last transaction, [`NOT_IN_HISTORY`] or [`CLOSED`].
+    pub last_used: Seq,
 }
 
-/// Marks a stream whose last use the history may have lost. It is not forgotten, and takes none of its broker's room.
+/// Marks a stream whose last use is known, but may be in a hole.
 const NOT_IN_HISTORY: Seq = Seq(0);
+/// Marks one that may have gone further in a hole.
+const CLOSED: Seq = Seq(u64::MAX);
+
+impl Kept {
+    /// One that is not is never forgotten, and takes none of its broker's room.
+    pub fn is_in_history(self) -> bool {
+        !matches!(self.last_used, NOT_IN_HISTORY | CLOSED)
+    }
+}
+
+/// The holes in which a broker's key may have sent something.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holes {
+    /// Where the last ends.
+    last: Seq,
+    /// Where the last ends that may have opened streams of any name.
+    last_hiding_names: Option<Seq>,
+}
+
+impl Holes {
+    fn may_have_used(self, kept: Kept) -> bool {
+        kept.last_used == CLOSED || kept.is_in_history() && kept.last_used <= self.last
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Owner {
@@ -75,55 +102,77 @@ pub(crate) struct Streams {
     #[serde(skip)]
     pub kept: PagedMap<StreamKey, Kept>,
     pub orphans: Orphans,
+    #[serde(skip)]
+    pub holes: BTreeMap<BrokerId, Holes>,
+    /// The short hashes of the streams that 0.4 found to have been opened in holes.
+    #[serde(skip)]
+    pub opened: PagedMap<u64, ()>,
 }
 
 impl Streams {
-    /// The number that a stream expects. If it may have been forgotten, this says how far the history must be asked.
-    pub fn next(&self, key: StreamKey) -> Result<u64, Seq> {
-        match self.kept.get(key) {
-            Some(kept) => Ok(kept.next),
-            None => match self.owners.get(&key.broker()).map(|owner| owner.forgotten_through) {
-                None | Some(Seq(0)) => Ok(1),
-                Some(through) => Err(through),
-            },
+    /// Where a stream stands, and whether it is an old one of which only the history knows. If it may have been forgotten,
+    /// and `recall` does not settle that, this says how far the history must be asked.
+    pub fn find(&self, key: StreamKey, recall: Option<Recall>) -> Result<(Kept, bool), Seq> {
+        if let Some(kept) = self.kept.get(key) {
+            return Ok((kept, false));
+        }
+        let through = self.forgotten_through(key.broker());
+        match recall.filter(|recall| recall.holds_for(through)) {
+            _ if through == Seq(0) => Ok((Kept { next: 1, last_used: NOT_IN_HISTORY }, false)),
+            Some(Recall { next, last_used, .. }) => Ok((Kept { next, last_used }, next > 1)),
+            None => Err(through),
         }
     }
 
-    /// The same, if need be on the history's word, by which a stream that was forgotten is kept again.
-    pub fn recall(&mut self, key: StreamKey, recall: Option<Recall>) -> Result<u64, Seq> {
-        self.next(key).or_else(|through| {
-            let Recall { next, last_used, .. } = recall.filter(|it| it.holds_for(through)).ok_or(through)?;
-            if next > 1 {
-                self.keep(key, Kept { next, last_used });
-                self.orphans.note_recalled(key, next, last_used);
-            }
-            Ok(next)
-        })
+    pub fn forgotten_through(&self, broker: BrokerId) -> Seq {
+        self.owners.get(&broker).map_or(Seq(0), |owner| owner.forgotten_through)
     }
 
-    /// Uses `count` numbers from `number` on for the transactions from `first` on, and opens the stream if it is new.
-    pub fn advance(&mut self, key: StreamKey, number: u64, count: u64, first: Seq) {
-        let next = self.next(key).unwrap_or(1);
-        self.keep(key, Kept { next: number + count, last_used: Seq(first.0 + count - 1) });
-        self.orphans.note_used(key, next, number);
+    /// Whether a stream that was [found](Self::find) so is closed, when the last transaction is `now`.
+    ///
+    /// A name that begins with `after-N-` says that the stream is younger than transaction N.
+    pub fn is_closed(&self, stream: &StreamId, key: StreamKey, kept: Kept, now: Seq) -> bool {
+        if self.orphans.is_in_doubt(key) {
+            let is_any_opened = || self.was_opened_in_a_hole(&StreamId::any_of(stream.broker));
+            return match kept.next {
+                1 => self.was_opened_in_a_hole(stream) || is_any_opened(),
+                _ => !self.orphans.are_before(stream.broker, kept.last_used),
+            };
+        }
+        let Some(holes) = self.holes.get(&stream.broker) else { return false };
+        if kept.next > 1 {
+            return holes.may_have_used(kept);
+        }
+        let named_after = || stream.name.strip_prefix("after-")?.split_once('-')?.0.parse().ok().map(Seq);
+        let hides = |end| named_after().is_none_or(|after| !(end..=now).contains(&after));
+        holes.last_hiding_names.is_some_and(hides) || self.was_opened_in_a_hole(stream)
     }
 
-    /// Keeps for good the streams that a hole may have been the last to use, and doubts those that are forgotten already.
-    pub fn lose_history(&mut self, broker: BrokerId, hole: Hole) {
+    pub fn was_opened_in_a_hole(&self, stream: &StreamId<impl AsRef<str>>) -> bool {
+        self.opened.get(stream.short_hash().cast_unsigned()).is_some()
+    }
+
+    /// Stops relying on the history for a broker's streams that were not used after `last`. Those are kept for good.
+    pub fn add_hole(
+        &mut self,
+        broker: BrokerId,
+        last: Seq,
+        hides_names: bool,
+        closes: impl Fn(StreamKey) -> bool,
+    ) {
         let streams = Vec::from_iter(self.kept.range(StreamKey::all_of(broker)));
-        let owner = self.owners.entry(broker).or_default();
-        for &(key, kept) in streams.iter().filter(|(_, kept)| kept.last_used <= hole.last) {
-            owner.count -= u32::from(kept.last_used != NOT_IN_HISTORY);
-            self.kept.insert(key, Kept { last_used: NOT_IN_HISTORY, ..kept });
+        let (owner, holes) = (self.owners.entry(broker).or_default(), self.holes.entry(broker).or_default());
+        for (key, kept) in streams.into_iter().filter(|(_, kept)| kept.last_used <= last) {
+            owner.count -= u32::from(kept.is_in_history());
+            let last_used = if closes(key) || holes.may_have_used(kept) { CLOSED } else { NOT_IN_HISTORY };
+            self.kept.insert(key, Kept { last_used, ..kept });
         }
-        if owner.forgotten_through >= hole.first {
-            self.orphans.doubt_all_but(broker, hole.count, streams.iter().map(|&(key, _)| key));
-        }
-        self.orphans.end_by(broker, hole.last);
+        holes.last = holes.last.max(last);
+        holes.last_hiding_names = holes.last_hiding_names.max(hides_names.then_some(last));
     }
 
-    fn keep(&mut self, key: StreamKey, kept: Kept) {
-        if self.kept.get(key).is_none_or(|known| known.last_used == NOT_IN_HISTORY) {
+    pub fn keep(&mut self, key: StreamKey, kept: Kept) {
+        if !self.kept.get(key).is_some_and(Kept::is_in_history) {
             if self.owners.entry(key.broker()).or_default().count >= ROOM.get() {
                 self.forget_idle_half(key.broker());
             }
@@ -133,8 +182,8 @@ impl Streams {
     }
 
     fn forget_idle_half(&mut self, broker: BrokerId) {
-        let streams = self.kept.range(StreamKey::all_of(broker)).map(|(key, kept)| (kept.last_used, key));
-        let mut streams: Vec<_> = streams.filter(|&(last_used, _)| last_used != NOT_IN_HISTORY).collect();
+        let streams = self.kept.range(StreamKey::all_of(broker)).filter(|(_, kept)| kept.is_in_history());
+        let mut streams: Vec<_> = streams.map(|(key, kept)| (kept.last_used, key)).collect();
         let half = streams.len().div_ceil(2);
         streams.select_nth_unstable(half - 1);
         let owner = self.owners.entry(broker).or_default();

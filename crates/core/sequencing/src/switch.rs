@@ -1,6 +1,6 @@
 //! Where in the log the venue's [`Formats`] change.
 
-use keelhaul_clearing::{BrokerId, Packed, Transaction};
+use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{Formats, log::Reference};
 
 use crate::Registry;
@@ -9,6 +9,20 @@ impl Registry {
     /// The forms in force, from the last entry that it took.
     pub fn formats(&self) -> Formats {
         self.formats
+    }
+
+    /// The last transaction before the switch. No batch that begins by then has an annex.
+    pub fn switched_at(&self) -> Option<Seq> {
+        (!self.formats.is_old()).then_some(self.switched_at)
+    }
+
+    /// Turns the switch on. Only the log may do that, or a recovery.
+    pub fn switch_formats(&mut self) {
+        if self.formats.is_old() {
+            (self.formats, self.switched_at) = (Formats::V0_5, self.position.seq);
+            self.draft.annex.after = self.sealed;
+            self.migrate_doubts();
+        }
     }
 
     /// Turns the switch on if these transactions, which were just sequenced, raise the feature level. So no level above
@@ -22,7 +36,7 @@ impl Registry {
             && reference.is_none_or(|reference| reference.broker() == BrokerId::VENUE)
             && sequenced.iter().any(|transaction| Formats::is_switched_by(&transaction))
         {
-            self.formats = Formats::V0_5;
+            self.switch_formats();
         }
     }
 }

@@ -1,15 +1,13 @@
 //! A request counts only if its key allows it where it stands in the log, whatever the gateway says.
 
-use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Seq, Transaction,
-};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Transaction};
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
     keys::{KeyGrant, KeyProof},
     log::{Bundle, Channel, Command, KeyChange, LogIndex, Reference, Request, StreamId},
     results::Disposition,
 };
-use keelhaul_sequencing::{Admitted, Authorizer, Registry, Submitter};
+use keelhaul_sequencing::{Admitted, Authorizer, Bridge, Registry, Submitter};
 
 /// A venue that began with the keys "venue" and "seven", and whose clock shows `time`.
 #[derive(Default)]
@@ -157,8 +155,12 @@ fn rows_whose_time_stands_still_in_a_false_future_end_no_key() {
     assert!(venue.takes(set_key("venue", "new", Some(grant)), "venue"));
     let channel =
         Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
-    let rows = Bundle { time: venue.registry.time(), ..Bundle::new(channel, 0, []) };
-    venue.registry.assume(rows.time, &Command::Bundle(rows), &[], Seq(2));
+    let rows = Bundle {
+        requests: vec![transfers_by(&[7])],
+        time: venue.registry.time(),
+        ..Bundle::new(channel, 0, [])
+    };
+    Bridge::new(&mut venue.registry, None).take(rows.time, &mut Command::Bundle(rows), &mut vec![true]);
     assert!(venue.takes(transfers_by(&[9]), "new"));
 }
 

@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     },
     settlement::BatchNumber,
 };
-use keelhaul_sequencing::{Admitted, Registry};
+use keelhaul_sequencing::{Admitted, Bridge, Registry};
 
 const NOW: u64 = 1_800_000_000_000;
 const OLD: Disposition = Repeat(Precedent::OldId { may_be_lost: false });
@@ -99,7 +99,7 @@ fn an_id_of_a_time_that_was_recovered_without_ids_is_neither_new_nor_expired() {
     let registry = &mut Registry::default();
     let known = RequestId::new(NOW, 0);
     submit(registry, NOW, 1, known);
-    registry.lose_ids([Timestamp(NOW - 65_000)..=Timestamp(NOW + 15_000)]);
+    registry.lose_ids(Timestamp(NOW - 65_000)..=Timestamp(NOW + 15_000));
     assert_eq!(submit(registry, NOW + 20_000, 1, known), repeat(1));
     let times = [NOW - 65_001, NOW - 65_000, NOW + 15_000, NOW + 15_001];
     let found = times.map(|time| submit(registry, NOW + 20_000, 1, RequestId::new(time, 1)));
@@ -178,8 +178,7 @@ fn an_id_that_goes_by_clocks_that_are_hours_off_is_neither_blamed_nor_closed() {
 fn with_gap(newest: u64) -> Registry {
     let mut registry = Registry::default();
     submit(&mut registry, NOW, 3, RequestId::new(NOW, 0));
-    registry.lose_streams([transaction(1)].into_iter());
-    registry.lose_ids([Timestamp(newest - MINUTE)..=Timestamp(newest)]);
+    registry.lose_ids(Timestamp(newest - MINUTE)..=Timestamp(newest));
     registry
 }
 
@@ -244,7 +243,6 @@ fn a_resend_from_a_gap_that_is_ahead_of_slow_clocks_is_not_taken_when_its_time_c
     trade_on(&mut registry);
     let (now, other) = (registry.time().0, RequestId::new(MADE_IN_GAP + 1, 1));
     assert_eq!([submit(&mut registry, now, 1, id), submit(&mut registry, now, 2, other)], [LOST, IdAhead]);
-    assert_eq!(submit(&mut registry, now, 1, RequestId::new(now, 0)), IdInDispute);
     assert_eq!(submit(&mut registry, now, 2, RequestId::new(now, 0)), sequenced(125));
     assert_eq!(submit(&mut registry, MADE_IN_GAP, 1, id), LOST);
     assert_eq!(precedent(&registry, 1, id), Some(LOST));
@@ -275,23 +273,12 @@ fn a_lookup_doubts_an_id_of_a_gap_after_clocks_that_stayed_slow_and_no_later_one
 }
 
 #[test]
-fn a_gaps_transactions_are_still_known_after_a_later_checkpoint_is_adopted() {
-    let mut registry = Registry::default();
-    registry.lose_streams([transaction(1)].into_iter());
-    registry.adopt(Registry::default());
-    registry.lose_ids([Timestamp(MADE_IN_GAP)..=Timestamp(MADE_IN_GAP)]);
-    let found = [1, 2].map(|broker| submit(&mut registry, NOW, broker, RequestId::new(NOW, 0)));
-    assert_eq!(found, [IdInDispute, sequenced(1)]);
-}
-
-#[test]
 fn a_resend_is_not_called_expired_when_a_checkpoint_from_after_its_gap_has_survived() {
     let (mut later, id) = (Registry::default(), RequestId::new(NOW + 5 * MINUTE, 0));
     assert_eq!(submit_skewed(&mut later, NOW, id.made_at_ms(), 1, id), sequenced(1));
     submit(&mut later, NOW + DAY, 3, RequestId::new(NOW + DAY, 0));
-    let mut registry = Registry::default();
-    registry.adopt(later);
-    registry.lose_ids([Timestamp(id.made_at_ms())..=Timestamp(id.made_at_ms())]);
+    let mut registry = later;
+    registry.lose_ids(Timestamp(id.made_at_ms())..=Timestamp(id.made_at_ms()));
     assert_eq!(submit(&mut registry, NOW + DAY, 1, id), LOST);
 }
 
@@ -304,6 +291,6 @@ fn a_recovery_remembers_an_id_that_was_taken_ahead_of_the_logs_time() {
     let requests =
         vec![Request::Submit { reference, transactions: [transaction(1)].iter().collect(), recall: None }];
     let row = Bundle { requests, time: Timestamp(NOW), ..Bundle::new(channel, 0, []) };
-    registry.assume(row.time, &Command::Bundle(row), &[true], Seq(1));
+    Bridge::new(registry, None).take(row.time, &mut Command::Bundle(row), &mut vec![true]);
     assert_eq!(submit(registry, NOW + 5 * MINUTE, 1, id), repeat(1));
 }

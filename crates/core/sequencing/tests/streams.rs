@@ -99,7 +99,7 @@ fn no_batch_is_empty() {
     let mut registry = Registry::default();
     assert_eq!(admit(&mut registry, &Command::Seal), Admitted::Nothing);
     submit(&mut registry, 1, 1, 1);
-    assert_eq!(admit(&mut registry, &Command::Seal), Admitted::Sealed(BatchNumber(1)));
+    assert_eq!(admit(&mut registry, &Command::Seal), Admitted::Sealed(BatchNumber(1), None));
     assert_eq!(admit(&mut registry, &Command::Seal), Admitted::Nothing);
 }
 
@@ -180,82 +180,6 @@ fn time_stands_still_while_the_leaders_clock_is_behind() {
         registry = through_a_checkpoint(&registry);
         assert_eq!(registry.time(), Timestamp(expected));
     }
-}
-
-#[test]
-fn if_a_gap_opened_streams_that_are_not_named_none_of_that_brokers_is_taken_for_new() {
-    let mut registry = Registry::default();
-    let orphan =
-        |broker| Transaction { by: BrokerId(broker), operation: Operation::SetDate { date: Date(2) } };
-    registry.lose_streams([orphan(1), orphan(2)].into_iter());
-    registry.lose_openings(vec![StreamId::any_of(BrokerId(1)).short_hash()]);
-    registry = through_a_checkpoint(&registry);
-    assert_eq!(submit(&mut registry, 1, 1, 1), Disposition::MayRepeat);
-    assert_eq!(submit(&mut registry, 2, 1, 1), Sequenced { first: Seq(1), count: 1 });
-}
-
-#[test]
-fn a_transaction_that_lost_its_stream_is_refused_on_any_that_was_not_used_since() {
-    let lose = |registry: &mut Registry, broker| {
-        let operation = Operation::SetDate { date: Date(1) };
-        registry.lose_streams([Transaction { by: BrokerId(broker), operation }].into_iter());
-        *registry = through_a_checkpoint(registry);
-    };
-    let mut registry = Registry::default();
-    submit(&mut registry, 1, 1, 3);
-    lose(&mut registry, 1);
-    assert_eq!(submit(&mut registry, 1, 1, 3), Repeat(Precedent::Stream { next: 4 }));
-    assert_eq!(submit(&mut registry, 1, 4, 1), Disposition::MayRepeat);
-    assert_eq!(submit_on(&mut registry, 1, "opened in the gap", 1, 1), Disposition::MayRepeat);
-    assert_eq!(submit(&mut registry, 2, 1, 1), Sequenced { first: Seq(4), count: 1 });
-
-    // An entry after the gap shows where its stream stands.
-    let reference = Some(Reference::Stream(StreamId { broker: BrokerId(1), name: "desk".into() }, 9));
-    let transaction = Transaction { by: BrokerId(1), operation: Operation::SetDate { date: Date(2) } };
-    let gateway = NodeId { role: Role::Gateway, index: 0 };
-    let bundle = Bundle {
-        channel: Channel { gateway, nonce: 0, opened: Default::default() },
-        number: 0,
-        requests: vec![Request::Submit {
-            reference,
-            transactions: [transaction].iter().collect(),
-            recall: None,
-        }],
-        time: Default::default(),
-        skew: Default::default(),
-        key_proofs: Vec::new(),
-    };
-    registry.assume(bundle.time, &Command::Bundle(bundle), &[true], Seq(5));
-    registry = through_a_checkpoint(&registry);
-    assert!(matches!(submit(&mut registry, 1, 10, 1), Sequenced { .. }));
-    lose(&mut registry, 2);
-    assert!(
-        matches!(submit(&mut registry, 1, 11, 1), Sequenced { .. }),
-        "it cannot have had another broker's"
-    );
-    lose(&mut registry, 1);
-    assert_eq!(
-        submit(&mut registry, 1, 12, 1),
-        Disposition::MayRepeat,
-        "a later gap casts doubt on it again"
-    );
-}
-
-#[test]
-fn a_late_copy_of_a_request_that_lost_its_stream_is_refused_though_the_stream_has_moved_on() {
-    let on = |day| Transaction { by: BrokerId(1), operation: Operation::SetDate { date: Date(day) } };
-    let mut registry = Registry::default();
-    // Numbers 1 to 4 were sent as two requests, and recovered from the base ledger.
-    registry.lose_streams([on(1), on(2), on(3), on(4)].into_iter());
-    let mut send = |first, days: &[_]| {
-        registry = through_a_checkpoint(&registry);
-        send_on(&mut registry, 1, "desk", first, days.iter().map(|&day| on(day)).collect())
-    };
-    assert!(matches!(send(1, &[8, 9]), Sequenced { .. }));
-    assert_eq!(send(3, &[3, 4]), Disposition::MayRepeat);
-    assert_eq!(send(3, &[3, 4, 10]), Disposition::MayRepeat, "a resend may have gained new transactions");
-    assert!(matches!(send(3, &[10, 3]), Sequenced { .. }), "no resend begins with a new one");
-    assert!(matches!(send(5, &[3, 4]), Sequenced { .. }), "the gap cannot have used these numbers");
 }
 
 #[test]

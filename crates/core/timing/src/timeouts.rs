@@ -67,8 +67,6 @@ pub const LOG_HEDGE_DELAY: Duration = millis(20);
 
 /// A resolver tells the gateways this often how far it has executed.
 pub const RESOLVER_PROGRESS_PERIOD: Duration = millis(25);
-/// How often it also tells the posters which ids may have been called expired.
-pub const RESOLVER_CLOSURES_PERIOD: Duration = millis(100);
 /// A gateway stops counting on a resolver after three missed reports of progress.
 pub const RESOLVER_TIMEOUT: Duration = missed(3, RESOLVER_PROGRESS_PERIOD);
 

@@ -43,6 +43,7 @@ pub use backup::{NewBackup, StoredKeys, check_snapshots};
 pub use salvage::Remains;
 pub use settings::Settings;
 pub use storage::{
+    annexes::annex_key,
     batches::{Batch, OpenBatch},
     segment::HistoryRecord,
 };

@@ -15,6 +15,7 @@ use keelhaul_clearing::Seq;
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
 
 use crate::{
+    annexes::Annexes,
     index::{
         Manifest, Span,
         brokers::{Brokers, Gatherer, Opening},
@@ -72,6 +73,7 @@ pub(crate) fn append(
     store: &VenueStore,
     catalog: &Catalog,
     tail: &Tail,
+    annexes: &Annexes,
     ends: &Ends,
 ) -> io::Result<Vec<Manifest>> {
     let (mut plans, mut planned, mut weight) = (Vec::new(), catalog.clone(), 0);
@@ -86,7 +88,8 @@ pub(crate) fn append(
         planned = next.clone();
         plans.push((next, leg_count));
     }
-    let mut drafts: Vec<_> = in_parallel(store, &plans, |plan| encode(store, plan, tail)).collect();
+    let mut drafts: Vec<_> =
+        in_parallel(store, &plans, |plan| encode(store, plan, tail, |span| annexes.of(span))).collect();
     drafts.truncate(store.create_in_order(drafts.iter().map(|draft| draft.transactions.clone()).collect())?);
     // Once a range counts as stored the archives may prune it, so its file is read back first.
     let read_back = |Draft { transactions: (key, file), .. }: &Draft| store.ensure_holds(key, file);
@@ -98,7 +101,8 @@ pub(crate) fn append(
 pub(crate) fn finish(files: &ParquetFiles, catalog: &Catalog) -> io::Result<Vec<Manifest>> {
     let tail = transactions::read_all(files, Seq(catalog.stored().0 + 1))?;
     let planned = plan(catalog, &tail, tail.end(), u64::MAX);
-    complete(&files.store, vec![encode(&files.store, &planned, &tail)])
+    // The file of transactions is there already, with its annexes.
+    complete(&files.store, vec![encode(&files.store, &planned, &tail, |_| Vec::new())])
 }
 
 /// The catalog with one more run, which has no parts yet, and how many legs that has. It goes up to `end`, or to the end
@@ -130,10 +134,16 @@ fn plan(catalog: &Catalog, tail: &Tail, mut end: Seq, legs_max: u64) -> (Catalog
 }
 
 /// Encodes the last run of a catalog.
-fn encode(store: &VenueStore, (catalog, leg_count): &(Catalog, u64), tail: &Tail) -> Draft {
+fn encode(
+    store: &VenueStore,
+    (catalog, leg_count): &(Catalog, u64),
+    tail: &Tail,
+    annexes: impl Fn(Span) -> Vec<Bytes>,
+) -> Draft {
     let mut run = Manifest::clone(catalog.runs.last().expect("a run was planned"));
     let (span, mut references, mut lines) = (run.span, Vec::new(), UnsortedLines::with_capacity(*leg_count));
-    let (mut transactions, mut legs) = (transactions::Writer::new(store), legs::Writer::new());
+    let (mut transactions, mut legs) =
+        (transactions::Writer::new(store).with_annexes(annexes(span)), legs::Writer::new());
     let mut brokers = Gatherer::new(&catalog.carriers);
     for entry in tail.entries(span) {
         if transactions.push(&entry) {

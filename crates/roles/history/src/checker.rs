@@ -18,6 +18,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_disk::Task;
 use keelhaul_protocol::{Time, history::ExecutedBundle};
@@ -25,6 +26,7 @@ use keelhaul_store::{Fault, Object, Store, if_intact, is_damage, is_spoilt};
 use tracing::{error, warn};
 
 use crate::{
+    annexes::Annexes,
     index::{
         FOLDER, Manifest, Span,
         catalog::{self, Catalog},
@@ -89,7 +91,7 @@ pub(crate) struct TableChecker {
     is_recent_round: bool,
     resume_at: Time,
     /// A file of transactions that is to be made again, and those of them that the archive has given so far.
-    remake: Option<(Span, Tail)>,
+    remake: Option<(Span, Tail, Annexes)>,
     /// The keys of the files that are lost.
     pub lost: BTreeSet<String>,
     /// The keys of the objects that it could not read or mend when it last tried.
@@ -117,8 +119,18 @@ impl TableChecker {
 
     /// The transaction that it must be fed next, if any.
     pub fn wanted(&self) -> Option<Seq> {
-        let (span, tail) = self.remake.as_ref()?;
+        let (span, tail, _) = self.remake.as_ref()?;
         (tail.end() < span.last).then_some(Seq(tail.end().0 + 1))
+    }
+
+    pub fn wanted_annex(&self) -> Option<Seq> {
+        self.remake.as_ref().and_then(|(span, _, annexes)| annexes.wanted_by(span.last))
+    }
+
+    pub fn feed_annex(&mut self, held: Seq, last: Seq, annex: Bytes) {
+        if let Some((.., annexes)) = &mut self.remake {
+            annexes.push(held, last, annex);
+        }
     }
 
     /// Whether the file with a transaction was found lost, or is in a run that had to be passed. It may be back since.
@@ -132,7 +144,7 @@ impl TableChecker {
     }
 
     pub fn feed(&mut self, bundles: &[ExecutedBundle]) {
-        if let Some((_, tail)) = &mut self.remake {
+        if let Some((_, tail, _)) = &mut self.remake {
             bundles.iter().for_each(|bundle| tail.push(bundle.clone()));
         }
     }
@@ -159,7 +171,9 @@ impl TableChecker {
             }
             Finding::BadTransactions(first) => match catalog.file_span(first) {
                 Some(span) if held.contains(&first) => {
-                    self.remake = Some((span, Tail::empty_after(Seq(first.0 - 1))))
+                    let (after, mut annexes) = (Seq(first.0 - 1), Annexes::default());
+                    annexes.begin_after(after);
+                    self.remake = Some((span, Tail::empty_after(after), annexes));
                 }
                 _ if self.lost.insert(transactions::key(first)) => {
                     error!(
@@ -196,12 +210,14 @@ impl TableChecker {
 
     /// Starts the next job if it is time for one, and says when to be called again.
     pub fn advance(&mut self, catalog: &Catalog, held: &Range<Seq>, now: Time) -> Time {
-        self.remake.take_if(|(span, tail)| tail.end() < span.last && tail.end().0 + 1 < held.start.0);
-        if !self.task.is_busy() && now >= self.resume_at && self.wanted().is_none() {
+        if [self.wanted(), self.wanted_annex()].iter().flatten().any(|&wanted| wanted < held.start) {
+            self.remake = None;
+        }
+        if !self.task.is_busy() && now >= self.resume_at && self.wanted().or(self.wanted_annex()).is_none() {
             let files = ParquetFiles::new(self.files.store.clone());
-            if let Some((span, tail)) = self.remake.take() {
+            if let Some((span, tail, annexes)) = self.remake.take() {
                 self.task.start(async move {
-                    let mut writer = transactions::Writer::new(&files.store);
+                    let mut writer = transactions::Writer::new(&files.store).with_annexes(annexes.of(span));
                     tail.entries(span).for_each(|entry| _ = writer.push(&entry));
                     let (key, file) = writer.finish(&files.store, span, &tail);
                     let outcome = files.store.replace(&key, file).map(|()| Finding::Mended);

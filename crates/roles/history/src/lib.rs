@@ -5,7 +5,7 @@
 //!
 //! | module | does |
 //! |---|---|
-//! | `tail` | holds what is executed and not yet stored |
+//! | `tail`, `annexes` | hold what is executed and not yet stored |
 //! | `writer`, `append` | decide when to store the next range, and store it |
 //! | `tables` | the files that SQL engines read |
 //! | `index`, `merger` | the same history sorted by account, by reference and by broker, and its upkeep |
@@ -18,6 +18,7 @@
 //!
 //! docs/brokers/history.md describes the store's layout, and journal/history-in-the-store.md the reasons for it.
 
+mod annexes;
 mod append;
 mod checker;
 mod index;
@@ -34,6 +35,7 @@ mod writer;
 
 use std::{io, ops::Range, time::Duration};
 
+use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Hash, Report, Time,
@@ -47,8 +49,9 @@ pub use readers::Asker;
 pub use salvage::{FileRole, Tables};
 
 use crate::{
-    append::Ends, checker::TableChecker, index::fingerprint, merger::Merger, parquet_file::ParquetFiles,
-    readers::Readers, settings::Sizes, tail::Tail, view::HistoryView, writer::StoreWriter,
+    annexes::Annexes, append::Ends, checker::TableChecker, index::fingerprint, merger::Merger,
+    parquet_file::ParquetFiles, readers::Readers, settings::Sizes, tail::Tail, view::HistoryView,
+    writer::StoreWriter,
 };
 
 /// How soon an answer is noticed. A broker is waiting for it.
@@ -60,6 +63,7 @@ const STUCK: &str =
 pub struct Historian {
     files: ParquetFiles,
     tail: Tail,
+    annexes: Annexes,
     writer: StoreWriter,
     merger: Merger,
     checker: TableChecker,
@@ -82,6 +86,7 @@ impl Historian {
             held: Seq(1)..Seq(u64::MAX),
             confirmed: None,
             tail: Tail::default(),
+            annexes: Annexes::default(),
             files,
         }
     }
@@ -124,6 +129,18 @@ impl Historian {
         let next = self.has_room().then_some(Seq(self.tail.end().0 + 1));
         let wanted = [self.unconfirmed().map(|(seq, _)| seq), self.checker.wanted(), next];
         wanted.into_iter().flatten().find(|seq| self.held.contains(seq))
+    }
+
+    /// A transaction that the archive holds, and whose batch's annex is to be fed next.
+    pub fn wanted_annex(&self) -> Option<Seq> {
+        let wanted = [self.checker.wanted_annex(), self.annexes.wanted_by(self.tail.end())];
+        wanted.into_iter().flatten().find(|seq| self.held.contains(seq))
+    }
+
+    /// Takes in the annex of the batch that holds the [wanted](Self::wanted_annex) transaction, and ends with `last`.
+    pub fn feed_annex(&mut self, wanted: Seq, last: Seq, annex: Bytes) {
+        self.checker.feed_annex(wanted, last, annex.clone());
+        self.annexes.push(wanted, last, annex);
     }
 
     /// Learns which transactions the archive holds.
@@ -198,6 +215,7 @@ impl Historian {
             self.writer.refresh_soon();
         }
         self.writer.poll(&mut self.tail, now);
+        self.annexes.begin_after(self.writer.stored());
         match self.missing_file() {
             Some(key) if self.writer.lost_run().is_some() => {
                 self.checker.lost.insert(key);
@@ -209,11 +227,12 @@ impl Historian {
             }
             None => {}
         }
+        let limit = limit.min(self.annexes.end());
         let is_confirmed = self.unconfirmed().is_none();
         let ranges = std::iter::successors(Some(self.writer.stored()), |end| range_end(Seq(end.0 + 1)));
         let ends =
             is_confirmed.then(|| Ends { ranges: ranges.skip(1).take(PARALLEL_CALLS).collect(), limit });
-        let mut due = self.writer.advance(&self.tail, ends, now);
+        let mut due = self.writer.advance(&self.tail, &self.annexes, ends, now);
         if let Some(catalog) = self.writer.catalog().filter(|_| is_confirmed) {
             due = due.min(self.checker.advance(catalog, &self.held, now));
             if self.writer.is_active {

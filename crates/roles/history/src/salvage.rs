@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, io, ops::Range};
 
+use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::history::ExecutedBundle;
 use keelhaul_store::{Fault, Object, Store, VenueStore, if_intact, in_parallel};
@@ -227,6 +228,13 @@ impl Tables {
             }
         }
         Ok(firsts.iter().map(|first| Seq(first.0 - 1)).chain([self.last_intact]).collect())
+    }
+
+    /// The transactions of the file that holds this one, and the annexes of their batches, unless that file is lost.
+    pub fn annexes(&self, seq: Seq) -> io::Result<Option<(Range<Seq>, Vec<Bytes>)>> {
+        let Some((first, file)) = self.file_before(seq)? else { return Ok(None) };
+        let rows = first..Seq(first.0 + file.row_count());
+        if rows.contains(&seq) { if_intact(file.annexes().map(|annexes| (rows, annexes))) } else { Ok(None) }
     }
 
     /// Some transactions from `first` to `last`. There are none if `first` is missing or damaged.

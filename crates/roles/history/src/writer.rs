@@ -15,6 +15,7 @@ use keelhaul_store::{Store, if_intact};
 use tracing::{info, warn};
 
 use crate::{
+    annexes::Annexes,
     append::{Ends, append, finish, is_begun},
     index::{
         Manifest,
@@ -165,7 +166,7 @@ impl StoreWriter {
     }
 
     /// Starts the next job, and says when to be called again. Nothing is written unless the `ends` are given.
-    pub fn advance(&mut self, tail: &Tail, ends: Option<Ends>, now: Time) -> Time {
+    pub fn advance(&mut self, tail: &Tail, annexes: &Annexes, ends: Option<Ends>, now: Time) -> Time {
         if self.task.is_busy() {
             return self.task.due(now);
         }
@@ -183,13 +184,13 @@ impl StoreWriter {
             return due;
         }
         self.refresh_due = now + self.slot / 4;
-        let work = ends.filter(|_| now >= append_due).map(|ends| (tail.clone(), ends));
-        self.task.set_late(work.as_ref().is_some_and(|(_, ends)| ends.ranges.len() > 1));
+        let work = ends.filter(|_| now >= append_due).map(|ends| (tail.clone(), annexes.clone(), ends));
+        self.task.set_late(work.as_ref().is_some_and(|(.., ends)| ends.ranges.len() > 1));
         self.start_visit(work);
         self.task.due(now)
     }
 
-    fn start_visit(&mut self, work: Option<(Tail, Ends)>) {
+    fn start_visit(&mut self, work: Option<(Tail, Annexes, Ends)>) {
         let (files, was_begun) = (self.files.clone(), self.begun_since.is_some());
         let (before, known) = (self.catalog().map(Catalog::stored), self.catalog.clone().unwrap_or_default());
         self.task.start(async move {
@@ -200,14 +201,14 @@ impl StoreWriter {
             let (catalog, is_begun) = look(known)?;
             let may_write = work.is_some() && before == Some(catalog.stored());
             // If the store has moved, the tail that was handed over no longer begins where it ends.
-            let Some((tail, ends)) = work.filter(|_| may_write && is_begun == was_begun) else {
+            let Some((tail, annexes, ends)) = work.filter(|_| may_write && is_begun == was_begun) else {
                 let has_rival =
                     before.is_some_and(|before| catalog.stored() > before) || (is_begun && may_write);
                 return Ok(Visit { catalog, has_rival, appended_count: 0, is_begun });
             };
             let runs = match is_begun {
                 true => finish(&files, &catalog)?,
-                false => append(&files.store, &catalog, &tail, &ends)?,
+                false => append(&files.store, &catalog, &tail, &annexes, &ends)?,
             };
             // A run that was made again may have joined the catalog to those after it, which are no rival's work.
             let appended_count = runs.len();
@@ -271,7 +272,12 @@ fn storing_yields_to_other_work_only_while_it_is_less_than_a_slot_behind() {
             begun_since: Some(Time::ZERO),
             ..StoreWriter::new(files, 0, Duration::from_secs(12))
         };
-        writer.advance(&Tail::default(), Some(Ends { ranges, limit: Seq(2) }), Time::ZERO);
+        writer.advance(
+            &Tail::default(),
+            &Annexes::default(),
+            Some(Ends { ranges, limit: Seq(2) }),
+            Time::ZERO,
+        );
         assert_eq!((writer.task.is_busy(), writer.task.is_late()), (true, is_late));
     }
 }

@@ -39,8 +39,6 @@ pub(crate) struct Timers {
     heartbeat: Periodic,
     #[default(Periodic::new(timing::RESOLVER_PROGRESS_PERIOD))]
     progress: Periodic,
-    #[default(Periodic::new(timing::RESOLVER_CLOSURES_PERIOD))]
-    closures: Periodic,
     last_turn: Option<Time>,
     listening_until: Time,
 }
@@ -237,16 +235,12 @@ impl Resolver {
             feature_level: self.pipeline.state.feature_level(),
             hottest: self.validator.hottest.accounts.clone(),
         };
-        let is_due = self.timers.closures.due(io.now());
-        let closures = if is_due { self.pipeline.registry.closures() } else { Vec::new() };
-        let concerns_ledger =
-            progress.halted.is_some() || progress.revocation_count > 0 || !closures.is_empty();
+        let concerns_ledger = progress.halted.is_some() || progress.revocation_count > 0;
         let is_raised = progress.feature_level > FeatureLevel::FIRST;
         io.send_each(self.topology.of(Role::Gateway), ResultMessage::Progress(progress.clone()));
         // The others need to hear of it only if they may have to stop, or to post a memo.
         if concerns_ledger || is_raised {
-            let progress = Progress { closures, ..progress.clone() };
-            io.send_each(self.topology.of(Role::Poster), ResultMessage::Progress(progress));
+            io.send_each(self.topology.of(Role::Poster), ResultMessage::Progress(progress.clone()));
         }
         if is_raised {
             io.send_each(self.topology.of(Role::Archive), ResultMessage::Progress(progress));

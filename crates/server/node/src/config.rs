@@ -12,7 +12,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_clearing::{BrokerId, PARTITIONS};
 use keelhaul_protocol::{
     Formats, Hash, NodeId, Role, Site, Topology,
-    keys::{HaltKey, KeyGrant, Keyring, MemoKey},
+    keys::{HaltKey, KeyGrant, Keyring},
     settlement::GenerationName,
 };
 use keelhaul_runtime::{ClusterView, Faults, Identity, Listing, NodeKey, Tls};
@@ -305,10 +305,6 @@ impl Config {
     /// Where its HTTP port is reached from another machine.
     pub(crate) fn http_address(&self) -> (&str, u16) {
         (split(&self.nodes[&self.name]).expect("addresses were checked").0, self.http_port)
-    }
-
-    pub(crate) fn memo_key(&self) -> anyhow::Result<MemoKey> {
-        from_hex(self.memo_key.as_deref().unwrap_or_default()).map(MemoKey).context("memo_key")
     }
 
     /// The halt key, and the other one that is accepted.

@@ -14,8 +14,11 @@
 //! | `survey` | what each source holds, and what is wrong with it |
 //! | `ledger`, `stopped_ledger`, `logs` | the base ledger and the sequencers' logs, as sources |
 //! | `replay` | the pass itself |
+//! | `gaps`, `annexes` | how it keeps the registry right where the log is lost |
 //! | `report` | what the operator is told |
 
+mod annexes;
+mod gaps;
 mod lease;
 mod ledger;
 mod lineage;
@@ -33,12 +36,7 @@ use anyhow::Context;
 use keelhaul_archive::StoredKeys;
 use keelhaul_disk::Disk;
 use keelhaul_ledger_format::SigningKey;
-use keelhaul_protocol::{
-    NodeId, Timestamp,
-    archive::Position,
-    keys::{Keyring, MemoKey},
-    settlement::GenerationName,
-};
+use keelhaul_protocol::{NodeId, Timestamp, archive::Position, keys::Keyring, settlement::GenerationName};
 use keelhaul_store::VenueStore;
 
 pub use crate::{
@@ -84,16 +82,11 @@ pub struct Sources<'a> {
     pub sequencer_count: usize,
     /// The API keys that it began with.
     pub initial_keys: Keyring,
-    /// What its posters seal their memos with.
-    pub memo_key: MemoKey,
     /// Whether to go on even if some key that was revoked may work again.
     pub accepts_lost_revocations: bool,
-    /// The clock of the machine that recovers. If that is wrong, the memos' word stands alone.
-    pub clock: Box<Clock>,
+    /// The operator's word on when the last id was made, which counts only if the history ends without an annex.
+    pub ids_made_by: Option<Timestamp>,
 }
-
-/// Lets so much time pass, and then says what time it is.
-pub type Clock = dyn Fn(Duration) -> Timestamp;
 
 /// The generation that a recovery has made.
 #[derive(Clone, Debug)]

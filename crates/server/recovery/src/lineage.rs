@@ -23,14 +23,11 @@ pub(crate) struct Lineage {
     pub generation: u32,
     /// For each earlier one, the last entry of its log that was kept.
     pub cuts: BTreeMap<u32, Position>,
-    /// The first and last transaction of each stretch that came from the base ledger, without its ids and streams.
+    /// The first and last transaction of each stretch that came from the base ledger, without its ids.
     /// Nothing in the backup or the tables tells those from transactions that never had any.
     pub lost: Vec<(u64, u64)>,
     /// How many keys had been revoked. The new backup has none of the entries that did so.
     pub revocation_count: u64,
-    /// The memos up to this number no longer count as signs of a lost revocation.
-    #[serde(default)]
-    pub memos_dismissed: u64,
     /// For each earlier generation, the last transaction of its tables that counts. The plan has this too.
     pub tables_kept: Vec<u64>,
 }

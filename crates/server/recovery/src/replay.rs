@@ -3,23 +3,27 @@
 //! Up to a checkpoint, only the transactions that posters or the tables still need are gathered, and the headers vouch
 //! for them. From there on the log is followed by its hash chain, and executed. Where no source has the next entry, the
 //! gap is *bridged* with bare transactions: from the Parquet tables if they have them, and else from the base ledger.
-//! After that the registry is only a good guess, so a sequencer's raw entries cannot be interpreted, until a later
-//! checkpoint makes it exact again.
+//! After that the registry goes by the batches' annexes. It may lack ids, so a sequencer's raw entries cannot be
+//! interpreted, until a later checkpoint makes it exact again.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, ensure};
-use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
+use bytes::Bytes;
+use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch, annex_key};
 use keelhaul_clearing::Seq;
-use keelhaul_ledger_format::Memo;
-use keelhaul_protocol::{
-    RequestId, Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber,
-};
-use keelhaul_sequencing::{Holes, Registry, Submitter};
+use keelhaul_protocol::{Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber};
+use keelhaul_sequencing::{Admitted, Annex, AnnexKey, Registry, Submitter};
 use keelhaul_state::{Serial, State};
 use keelhaul_store::VenueStore;
 
-use crate::{Bridged, Kept, ledger::Bodies, survey::Survey};
+use crate::{
+    Bridged, Kept,
+    annexes::{self, TabledAnnexes},
+    gaps::Gaps,
+    ledger::Bodies,
+    survey::Survey,
+};
 
 /// The history that was kept.
 pub(crate) struct Rebuilt {
@@ -83,11 +87,9 @@ struct Replay<'a, 'b> {
     /// The last entry of the old log that was reached.
     reached: Position,
     bodies: Bodies,
-    /// For each stretch that came without its ids and streams, when those ids can have been made by the log's times.
-    gaps: Vec<RangeInclusive<Timestamp>>,
-    /// The first such time, while the last transaction is in such a stretch.
-    open_gap: Option<Timestamp>,
-    holes: Holes,
+    annex_key: AnnexKey,
+    tabled: TabledAnnexes,
+    gaps: Gaps,
     checkpoint: Option<(State, Registry)>,
     kept: Kept,
 }
@@ -108,8 +110,9 @@ impl<'a, 'b> Replay<'a, 'b> {
         let begin = |store| NewBackup::begin(store, &sealed, survey.tables.file_ends()?);
         let output = store.map(begin).transpose()?;
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
-        let (bodies, gaps, holes) = Default::default();
+        let (bodies, tabled, gaps) = Default::default();
         Ok(Self {
+            annex_key: annex_key(&survey.store),
             survey,
             output,
             open: OpenBatch::after(sealed.last()),
@@ -121,8 +124,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             reached,
             bodies,
             gaps,
-            open_gap: None,
-            holes,
+            tabled,
             checkpoint: None,
             kept,
         })
@@ -132,8 +134,13 @@ impl<'a, 'b> Replay<'a, 'b> {
         BatchNumber(self.sealed.len() as u64 + 1)
     }
 
+    /// The transactions of the open batch, so far.
+    fn open_span(&self) -> RangeInclusive<Seq> {
+        Seq(self.sealed.last().map_or(0, |last| last.header.last.0) + 1)..=self.last_seq
+    }
+
     fn is_open_empty(&self) -> bool {
-        self.last_seq == self.sealed.last().map_or(Seq(0), |last| last.header.last)
+        self.open_span().is_empty()
     }
 
     /// Gathers the transactions before the checkpoint, with their results. False if some are in no archive or table.
@@ -149,10 +156,19 @@ impl<'a, 'b> Replay<'a, 'b> {
             if records.is_empty() {
                 return Ok(false);
             }
-            records.into_iter().try_for_each(|record| self.keep(record))?;
+            records.into_iter().for_each(|record| self.keep(record));
             if self.last_seq >= header.last {
                 ensure!(self.last_seq == header.last, "an entry spans the end of batch {}", header.number.0);
-                self.seal(header.root)?;
+                let mut annex = Bytes::new();
+                if self.registry.switched_at().is_some_and(|at| at < header.first) {
+                    let seal = self.survey.first_record(|end| end.batch >= header.number)?;
+                    let in_seal = seal.filter(|it| it.end.seq == header.last).map(|it| it.annex);
+                    let found = self.find_annex(in_seal.unwrap_or_default())?;
+                    annex = found
+                        .filter(|(_, it)| it.span() == self.open_span())
+                        .map_or(annexes::LOST, |it| it.0);
+                }
+                self.seal(header.root, annex)?;
             }
         }
         Ok(true)
@@ -188,14 +204,12 @@ impl<'a, 'b> Replay<'a, 'b> {
     fn take_record(&mut self, mut record: HistoryRecord) -> anyhow::Result<()> {
         if self.is_exact {
             self.survey.logs.follow(record.end.index, record.link())?;
-            let sequenced = self.admit(record.link(), &record.command)?;
+            let (sequenced, annex) = self.admit(record.link(), &record.command)?;
             ensure!(
-                sequenced == record.sequenced,
+                sequenced == record.sequenced && annex == record.annex,
                 "entry {} is not what the log makes of it",
                 record.end.index.0
             );
-        } else {
-            self.registry.assume(record.time, &record.command, &record.sequenced, record.first());
         }
         self.reached = record.end;
         self.check_results(&mut record)?;
@@ -210,7 +224,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             let submitters: Vec<_> = bundle.requests.iter().map(|it| Submitter::of(it, drop)).collect();
             self.survey.authorizer.authorize(bundle, &submitters, &self.registry);
         }
-        let sequenced = self.admit(link, &command)?;
+        let (sequenced, annex) = self.admit(link, &command)?;
         self.reached = self.registry.position();
         self.survey.logs.follow(self.reached.index, link)?;
         let (end, time, (outcomes, particulars)) = (self.reached, self.registry.time(), Default::default());
@@ -223,7 +237,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             outcomes,
             particulars,
             revocation_count: self.registry.revocation_count(),
-            annex: Default::default(),
+            annex,
         };
         record.execute(&mut self.serial)?;
         self.take(record)?;
@@ -233,9 +247,12 @@ impl<'a, 'b> Replay<'a, 'b> {
         Ok(())
     }
 
-    /// Says for each of an entry's requests whether it got sequence numbers.
-    fn admit(&mut self, link: Link, command: &Command) -> anyhow::Result<Vec<bool>> {
-        Ok(self.registry.admit(self.reached.index.next(), link, command)?.are_sequenced().collect())
+    /// Says for each of an entry's requests whether it got sequence numbers, and gives the annex of any batch that it seals.
+    fn admit(&mut self, link: Link, command: &Command) -> anyhow::Result<(Vec<bool>, Bytes)> {
+        Ok(match self.registry.admit(self.reached.index.next(), link, command)? {
+            Admitted::Sealed(_, Some(annex)) => (Vec::new(), self.annex_key.seal(&annex)),
+            admitted => (admitted.are_sequenced().collect(), Bytes::new()),
+        })
     }
 
     fn check_results(&mut self, record: &mut HistoryRecord) -> anyhow::Result<()> {
@@ -250,7 +267,11 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     fn take(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
-        if record.command == Command::Seal { self.seal_executed() } else { self.keep(record) }
+        if record.command == Command::Seal {
+            return self.seal_executed(Some(record.annex));
+        }
+        self.keep(record);
+        Ok(())
     }
 
     /// Goes some way towards the next entry that any source has, and says whether there was any way to go.
@@ -260,20 +281,26 @@ impl<'a, 'b> Replay<'a, 'b> {
         if later.is_none() && goal <= seq {
             return Ok(false);
         }
-        self.is_exact = false;
-        let batch_end = self.survey.batch_end_from(Seq(seq.0 + u64::from(self.is_open_empty())));
+        (self.is_exact, self.gaps.is_in_open_batch) = (false, true);
+        let held = Seq(seq.0 + u64::from(self.is_open_empty()));
+        let tabled = self.tabled.batch_end_from(&self.survey.tables, &self.annex_key, held);
+        let batch_end = tabled
+            .context("cannot read the store")?
+            .into_iter()
+            .chain(self.survey.batch_end_from(held))
+            .min();
         if batch_end == Some(seq) {
-            return self.seal_executed().map(|()| true);
+            return self.seal_executed(None).map(|()| true);
         }
         if let Some(record) = later.filter(|_| goal <= seq) {
             return self.take_record(record).map(|()| true);
         }
         let last = batch_end.map_or(goal, |end| end.min(goal));
         let mut records = self.read_tables(last)?;
-        records.iter_mut().try_for_each(|record| {
+        for record in &mut records {
             self.check_results(record)?;
-            self.take_bare(record.clone())
-        })?;
+            self.keep(record.clone());
+        }
         if records.is_empty() {
             // The tables may take over again only where they cannot cut a request from its id.
             let next =
@@ -302,14 +329,11 @@ impl<'a, 'b> Replay<'a, 'b> {
             return Err(self.survey.gap_after(seq));
         }
         self.note_bridged(Seq(seq.0 + transactions.len() as u64), true);
-        let mut record = HistoryRecord::of_transactions(seq, self.registry.time(), transactions);
+        let time = self.gaps.pending.last().map_or(self.registry.time(), |before| before.time);
+        let mut record = HistoryRecord::of_transactions(seq, time, transactions);
         record.execute(&mut self.serial)?;
-        self.take_bare(record)
-    }
-
-    fn take_bare(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
-        self.registry.assume(record.time, &record.command, &record.sequenced, record.first());
-        self.keep(record)
+        self.keep(record);
+        Ok(())
     }
 
     fn note_bridged(&mut self, Seq(last): Seq, from_ledger: bool) {
@@ -327,75 +351,98 @@ impl<'a, 'b> Replay<'a, 'b> {
                 && let Some((mut state, registry)) = self.survey.load(position, source)?
                 && state.root() == sealed.header.root
             {
-                self.registry.adopt(registry);
-                (self.reached, self.is_exact) = (position, true);
+                self.gaps.adopt(&registry);
+                (self.registry, self.reached, self.is_exact) = (registry, position, true);
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    fn keep(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
-        if record.outcomes.is_empty() {
-            return Ok(());
-        }
-        if self.is_lost(&record) {
-            self.registry.lose_streams(record.transactions_without_reference());
-            self.holes.add(record.first()..=record.end.seq, record.transactions_without_reference());
-            let oldest = self.registry.key_time().0.saturating_sub(RequestId::AGE_MAX.as_millis() as u64);
-            self.open_gap.get_or_insert(Timestamp(oldest));
-        } else if let Some(oldest) = self.open_gap.take() {
-            let newest = record.time.0.saturating_add(RequestId::LEAD_MAX.as_millis() as u64);
-            self.gaps.push(oldest..=Timestamp(newest));
-        }
+    fn keep(&mut self, record: HistoryRecord) {
         self.open.add(&record);
         self.last_seq.0 += record.outcomes.len() as u64;
-        if let Some(output) = &mut self.output {
+        if self.is_exact { self.write(record) } else { self.gaps.pending.push(record) }
+    }
+
+    fn write(&mut self, record: HistoryRecord) {
+        if let Some(output) = self.output.as_mut().filter(|_| !record.outcomes.is_empty()) {
             output.push(record);
         }
-        Ok(())
     }
 
-    /// Whether this recovery or an earlier one took some of a record from the base ledger, and the registry may not know.
-    fn is_lost(&self, record: &HistoryRecord) -> bool {
-        let mut lost = self.survey.lineage.lost.iter().copied().chain(self.kept.lost());
-        !self.is_exact
-            && lost.any(|(first, last)| first <= record.end.seq.0 && record.first().0 <= last)
-            && record.transactions_without_reference().next().is_some()
+    /// The open batch's annex, sealed and opened, or else that of a longer batch which began alike.
+    fn find_annex(&mut self, in_seal: Bytes) -> anyhow::Result<Option<(Bytes, Annex)>> {
+        let (batch, key, sealed) = (self.open_span(), self.annex_key, BatchNumber(self.sealed.len() as u64));
+        let covers =
+            |annex: &Annex| annex.span().start() == batch.start() && annex.span().end() >= batch.end();
+        let open = |bytes: Bytes| key.open(&bytes).filter(covers).map(|annex| (bytes, annex));
+        if !in_seal.is_empty() {
+            return Ok(open(in_seal));
+        }
+        let tabled = self.tabled.of(&self.survey.tables, &key, &batch).context("cannot read the store")?;
+        let (has_none, found) = (tabled.as_ref().is_some_and(Bytes::is_empty), tabled.and_then(open));
+        if has_none
+            || found.as_ref().is_some_and(|(_, annex)| annex.span() == batch)
+            || *batch.end() > self.survey.anchors.last()
+        {
+            return Ok(found);
+        }
+        let published =
+            self.bodies.annex(self.survey.ledger, sealed).context("cannot read the base ledger")?;
+        Ok(published.and_then(open).or(found))
     }
 
-    fn seal_executed(&mut self) -> anyhow::Result<()> {
+    /// Has the registry end a batch that it has not seen the log end, and gives the annex that the batch is to have.
+    fn seal_registry(&mut self, in_seal: Option<Bytes>) -> anyhow::Result<Bytes> {
+        // An earlier recovery has dropped all entries without transactions, but has also sealed all its batches.
+        let is_whole = in_seal.is_none() && !self.gaps.is_in_open_batch;
+        let found = self.find_annex(in_seal.unwrap_or_default())?;
+        let (annex, from_ledger) = (found.as_ref().map(|(_, annex)| annex), Vec::from_iter(self.kept.lost()));
+        let (records, remade) =
+            self.gaps.seal(&mut self.registry, annex, is_whole, [&from_ledger, &self.survey.lineage.lost]);
+        records.into_iter().for_each(|record| self.write(record));
+        Ok(match (found, remade) {
+            (Some((sealed, annex)), _) if annex.span() == self.open_span() => sealed,
+            (None, Some(_)) if !is_whole => annexes::LOST,
+            (_, remade) => remade.map(|annex| self.annex_key.seal(&annex)).unwrap_or_default(),
+        })
+    }
+
+    /// Ends the open batch. If the record of its seal survives, this is the annex in that.
+    fn seal_executed(&mut self, in_seal: Option<Bytes>) -> anyhow::Result<()> {
         if self.is_open_empty() {
             return Ok(());
         }
         let root = self.serial.root();
         let is_last = self.survey.batches.keys().next_back() == Some(&self.open_number());
-        let is_sealed_here = self.registry.position().batch == self.open_number();
+        let is_sealed_here = self.registry.sealed() == self.last_seq;
         if is_last
             && is_sealed_here
-            && self.is_exact
             && self.output.is_none()
             && self.kept.lost().next().is_none()
+            && !self.gaps.has_losses()
         {
             self.checkpoint = Some((self.serial.state().clone(), self.registry.clone()));
         }
-        self.seal(root)
+        let annex = if is_sealed_here { in_seal.unwrap_or_default() } else { self.seal_registry(in_seal)? };
+        self.seal(root, annex)
     }
 
-    fn seal(&mut self, root: keelhaul_protocol::Hash) -> anyhow::Result<()> {
+    fn seal(&mut self, root: keelhaul_protocol::Hash, annex: Bytes) -> anyhow::Result<()> {
         assert!(!self.is_open_empty(), "no batch is empty");
-        let batch = self.open.seal(self.last_seq).finished(self.sealed.last(), root);
+        let batch = self.open.seal(self.last_seq, &annex).finished(self.sealed.last(), root);
         self.sealed.push(batch);
         self.survey.ensure_agrees(&batch.header)?;
         self.output
             .as_mut()
-            .map_or(Ok(()), |output| output.seal(batch, Default::default()))
+            .map_or(Ok(()), |output| output.seal(batch, annex))
             .context("cannot write to the store")
     }
 
     fn finish(mut self) -> anyhow::Result<Rebuilt> {
         self.survey.logs.ensure_none_committed_after(self.reached.index)?;
-        self.seal_executed()?;
+        self.seal_executed(None)?;
         let last = self.last_seq;
         assert!(last >= self.survey.last_shown().1, "the pass ends only when no source shows more");
         self.kept.is_end_known = self.survey.logs.end_at(self.reached.index);
@@ -403,36 +450,14 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.survey.ensure_store_ends_by(last)?;
 
         let Self { survey, mut registry, mut serial, sealed, .. } = self;
+        let closed_through = self.gaps.finish(&mut registry, survey.ids_made_by);
+        (self.kept.streams_lost_through, self.kept.are_all_ids_lost) =
+            (closed_through.map(|it| it.0), registry.are_all_ids_lost());
         survey.complete_keys(&mut registry)?;
         ensure!(
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"
         );
-        // An id in a new gap may still be ahead of the clocks. It must be in the past before the new log has a stamp, as
-        // that ends every span. A rehearsal makes no log.
-        let must_wait = self.output.is_some() && self.kept.lost().next().is_some();
-        let now = (survey.clock)(if must_wait { RequestId::LEAD_MAX } else { Duration::ZERO });
-        self.gaps.extend(self.open_gap.map(|oldest| oldest..=now));
-        if !self.gaps.is_empty() {
-            registry.doubt_ids(self.gaps);
-            let lost = Vec::from_iter(survey.lineage.lost.iter().copied().chain(self.kept.lost()));
-            let references =
-                survey.memos.references(survey.ledger, &lost).context("cannot read the base ledger")?;
-            registry.lose_ids(references.id_times());
-            references.other_last_ids(now).for_each(|made_at| registry.doubt_last_id(made_at));
-            registry.lose_openings(references.opened);
-        }
-        if !self.is_exact {
-            // The log's time stands still after a jump that was taken back, so only a later one was a stamp.
-            let (time, key_time) = (registry.time(), registry.key_time());
-            let stamps = survey.memos.times.iter().filter(|&&told| told > time).chain([&key_time]);
-            let untold_ms = self.kept.lost().next().map_or(0, |_| Memo::TIME_STEP_MS);
-            stamps.for_each(|stamp| registry.lose_refusals(Timestamp(stamp.0.saturating_add(untold_ms))));
-        }
-        if !self.is_exact || !self.kept.is_end_known {
-            registry.lose_closed(&survey.memos.closed);
-        }
-        registry.lose_history(self.holes);
         let time = registry.key_time();
         let start = match self.output {
             Some(output) => output.finish(serial.state(), registry).context("cannot write to the store")?,

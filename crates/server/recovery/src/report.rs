@@ -44,12 +44,16 @@ pub struct Kept {
     pub root: String,
     /// The stretches that neither the backup nor any disk had.
     pub bridged: Vec<Bridged>,
+    /// The last transaction that came from the base ledger without an annex, so that streams are closed.
+    pub streams_lost_through: Option<u64>,
+    /// Whether no id is taken, since nothing shows when the ids of such transactions were made.
+    pub are_all_ids_lost: bool,
     /// The requests that a sequencer holds after the last transaction.
     pub left_out: Vec<LeftOut>,
 }
 
 impl Kept {
-    /// The first and last transaction of each stretch that came without its times, ids and streams.
+    /// The first and last transaction of each stretch that came without its ids.
     pub(crate) fn lost(&self) -> impl Iterator<Item = (u64, u64)> {
         self.bridged.iter().filter(|it| it.from_ledger).map(|it| (it.first, it.last))
     }
@@ -190,10 +194,24 @@ impl fmt::Display for Kept {
             let source = match from_ledger {
                 false => "the Parquet tables",
                 true => {
-                    "the base ledger, which has no times, ids or streams. A request that may repeat some of them gets `unavailable`, and its broker must look in the log"
+                    "the base ledger, which has no ids. An id of their time gets `unavailable`, and its broker must look in the log"
                 }
             };
             writeln!(formatter, "Transactions {first} to {last} came from {source}.")?;
+        }
+        if let Some(last) = self.streams_lost_through {
+            writeln!(
+                formatter,
+                "Some up to {last} have no annex to say which streams they were on. Their brokers' streams are closed if they \
+                 may have been, and a new one may need a name that begins with `after-{last}-`."
+            )?;
+        }
+        if self.are_all_ids_lost {
+            writeln!(
+                formatter,
+                "Nothing shows when the last lost id was made, so EVERY id gets `unavailable`. Run this with --ids-made-by \
+                 and the latest time that the old venue's clocks can have shown, plus 10 s."
+            )?;
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
 use keelhaul_protocol::{
-    Role,
+    Role, Timestamp,
     archive::Position,
     chain::Link,
     keys::Keyring,
@@ -19,16 +19,13 @@ use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
 use crate::{
-    Clock, Condition, Folder, Report, Sources,
-    ledger::{Anchors, Memos},
+    Condition, Folder, Report, Sources,
+    ledger::Anchors,
     lineage::{self, Lineage},
     logs::{Log, Logs},
 };
 
 const WAY_OUT: &str = "take that source away only if you accept the loss";
-/// A thief who poses as a poster can leave any count in a memo. So a recovery that accepts the loss makes up for no more
-/// than these on the word of the memos alone, and has later ones pass over those that tell of more.
-const UNPROVEN_REVOCATIONS_MAX: u64 = 1_024;
 
 /// The sources of one generation, opened.
 pub(crate) struct Survey<'a> {
@@ -37,8 +34,7 @@ pub(crate) struct Survey<'a> {
     pub store: VenueStore,
     pub ledger: &'a mut dyn crate::BaseLedger,
     pub anchors: Anchors,
-    pub memos: Memos,
-    pub clock: &'a Clock,
+    pub ids_made_by: Option<Timestamp>,
     pub tables: Tables,
     /// The backup, and then each archive's folder, with their names.
     pub archives: Vec<(String, Remains)>,
@@ -71,7 +67,6 @@ impl<'a> Survey<'a> {
             ),
             Err(error) => report.note("ledger", Condition::Missing, error),
         }
-        let memos = anchors.is_ok().then(|| Memos::read(sources.ledger, &sources.memo_key)).transpose();
         let marked = lineage::marked_generation(&sources.store)
             .inspect_err(|error| report.note("store", Condition::Missing, format!("{error:#}")))?;
         if marked.is_none() {
@@ -116,15 +111,13 @@ impl<'a> Survey<'a> {
         }
         objection?;
         let anchors = anchors.context("cannot read the base ledger")?;
-        let memos = memos.context("cannot read the base ledger")?.unwrap_or_default();
         let batches = join_headers(&archives, &anchors, sources.ledger)?;
         Ok(Self {
             lineage,
             store,
             ledger: &mut *sources.ledger,
             anchors,
-            memos,
-            clock: &sources.clock,
+            ids_made_by: sources.ids_made_by,
             tables,
             archives,
             logs: Logs::new(logs, sources.sequencer_count),
@@ -237,18 +230,13 @@ impl<'a> Survey<'a> {
         }
         let counts = self.archives.iter().map(|(_, remains)| remains.revocation_count);
         let others = [keys.revocation_count, self.tables.revocation_count, self.lineage.revocation_count];
-        let (known, proven) = (registry.revocation_count(), counts.chain(others).fold(0, u64::max));
-        let told = Vec::from_iter(self.memos.revocations_after(self.lineage.memos_dismissed));
-        let shown = told.iter().map(|&(_, count)| count).fold(proven, u64::max);
+        let (known, shown) = (registry.revocation_count(), counts.chain(others).fold(0, u64::max));
         ensure!(
             known >= shown || self.accepts_lost_revocations,
             "only {known} of the {shown} keys that were revoked are known, so another would work again; bring an older copy \
              of keys/ or of the backup, or give --accept-lost-revocations and revoke it again before brokers can connect"
         );
-        let most = known.max(proven) + UNPROVEN_REVOCATIONS_MAX;
-        registry.make_up_revocations(shown.min(most));
-        let dismissed = told.into_iter().rfind(|&(_, count)| count > most);
-        self.lineage.memos_dismissed = dismissed.map_or(self.lineage.memos_dismissed, |(number, _)| number);
+        registry.make_up_revocations(shown);
         self.lineage.revocation_count = registry.revocation_count();
         Ok(())
     }

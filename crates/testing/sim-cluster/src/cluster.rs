@@ -20,7 +20,7 @@ use keelhaul_poster::{Compression, Poster, Signer, Signing};
 use keelhaul_protocol::{
     Fatal, NodeId, Report, Role,
     api::Failure,
-    keys::{HaltKey, KeyGrant, KeyProof, Keyring, MemoKey},
+    keys::{HaltKey, KeyGrant, KeyProof, Keyring},
     ledger::{Author, Request, Response},
 };
 use keelhaul_recovery::Leaseholder;
@@ -274,7 +274,6 @@ impl Cluster {
     }
 }
 
-pub const MEMO_KEY: MemoKey = MemoKey([9; 32]);
 const HALT_KEY: HaltKey = HaltKey([9; 32]);
 
 /// Every simulated client uses the venue's key, which may act for any broker.

@@ -8,9 +8,9 @@ use super::*;
 use crate::process::paths_under;
 
 /// A running venue, in which the brokers 1 and 2 have money.
-struct Desk {
+pub(super) struct Desk {
     cluster: LocalCluster,
-    connection: Connection,
+    pub(super) connection: Connection,
 }
 
 impl Desk {
@@ -26,7 +26,7 @@ impl Desk {
         desk
     }
 
-    fn resume(venue: &Venue) -> Self {
+    pub(super) fn resume(venue: &Venue) -> Self {
         let cluster = venue.start();
         Self { connection: Connection::new(&cluster.manifest()), cluster }
     }
@@ -44,7 +44,7 @@ impl Desk {
     }
 
     /// Asks until the answer is no error.
-    fn insist(&self, broker: u16, path: &str, body: Option<Value>) -> Value {
+    pub(super) fn insist(&self, broker: u16, path: &str, body: Option<Value>) -> Value {
         let mut answer = Value::Null;
         until(path, || {
             answer = self.ask(broker, path, body.clone());
@@ -53,12 +53,12 @@ impl Desk {
         answer
     }
 
-    fn pay(&self, broker: u16, reference: Value, amounts: &[u64]) -> Value {
+    pub(super) fn pay(&self, broker: u16, reference: Value, amounts: &[u64]) -> Value {
         self.insist(broker, "transactions", Some(payments(broker, reference, amounts)))
     }
 
     /// Waits until a request is final and stored, and gives its last sequence number.
-    fn settle(&self, answer: &Value) -> u64 {
+    pub(super) fn settle(&self, answer: &Value) -> u64 {
         let last =
             answer["results"].as_array().unwrap().last().unwrap()["seq"].as_str().unwrap().parse().unwrap();
         await_settlement(&self.connection, last);
@@ -66,7 +66,7 @@ impl Desk {
     }
 
     /// Asserts that the venue says that it cannot know, and not merely that it is busy or starting.
-    fn assert_unknown(&self, path: &str, body: Option<Value>) {
+    pub(super) fn assert_unknown(&self, path: &str, body: Option<Value>) {
         until(path, || {
             let answer = self.ask(1, path, body.clone());
             let code = answer["error"]["code"].as_str().unwrap_or_default();
@@ -79,16 +79,16 @@ impl Desk {
     }
 }
 
-fn new_id() -> String {
+pub(super) fn new_id() -> String {
     static COUNT: AtomicU64 = AtomicU64::new(0);
     RequestId::new(Timestamp::now().0, COUNT.fetch_add(1, Ordering::Relaxed).into()).to_string()
 }
 
-fn on(stream: &str, first: u64) -> Value {
+pub(super) fn on(stream: &str, first: u64) -> Value {
     json!({"stream": stream, "first": first})
 }
 
-fn payments(broker: u16, mut reference: Value, amounts: &[u64]) -> Value {
+pub(super) fn payments(broker: u16, mut reference: Value, amounts: &[u64]) -> Value {
     let from = 10 * broker;
     let payment =
         |amount| json!({"op": "transfer", "from": from, "to": from + 1, "asset": 1, "amount": amount});
@@ -138,14 +138,10 @@ fn a_reference_from_a_gap_is_not_denied_and_to_ask_for_it_harms_no_archive() {
     };
     let desk = with_gap(&venue, |desk| desk.pay(1, on("desk", 1), &[1, 2]), in_gap, after);
 
-    for path in [&format!("requests/{}", id.get().unwrap()), "streams/late/2", "streams/desk/4"] {
-        desk.assert_unknown(path, None);
-    }
-    until("a resend is answered", || {
-        desk.ask(1, "transactions", Some(payments(1, on("desk", 3), &[5, 6])))["error"]["code"]
-            == "already_applied"
-    });
-    for (number, amount) in [(2, "2"), (5, "9")] {
+    desk.assert_unknown(&format!("requests/{}", id.get().unwrap()), None);
+    assert_eq!(desk.pay(1, on("desk", 3), &[5, 6])["replayed"], true);
+    assert_eq!(desk.insist(1, "streams/late/2", None)["amount"], "8");
+    for (number, amount) in [(2, "2"), (4, "6"), (5, "9")] {
         assert_eq!(desk.insist(1, &format!("streams/desk/{number}"), None)["amount"], amount);
     }
     for path in ["streams/desk/0", "streams/desk/6"] {
@@ -157,7 +153,7 @@ fn a_reference_from_a_gap_is_not_denied_and_to_ask_for_it_harms_no_archive() {
 }
 
 #[test]
-fn a_stream_that_a_gap_may_have_used_says_so_and_all_others_go_on() {
+fn every_stream_goes_on_after_a_gap_and_its_resends_get_their_results() {
     let venue = Venue::new();
     let before = |desk: &Desk| {
         desk.pay(2, on("idle", 1), &[1]);
@@ -170,16 +166,16 @@ fn a_stream_that_a_gap_may_have_used_says_so_and_all_others_go_on() {
     };
     let desk = with_gap(&venue, before, in_gap, |desk| desk.pay(1, on("busy", 2), &[7]));
 
-    for path in ["streams/desk", "streams/desk/2", "streams/late", "streams/late/1"] {
-        desk.assert_unknown(path, None);
+    for (stream, first, amounts) in [("desk", 1, &[2][..]), ("desk", 2, &[5, 6]), ("late", 1, &[3, 4])] {
+        assert_eq!(desk.pay(1, on(stream, first), amounts)["replayed"], true);
+        let other = Some(payments(1, on(stream, first), &[8]));
+        until("it conflicts", || {
+            desk.ask(1, "transactions", other.clone())["error"]["code"] == "stream_conflict"
+        });
     }
-    for (stream, first, amount) in
-        [("desk", 2, 8), ("desk", 4, 8), ("late", 1, 3), ("late", 1, 8), ("late", 3, 8)]
+    for (broker, stream, next) in
+        [(2, "idle", 2), (1, "busy", 3), (1, "desk", 4), (1, "late", 3), (1, "new", 1)]
     {
-        desk.assert_unknown("transactions", Some(payments(1, on(stream, first), &[amount])));
-    }
-    assert_eq!(desk.pay(1, on("desk", 1), &[2])["replayed"], true);
-    for (broker, stream, next) in [(2, "idle", 2), (1, "busy", 3), (1, "new", 1), (1, "new", 2)] {
         assert_eq!(
             desk.insist(broker, &format!("streams/{stream}"), None)["next"].to_string().trim_matches('"'),
             next.to_string()

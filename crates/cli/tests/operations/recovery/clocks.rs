@@ -47,7 +47,6 @@ fn a_gap_keeps_its_ids_and_no_others_whatever_the_clock_of_the_machine_that_reco
     });
 }
 
-/// Nothing tells such an id from one that the gap has, if a thief has left its memo out.
 #[test]
 fn a_recovery_at_once_after_a_gap_doubts_an_id_that_led_by_all_that_is_allowed_and_no_fresh_one() {
     let id_at = |ms| RequestId::new(Timestamp::now().0 + ms, rand::random()).to_string();
@@ -56,10 +55,9 @@ fn a_recovery_at_once_after_a_gap_doubts_an_id_that_led_by_all_that_is_allowed_a
         post(cluster, 0, None, "/v1/transactions", body)
     };
     let venue = Venue::new();
-    let (cluster, id) = (venue.start(), id_at(0));
-    until("it is applied", || send(&cluster, &id)["results"][0]["seq"] == "1");
+    let (cluster, ahead) = (venue.start(), id_at(RequestId::LEAD_MAX.as_millis() as u64));
+    until("it is applied", || send(&cluster, &ahead)["results"][0]["seq"] == "1");
     await_settlement(&Connection::new(&cluster.manifest()), 1);
-    let ahead = id_at(RequestId::LEAD_MAX.as_millis() as u64);
     drop(cluster);
     venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
     for folder in ["store/backup", "store/transactions"] {

@@ -177,21 +177,13 @@ fn a_file_that_only_the_ledger_remembers_is_not_applied_again_though_a_new_one_i
     await_settlement(&Connection::new(&cluster.manifest()), 3_000);
     drop(cluster);
     lose_all_but_the_ledger(&venue);
-    // The second recovery finds the file's transactions in the tables, with no stream.
+    // The second recovery has the tables that were made from the first one's findings.
     for (name, kept_through) in [("second.jsonl", 3_000), ("third.jsonl", 6_000)] {
         assert_eq!(kept(&venue.recover()), kept_through);
         let cluster = venue.start();
-        // By chance it has a payment that an earlier file had, so its sender has to say that it is new.
-        let submit = format!("submit {name} --cluster cluster.json");
-        let said = failure(Command::new(PROGRAM).args(submit.split(' ')).current_dir(&venue.dir));
-        let (_, lost) = said.trim_end().split_once("--abandon ").unwrap();
-        keelhaul(&venue.dir, &format!("{submit} --abandon {lost}"));
-        let mut again = Command::new(PROGRAM);
-        again
-            .args("submit first.jsonl --cluster cluster.json --patience 5".split(' '))
-            .current_dir(&venue.dir);
-        let reason = failure(&mut again);
-        assert!(reason.contains("may have been applied"), "{reason}");
+        for name in [name, "first.jsonl"] {
+            keelhaul(&venue.dir, &format!("submit {name} --cluster cluster.json"));
+        }
         await_settlement(&Connection::new(&cluster.manifest()), kept_through + 3_000);
         drop(cluster);
         venue.destroy(&[SEQUENCERS, ARCHIVES].concat());

@@ -8,6 +8,7 @@ mod generations;
 mod holes;
 mod losses;
 mod refusals;
+mod upgraded;
 
 use std::{
     fs,

@@ -16,7 +16,6 @@ use crate::{
     block_writer::POLL_PERIOD,
     records::{self, ReadError},
     scrub::Scrub,
-    storage::Storage,
 };
 
 /// By then every source of blocks has been asked several times.
@@ -106,7 +105,7 @@ impl Archive {
         let (took, snapshot) = (self.refill.took(now), manifest.position.index.0);
         tracing::info!(?took, snapshot, is_short, "refilled from the store");
         self.compactor.abandon()?;
-        self.storage = Storage::start_over(&manifest, is_short, &mut self.files, self.storage.settings, now)?;
+        self.storage = self.storage.start_over(&manifest, is_short, &mut self.files, now)?;
         self.storage.batches.votes.note_sole_voters(&self.topology);
         // It may hold less than before, and must not pass for healthy on the strength of what it had.
         (self.catch_up, self.scrub, self.damaged_file) = (CatchUp::default(), Scrub::default(), None);

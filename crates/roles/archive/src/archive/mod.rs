@@ -31,11 +31,14 @@ use crate::{
     scrub::Scrub,
     server::{DeltaCache, Responder, Server},
     settings::Settings,
-    storage::Storage,
+    storage::{Storage, annexes::annex_key},
 };
 
 /// How often it prunes, and tells the sequencers what they may prune.
 const RELEASE_PERIOD: Duration = Duration::from_secs(1);
+
+/// The most annexes that the historian is fed in one turn. Each can take two reads of the disk.
+const TURN_ANNEXES: usize = 16;
 
 /// The archive role.
 pub struct Archive {
@@ -85,7 +88,7 @@ impl Archive {
     ) -> io::Result<Self> {
         let disk_watch = DiskWatch::new(&*disk);
         let mut files = Files::new(disk);
-        let mut storage = Storage::open(&mut files, settings, Time::ZERO)?;
+        let mut storage = Storage::open(&mut files, settings, annex_key(&store), Time::ZERO)?;
         storage.batches.votes.note_sole_voters(topology);
         Ok(Self {
             id,
@@ -284,6 +287,11 @@ impl Archive {
         self.disk_watch.is_low() || self.log_cramped_at.is_some_and(|at| now < at + REPORT_TIMEOUT)
     }
 
+    /// One is also due at once after the switch, since it is all that can stand in for the annexes that earlier batches lack.
+    fn needs_snapshot(&self, now: Time) -> bool {
+        self.is_pressed(now) || self.storage.registry.switched_at() > Some(self.backup.snapshot.seq)
+    }
+
     fn fetch_blocks(&mut self, io: &mut dyn Io) -> Time {
         if self.disk_watch.is_exhausted() {
             return Time::MAX;
@@ -317,7 +325,7 @@ impl Archive {
     fn back_up(&mut self, now: Time) -> Result<Time, Fatal> {
         let reviewed = self.backup.review(&self.storage, &mut self.files, &self.peers, now);
         self.tolerate(reviewed)?;
-        if self.is_pressed(now) {
+        if self.needs_snapshot(now) {
             self.backup.hasten_snapshot(self.storage.checkpoints.newest.position.index);
         }
         self.backup.advance(&self.storage, &self.files, &self.peers, now)
@@ -346,6 +354,7 @@ impl Archive {
             .map(|it| self.historian.feed(it))
             .transpose()?
             .is_some();
+        let has_more_annexes = self.feed_annexes()?;
         // It stores nothing that a recovery could lose.
         let backed_up = self.backup.confirmed.position.seq;
         let due = self.historian.advance(backed_up, |first| self.storage.range_end(first), io.now());
@@ -354,7 +363,18 @@ impl Archive {
         }
         // What it has just learnt of the store may make it want more, but damage is not read again at once.
         let wants_more = self.historian.wanted().is_some() && (is_fed || self.damaged_file.is_none());
-        Ok(if wants_more { io.now() } else { due })
+        Ok(if wants_more || has_more_annexes { io.now() } else { due })
+    }
+
+    /// Gives the historian some of the annexes that it wants, and says whether there may be more.
+    fn feed_annexes(&mut self) -> Result<bool, Fatal> {
+        for _ in 0..TURN_ANNEXES {
+            let Some(wanted) = self.historian.wanted_annex() else { return Ok(false) };
+            let read = self.storage.annex_of(wanted, &mut self.files);
+            let Some((last, annex)) = self.tolerate(read)?.flatten() else { return Ok(false) };
+            self.historian.feed_annex(wanted, last, annex);
+        }
+        Ok(true)
     }
 
     /// Works towards the next checkpoint, and says when to look again.
@@ -364,7 +384,7 @@ impl Archive {
         if !has_room && !self.compactor.task.is_busy() {
             return Ok(Time::MAX);
         }
-        let is_urgent = self.is_pressed(now);
+        let is_urgent = self.needs_snapshot(now);
         let made = self.compactor.advance(&mut self.storage, &mut self.files, is_urgent, now);
         if let Some(manifest) = self.tolerate(made)?.flatten() {
             let (seq, bytes) = (manifest.position.seq.0, manifest.state().end);

@@ -41,7 +41,7 @@ const HASHING: &str = "hashing cannot fail";
 pub struct Batch {
     /// Its header.
     pub header: Header,
-    /// The size of its transactions and all before them.
+    /// The size of its transactions and its annex, and of all before them.
     pub total_bytes: u64,
 }
 
@@ -95,7 +95,8 @@ impl OpenBatch {
     }
 
     /// Ends it with a transaction, gives its draft, and begins the next.
-    pub fn seal(&mut self, last: Seq) -> Batch {
+    pub fn seal(&mut self, last: Seq, annex: &[u8]) -> Batch {
+        self.total_bytes += annex.len() as u64;
         let [transactions_hash, results_hash] = self.digests.each_mut().map(|digest| {
             digest.flush().expect(HASHING);
             std::mem::take(digest.get_mut()).finalize().into()
@@ -160,7 +161,7 @@ impl Batches {
     pub fn take(&mut self, entry: &HistoryRecord, sealed: bool, now: Time) {
         self.open.add(entry);
         if sealed {
-            let batch = self.open.seal(entry.end.seq);
+            let batch = self.open.seal(entry.end.seq, &entry.annex);
             self.drafts.push_back(Draft { batch, log_hash: entry.end.hash, sealed_at: now });
             self.count_at = Time::ZERO;
         }

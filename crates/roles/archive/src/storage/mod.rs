@@ -7,6 +7,7 @@
 //! A restart loads the newest checkpoint's manifest and takes in the later blocks again, from its own
 //! files, up to the first that is missing or damaged. The rest is fetched like any new block.
 
+pub(crate) mod annexes;
 pub(crate) mod batches;
 pub(crate) mod checkpoint;
 mod root_votes;
@@ -15,6 +16,7 @@ pub(crate) mod split;
 
 use std::{collections::VecDeque, io, time::Duration};
 
+use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Time,
@@ -23,7 +25,7 @@ use keelhaul_protocol::{
     history::ExecutedBundle,
     log::{Command, LogIndex},
 };
-use keelhaul_sequencing::Registry;
+use keelhaul_sequencing::{Admitted, AnnexKey, Registry};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -62,6 +64,7 @@ pub(crate) struct Recent {
     pub change: WritesRecord,
     /// Its transactions, if it has any.
     pub bundle: Option<ExecutedBundle>,
+    annex: Bytes,
 }
 
 impl Recent {
@@ -72,6 +75,7 @@ impl Recent {
 
 pub(crate) struct Storage {
     pub settings: Settings,
+    annex_key: AnnexKey,
     pub registry: Registry,
     pub batches: Batches,
     pub checkpoints: Checkpoints,
@@ -98,7 +102,7 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub fn open(files: &mut Files, settings: Settings, now: Time) -> io::Result<Self> {
+    pub fn open(files: &mut Files, settings: Settings, annex_key: AnnexKey, now: Time) -> io::Result<Self> {
         files.block_writer.catch_up(files.disk.as_mut())?;
         let (manifest, registry) = Manifest::load_newest(files)?;
         let unpruned = Floors { history: LogIndex(0), writes: manifest.position.index, is_short: false };
@@ -108,6 +112,7 @@ impl Storage {
         finished.iter_mut().for_each(|segment| segment.finished_at = now);
         let mut storage = Self {
             settings,
+            annex_key,
             registry,
             batches: Batches::new(manifest.batch, manifest.published_bytes),
             finished,
@@ -139,10 +144,10 @@ impl Storage {
 
     /// Sets every later checkpoint aside, and opens the files from one whose own files are all there.
     pub fn start_over(
+        &self,
         manifest: &Manifest,
         is_short: bool,
         files: &mut Files,
-        settings: Settings,
         now: Time,
     ) -> io::Result<Self> {
         files.block_writer.catch_up(files.disk.as_mut())?;
@@ -159,7 +164,7 @@ impl Storage {
             FLOORS,
             &Floors { history: manifest.floor().index, writes: manifest.position.index, is_short },
         )?;
-        Self::open(files, settings, now)
+        Self::open(files, self.settings, self.annex_key, now)
     }
 
     /// Takes in some of the blocks that the files hold beyond the tail. False if there are none.
@@ -318,6 +323,11 @@ impl Storage {
         let end = self.position();
         assert_eq!(end.seq.0 - before.seq.0, outcomes.len() as u64, "each transaction has one outcome");
         let sequenced = admitted.are_sequenced().collect();
+        let annex = if let Admitted::Sealed(_, Some(annex)) = admitted {
+            self.annex_key.seal(&annex)
+        } else {
+            Bytes::new()
+        };
         let entry = HistoryRecord {
             end,
             previous: link.previous,
@@ -327,18 +337,21 @@ impl Storage {
             outcomes,
             particulars,
             revocation_count: self.registry.revocation_count(),
-            annex: bytes::Bytes::new(),
+            annex: annex.clone(),
         };
         let sealed = end.batch > before.batch;
         let (change, bytes_before) =
             (WritesRecord { end, previous: link.previous, sealed, writes }, self.tail.segment.block_bytes());
         self.tail.push(&entry, &change);
         self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
-        self.remember(Recent { change, bundle: entry.executed() });
+        self.remember(Recent { change, bundle: entry.executed(), annex });
         self.batches.take(&entry, sealed, now);
         let segment = &self.tail.segment;
+        // A snapshot must follow the last batch that has no annex.
+        let is_switch = self.registry.switched_at() > Some(segment.start.seq);
         Ok(entry.command == Command::Seal
-            && (segment.block_bytes() >= self.settings.segment_bytes
+            && (is_switch
+                || segment.block_bytes() >= self.settings.segment_bytes
                 || end.batch.0 - segment.start.batch.0 >= self.settings.segment_batches))
     }
 

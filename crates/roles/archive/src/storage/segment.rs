@@ -74,7 +74,7 @@ impl HistoryRecord {
     }
 
     /// The requests whose transactions got sequence numbers.
-    pub(crate) fn submissions(&self) -> impl Iterator<Item = (Option<&Reference>, &Packed<Transaction>)> {
+    pub fn submissions(&self) -> impl Iterator<Item = (Option<&Reference>, &Packed<Transaction>)> {
         let requests = self.command.requests().iter().zip(&self.sequenced);
         requests.filter_map(|(request, &is_sequenced)| request.submission().filter(|_| is_sequenced))
     }

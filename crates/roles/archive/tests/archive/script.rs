@@ -76,7 +76,7 @@ impl Script {
                 state.apply(&write);
                 commitment.touch(&write);
             }
-            if let Admitted::Sealed(batch) = admitted {
+            if let Admitted::Sealed(batch, _) = admitted {
                 commitment.update(&state, usize::MAX);
                 let (partitions, catalog) = (commitment.partition_roots(), commitment.catalog_root());
                 script.seal(ShardRoots {

@@ -177,6 +177,17 @@ impl<Ticket> Admission<Ticket> {
         }
     }
 
+    /// Counts against a broker's shares what it adds to the annexes without a transaction, unless it is over one.
+    pub fn charge(&mut self, id: BrokerId, bytes: u64) -> Result<(), Failure> {
+        let broker = self.brokers.entry(id).or_insert_with(|| Broker::new(self.call_times.unmeasured()));
+        if id != BrokerId::VENUE {
+            self.shares.check(&broker.holding)?;
+        }
+        broker.holding.add_sequenced(0, bytes, 0);
+        self.shares.add_backlog(bytes);
+        Ok(())
+    }
+
     /// What waits in a broker's queue.
     pub fn queued(&self, broker: BrokerId) -> impl Iterator<Item = &Job<Ticket>> {
         self.brokers.get(&broker).into_iter().flat_map(|broker| &broker.queue).map(|(job, _)| job)

@@ -55,6 +55,12 @@ impl<Ticket> Gateway<Ticket> {
             }
             _ => self.cluster.lack_of_room(Growth::of(&job.task), now),
         };
+        let refusal = refusal.or_else(|| match &job.task {
+            Task::FileRun(change, _) => {
+                self.admission.charge(change.stream().broker, job.task.bytes() as u64).err()
+            }
+            _ => None,
+        });
         if let Some(failure) = refusal {
             return self.refuse_unless_duplicate(job, failure, io);
         }
@@ -254,6 +260,9 @@ impl<Ticket> Gateway<Ticket> {
             ),
             Disposition::TooManyIds => Code::Overloaded
                 .because("this broker has used too many ids in the last minute: put more in each request, or use a stream"),
+            Disposition::TooManyRuns => {
+                Code::Overloaded.because("this broker has begun or ended too many runs since the last batch")
+            }
             Disposition::TooManyKeys => Code::Forbidden.because("too many keys are in force; revoke one first"),
             Disposition::Halted => halted(),
         };
@@ -268,6 +277,7 @@ fn halted() -> Failure {
 pub(super) fn may_repeat() -> Failure {
     Code::Unavailable.because(
                 "these numbers may have been applied, in a stretch that was recovered without its streams, and to wait will \
-                 not help: look for the transactions in /v1/log, and send only those that are not there, with an id or on a new stream",
+                 not help: look for the transactions in /v1/log, and send only those that are not there, with an id or on a new stream. \
+                 If a new name is refused too, begin it with `after-N-`, where N is the number of the latest transaction",
             )
 }

@@ -128,7 +128,7 @@ fn an_old_id_is_said_to_have_expired_only_if_the_history_shows_it() {
 fn an_id_that_a_recovery_may_have_lost_is_neither_applied_nor_said_to_have_expired() {
     let scene = &mut scene();
     submit(scene, ID, &[10]).unwrap();
-    scene.model.borrow_mut().registry.lose_ids([Timestamp(NOW)..=Timestamp(NOW + 1)]);
+    scene.model.borrow_mut().registry.lose_ids(Timestamp(NOW)..=Timestamp(NOW + 1));
     for time in [NOW + 20_000, NOW + 600_000] {
         scene.model.borrow_mut().time = Timestamp(time);
         assert_eq!(submit(scene, ID + 1, &[11]), Err(Code::Unavailable));

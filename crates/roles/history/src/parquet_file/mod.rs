@@ -24,6 +24,8 @@ pub(crate) use writer::FileWriter;
 
 /// The footer's entry that holds the directory.
 const DIRECTORY_KEY: &str = "keelhaul.directory";
+/// The one that holds the annexes of a file of transactions, if it has any.
+const ANNEXES_KEY: &str = "keelhaul.annexes";
 /// The footer's entry that holds the proof: this word, and then hexadecimal digits, which are zeros while it is made.
 const PROOF_KEY: &str = "keelhaul.proof";
 const PROOF_PREFIX: &str = "keyed-blake3:";

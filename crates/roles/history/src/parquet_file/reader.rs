@@ -18,8 +18,8 @@ use parquet::{
 };
 
 use super::{
-    Column, DIRECTORY_KEY, Directory, Group, Key, NULL, Rows, TRAILER_BYTES, damaged, decode, footer_bytes,
-    proof_place, writer::schema,
+    ANNEXES_KEY, Column, DIRECTORY_KEY, Directory, Group, Key, NULL, Rows, TRAILER_BYTES, damaged, decode,
+    footer_bytes, proof_place, writer::schema,
 };
 
 /// How a file begins.
@@ -82,7 +82,8 @@ impl ParquetFiles {
     }
 
     pub fn open(&self, key: String, columns: &'static [Column]) -> io::Result<FileReader> {
-        let directory = cached(&self.directories, key.clone(), || self.read_directory(&key));
+        let directory =
+            cached(&self.directories, key.clone(), || self.directory_in(&key, &self.read_end(&key)?));
         let directory = directory.inspect_err(|error| self.note_failure(&key, error))?;
         Ok(FileReader { files: self.clone(), key, columns, directory })
     }
@@ -110,7 +111,8 @@ impl ParquetFiles {
         Err(damaged(key, "it differs from what its footer says"))
     }
 
-    fn read_directory(&self, key: &str) -> io::Result<Arc<Directory>> {
+    /// Enough of a file to hold its footer.
+    fn read_end(&self, key: &str) -> io::Result<Bytes> {
         let size = self.store.size(key)?;
         if size <= TRAILER_BYTES as u64 {
             return Err(damaged(key, "it is cut short"));
@@ -120,11 +122,19 @@ impl ParquetFiles {
         {
             end = self.store.get_range(key, size - wanted as u64..size)?;
         }
-        self.directory_in(key, &end)
+        Ok(end)
     }
 
-    /// The directory of a file that ends with these bytes. Nothing is parsed before the proof has been checked.
+    /// The directory of a file that ends with these bytes.
     fn directory_in(&self, key: &str, end: &[u8]) -> io::Result<Arc<Directory>> {
+        let directory = self.footer_entry(key, end, DIRECTORY_KEY)?;
+        let directory: Directory =
+            decode(key, &directory.ok_or_else(|| damaged(key, "its footer has no directory"))?)?;
+        self.store.ensure_kept(key, directory.generation, directory.last.0).map(|()| Arc::new(directory))
+    }
+
+    /// Nothing is parsed before the proof has been checked.
+    fn footer_entry(&self, key: &str, end: &[u8], name: &str) -> io::Result<Option<Vec<u8>>> {
         let take_proof = || {
             let mut footer = end[end.len().checked_sub(footer_bytes(end)?)?..].to_vec();
             let place = proof_place(&footer)?;
@@ -137,12 +147,9 @@ impl ParquetFiles {
         let footer = ParquetMetaDataReader::decode_metadata(&footer[..footer.len() - TRAILER_BYTES])
             .map_err(|error| damaged(key, error))?;
         let mut entries = footer.file_metadata().key_value_metadata().into_iter().flatten();
-        let directory = entries
-            .find(|entry| entry.key == DIRECTORY_KEY)
-            .and_then(|entry| BASE64_STANDARD.decode(entry.value.as_ref()?).ok())
-            .ok_or_else(|| damaged(key, "its footer has no directory"))?;
-        let directory: Directory = decode(key, &directory)?;
-        self.store.ensure_kept(key, directory.generation, directory.last.0).map(|()| Arc::new(directory))
+        Ok(entries
+            .find(|entry| entry.key == name)
+            .and_then(|entry| BASE64_STANDARD.decode(entry.value.as_ref()?).ok()))
     }
 }
 
@@ -163,6 +170,12 @@ impl Group {
 }
 
 impl FileReader {
+    /// Only a recovery needs them, so they are not kept with the directory.
+    pub fn annexes(&self) -> io::Result<Vec<Bytes>> {
+        let entry = self.files.footer_entry(&self.key, &self.files.read_end(&self.key)?, ANNEXES_KEY)?;
+        entry.map_or(Ok(Vec::new()), |entry| decode(&self.key, &entry))
+    }
+
     pub fn revocation_count(&self) -> u64 {
         self.directory.revocation_count
     }

@@ -19,8 +19,8 @@ use parquet::{
 };
 
 use super::{
-    Column, DIRECTORY_KEY, Directory, Group, Key, Kind, NULL, PROOF_DIGITS, PROOF_KEY, PROOF_PREFIX, Rows,
-    encode, footer_bytes, proof_place,
+    ANNEXES_KEY, Column, DIRECTORY_KEY, Directory, Group, Key, Kind, NULL, PROOF_DIGITS, PROOF_KEY,
+    PROOF_PREFIX, Rows, encode, footer_bytes, proof_place,
 };
 
 const IN_MEMORY: &str = "writing to memory cannot fail";
@@ -31,6 +31,7 @@ pub(crate) struct FileWriter<const NUMBERS: usize, const TEXTS: usize> {
     groups: Vec<Group>,
     /// Those of the row group that is being filled.
     pub rows: Rows<NUMBERS, TEXTS>,
+    pub annexes: Vec<Bytes>,
     pub revocation_count: u64,
 }
 
@@ -84,6 +85,7 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
             writer: writer.expect(IN_MEMORY),
             groups: Vec::new(),
             rows: Rows::default(),
+            annexes: Vec::new(),
             revocation_count: 0,
         }
     }
@@ -153,6 +155,10 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
         let directory = BASE64_STANDARD.encode(encode(&directory));
         let blank_proof = format!("{PROOF_PREFIX}{}", "0".repeat(PROOF_DIGITS));
         self.writer.append_key_value_metadata(KeyValue::new(DIRECTORY_KEY.to_owned(), directory));
+        if !self.annexes.is_empty() {
+            let annexes = BASE64_STANDARD.encode(encode(&self.annexes));
+            self.writer.append_key_value_metadata(KeyValue::new(ANNEXES_KEY.to_owned(), annexes));
+        }
         self.writer.append_key_value_metadata(KeyValue::new(PROOF_KEY.to_owned(), blank_proof));
         let mut file = self.writer.into_inner().expect(IN_MEMORY);
         let footer_offset = file.len() - footer_bytes(&file).expect("it has a footer");

@@ -79,6 +79,11 @@ impl Writer {
         Self { file: FileWriter::new(COLUMNS), group_rows, streams: HashMap::new(), id: None }
     }
 
+    pub fn with_annexes(mut self, annexes: Vec<Bytes>) -> Self {
+        self.file.annexes = annexes;
+        self
+    }
+
     /// Adds a row, and says whether it is the first of its stream or its id in its row group.
     ///
     /// No row group ends among the rows of one id, so that damage takes all of them or none.

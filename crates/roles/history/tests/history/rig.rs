@@ -82,6 +82,10 @@ impl Rig {
                     self.book.bundles_from(wanted).iter().take_while(|it| it.last() <= self.executed);
                 historian.feed(bundles.take(4).cloned().collect()).unwrap();
             }
+            while let Some(wanted) = historian.wanted_annex() {
+                let last = self.book.bundles_from(wanted)[0].last();
+                historian.feed_annex(wanted, last, last.to_string().into());
+            }
             historian.advance(Seq(u64::MAX), range_end, self.now);
         }
     }

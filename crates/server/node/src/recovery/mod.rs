@@ -11,7 +11,6 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     path::{Path, PathBuf},
-    thread,
     time::Instant,
 };
 
@@ -36,12 +35,18 @@ const LEDGERS_MUST_RUN: &str =
     "the base ledger must record the recovery, and does not answer: start the ledgers";
 
 /// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
-pub fn rehearse(dir: &Path, accepts_lost_revocations: bool) -> anyhow::Result<Report> {
+pub fn rehearse(
+    dir: &Path,
+    accepts_lost_revocations: bool,
+    ids_made_by: Option<Timestamp>,
+) -> anyhow::Result<Report> {
     let plan = Plan::open_existing(dir)?;
     let mut survivors = Survivors::find(&plan)?;
     let mut ledger = ledger::open(&plan, &mut survivors, Instant::now())?;
-    let (mut sources, others) =
-        (gather(&plan, survivors.folders, ledger.as_mut(), accepts_lost_revocations)?, survivors.others);
+    let (mut sources, others) = (
+        gather(&plan, survivors.folders, ledger.as_mut(), accepts_lost_revocations, ids_made_by)?,
+        survivors.others,
+    );
     let mut report = with_others(keelhaul_recovery::rehearse(&mut sources).report, &others);
     folders::heed_unreadable(&others, &mut report);
     report.warnings.extend((sources.ledger.is_stopped() && !plan.is_local).then(|| LEDGERS_MUST_RUN.into()));
@@ -55,6 +60,7 @@ pub fn recover(
     dir: &Path,
     take_over: bool,
     accepts_lost_revocations: bool,
+    ids_made_by: Option<Timestamp>,
 ) -> anyhow::Result<(Report, PathBuf)> {
     crate::files::keep_new_files_private();
     let dir = Plan::open_existing(dir)?.dir;
@@ -66,8 +72,10 @@ pub fn recover(
     }
     let began_at = Instant::now();
     let (mut ledger, mut on_own_folders) = (ledger::open(&plan, &mut survivors, began_at)?, None);
-    let (mut sources, others) =
-        (gather(&plan, survivors.folders, ledger.as_mut(), accepts_lost_revocations)?, survivors.others);
+    let (mut sources, others) = (
+        gather(&plan, survivors.folders, ledger.as_mut(), accepts_lost_revocations, ids_made_by)?,
+        survivors.others,
+    );
     let mut rehearsal = keelhaul_recovery::rehearse(&mut sources);
     folders::heed_unreadable(&others, &mut rehearsal.report);
     if rehearsal.report.refusal.is_some() {
@@ -122,9 +130,9 @@ fn gather<'a>(
     folders: Vec<Folder>,
     ledger: &'a mut dyn BaseLedger,
     accepts_lost_revocations: bool,
+    ids_made_by: Option<Timestamp>,
 ) -> anyhow::Result<Sources<'a>> {
     let resolver = plan.nodes(Role::Resolver).next().context("a cluster needs at least one resolver")?;
-    let poster = plan.nodes(Role::Poster).next().context("a cluster needs at least one poster")?;
     let archive = archive_config(plan)?;
     Ok(Sources {
         store: archive.open_store()?.patient(),
@@ -132,15 +140,11 @@ fn gather<'a>(
         folders,
         sequencer_count: plan.nodes(Role::Sequencer).count(),
         initial_keys: plan.config(resolver).keys()?,
-        memo_key: plan.config(poster).memo_key()?,
         accepts_lost_revocations,
         slot: archive.topology().slot,
         signing_key: SigningKey::derive(&archive.store_owner()?.key),
         successor: GenerationName(rand::random()),
-        clock: Box::new(|wait| {
-            thread::sleep(wait);
-            Timestamp::now()
-        }),
+        ids_made_by,
     })
 }
 

@@ -132,7 +132,7 @@ impl Run {
         work: impl FnOnce(&mut Sources) -> T,
     ) -> T {
         let cluster = &mut self.cluster;
-        let (generation, now) = (Some(cluster.generation), cluster.world.wall_clock());
+        let generation = Some(cluster.generation);
         let folder = |&node: &NodeId| Folder {
             name: node.to_string(),
             node,
@@ -144,12 +144,11 @@ impl Run {
             store: cluster.venue_store(),
             sequencer_count: cluster.of(Role::Sequencer).len(),
             initial_keys: cluster::initial_keys(),
-            memo_key: cluster::MEMO_KEY,
             accepts_lost_revocations: false,
             slot: cluster.scenario.topology.slot,
             signing_key: keelhaul_ledger_format::SigningKey::derive(&[0; 32]),
             successor: keelhaul_protocol::settlement::GenerationName(cluster.world.rng().random()),
-            clock: Box::new(move |_| now),
+            ids_made_by: None,
             ledger: cluster,
         })
     }

@@ -5,6 +5,7 @@ mod clocks;
 mod files;
 mod forgotten;
 mod thief;
+mod twice;
 
 use keelhaul_clearing::{BrokerId, json};
 use keelhaul_gateway::{Results, Submission};
@@ -105,23 +106,12 @@ impl Run {
 
     /// Recovers the venue from the store and the base ledger, and waits until it has stored all that was kept.
     fn recover(&mut self) -> Result<Kept, Violation> {
-        self.recover_at(self.cluster.world.wall_clock().0)
-    }
-
-    /// On a machine whose clock is too slow to be of any use.
-    fn recover_by_memos(&mut self) -> Result<Kept, Violation> {
-        self.recover_at(0)
-    }
-
-    /// On a machine whose clock stands still at this time.
-    fn recover_at(&mut self, time: u64) -> Result<Kept, Violation> {
-        let recovery = self.rebuild(move |_| Timestamp(time));
+        let recovery = self.rebuild();
         self.resume(recovery)
     }
 
-    fn rebuild(&mut self, clock: impl Fn(Duration) -> Timestamp + 'static) -> (Recovered, Report) {
+    fn rebuild(&mut self) -> (Recovered, Report) {
         self.with_sources(&[], |sources| {
-            sources.clock = Box::new(clock);
             let rehearsal = keelhaul_recovery::rehearse(sources);
             keelhaul_recovery::recover(sources, rehearsal).unwrap()
         })
@@ -208,8 +198,7 @@ fn files_that_are_made_again_after_a_recovery_end_where_they_did() -> Result<(),
 }
 
 #[test]
-fn a_repeat_from_a_gap_is_in_doubt_though_no_time_survived_and_the_new_clocks_are_hours_behind()
--> Result<(), Violation> {
+fn a_repeat_from_a_gap_is_in_doubt_though_the_new_clocks_are_hours_behind() -> Result<(), Violation> {
     let mut run = quiet_venue()?;
     let requests = run.requests(0..12);
     assert!(run.send(&requests).iter().all(Result::is_ok));
@@ -217,9 +206,7 @@ fn a_repeat_from_a_gap_is_in_doubt_though_no_time_survived_and_the_new_clocks_ar
     run.strike(Loss::Everything)?;
     ["backup", "transactions"].into_iter().for_each(|folder| run.delete(&run.objects(folder)));
     run.clock_faults.end();
-    let sequencers = run.cluster.of(Role::Sequencer);
-    sequencers.iter().for_each(|&id| run.cluster.world.set_wall_clock_error(id, -9 * 3_600_000));
-    run.recover()?;
+    run.recover_at(run.true_time() - 9 * 3_600_000)?;
     for answer in run.send(&requests) {
         assert_eq!(answer, Err(Code::Unavailable));
     }
@@ -243,8 +230,7 @@ fn a_first_repeat_from_a_gap_is_in_doubt_when_slow_clocks_come_to_its_id_and_a_l
     run.await_finality()?;
     run.strike(Loss::Everything)?;
     ["backup", "transactions"].into_iter().for_each(|folder| run.delete(&run.objects(folder)));
-    run.set_clocks(made_at - 9 * 3_600_000);
-    run.recover()?;
+    run.recover_at(made_at - 9 * 3_600_000)?;
     for time in [made_at - 9 * 3_600_000, made_at - 5 * 3_600_000, made_at] {
         run.set_time(time)?;
     }

@@ -10,12 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use keelhaul_archive::Remains;
-use keelhaul_audit::LedgerSource;
-use keelhaul_ledger_format::Memo;
 use keelhaul_protocol::{
     Hash,
     keys::KeyGrant,
-    ledger,
     log::StreamId,
     results::{Read, ReadResult, Standing},
 };
@@ -90,26 +87,7 @@ impl Run {
         folders.iter().for_each(|folder| self.delete(&self.objects(folder)));
     }
 
-    fn copy_of_revocation(&self) -> String {
-        self.objects("keys").into_iter().find(|it| it.key.ends_with(".revoked")).unwrap().key
-    }
-
-    /// Does so as a poster would.
-    pub(super) fn leave_memo(&mut self, memo: Memo) {
-        for replica in self.cluster.of(Role::Ledger) {
-            let request = ledger::Request::Memo(memo.seal(&crate::cluster::MEMO_KEY));
-            self.cluster.ask_ledger(replica, ledger::Author::Venue, request);
-        }
-        self.cluster.world.run_for(Duration::from_secs(1));
-    }
-
-    fn refusal(&mut self) -> String {
-        self.with_sources(&[], |sources| {
-            keelhaul_recovery::rehearse(sources).report.refusal.unwrap_or_default()
-        })
-    }
-
-    /// Unless it needs more changes to the store than these, gives the number that the stream then expects at least.
+    /// Unless it needs more changes to the store than these, gives the number that the stream then expects.
     fn recover_within(&mut self, change_count: i64) -> Option<u64> {
         let objects = Arc::new(Dying(self.cluster.store.clone(), change_count.into()));
         let store =
@@ -120,7 +98,12 @@ impl Run {
             keelhaul_recovery::recover(sources, rehearsal).ok()
         })?;
         let mut backup = Remains::of_backup(&store.of_generation(recovered.generation)).unwrap();
-        Some(backup.load(recovered.start).unwrap().unwrap().1.stream_next(&stream()))
+        let (_, registry) = backup.load(recovered.start).unwrap().unwrap();
+        assert_eq!(registry.keys(), [(KEY, None)], "the key stays revoked");
+        let Standing::Known { next, is_in_doubt: false } = registry.stream(&stream(), None) else {
+            panic!("the stream is in doubt")
+        };
+        Some(next)
     }
 }
 
@@ -135,97 +118,18 @@ fn wherever_a_recovery_is_interrupted_the_next_knows_as_much() -> Result<(), Vio
         if run.recover_within(change_count).is_some() {
             break;
         }
-        assert_eq!(run.recover_within(i64::MAX), Some(2), "after {change_count} changes");
+        assert_eq!(run.recover_within(i64::MAX), Some(REQUEST_SIZE + 1), "after {change_count} changes");
     }
     Ok(())
 }
 
 #[test]
-fn a_second_recovery_without_a_snapshot_knows_the_streams_that_the_first_found() -> Result<(), Violation> {
+fn a_second_recovery_without_a_snapshot_knows_the_streams_and_revocations_that_the_first_found()
+-> Result<(), Violation> {
     let mut run = Run::stricken()?;
     for _ in 0..2 {
-        run.lose(&["backup", "transactions"]);
-        assert_eq!(run.recover_within(i64::MAX), Some(2));
-    }
-    Ok(())
-}
-
-#[test]
-fn a_second_recovery_without_a_snapshot_knows_how_many_keys_were_revoked() -> Result<(), Violation> {
-    let mut run = Run::stricken()?;
-    run.recover_within(i64::MAX).unwrap();
-    run.cluster.store.delete(&run.copy_of_revocation()).unwrap();
-    run.lose(&["backup/1/snapshots", "transactions"]);
-    assert!(run.refusal().contains("only 0 of the 1 keys"));
-    Ok(())
-}
-
-#[test]
-fn a_revocation_whose_only_copy_is_unreadable_or_damaged_is_not_passed_over() -> Result<(), Violation> {
-    let mut run = Run::stricken()?;
-    let (copy, store) = (run.copy_of_revocation(), run.cluster.store.clone());
-    store.make_unreadable(&copy);
-    assert_eq!(run.refusal(), "", "the backup has it");
-    run.lose(&["backup", "transactions"]);
-    assert!(run.refusal().contains(&copy));
-    store.put(&copy, "rubbish".into()).unwrap();
-    assert!(run.refusal().contains(&copy));
-    Ok(())
-}
-
-#[test]
-fn a_lost_revocation_shows_if_only_the_base_ledger_is_left_from_after_it() -> Result<(), Violation> {
-    let mut run = Run::stricken()?;
-    run.lose(&["backup", "transactions", "legs", "index"]);
-    assert_eq!(run.refusal(), "", "no revocation is lost");
-    run.cluster.store.delete(&run.copy_of_revocation()).unwrap();
-    assert!(run.refusal().contains("only 0 of the 1 keys"));
-    Ok(())
-}
-
-#[test]
-fn a_lost_revocation_shows_though_no_transaction_followed_it() -> Result<(), Violation> {
-    let mut run = quiet_venue()?;
-    run.set_key(Some(KeyGrant::full(BrokerId(1))))?;
-    assert!(run.send(&run.requests(0..1))[0].is_ok());
-    run.await_finality()?;
-    run.pass(Duration::from_secs(2))?;
-    let before = run.objects("backup");
-    run.set_key(None)?;
-    run.strike(Loss::Everything)?;
-    run.cluster.store.delete(&run.copy_of_revocation()).unwrap();
-    run.delete(&Vec::from_iter(run.objects("backup").into_iter().filter(|it| !before.contains(it))));
-    assert!(run.refusal().contains("only 0 of the 1 keys"));
-    Ok(())
-}
-
-/// While the posters are down, no memo shows it.
-#[test]
-fn without_memos_each_other_witness_shows_a_lost_revocation_by_itself() -> Result<(), Violation> {
-    let witnesses = ["backup", "transactions", "keys", "generations"];
-    for witness in witnesses {
-        let mut run = quiet_venue()?;
-        run.set_key(Some(KeyGrant::full(BrokerId(1))))?;
-        run.set_key(None)?;
-        assert!(run.send(&run.requests(0..1))[0].is_ok());
-        run.await_finality()?;
-        let (copy, hole) = (run.copy_of_revocation(), run.objects("backup/0/pieces"));
-        let (grant, author) = (Some(KeyGrant::full(BrokerId(2))), crate::cluster::venue_key());
-        run.cluster.call_and_wait(Call::SetKey { key: [8; 32], grant, author })?;
-        assert!(run.send(&run.requests(1..2))[0].is_ok());
-        run.await_finality()?;
-        run.strike(Loss::Everything)?;
-        if witness == "generations" {
-            run.recover_within(i64::MAX).unwrap();
-        }
-        run.delete(&hole);
-        run.cluster.store.delete(&copy).unwrap();
-        run.lose(&Vec::from_iter(witnesses.into_iter().filter(|&it| it != witness)));
-        let refusal = run.with_sources(&[], |sources| {
-            sources.memo_key = Default::default();
-            keelhaul_recovery::rehearse(sources).report.refusal.unwrap_or_default()
-        });
-        assert!(refusal.contains("only 0 of the 1 keys"), "{witness}: {refusal}");
+        run.lose(&["backup", "transactions", "keys"]);
+        assert_eq!(run.recover_within(i64::MAX), Some(REQUEST_SIZE + 1));
     }
     Ok(())
 }
@@ -242,7 +146,7 @@ fn a_stream_that_only_the_base_ledger_has_is_told_from_a_new_one_after_any_recov
         assert!(
             matches!(
                 found,
-                Reply::Found(_, ReadResult::Stream(Standing::Known { next: 2, is_in_doubt: true }))
+                Reply::Found(_, ReadResult::Stream(Standing::Known { next, is_in_doubt: false })) if next == REQUEST_SIZE + 1
             ),
             "{found:?}"
         );
@@ -252,92 +156,10 @@ fn a_stream_that_only_the_base_ledger_has_is_told_from_a_new_one_after_any_recov
                 .remove(0)
                 .map(drop)
         });
-        assert_eq!(answers, [Err(Code::Unavailable), Ok(())]);
+        assert_eq!(answers, [Err(Code::StreamConflict), Ok(())]);
         run.await_finality()?;
         run.strike(Loss::Everything)?;
     }
-    Ok(())
-}
-
-/// The key of the memos outlives a poster's other secrets.
-#[test]
-fn whoever_has_stolen_the_key_of_the_memos_cannot_stop_a_recovery() -> Result<(), Violation> {
-    let mut run = Run::stricken()?;
-    let body = Memo::Revoked(u64::MAX).seal(&crate::cluster::MEMO_KEY);
-    let posted = run.cluster.ask(ledger::Request::Post { body: body.clone(), stamp: 0 }).unwrap();
-    assert!(matches!(posted.reply, ledger::Reply::Posted(_)));
-    let refused = run.cluster.ask(ledger::Request::Memo(body)).unwrap();
-    assert_eq!(refused.reply, ledger::Reply::Rejected(ledger::Rejection::Forbidden));
-    assert_eq!(run.refusal(), "");
-    Ok(())
-}
-
-#[test]
-fn false_memos_of_a_live_poster_cost_a_recovery_only_the_flag_and_only_once() -> Result<(), Violation> {
-    let (seq, time) = (keelhaul_clearing::Seq(u64::MAX), Timestamp(u64::MAX));
-    for count in [100_000, u64::MAX] {
-        let mut run = Run::stricken()?;
-        run.leave_memo(Memo::Revoked(count));
-        run.leave_memo(Memo::Time(seq, time));
-        run.lose(&["backup", "transactions"]);
-        assert!(run.refusal().contains(&format!("only 1 of the {count} keys")));
-        let (recovered, _) = run.with_sources(&[], |sources| {
-            sources.accepts_lost_revocations = true;
-            let rehearsal = keelhaul_recovery::rehearse(sources);
-            keelhaul_recovery::recover(sources, rehearsal).unwrap()
-        });
-        let mut backup = Remains::of_backup(&run.cluster.venue_store().of_generation(1)).unwrap();
-        let known = backup.load(recovered.start).unwrap().unwrap().1.revocation_count();
-        assert!(known < 2_000, "{known} revocations were made up");
-        assert_eq!(run.refusal(), "");
-
-        run.leave_memo(Memo::Revoked(known + 1));
-        assert!(run.refusal().contains(&format!("only {known} of the {} keys", known + 1)));
-    }
-    Ok(())
-}
-
-/// The ledger takes a memo that is like a recent one for a repeat.
-#[test]
-fn a_false_memo_that_was_dismissed_does_not_stand_in_for_a_later_true_one() -> Result<(), Violation> {
-    let mut run = quiet_venue()?;
-    run.set_key(Some(KeyGrant::full(BrokerId(1))))?;
-    assert!(run.send(&run.requests(0..1))[0].is_ok());
-    run.leave_memo(Memo::Revoked(1_025));
-    run.lose_all_but(&[], &[])?;
-    let (recovered, _) = run.with_sources(&[], |sources| {
-        sources.accepts_lost_revocations = true;
-        let rehearsal = keelhaul_recovery::rehearse(sources);
-        keelhaul_recovery::recover(sources, rehearsal).unwrap()
-    });
-    run.cluster.generation = recovered.generation;
-    run.start_anew(recovered);
-    run.await_health()?;
-    run.pass(Duration::from_secs(2))?;
-
-    let before = run.objects("");
-    run.set_key(None)?;
-    assert!(run.send(&run.requests(1..2))[0].is_ok());
-    run.lose_all_but(&before, &[""])?;
-    assert!(run.refusal().contains("only 1024 of the 1025 keys"), "the key would work again");
-    Ok(())
-}
-
-#[test]
-#[should_panic(expected = "only 1 of the 2 keys")]
-fn known_issue_a_false_memo_of_a_live_poster_does_not_make_a_recovery_refuse() {
-    let mut run = Run::stricken().unwrap();
-    run.leave_memo(Memo::Revoked(2));
-    assert_eq!(run.refusal(), "");
-}
-
-/// A poster, the referee and a challenger each read all of it before they can go on.
-#[test]
-fn memos_do_not_lengthen_the_notice_board() -> Result<(), Violation> {
-    let mut run = Run::stricken()?;
-    let mut authors = Vec::new();
-    run.cluster.read_notes(&mut |note| authors.push(note.author)).unwrap();
-    assert!(!authors.contains(&ledger::Author::Venue));
     Ok(())
 }
 

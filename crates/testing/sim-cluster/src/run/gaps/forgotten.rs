@@ -70,15 +70,7 @@ fn no_forgotten_stream_is_applied_again_whatever_a_recovery_has_lost() -> Result
         let later = run.files(100..100 + FILES.end);
         let answers = run.send_in_turn(&later);
         assert!(answers.iter().all(Result::is_ok), "without {lost:?}, new files got {answers:?}");
-        for (answer, original) in run.send_in_turn(&files).into_iter().zip(originals) {
-            let is_refused = matches!(answer, Err(Code::Unavailable | Code::AlreadyApplied));
-            let is_right = answer == original || (is_refused && lost.len() > 1);
-            assert!(
-                is_right,
-                "without {lost:?}, a repeat among {numbers:?} got {:?}",
-                answer.map(|it| it[0])
-            );
-        }
+        assert_eq!(run.send_in_turn(&files), originals, "without {lost:?}");
         assert_eq!(run.send_in_turn(&later), answers, "without {lost:?}");
         let goes_on = |(file, next): (&Submission, Submission)| Submission {
             reference: file.reference.clone().map(|it| it.advanced(REQUEST_SIZE)),

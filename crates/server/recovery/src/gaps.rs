@@ -1,0 +1,133 @@
+//! Keeping the registry right across a *gap*: entries of the log that no source has.
+//!
+//! From a gap on, each batch is taken in whole, by its annex, which restores all but the ids that the history lacks. A batch
+//! from before the switch has no annex, and then all that it might have held is closed:
+//!
+//! | it lacks | if it came from | so |
+//! |---|---|---|
+//! | runs of `submit` | anywhere | each new file needs a name, until its broker gives the lost runs up |
+//! | streams | the base ledger | its brokers' streams are closed, unless they were used again or a later checkpoint knows them |
+//! | ids | the base ledger | all are lost that can have been made by the log's next known time |
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use keelhaul_archive::HistoryRecord;
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_protocol::{RequestId, Timestamp, clocks::Skew};
+use keelhaul_sequencing::{Annex, Bridge, Registry};
+
+/// How far an id can be ahead of the log's time.
+const LEAD_MS: u64 = (RequestId::LEAD_MAX.as_millis() + Skew::PLAUSIBLE_MAX.as_millis()) as u64;
+
+fn is_in(stretches: &[(u64, u64)], record: &HistoryRecord) -> bool {
+    stretches.iter().any(|&(first, last)| first <= record.end.seq.0 && record.first().0 <= last)
+}
+
+#[derive(Default)]
+pub(crate) struct Gaps {
+    /// The open batch's entries that the registry has yet to take in.
+    pub pending: Vec<HistoryRecord>,
+    /// Whether any of that batch's entries are missing.
+    pub is_in_open_batch: bool,
+    /// Whether a run may have begun unseen since the last checkpoint.
+    may_lack_runs: bool,
+    /// The last transaction before that checkpoint.
+    seen_through: Seq,
+    /// The rest is what the history lacks. The registry is told only at the end, or it could not follow the log.
+    id_times: Vec<RangeInclusive<Timestamp>>,
+    awaits_time: bool,
+    holes: BTreeMap<BrokerId, RangeInclusive<Seq>>,
+}
+
+impl Gaps {
+    pub fn has_losses(&self) -> bool {
+        !self.id_times.is_empty() || !self.holes.is_empty()
+    }
+
+    /// Takes the pending entries in, and gives them back with their streams, and with the annex that they make.
+    ///
+    /// `is_whole` says that they are all the log's own. `from_ledger` has the stretches that this recovery took from
+    /// there, and those that earlier ones did.
+    pub fn seal(
+        &mut self,
+        registry: &mut Registry,
+        annex: Option<&Annex>,
+        is_whole: bool,
+        from_ledger: [&[(u64, u64)]; 2],
+    ) -> (Vec<HistoryRecord>, Option<Box<Annex>>) {
+        let mut records = std::mem::take(&mut self.pending);
+        self.is_in_open_batch = false;
+        self.may_lack_runs |= annex.is_none() && !is_whole;
+        let was_on_ledger =
+            |record: &HistoryRecord| from_ledger.iter().any(|stretches| is_in(stretches, record));
+        // What has no time of its own was sequenced by the next that is known.
+        if let Some(mut next_time) = annex.map(Annex::time) {
+            for record in records.iter_mut().rev() {
+                record.time = if is_in(from_ledger[0], record) { next_time } else { record.time };
+                next_time = record.time;
+            }
+        }
+        for record in records.iter().filter(|_| self.may_lack_runs) {
+            let lines =
+                record.submissions().filter(|(reference, _)| reference.is_none_or(|it| it.id().is_none()));
+            let senders =
+                lines.flat_map(|(_, lines)| lines.iter()).flat_map(|line| [line.by, BrokerId::VENUE]);
+            senders.for_each(|broker| registry.lose_runs(broker, record.first()..=record.end.seq));
+        }
+        let mut bridge = Bridge::new(registry, annex);
+        for record in &mut records {
+            if !was_on_ledger(record) {
+                self.note_time(record.time);
+            } else if !bridge.knows_streams() {
+                self.note_hole(record, annex.is_none());
+            }
+            bridge.take(record.time, &mut record.command, &mut record.sequenced);
+        }
+        annex.into_iter().for_each(|annex| self.note_time(annex.time()));
+        let (id_times, remade) = bridge.seal();
+        self.id_times.extend(id_times.into_iter().filter(|_| records.iter().any(was_on_ledger)));
+        (records, remade)
+    }
+
+    /// The venue may submit for anyone.
+    fn note_hole(&mut self, record: &HistoryRecord, has_lost_ids: bool) {
+        for broker in record.transactions_without_reference().flat_map(|it| [it.by, BrokerId::VENUE]) {
+            let hole = self.holes.entry(broker).or_insert(record.first()..=record.end.seq);
+            *hole = *hole.start()..=record.end.seq;
+            self.awaits_time |= has_lost_ids;
+        }
+    }
+
+    /// The log's time never goes back, so no earlier id can be far ahead of it.
+    fn note_time(&mut self, time: Timestamp) {
+        if std::mem::take(&mut self.awaits_time) {
+            self.id_times.push(Timestamp(0)..=Timestamp(time.0.saturating_add(LEAD_MS)));
+        }
+    }
+
+    /// Notes that the pass goes on from a checkpoint, which knows all that the gaps did.
+    pub fn adopt(&mut self, checkpoint: &Registry) {
+        self.pending.clear();
+        (self.is_in_open_batch, self.may_lack_runs) = (false, false);
+        self.seen_through = checkpoint.position().seq;
+        self.note_time(checkpoint.time());
+    }
+
+    /// Tells the registry what the history lacks, and gives the end of the last stretch that lacks its streams. Only the
+    /// operator can say when ids were `made_by` that no known time follows.
+    pub fn finish(mut self, registry: &mut Registry, made_by: Option<Timestamp>) -> Option<Seq> {
+        for mut record in std::mem::take(&mut self.pending) {
+            self.note_time(record.time);
+            Bridge::new(registry, None).take(record.time, &mut record.command, &mut record.sequenced);
+        }
+        registry.switch_formats();
+        self.id_times.into_iter().for_each(|times| registry.lose_ids(times));
+        if self.awaits_time || registry.are_all_ids_lost() {
+            registry.lose_ids_made_by(made_by);
+        }
+        for (&broker, hole) in &self.holes {
+            registry.lose_streams(broker, hole.clone(), *hole.end() <= self.seen_through);
+        }
+        self.holes.get(&BrokerId::VENUE).map(|hole| *hole.end())
+    }
+}
