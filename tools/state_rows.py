@@ -288,13 +288,17 @@ class Rows:
         for account, asset, _, order in self.orders():
             sums.update({(account, asset): order.units, (account, self.term(asset, "cash")): order.cash})
         for asset, life in self.lifecycles.items():
-            for paying in filter(None, (life.event, life.strike)):
-                sums[self.term(asset, "issuer"), self.term(asset, "cash")] += paying.pot
+            for pot in (paying.pot for paying in (life.event, life.strike) if paying):
+                sums[self.term(asset, "issuer"), self.term(asset, "cash")] += pot
         return +sums
 
     def tables(self) -> list[dict[tuple[int, int, int], Any]]:
         """Each table's values, by owner, major and minor."""
-        made = [*self.reservations.values(), *self.instructions.values(), *(it[-1] for it in self.orders())]
+        made: list[Reservation | Instruction | Order] = [
+            *self.reservations.values(),
+            *self.instructions.values(),
+            *(it[-1] for it in self.orders()),
+        ]
         counts = Counter(it.maker for it in made if it.maker)
         brokers = {id: (self.limits.get(id, MILLION), counts[id]) for id in counts.keys() | self.limits.keys()}
         return [

@@ -25,7 +25,7 @@ const (
 // One thing that a transaction moved.
 type Leg struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// `delivery`, `cash`, `fee`, `charge`, `issue` or `retire`.
+	// `delivery`, `cash`, `fee`, `charge`, `issue`, `retire` or `payout`.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The account that gave. An issue has none.
 	From *uint32 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
@@ -690,13 +690,24 @@ type AssetRecord struct {
 	Param     *uint64 `protobuf:"varint,11,opt,name=param,proto3,oneof" json:"param,omitempty"`
 	CostMax   *uint32 `protobuf:"varint,12,opt,name=cost_max,json=costMax,proto3,oneof" json:"cost_max,omitempty"`
 	ChargeMax *uint64 `protobuf:"varint,13,opt,name=charge_max,json=chargeMax,proto3,oneof" json:"charge_max,omitempty"`
-	// For a bond, as are the rest.
-	CouponBps     *uint32 `protobuf:"varint,14,opt,name=coupon_bps,json=couponBps,proto3,oneof" json:"coupon_bps,omitempty"`
-	Frequency     *uint32 `protobuf:"varint,15,opt,name=frequency,proto3,oneof" json:"frequency,omitempty"`
-	Maturity      *string `protobuf:"bytes,16,opt,name=maturity,proto3,oneof" json:"maturity,omitempty"`
-	EndOfMonth    *bool   `protobuf:"varint,17,opt,name=end_of_month,json=endOfMonth,proto3,oneof" json:"end_of_month,omitempty"`
-	Dated         *string `protobuf:"bytes,18,opt,name=dated,proto3,oneof" json:"dated,omitempty"`
-	DayCount      *string `protobuf:"bytes,19,opt,name=day_count,json=dayCount,proto3,oneof" json:"day_count,omitempty"`
+	// For a bond, as are the fields up to `first_coupon`.
+	CouponBps  *uint32 `protobuf:"varint,14,opt,name=coupon_bps,json=couponBps,proto3,oneof" json:"coupon_bps,omitempty"`
+	Frequency  *uint32 `protobuf:"varint,15,opt,name=frequency,proto3,oneof" json:"frequency,omitempty"`
+	Maturity   *string `protobuf:"bytes,16,opt,name=maturity,proto3,oneof" json:"maturity,omitempty"`
+	EndOfMonth *bool   `protobuf:"varint,17,opt,name=end_of_month,json=endOfMonth,proto3,oneof" json:"end_of_month,omitempty"`
+	Dated      *string `protobuf:"bytes,18,opt,name=dated,proto3,oneof" json:"dated,omitempty"`
+	DayCount   *string `protobuf:"bytes,19,opt,name=day_count,json=dayCount,proto3,oneof" json:"day_count,omitempty"`
+	// The rest are there from feature level 2 on.
+	CouponHundredths *uint32 `protobuf:"varint,20,opt,name=coupon_hundredths,json=couponHundredths,proto3,oneof" json:"coupon_hundredths,omitempty"`
+	FirstCoupon      *string `protobuf:"bytes,21,opt,name=first_coupon,json=firstCoupon,proto3,oneof" json:"first_coupon,omitempty"`
+	// Whether it may not move now: by the venue's word, for its record date, or while it is being retired.
+	Suspended  *bool   `protobuf:"varint,22,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
+	Forward    *bool   `protobuf:"varint,23,opt,name=forward,proto3,oneof" json:"forward,omitempty"`
+	RecordDate *string `protobuf:"bytes,24,opt,name=record_date,json=recordDate,proto3,oneof" json:"record_date,omitempty"`
+	// Whether it has an event that is being paid.
+	Paying *bool `protobuf:"varint,25,opt,name=paying,proto3,oneof" json:"paying,omitempty"`
+	// `closed` or `struck`, while it has a cycle of orders before the open one.
+	Cycle         *string `protobuf:"bytes,26,opt,name=cycle,proto3,oneof" json:"cycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +871,55 @@ func (x *AssetRecord) GetDated() string {
 func (x *AssetRecord) GetDayCount() string {
 	if x != nil && x.DayCount != nil {
 		return *x.DayCount
+	}
+	return ""
+}
+
+func (x *AssetRecord) GetCouponHundredths() uint32 {
+	if x != nil && x.CouponHundredths != nil {
+		return *x.CouponHundredths
+	}
+	return 0
+}
+
+func (x *AssetRecord) GetFirstCoupon() string {
+	if x != nil && x.FirstCoupon != nil {
+		return *x.FirstCoupon
+	}
+	return ""
+}
+
+func (x *AssetRecord) GetSuspended() bool {
+	if x != nil && x.Suspended != nil {
+		return *x.Suspended
+	}
+	return false
+}
+
+func (x *AssetRecord) GetForward() bool {
+	if x != nil && x.Forward != nil {
+		return *x.Forward
+	}
+	return false
+}
+
+func (x *AssetRecord) GetRecordDate() string {
+	if x != nil && x.RecordDate != nil {
+		return *x.RecordDate
+	}
+	return ""
+}
+
+func (x *AssetRecord) GetPaying() bool {
+	if x != nil && x.Paying != nil {
+		return *x.Paying
+	}
+	return false
+}
+
+func (x *AssetRecord) GetCycle() string {
+	if x != nil && x.Cycle != nil {
+		return *x.Cycle
 	}
 	return ""
 }
@@ -1042,7 +1102,7 @@ const file_books_proto_rawDesc = "" +
 	"\x04used\x18\x04 \x01(\x04R\x04usedB\b\n" +
 	"\x06_limit\"$\n" +
 	"\fAssetRequest\x12\x14\n" +
-	"\x05asset\x18\x01 \x01(\rR\x05asset\"\xf3\x05\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\"\xd3\b\n" +
 	"\vAssetRecord\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x12\n" +
@@ -1067,7 +1127,15 @@ const file_books_proto_rawDesc = "" +
 	"\fend_of_month\x18\x11 \x01(\bH\fR\n" +
 	"endOfMonth\x88\x01\x01\x12\x19\n" +
 	"\x05dated\x18\x12 \x01(\tH\rR\x05dated\x88\x01\x01\x12 \n" +
-	"\tday_count\x18\x13 \x01(\tH\x0eR\bdayCount\x88\x01\x01B\a\n" +
+	"\tday_count\x18\x13 \x01(\tH\x0eR\bdayCount\x88\x01\x01\x120\n" +
+	"\x11coupon_hundredths\x18\x14 \x01(\rH\x0fR\x10couponHundredths\x88\x01\x01\x12&\n" +
+	"\ffirst_coupon\x18\x15 \x01(\tH\x10R\vfirstCoupon\x88\x01\x01\x12!\n" +
+	"\tsuspended\x18\x16 \x01(\bH\x11R\tsuspended\x88\x01\x01\x12\x1d\n" +
+	"\aforward\x18\x17 \x01(\bH\x12R\aforward\x88\x01\x01\x12$\n" +
+	"\vrecord_date\x18\x18 \x01(\tH\x13R\n" +
+	"recordDate\x88\x01\x01\x12\x1b\n" +
+	"\x06paying\x18\x19 \x01(\bH\x14R\x06paying\x88\x01\x01\x12\x19\n" +
+	"\x05cycle\x18\x1a \x01(\tH\x15R\x05cycle\x88\x01\x01B\a\n" +
 	"\x05_cashB\t\n" +
 	"\a_issuerB\b\n" +
 	"\x06_priceB\v\n" +
@@ -1085,7 +1153,16 @@ const file_books_proto_rawDesc = "" +
 	"\r_end_of_monthB\b\n" +
 	"\x06_datedB\f\n" +
 	"\n" +
-	"_day_count\"#\n" +
+	"_day_countB\x14\n" +
+	"\x12_coupon_hundredthsB\x0f\n" +
+	"\r_first_couponB\f\n" +
+	"\n" +
+	"_suspendedB\n" +
+	"\n" +
+	"\b_forwardB\x0e\n" +
+	"\f_record_dateB\t\n" +
+	"\a_payingB\b\n" +
+	"\x06_cycle\"#\n" +
 	"\rAssetsRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\"s\n" +
 	"\vAssetsReply\x12\x10\n" +

@@ -1004,7 +1004,9 @@ type AccountBalances struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	// By asset, with balances of 0 left out.
-	Balances      map[uint32]uint64 `protobuf:"bytes,2,rep,name=balances,proto3" json:"balances,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Balances map[uint32]uint64 `protobuf:"bytes,2,rep,name=balances,proto3" json:"balances,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// From feature level 2 on: the part of each that is reserved.
+	Reserved      *Amounts `protobuf:"bytes,3,opt,name=reserved,proto3,oneof" json:"reserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1055,58 @@ func (x *AccountBalances) GetBalances() map[uint32]uint64 {
 	return nil
 }
 
+func (x *AccountBalances) GetReserved() *Amounts {
+	if x != nil {
+		return x.Reserved
+	}
+	return nil
+}
+
+// Amounts above 0 by asset, as a map that can be absent. In JSON it is the map itself.
+type Amounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Amounts       map[uint32]uint64      `protobuf:"bytes,1,rep,name=amounts,proto3" json:"amounts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amounts) Reset() {
+	*x = Amounts{}
+	mi := &file_keelhaul_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amounts) ProtoMessage() {}
+
+func (x *Amounts) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amounts.ProtoReflect.Descriptor instead.
+func (*Amounts) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Amounts) GetAmounts() map[uint32]uint64 {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
 type StreamRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1062,7 +1116,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_keelhaul_proto_msgTypes[13]
+	mi := &file_keelhaul_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1128,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[13]
+	mi := &file_keelhaul_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1141,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{13}
+	return file_keelhaul_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StreamRequest) GetName() string {
@@ -1106,7 +1160,7 @@ type StreamReply struct {
 
 func (x *StreamReply) Reset() {
 	*x = StreamReply{}
-	mi := &file_keelhaul_proto_msgTypes[14]
+	mi := &file_keelhaul_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1172,7 @@ func (x *StreamReply) String() string {
 func (*StreamReply) ProtoMessage() {}
 
 func (x *StreamReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[14]
+	mi := &file_keelhaul_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1185,7 @@ func (x *StreamReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReply.ProtoReflect.Descriptor instead.
 func (*StreamReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{14}
+	return file_keelhaul_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamReply) GetNext() uint64 {
@@ -1151,7 +1205,7 @@ type ReferenceRequest struct {
 
 func (x *ReferenceRequest) Reset() {
 	*x = ReferenceRequest{}
-	mi := &file_keelhaul_proto_msgTypes[15]
+	mi := &file_keelhaul_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1217,7 @@ func (x *ReferenceRequest) String() string {
 func (*ReferenceRequest) ProtoMessage() {}
 
 func (x *ReferenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[15]
+	mi := &file_keelhaul_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1230,7 @@ func (x *ReferenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceRequest.ProtoReflect.Descriptor instead.
 func (*ReferenceRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{15}
+	return file_keelhaul_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReferenceRequest) GetStream() string {
@@ -1202,7 +1256,7 @@ type RequestLookup struct {
 
 func (x *RequestLookup) Reset() {
 	*x = RequestLookup{}
-	mi := &file_keelhaul_proto_msgTypes[16]
+	mi := &file_keelhaul_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1268,7 @@ func (x *RequestLookup) String() string {
 func (*RequestLookup) ProtoMessage() {}
 
 func (x *RequestLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[16]
+	mi := &file_keelhaul_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1281,7 @@ func (x *RequestLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLookup.ProtoReflect.Descriptor instead.
 func (*RequestLookup) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{16}
+	return file_keelhaul_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RequestLookup) GetId() string {
@@ -1246,7 +1300,7 @@ type RequestEntries struct {
 
 func (x *RequestEntries) Reset() {
 	*x = RequestEntries{}
-	mi := &file_keelhaul_proto_msgTypes[17]
+	mi := &file_keelhaul_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1312,7 @@ func (x *RequestEntries) String() string {
 func (*RequestEntries) ProtoMessage() {}
 
 func (x *RequestEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[17]
+	mi := &file_keelhaul_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1325,7 @@ func (x *RequestEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestEntries.ProtoReflect.Descriptor instead.
 func (*RequestEntries) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{17}
+	return file_keelhaul_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RequestEntries) GetEntries() []*LogEntry {
@@ -1298,7 +1352,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_keelhaul_proto_msgTypes[18]
+	mi := &file_keelhaul_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1364,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[18]
+	mi := &file_keelhaul_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1377,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{18}
+	return file_keelhaul_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -1375,7 +1429,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_keelhaul_proto_msgTypes[19]
+	mi := &file_keelhaul_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1441,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[19]
+	mi := &file_keelhaul_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1454,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{19}
+	return file_keelhaul_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FeedRequest) GetFrom() uint64 {
@@ -1437,7 +1491,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_keelhaul_proto_msgTypes[20]
+	mi := &file_keelhaul_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1503,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[20]
+	mi := &file_keelhaul_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1516,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{20}
+	return file_keelhaul_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogReply) GetEntries() []*LogEntry {
@@ -1517,7 +1571,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_keelhaul_proto_msgTypes[21]
+	mi := &file_keelhaul_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1583,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[21]
+	mi := &file_keelhaul_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1596,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{21}
+	return file_keelhaul_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogEntry) GetSeq() uint64 {
@@ -1651,7 +1705,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_keelhaul_proto_msgTypes[22]
+	mi := &file_keelhaul_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1717,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[22]
+	mi := &file_keelhaul_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1730,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{22}
+	return file_keelhaul_proto_rawDescGZIP(), []int{23}
 }
 
 type StatusReply struct {
@@ -1725,7 +1779,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_keelhaul_proto_msgTypes[23]
+	mi := &file_keelhaul_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1791,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[23]
+	mi := &file_keelhaul_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1804,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{23}
+	return file_keelhaul_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusReply) GetNodes() []*NodeStatus {
@@ -1908,7 +1962,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_keelhaul_proto_msgTypes[24]
+	mi := &file_keelhaul_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1974,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[24]
+	mi := &file_keelhaul_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +1987,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{24}
+	return file_keelhaul_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2010,7 +2064,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_keelhaul_proto_msgTypes[25]
+	mi := &file_keelhaul_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2076,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[25]
+	mi := &file_keelhaul_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2089,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{25}
+	return file_keelhaul_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HotAccount) GetAccount() uint32 {
@@ -2061,7 +2115,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_keelhaul_proto_msgTypes[26]
+	mi := &file_keelhaul_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2127,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[26]
+	mi := &file_keelhaul_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2140,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{26}
+	return file_keelhaul_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransactionRequest) GetSeq() uint64 {
@@ -2109,7 +2163,7 @@ type TransactionReply struct {
 
 func (x *TransactionReply) Reset() {
 	*x = TransactionReply{}
-	mi := &file_keelhaul_proto_msgTypes[27]
+	mi := &file_keelhaul_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2175,7 @@ func (x *TransactionReply) String() string {
 func (*TransactionReply) ProtoMessage() {}
 
 func (x *TransactionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[27]
+	mi := &file_keelhaul_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2188,7 @@ func (x *TransactionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionReply.ProtoReflect.Descriptor instead.
 func (*TransactionReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{27}
+	return file_keelhaul_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransactionReply) GetEntry() *LogEntry {
@@ -2167,7 +2221,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_keelhaul_proto_msgTypes[28]
+	mi := &file_keelhaul_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2233,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[28]
+	mi := &file_keelhaul_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2246,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{28}
+	return file_keelhaul_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BatchRequest) GetNumber() uint64 {
@@ -2222,7 +2276,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_keelhaul_proto_msgTypes[29]
+	mi := &file_keelhaul_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2288,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[29]
+	mi := &file_keelhaul_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2301,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{29}
+	return file_keelhaul_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -2330,7 +2384,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_keelhaul_proto_msgTypes[30]
+	mi := &file_keelhaul_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2396,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[30]
+	mi := &file_keelhaul_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2409,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{30}
+	return file_keelhaul_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProofRequest) GetAccount() uint32 {
@@ -2389,7 +2443,7 @@ type ProofReply struct {
 
 func (x *ProofReply) Reset() {
 	*x = ProofReply{}
-	mi := &file_keelhaul_proto_msgTypes[31]
+	mi := &file_keelhaul_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2455,7 @@ func (x *ProofReply) String() string {
 func (*ProofReply) ProtoMessage() {}
 
 func (x *ProofReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[31]
+	mi := &file_keelhaul_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2468,7 @@ func (x *ProofReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofReply.ProtoReflect.Descriptor instead.
 func (*ProofReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{31}
+	return file_keelhaul_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProofReply) GetAccount() uint32 {
@@ -2469,7 +2523,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_keelhaul_proto_msgTypes[32]
+	mi := &file_keelhaul_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2535,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[32]
+	mi := &file_keelhaul_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2548,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{32}
+	return file_keelhaul_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StateRequest) GetCursor() []byte {
@@ -2520,7 +2574,7 @@ type StateReply struct {
 
 func (x *StateReply) Reset() {
 	*x = StateReply{}
-	mi := &file_keelhaul_proto_msgTypes[33]
+	mi := &file_keelhaul_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2586,7 @@ func (x *StateReply) String() string {
 func (*StateReply) ProtoMessage() {}
 
 func (x *StateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[33]
+	mi := &file_keelhaul_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2599,7 @@ func (x *StateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateReply.ProtoReflect.Descriptor instead.
 func (*StateReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{33}
+	return file_keelhaul_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StateReply) GetRestart() bool {
@@ -2599,7 +2653,7 @@ type FileRun struct {
 
 func (x *FileRun) Reset() {
 	*x = FileRun{}
-	mi := &file_keelhaul_proto_msgTypes[34]
+	mi := &file_keelhaul_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2665,7 @@ func (x *FileRun) String() string {
 func (*FileRun) ProtoMessage() {}
 
 func (x *FileRun) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[34]
+	mi := &file_keelhaul_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2678,7 @@ func (x *FileRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRun.ProtoReflect.Descriptor instead.
 func (*FileRun) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{34}
+	return file_keelhaul_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FileRun) GetStream() string {
@@ -2676,7 +2730,7 @@ type FileRunChange struct {
 
 func (x *FileRunChange) Reset() {
 	*x = FileRunChange{}
-	mi := &file_keelhaul_proto_msgTypes[35]
+	mi := &file_keelhaul_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2742,7 @@ func (x *FileRunChange) String() string {
 func (*FileRunChange) ProtoMessage() {}
 
 func (x *FileRunChange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[35]
+	mi := &file_keelhaul_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2755,7 @@ func (x *FileRunChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRunChange.ProtoReflect.Descriptor instead.
 func (*FileRunChange) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{35}
+	return file_keelhaul_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FileRunChange) GetChange() isFileRunChange_Change {
@@ -2770,7 +2824,7 @@ type FileRunRecorded struct {
 
 func (x *FileRunRecorded) Reset() {
 	*x = FileRunRecorded{}
-	mi := &file_keelhaul_proto_msgTypes[36]
+	mi := &file_keelhaul_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2836,7 @@ func (x *FileRunRecorded) String() string {
 func (*FileRunRecorded) ProtoMessage() {}
 
 func (x *FileRunRecorded) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[36]
+	mi := &file_keelhaul_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2849,7 @@ func (x *FileRunRecorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRunRecorded.ProtoReflect.Descriptor instead.
 func (*FileRunRecorded) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{36}
+	return file_keelhaul_proto_rawDescGZIP(), []int{37}
 }
 
 // A run of the same file, an unfinished one with its path or its first transaction, or a finished one with its first
@@ -2814,7 +2868,7 @@ type EarlierRun struct {
 
 func (x *EarlierRun) Reset() {
 	*x = EarlierRun{}
-	mi := &file_keelhaul_proto_msgTypes[37]
+	mi := &file_keelhaul_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +2880,7 @@ func (x *EarlierRun) String() string {
 func (*EarlierRun) ProtoMessage() {}
 
 func (x *EarlierRun) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[37]
+	mi := &file_keelhaul_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +2893,7 @@ func (x *EarlierRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRun.ProtoReflect.Descriptor instead.
 func (*EarlierRun) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{37}
+	return file_keelhaul_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EarlierRun) GetBroker() uint32 {
@@ -2879,7 +2933,7 @@ type EarlierRuns struct {
 
 func (x *EarlierRuns) Reset() {
 	*x = EarlierRuns{}
-	mi := &file_keelhaul_proto_msgTypes[38]
+	mi := &file_keelhaul_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +2945,7 @@ func (x *EarlierRuns) String() string {
 func (*EarlierRuns) ProtoMessage() {}
 
 func (x *EarlierRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[38]
+	mi := &file_keelhaul_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +2958,7 @@ func (x *EarlierRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRuns.ProtoReflect.Descriptor instead.
 func (*EarlierRuns) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{38}
+	return file_keelhaul_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EarlierRuns) GetRuns() []*EarlierRun {
@@ -2929,7 +2983,7 @@ type AddKeyRequest struct {
 
 func (x *AddKeyRequest) Reset() {
 	*x = AddKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[39]
+	mi := &file_keelhaul_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +2995,7 @@ func (x *AddKeyRequest) String() string {
 func (*AddKeyRequest) ProtoMessage() {}
 
 func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[39]
+	mi := &file_keelhaul_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3008,7 @@ func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddKeyRequest.ProtoReflect.Descriptor instead.
 func (*AddKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{39}
+	return file_keelhaul_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AddKeyRequest) GetBroker() uint32 {
@@ -2994,7 +3048,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[40]
+	mi := &file_keelhaul_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3060,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[40]
+	mi := &file_keelhaul_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3073,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{40}
+	return file_keelhaul_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RevokeKeyRequest) GetId() string {
@@ -3037,7 +3091,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_keelhaul_proto_msgTypes[41]
+	mi := &file_keelhaul_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3103,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[41]
+	mi := &file_keelhaul_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3116,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{41}
+	return file_keelhaul_proto_rawDescGZIP(), []int{42}
 }
 
 type ListKeysReply struct {
@@ -3079,7 +3133,7 @@ type ListKeysReply struct {
 
 func (x *ListKeysReply) Reset() {
 	*x = ListKeysReply{}
-	mi := &file_keelhaul_proto_msgTypes[42]
+	mi := &file_keelhaul_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3145,7 @@ func (x *ListKeysReply) String() string {
 func (*ListKeysReply) ProtoMessage() {}
 
 func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[42]
+	mi := &file_keelhaul_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3158,7 @@ func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysReply.ProtoReflect.Descriptor instead.
 func (*ListKeysReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{42}
+	return file_keelhaul_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListKeysReply) GetKeys() []*Key {
@@ -3138,7 +3192,7 @@ type RenewKeyRequest struct {
 
 func (x *RenewKeyRequest) Reset() {
 	*x = RenewKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[43]
+	mi := &file_keelhaul_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3204,7 @@ func (x *RenewKeyRequest) String() string {
 func (*RenewKeyRequest) ProtoMessage() {}
 
 func (x *RenewKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[43]
+	mi := &file_keelhaul_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3217,7 @@ func (x *RenewKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewKeyRequest.ProtoReflect.Descriptor instead.
 func (*RenewKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{43}
+	return file_keelhaul_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RenewKeyRequest) GetGeneration() string {
@@ -3183,7 +3237,7 @@ type ApproveKeysRequest struct {
 
 func (x *ApproveKeysRequest) Reset() {
 	*x = ApproveKeysRequest{}
-	mi := &file_keelhaul_proto_msgTypes[44]
+	mi := &file_keelhaul_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3249,7 @@ func (x *ApproveKeysRequest) String() string {
 func (*ApproveKeysRequest) ProtoMessage() {}
 
 func (x *ApproveKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[44]
+	mi := &file_keelhaul_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3262,7 @@ func (x *ApproveKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveKeysRequest.ProtoReflect.Descriptor instead.
 func (*ApproveKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{44}
+	return file_keelhaul_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ApproveKeysRequest) GetGeneration() string {
@@ -3234,7 +3288,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_keelhaul_proto_msgTypes[45]
+	mi := &file_keelhaul_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3300,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[45]
+	mi := &file_keelhaul_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3313,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{45}
+	return file_keelhaul_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Key) GetId() string {
@@ -3301,7 +3355,7 @@ var File_keelhaul_proto protoreflect.FileDescriptor
 
 const file_keelhaul_proto_rawDesc = "" +
 	"\n" +
-	"\x0ekeelhaul.proto\x12\vkeelhaul.v1\x1a\vbooks.proto\x1a\x12transactions.proto\"\xee\x02\n" +
+	"\x0ekeelhaul.proto\x12\vkeelhaul.v1\x1a\vbooks.proto\x1a\x10open_items.proto\x1a\x12transactions.proto\"\xee\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x17\n" +
@@ -3408,11 +3462,18 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\n" +
 	"QueryReply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x128\n" +
-	"\baccounts\x18\x02 \x03(\v2\x1c.keelhaul.v1.AccountBalancesR\baccounts\"\xb0\x01\n" +
+	"\baccounts\x18\x02 \x03(\v2\x1c.keelhaul.v1.AccountBalancesR\baccounts\"\xf4\x01\n" +
 	"\x0fAccountBalances\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12F\n" +
-	"\bbalances\x18\x02 \x03(\v2*.keelhaul.v1.AccountBalances.BalancesEntryR\bbalances\x1a;\n" +
+	"\bbalances\x18\x02 \x03(\v2*.keelhaul.v1.AccountBalances.BalancesEntryR\bbalances\x125\n" +
+	"\breserved\x18\x03 \x01(\v2\x14.keelhaul.v1.AmountsH\x00R\breserved\x88\x01\x01\x1a;\n" +
 	"\rBalancesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\v\n" +
+	"\t_reserved\"\x82\x01\n" +
+	"\aAmounts\x12;\n" +
+	"\aamounts\x18\x01 \x03(\v2!.keelhaul.v1.Amounts.AmountsEntryR\aamounts\x1a:\n" +
+	"\fAmountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"#\n" +
 	"\rStreamRequest\x12\x12\n" +
@@ -3617,7 +3678,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\aexpires\x18\x05 \x01(\tH\x01R\aexpires\x88\x01\x01B\x06\n" +
 	"\x04_keyB\n" +
 	"\n" +
-	"\b_expires2\xbf\f\n" +
+	"\b_expires2\x88\x0f\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12=\n" +
 	"\aSession\x12\x18.keelhaul.v1.Submissions\x1a\x14.keelhaul.v1.Answers(\x010\x01\x12;\n" +
@@ -3633,7 +3694,12 @@ const file_keelhaul_proto_rawDesc = "" +
 	"GetAccount\x12\x1b.keelhaul.v1.AccountRequest\x1a\x1a.keelhaul.v1.AccountRecord\x12?\n" +
 	"\bGetAsset\x12\x19.keelhaul.v1.AssetRequest\x1a\x18.keelhaul.v1.AssetRecord\x12B\n" +
 	"\n" +
-	"ListAssets\x12\x1a.keelhaul.v1.AssetsRequest\x1a\x18.keelhaul.v1.AssetsReply\x12A\n" +
+	"ListAssets\x12\x1a.keelhaul.v1.AssetsRequest\x1a\x18.keelhaul.v1.AssetsReply\x12T\n" +
+	"\x10ListInstructions\x12 .keelhaul.v1.InstructionsRequest\x1a\x1e.keelhaul.v1.InstructionsReply\x12Q\n" +
+	"\x0eGetInstruction\x12\x1f.keelhaul.v1.InstructionRequest\x1a\x1e.keelhaul.v1.InstructionRecord\x12T\n" +
+	"\x10ListReservations\x12 .keelhaul.v1.AccountItemsRequest\x1a\x1e.keelhaul.v1.ReservationsReply\x12H\n" +
+	"\n" +
+	"ListOrders\x12 .keelhaul.v1.AccountItemsRequest\x1a\x18.keelhaul.v1.OrdersReply\x12A\n" +
 	"\tGetStatus\x12\x1a.keelhaul.v1.StatusRequest\x1a\x18.keelhaul.v1.StatusReply\x12P\n" +
 	"\x0eGetTransaction\x12\x1f.keelhaul.v1.TransactionRequest\x1a\x1d.keelhaul.v1.TransactionReply\x129\n" +
 	"\bGetBatch\x12\x19.keelhaul.v1.BatchRequest\x1a\x12.keelhaul.v1.Batch\x12>\n" +
@@ -3659,151 +3725,170 @@ func file_keelhaul_proto_rawDescGZIP() []byte {
 	return file_keelhaul_proto_rawDescData
 }
 
-var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_keelhaul_proto_goTypes = []any{
-	(*Error)(nil),              // 0: keelhaul.v1.Error
-	(*SubmitRequest)(nil),      // 1: keelhaul.v1.SubmitRequest
-	(*SubmitReply)(nil),        // 2: keelhaul.v1.SubmitReply
-	(*RequestTiming)(nil),      // 3: keelhaul.v1.RequestTiming
-	(*TransactionResult)(nil),  // 4: keelhaul.v1.TransactionResult
-	(*PackedResults)(nil),      // 5: keelhaul.v1.PackedResults
-	(*Submissions)(nil),        // 6: keelhaul.v1.Submissions
-	(*Submission)(nil),         // 7: keelhaul.v1.Submission
-	(*Answers)(nil),            // 8: keelhaul.v1.Answers
-	(*Answer)(nil),             // 9: keelhaul.v1.Answer
-	(*QueryRequest)(nil),       // 10: keelhaul.v1.QueryRequest
-	(*QueryReply)(nil),         // 11: keelhaul.v1.QueryReply
-	(*AccountBalances)(nil),    // 12: keelhaul.v1.AccountBalances
-	(*StreamRequest)(nil),      // 13: keelhaul.v1.StreamRequest
-	(*StreamReply)(nil),        // 14: keelhaul.v1.StreamReply
-	(*ReferenceRequest)(nil),   // 15: keelhaul.v1.ReferenceRequest
-	(*RequestLookup)(nil),      // 16: keelhaul.v1.RequestLookup
-	(*RequestEntries)(nil),     // 17: keelhaul.v1.RequestEntries
-	(*LogRequest)(nil),         // 18: keelhaul.v1.LogRequest
-	(*FeedRequest)(nil),        // 19: keelhaul.v1.FeedRequest
-	(*LogReply)(nil),           // 20: keelhaul.v1.LogReply
-	(*LogEntry)(nil),           // 21: keelhaul.v1.LogEntry
-	(*StatusRequest)(nil),      // 22: keelhaul.v1.StatusRequest
-	(*StatusReply)(nil),        // 23: keelhaul.v1.StatusReply
-	(*NodeStatus)(nil),         // 24: keelhaul.v1.NodeStatus
-	(*HotAccount)(nil),         // 25: keelhaul.v1.HotAccount
-	(*TransactionRequest)(nil), // 26: keelhaul.v1.TransactionRequest
-	(*TransactionReply)(nil),   // 27: keelhaul.v1.TransactionReply
-	(*BatchRequest)(nil),       // 28: keelhaul.v1.BatchRequest
-	(*Batch)(nil),              // 29: keelhaul.v1.Batch
-	(*ProofRequest)(nil),       // 30: keelhaul.v1.ProofRequest
-	(*ProofReply)(nil),         // 31: keelhaul.v1.ProofReply
-	(*StateRequest)(nil),       // 32: keelhaul.v1.StateRequest
-	(*StateReply)(nil),         // 33: keelhaul.v1.StateReply
-	(*FileRun)(nil),            // 34: keelhaul.v1.FileRun
-	(*FileRunChange)(nil),      // 35: keelhaul.v1.FileRunChange
-	(*FileRunRecorded)(nil),    // 36: keelhaul.v1.FileRunRecorded
-	(*EarlierRun)(nil),         // 37: keelhaul.v1.EarlierRun
-	(*EarlierRuns)(nil),        // 38: keelhaul.v1.EarlierRuns
-	(*AddKeyRequest)(nil),      // 39: keelhaul.v1.AddKeyRequest
-	(*RevokeKeyRequest)(nil),   // 40: keelhaul.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),    // 41: keelhaul.v1.ListKeysRequest
-	(*ListKeysReply)(nil),      // 42: keelhaul.v1.ListKeysReply
-	(*RenewKeyRequest)(nil),    // 43: keelhaul.v1.RenewKeyRequest
-	(*ApproveKeysRequest)(nil), // 44: keelhaul.v1.ApproveKeysRequest
-	(*Key)(nil),                // 45: keelhaul.v1.Key
-	nil,                        // 46: keelhaul.v1.PackedResults.ReasonsEntry
-	nil,                        // 47: keelhaul.v1.AccountBalances.BalancesEntry
-	nil,                        // 48: keelhaul.v1.NodeStatus.MetricsEntry
-	(*Transaction)(nil),        // 49: keelhaul.v1.Transaction
-	(*Legs)(nil),               // 50: keelhaul.v1.Legs
-	(*Leg)(nil),                // 51: keelhaul.v1.Leg
-	(*StatementRequest)(nil),   // 52: keelhaul.v1.StatementRequest
-	(*AccountRequest)(nil),     // 53: keelhaul.v1.AccountRequest
-	(*AssetRequest)(nil),       // 54: keelhaul.v1.AssetRequest
-	(*AssetsRequest)(nil),      // 55: keelhaul.v1.AssetsRequest
-	(*Statement)(nil),          // 56: keelhaul.v1.Statement
-	(*AccountRecord)(nil),      // 57: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),        // 58: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),        // 59: keelhaul.v1.AssetsReply
+	(*Error)(nil),               // 0: keelhaul.v1.Error
+	(*SubmitRequest)(nil),       // 1: keelhaul.v1.SubmitRequest
+	(*SubmitReply)(nil),         // 2: keelhaul.v1.SubmitReply
+	(*RequestTiming)(nil),       // 3: keelhaul.v1.RequestTiming
+	(*TransactionResult)(nil),   // 4: keelhaul.v1.TransactionResult
+	(*PackedResults)(nil),       // 5: keelhaul.v1.PackedResults
+	(*Submissions)(nil),         // 6: keelhaul.v1.Submissions
+	(*Submission)(nil),          // 7: keelhaul.v1.Submission
+	(*Answers)(nil),             // 8: keelhaul.v1.Answers
+	(*Answer)(nil),              // 9: keelhaul.v1.Answer
+	(*QueryRequest)(nil),        // 10: keelhaul.v1.QueryRequest
+	(*QueryReply)(nil),          // 11: keelhaul.v1.QueryReply
+	(*AccountBalances)(nil),     // 12: keelhaul.v1.AccountBalances
+	(*Amounts)(nil),             // 13: keelhaul.v1.Amounts
+	(*StreamRequest)(nil),       // 14: keelhaul.v1.StreamRequest
+	(*StreamReply)(nil),         // 15: keelhaul.v1.StreamReply
+	(*ReferenceRequest)(nil),    // 16: keelhaul.v1.ReferenceRequest
+	(*RequestLookup)(nil),       // 17: keelhaul.v1.RequestLookup
+	(*RequestEntries)(nil),      // 18: keelhaul.v1.RequestEntries
+	(*LogRequest)(nil),          // 19: keelhaul.v1.LogRequest
+	(*FeedRequest)(nil),         // 20: keelhaul.v1.FeedRequest
+	(*LogReply)(nil),            // 21: keelhaul.v1.LogReply
+	(*LogEntry)(nil),            // 22: keelhaul.v1.LogEntry
+	(*StatusRequest)(nil),       // 23: keelhaul.v1.StatusRequest
+	(*StatusReply)(nil),         // 24: keelhaul.v1.StatusReply
+	(*NodeStatus)(nil),          // 25: keelhaul.v1.NodeStatus
+	(*HotAccount)(nil),          // 26: keelhaul.v1.HotAccount
+	(*TransactionRequest)(nil),  // 27: keelhaul.v1.TransactionRequest
+	(*TransactionReply)(nil),    // 28: keelhaul.v1.TransactionReply
+	(*BatchRequest)(nil),        // 29: keelhaul.v1.BatchRequest
+	(*Batch)(nil),               // 30: keelhaul.v1.Batch
+	(*ProofRequest)(nil),        // 31: keelhaul.v1.ProofRequest
+	(*ProofReply)(nil),          // 32: keelhaul.v1.ProofReply
+	(*StateRequest)(nil),        // 33: keelhaul.v1.StateRequest
+	(*StateReply)(nil),          // 34: keelhaul.v1.StateReply
+	(*FileRun)(nil),             // 35: keelhaul.v1.FileRun
+	(*FileRunChange)(nil),       // 36: keelhaul.v1.FileRunChange
+	(*FileRunRecorded)(nil),     // 37: keelhaul.v1.FileRunRecorded
+	(*EarlierRun)(nil),          // 38: keelhaul.v1.EarlierRun
+	(*EarlierRuns)(nil),         // 39: keelhaul.v1.EarlierRuns
+	(*AddKeyRequest)(nil),       // 40: keelhaul.v1.AddKeyRequest
+	(*RevokeKeyRequest)(nil),    // 41: keelhaul.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),     // 42: keelhaul.v1.ListKeysRequest
+	(*ListKeysReply)(nil),       // 43: keelhaul.v1.ListKeysReply
+	(*RenewKeyRequest)(nil),     // 44: keelhaul.v1.RenewKeyRequest
+	(*ApproveKeysRequest)(nil),  // 45: keelhaul.v1.ApproveKeysRequest
+	(*Key)(nil),                 // 46: keelhaul.v1.Key
+	nil,                         // 47: keelhaul.v1.PackedResults.ReasonsEntry
+	nil,                         // 48: keelhaul.v1.AccountBalances.BalancesEntry
+	nil,                         // 49: keelhaul.v1.Amounts.AmountsEntry
+	nil,                         // 50: keelhaul.v1.NodeStatus.MetricsEntry
+	(*Transaction)(nil),         // 51: keelhaul.v1.Transaction
+	(*Legs)(nil),                // 52: keelhaul.v1.Legs
+	(*Leg)(nil),                 // 53: keelhaul.v1.Leg
+	(*StatementRequest)(nil),    // 54: keelhaul.v1.StatementRequest
+	(*AccountRequest)(nil),      // 55: keelhaul.v1.AccountRequest
+	(*AssetRequest)(nil),        // 56: keelhaul.v1.AssetRequest
+	(*AssetsRequest)(nil),       // 57: keelhaul.v1.AssetsRequest
+	(*InstructionsRequest)(nil), // 58: keelhaul.v1.InstructionsRequest
+	(*InstructionRequest)(nil),  // 59: keelhaul.v1.InstructionRequest
+	(*AccountItemsRequest)(nil), // 60: keelhaul.v1.AccountItemsRequest
+	(*Statement)(nil),           // 61: keelhaul.v1.Statement
+	(*AccountRecord)(nil),       // 62: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),         // 63: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),         // 64: keelhaul.v1.AssetsReply
+	(*InstructionsReply)(nil),   // 65: keelhaul.v1.InstructionsReply
+	(*InstructionRecord)(nil),   // 66: keelhaul.v1.InstructionRecord
+	(*ReservationsReply)(nil),   // 67: keelhaul.v1.ReservationsReply
+	(*OrdersReply)(nil),         // 68: keelhaul.v1.OrdersReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
-	49, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
+	51, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
 	4,  // 1: keelhaul.v1.SubmitReply.results:type_name -> keelhaul.v1.TransactionResult
 	5,  // 2: keelhaul.v1.SubmitReply.packed:type_name -> keelhaul.v1.PackedResults
 	3,  // 3: keelhaul.v1.SubmitReply.timing:type_name -> keelhaul.v1.RequestTiming
-	50, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
-	46, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
+	52, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
+	47, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
 	7,  // 6: keelhaul.v1.Submissions.submissions:type_name -> keelhaul.v1.Submission
 	1,  // 7: keelhaul.v1.Submission.request:type_name -> keelhaul.v1.SubmitRequest
 	9,  // 8: keelhaul.v1.Answers.answers:type_name -> keelhaul.v1.Answer
 	2,  // 9: keelhaul.v1.Answer.reply:type_name -> keelhaul.v1.SubmitReply
 	0,  // 10: keelhaul.v1.Answer.error:type_name -> keelhaul.v1.Error
 	12, // 11: keelhaul.v1.QueryReply.accounts:type_name -> keelhaul.v1.AccountBalances
-	47, // 12: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
-	21, // 13: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
-	21, // 14: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
-	49, // 15: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
-	51, // 16: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
-	24, // 17: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
-	29, // 18: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
-	25, // 19: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
-	48, // 20: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
-	21, // 21: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
-	29, // 22: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
-	34, // 23: keelhaul.v1.FileRunChange.begin:type_name -> keelhaul.v1.FileRun
-	34, // 24: keelhaul.v1.FileRunChange.finish:type_name -> keelhaul.v1.FileRun
-	37, // 25: keelhaul.v1.EarlierRuns.runs:type_name -> keelhaul.v1.EarlierRun
-	45, // 26: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
-	45, // 27: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
-	1,  // 28: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
-	6,  // 29: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
-	10, // 30: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
-	13, // 31: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
-	18, // 32: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
-	15, // 33: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
-	16, // 34: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
-	19, // 35: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
-	52, // 36: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
-	53, // 37: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
-	54, // 38: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
-	55, // 39: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
-	22, // 40: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	26, // 41: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	28, // 42: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	30, // 43: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	32, // 44: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	34, // 45: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
-	35, // 46: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
-	39, // 47: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	40, // 48: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	41, // 49: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	43, // 50: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
-	44, // 51: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
-	2,  // 52: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	8,  // 53: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	11, // 54: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	14, // 55: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	20, // 56: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	21, // 57: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	17, // 58: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	20, // 59: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	56, // 60: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	57, // 61: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	58, // 62: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	59, // 63: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	23, // 64: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	27, // 65: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	29, // 66: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	31, // 67: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	33, // 68: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	38, // 69: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
-	36, // 70: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
-	45, // 71: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	45, // 72: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	42, // 73: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	45, // 74: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
-	42, // 75: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
-	52, // [52:76] is the sub-list for method output_type
-	28, // [28:52] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	48, // 12: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
+	13, // 13: keelhaul.v1.AccountBalances.reserved:type_name -> keelhaul.v1.Amounts
+	49, // 14: keelhaul.v1.Amounts.amounts:type_name -> keelhaul.v1.Amounts.AmountsEntry
+	22, // 15: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
+	22, // 16: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
+	51, // 17: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
+	53, // 18: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
+	25, // 19: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
+	30, // 20: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
+	26, // 21: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
+	50, // 22: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
+	22, // 23: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
+	30, // 24: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
+	35, // 25: keelhaul.v1.FileRunChange.begin:type_name -> keelhaul.v1.FileRun
+	35, // 26: keelhaul.v1.FileRunChange.finish:type_name -> keelhaul.v1.FileRun
+	38, // 27: keelhaul.v1.EarlierRuns.runs:type_name -> keelhaul.v1.EarlierRun
+	46, // 28: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
+	46, // 29: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
+	1,  // 30: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
+	6,  // 31: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
+	10, // 32: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
+	14, // 33: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
+	19, // 34: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
+	16, // 35: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
+	17, // 36: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
+	20, // 37: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
+	54, // 38: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
+	55, // 39: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
+	56, // 40: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
+	57, // 41: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
+	58, // 42: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
+	59, // 43: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
+	60, // 44: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
+	60, // 45: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
+	23, // 46: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	27, // 47: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	29, // 48: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	31, // 49: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	33, // 50: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	35, // 51: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
+	36, // 52: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
+	40, // 53: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	41, // 54: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	42, // 55: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	44, // 56: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
+	45, // 57: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
+	2,  // 58: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	8,  // 59: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	11, // 60: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	15, // 61: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	21, // 62: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	22, // 63: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	18, // 64: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	21, // 65: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	61, // 66: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	62, // 67: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	63, // 68: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	64, // 69: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	65, // 70: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
+	66, // 71: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
+	67, // 72: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
+	68, // 73: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
+	24, // 74: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	28, // 75: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	30, // 76: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	32, // 77: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	34, // 78: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	39, // 79: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
+	37, // 80: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
+	46, // 81: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	46, // 82: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	43, // 83: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	46, // 84: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
+	43, // 85: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
+	58, // [58:86] is the sub-list for method output_type
+	30, // [30:58] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_proto_init() }
@@ -3812,6 +3897,7 @@ func file_keelhaul_proto_init() {
 		return
 	}
 	file_books_proto_init()
+	file_open_items_proto_init()
 	file_transactions_proto_init()
 	file_keelhaul_proto_msgTypes[0].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[1].OneofWrappers = []any{}
@@ -3823,28 +3909,29 @@ func file_keelhaul_proto_init() {
 		(*Answer_Error)(nil),
 	}
 	file_keelhaul_proto_msgTypes[10].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[18].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[12].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[19].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[20].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[21].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[23].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[22].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[24].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[27].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[33].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[35].OneofWrappers = []any{
+	file_keelhaul_proto_msgTypes[25].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[28].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[34].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[36].OneofWrappers = []any{
 		(*FileRunChange_Begin)(nil),
 		(*FileRunChange_Finish)(nil),
 		(*FileRunChange_Abandon)(nil),
 	}
-	file_keelhaul_proto_msgTypes[39].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[45].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[40].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_proto_rawDesc), len(file_keelhaul_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

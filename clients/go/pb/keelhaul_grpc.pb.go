@@ -20,30 +20,34 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Keelhaul_Submit_FullMethodName         = "/keelhaul.v1.Keelhaul/Submit"
-	Keelhaul_Session_FullMethodName        = "/keelhaul.v1.Keelhaul/Session"
-	Keelhaul_Query_FullMethodName          = "/keelhaul.v1.Keelhaul/Query"
-	Keelhaul_GetStream_FullMethodName      = "/keelhaul.v1.Keelhaul/GetStream"
-	Keelhaul_GetLog_FullMethodName         = "/keelhaul.v1.Keelhaul/GetLog"
-	Keelhaul_GetStreamEntry_FullMethodName = "/keelhaul.v1.Keelhaul/GetStreamEntry"
-	Keelhaul_GetRequest_FullMethodName     = "/keelhaul.v1.Keelhaul/GetRequest"
-	Keelhaul_Feed_FullMethodName           = "/keelhaul.v1.Keelhaul/Feed"
-	Keelhaul_GetStatement_FullMethodName   = "/keelhaul.v1.Keelhaul/GetStatement"
-	Keelhaul_GetAccount_FullMethodName     = "/keelhaul.v1.Keelhaul/GetAccount"
-	Keelhaul_GetAsset_FullMethodName       = "/keelhaul.v1.Keelhaul/GetAsset"
-	Keelhaul_ListAssets_FullMethodName     = "/keelhaul.v1.Keelhaul/ListAssets"
-	Keelhaul_GetStatus_FullMethodName      = "/keelhaul.v1.Keelhaul/GetStatus"
-	Keelhaul_GetTransaction_FullMethodName = "/keelhaul.v1.Keelhaul/GetTransaction"
-	Keelhaul_GetBatch_FullMethodName       = "/keelhaul.v1.Keelhaul/GetBatch"
-	Keelhaul_GetProof_FullMethodName       = "/keelhaul.v1.Keelhaul/GetProof"
-	Keelhaul_GetState_FullMethodName       = "/keelhaul.v1.Keelhaul/GetState"
-	Keelhaul_ListFileRuns_FullMethodName   = "/keelhaul.v1.Keelhaul/ListFileRuns"
-	Keelhaul_RecordFileRun_FullMethodName  = "/keelhaul.v1.Keelhaul/RecordFileRun"
-	Keelhaul_AddKey_FullMethodName         = "/keelhaul.v1.Keelhaul/AddKey"
-	Keelhaul_RevokeKey_FullMethodName      = "/keelhaul.v1.Keelhaul/RevokeKey"
-	Keelhaul_ListKeys_FullMethodName       = "/keelhaul.v1.Keelhaul/ListKeys"
-	Keelhaul_RenewKey_FullMethodName       = "/keelhaul.v1.Keelhaul/RenewKey"
-	Keelhaul_ApproveKeys_FullMethodName    = "/keelhaul.v1.Keelhaul/ApproveKeys"
+	Keelhaul_Submit_FullMethodName           = "/keelhaul.v1.Keelhaul/Submit"
+	Keelhaul_Session_FullMethodName          = "/keelhaul.v1.Keelhaul/Session"
+	Keelhaul_Query_FullMethodName            = "/keelhaul.v1.Keelhaul/Query"
+	Keelhaul_GetStream_FullMethodName        = "/keelhaul.v1.Keelhaul/GetStream"
+	Keelhaul_GetLog_FullMethodName           = "/keelhaul.v1.Keelhaul/GetLog"
+	Keelhaul_GetStreamEntry_FullMethodName   = "/keelhaul.v1.Keelhaul/GetStreamEntry"
+	Keelhaul_GetRequest_FullMethodName       = "/keelhaul.v1.Keelhaul/GetRequest"
+	Keelhaul_Feed_FullMethodName             = "/keelhaul.v1.Keelhaul/Feed"
+	Keelhaul_GetStatement_FullMethodName     = "/keelhaul.v1.Keelhaul/GetStatement"
+	Keelhaul_GetAccount_FullMethodName       = "/keelhaul.v1.Keelhaul/GetAccount"
+	Keelhaul_GetAsset_FullMethodName         = "/keelhaul.v1.Keelhaul/GetAsset"
+	Keelhaul_ListAssets_FullMethodName       = "/keelhaul.v1.Keelhaul/ListAssets"
+	Keelhaul_ListInstructions_FullMethodName = "/keelhaul.v1.Keelhaul/ListInstructions"
+	Keelhaul_GetInstruction_FullMethodName   = "/keelhaul.v1.Keelhaul/GetInstruction"
+	Keelhaul_ListReservations_FullMethodName = "/keelhaul.v1.Keelhaul/ListReservations"
+	Keelhaul_ListOrders_FullMethodName       = "/keelhaul.v1.Keelhaul/ListOrders"
+	Keelhaul_GetStatus_FullMethodName        = "/keelhaul.v1.Keelhaul/GetStatus"
+	Keelhaul_GetTransaction_FullMethodName   = "/keelhaul.v1.Keelhaul/GetTransaction"
+	Keelhaul_GetBatch_FullMethodName         = "/keelhaul.v1.Keelhaul/GetBatch"
+	Keelhaul_GetProof_FullMethodName         = "/keelhaul.v1.Keelhaul/GetProof"
+	Keelhaul_GetState_FullMethodName         = "/keelhaul.v1.Keelhaul/GetState"
+	Keelhaul_ListFileRuns_FullMethodName     = "/keelhaul.v1.Keelhaul/ListFileRuns"
+	Keelhaul_RecordFileRun_FullMethodName    = "/keelhaul.v1.Keelhaul/RecordFileRun"
+	Keelhaul_AddKey_FullMethodName           = "/keelhaul.v1.Keelhaul/AddKey"
+	Keelhaul_RevokeKey_FullMethodName        = "/keelhaul.v1.Keelhaul/RevokeKey"
+	Keelhaul_ListKeys_FullMethodName         = "/keelhaul.v1.Keelhaul/ListKeys"
+	Keelhaul_RenewKey_FullMethodName         = "/keelhaul.v1.Keelhaul/RenewKey"
+	Keelhaul_ApproveKeys_FullMethodName      = "/keelhaul.v1.Keelhaul/ApproveKeys"
 )
 
 // KeelhaulClient is the client API for Keelhaul service.
@@ -79,6 +83,14 @@ type KeelhaulClient interface {
 	GetAsset(ctx context.Context, in *AssetRequest, opts ...grpc.CallOption) (*AssetRecord, error)
 	// Every asset, a page at a time.
 	ListAssets(ctx context.Context, in *AssetsRequest, opts ...grpc.CallOption) (*AssetsReply, error)
+	// The caller's open instructions.
+	ListInstructions(ctx context.Context, in *InstructionsRequest, opts ...grpc.CallOption) (*InstructionsReply, error)
+	// One of them.
+	GetInstruction(ctx context.Context, in *InstructionRequest, opts ...grpc.CallOption) (*InstructionRecord, error)
+	// An account's reservations.
+	ListReservations(ctx context.Context, in *AccountItemsRequest, opts ...grpc.CallOption) (*ReservationsReply, error)
+	// An account's orders.
+	ListOrders(ctx context.Context, in *AccountItemsRequest, opts ...grpc.CallOption) (*OrdersReply, error)
 	// The nodes, and the last sequence number at each stage.
 	GetStatus(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusReply, error)
 	// One transaction, with its stage and batch.
@@ -245,6 +257,46 @@ func (c *keelhaulClient) ListAssets(ctx context.Context, in *AssetsRequest, opts
 	return out, nil
 }
 
+func (c *keelhaulClient) ListInstructions(ctx context.Context, in *InstructionsRequest, opts ...grpc.CallOption) (*InstructionsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InstructionsReply)
+	err := c.cc.Invoke(ctx, Keelhaul_ListInstructions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keelhaulClient) GetInstruction(ctx context.Context, in *InstructionRequest, opts ...grpc.CallOption) (*InstructionRecord, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InstructionRecord)
+	err := c.cc.Invoke(ctx, Keelhaul_GetInstruction_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keelhaulClient) ListReservations(ctx context.Context, in *AccountItemsRequest, opts ...grpc.CallOption) (*ReservationsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReservationsReply)
+	err := c.cc.Invoke(ctx, Keelhaul_ListReservations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keelhaulClient) ListOrders(ctx context.Context, in *AccountItemsRequest, opts ...grpc.CallOption) (*OrdersReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OrdersReply)
+	err := c.cc.Invoke(ctx, Keelhaul_ListOrders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *keelhaulClient) GetStatus(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusReply)
@@ -398,6 +450,14 @@ type KeelhaulServer interface {
 	GetAsset(context.Context, *AssetRequest) (*AssetRecord, error)
 	// Every asset, a page at a time.
 	ListAssets(context.Context, *AssetsRequest) (*AssetsReply, error)
+	// The caller's open instructions.
+	ListInstructions(context.Context, *InstructionsRequest) (*InstructionsReply, error)
+	// One of them.
+	GetInstruction(context.Context, *InstructionRequest) (*InstructionRecord, error)
+	// An account's reservations.
+	ListReservations(context.Context, *AccountItemsRequest) (*ReservationsReply, error)
+	// An account's orders.
+	ListOrders(context.Context, *AccountItemsRequest) (*OrdersReply, error)
 	// The nodes, and the last sequence number at each stage.
 	GetStatus(context.Context, *StatusRequest) (*StatusReply, error)
 	// One transaction, with its stage and batch.
@@ -467,6 +527,18 @@ func (UnimplementedKeelhaulServer) GetAsset(context.Context, *AssetRequest) (*As
 }
 func (UnimplementedKeelhaulServer) ListAssets(context.Context, *AssetsRequest) (*AssetsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAssets not implemented")
+}
+func (UnimplementedKeelhaulServer) ListInstructions(context.Context, *InstructionsRequest) (*InstructionsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListInstructions not implemented")
+}
+func (UnimplementedKeelhaulServer) GetInstruction(context.Context, *InstructionRequest) (*InstructionRecord, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetInstruction not implemented")
+}
+func (UnimplementedKeelhaulServer) ListReservations(context.Context, *AccountItemsRequest) (*ReservationsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListReservations not implemented")
+}
+func (UnimplementedKeelhaulServer) ListOrders(context.Context, *AccountItemsRequest) (*OrdersReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListOrders not implemented")
 }
 func (UnimplementedKeelhaulServer) GetStatus(context.Context, *StatusRequest) (*StatusReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -719,6 +791,78 @@ func _Keelhaul_ListAssets_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KeelhaulServer).ListAssets(ctx, req.(*AssetsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_ListInstructions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InstructionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).ListInstructions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_ListInstructions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).ListInstructions(ctx, req.(*InstructionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_GetInstruction_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InstructionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).GetInstruction(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_GetInstruction_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).GetInstruction(ctx, req.(*InstructionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_ListReservations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AccountItemsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).ListReservations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_ListReservations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).ListReservations(ctx, req.(*AccountItemsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_ListOrders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AccountItemsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).ListOrders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_ListOrders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).ListOrders(ctx, req.(*AccountItemsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -985,6 +1129,22 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListAssets",
 			Handler:    _Keelhaul_ListAssets_Handler,
+		},
+		{
+			MethodName: "ListInstructions",
+			Handler:    _Keelhaul_ListInstructions_Handler,
+		},
+		{
+			MethodName: "GetInstruction",
+			Handler:    _Keelhaul_GetInstruction_Handler,
+		},
+		{
+			MethodName: "ListReservations",
+			Handler:    _Keelhaul_ListReservations_Handler,
+		},
+		{
+			MethodName: "ListOrders",
+			Handler:    _Keelhaul_ListOrders_Handler,
 		},
 		{
 			MethodName: "GetStatus",

@@ -10,7 +10,10 @@ const DECIMALS: &str = "TransactionResult.amount QueryReply.seq LogReply.next
     StatusReply.stored StatusReply.backed_up
     Batch.first Batch.last ProofReply.amount
     Leg.amount Statement.from Statement.to StatementLine.seq StatementLine.amount AccountRecord.seq
-    AuthorityRecord.used AssetRecord.supply AssetsReply.seq";
+    AuthorityRecord.used AssetRecord.supply AssetsReply.seq
+    InstructionsReply.seq InstructionRecord.ref InstructionRecord.quantity InstructionRecord.cash_amount
+    ReservationsReply.seq ReservationRecord.ref ReservationRecord.amount
+    OrdersReply.seq OrderRecord.cash_amount OrderRecord.units";
 
 /// The same, for those that are left out when absent.
 const OPTIONAL_DECIMALS: &str =
@@ -33,12 +36,15 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     Leg.from Leg.to LogEntry.stream LogEntry.number LogEntry.member StatementLine.counterparty AssetsReply.next
     AssetRecord.cash AssetRecord.issuer AssetRecord.band_bps AssetRecord.fee_bps AssetRecord.rule
     AssetRecord.cost_max AssetRecord.coupon_bps AssetRecord.frequency AssetRecord.maturity
-    AssetRecord.end_of_month AssetRecord.dated AssetRecord.day_count
+    AssetRecord.end_of_month AssetRecord.dated AssetRecord.day_count AssetRecord.coupon_hundredths
+    AssetRecord.first_coupon AssetRecord.suspended AssetRecord.forward AssetRecord.record_date AssetRecord.paying
+    AssetRecord.cycle InstructionsReply.next InstructionRecord.waiting_for ReservationsReply.next
+    ReservationRecord.until OrdersReply.next
     TransactionResult.reason LogEntry.reason SubmitReply.warning LogReply.caught_up Error.final
     LogEntry.id Error.generation
     Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
 
-const FIELDS: [(&str, &str); 10] = [
+const FIELDS: [(&str, &str); 11] = [
     (
         OPTIONAL_DECIMALS,
         r#"#[serde(serialize_with = "crate::json::optional_decimal", skip_serializing_if = "Option::is_none")]
@@ -48,6 +54,11 @@ const FIELDS: [(&str, &str); 10] = [
         "TransactionResult.legs",
         r#"#[serde(serialize_with = "crate::json::legs", skip_serializing_if = "Option::is_none")]
            #[schema(value_type = Option<Vec<Leg>>)]"#,
+    ),
+    (
+        "AccountBalances.reserved",
+        r#"#[serde(serialize_with = "crate::json::amounts", skip_serializing_if = "Option::is_none")]
+           #[schema(value_type = Option<std::collections::BTreeMap<String, String>>)]"#,
     ),
     (DECIMALS, r#"#[serde(serialize_with = "crate::json::decimal")] #[schema(value_type = String)]"#),
     (

@@ -1,8 +1,8 @@
 //! The layout that lost: one hash map of accounts, and one of balances.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RuleId, View,
-    Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RowKey, RuleId,
+    View, Write,
 };
 use keelhaul_rules::Module;
 use keelhaul_state::Catalog;
@@ -49,6 +49,19 @@ impl View for Maps {
 
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
         self.authorities.get(&(account, broker)).copied()
+    }
+
+    // The workloads here are of feature level 1, which needs none of the next three.
+    fn authorized(&self, _: AccountId) -> Vec<BrokerId> {
+        Vec::new()
+    }
+
+    fn row(&self, _: RowKey) -> Option<&[u8]> {
+        None
+    }
+
+    fn next_row(&self, _: RowKey) -> Option<(RowKey, &[u8])> {
+        None
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {

@@ -135,9 +135,7 @@ func (s *State) plan(t *Tx, a *asset, by uint32) (plan, string) {
 	moved := leg{t.From, t.To, t.Asset, t.Amount}
 	if t.Op == "sweep" {
 		has := s.Balance(t.From, t.Asset)
-		if has <= t.Keep && s.level > 1 { // as the made-up release in experiments/next-release has it
-			return plan{}, "too_small"
-		} else if has <= t.Keep {
+		if has <= t.Keep {
 			return plan{}, "ok"
 		}
 		moved.amount = has - t.Keep

@@ -245,6 +245,8 @@ func (s *State) administer(t *Tx) string {
 			return "date_in_past"
 		} else if s.dateLimit > 0 && t.Date-s.date > int64(s.dateLimit) {
 			return "date_too_far"
+		} else if s.dateLimit == 0 && s.level > 1 && s.date > 0 && t.Date-s.date > 31 {
+			return "date_too_far"
 		}
 		s.date = t.Date
 	case "set_date_limit":

@@ -11,6 +11,7 @@ mod frames;
 #[path = "../common/gateways.rs"]
 mod gateways;
 mod ids;
+mod level_2;
 mod memory;
 mod privacy;
 #[path = "../common/programs.rs"]

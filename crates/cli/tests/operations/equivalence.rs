@@ -1,6 +1,8 @@
 //! However many executors share the work, and whatever the network does to their messages, the cluster's
 //! results, balances and root are those that `keelhaul replay` gives for its exported log.
 
+mod level_2;
+
 use std::{collections::BTreeMap, fs};
 
 use keelhaul_clearing::{Outcome, Seq, Transaction, files};

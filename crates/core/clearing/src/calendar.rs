@@ -118,10 +118,11 @@ impl Coupon {
     }
 
     /// For how long interest has accrued on `date`, or `None` once the bond has matured.
+    #[inline]
     pub(crate) fn accrual(&self, date: Date, first_coupon: Option<Date>) -> Option<YearFraction> {
         let Period { previous, next, .. } = self.period(date)?;
         let today = date.0 + EPOCH_DAYS;
-        if first_coupon == Some(Date(next - EPOCH_DAYS))
+        if first_coupon.is_some_and(|first| first.0 + EPOCH_DAYS == next)
             && let Some(dated) = self.dated.filter(|dated| dated.0 + EPOCH_DAYS < previous)
         {
             return self.long_accrual(dated, today, next);

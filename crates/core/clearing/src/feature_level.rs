@@ -18,7 +18,7 @@ impl FeatureLevel {
     /// Brings reservations, instructions, events and orders.
     pub const SECOND: Self = Self(2);
     /// The highest level that this release knows. It knows all below too.
-    pub const SUPPORTED: Self = Self(1);
+    pub const SUPPORTED: Self = Self::SECOND;
 
     /// Fails unless this release can work at this level.
     #[inline]

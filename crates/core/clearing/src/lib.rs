@@ -5,6 +5,7 @@
 //! docs/reference/transactions.md and level-2.md are the contract that this crate implements.
 
 mod calendar;
+mod demands;
 mod execute;
 mod feature_level;
 pub mod files;
@@ -23,6 +24,7 @@ mod transaction;
 mod units;
 mod view;
 
+pub use demands::{Demands, REQUEST_STEPS_MAX};
 pub use execute::{
     AllRules, Netting, SETTLE_COST_MAX, answer, call_rules, execute, execute_in_detail, execute_movements,
 };

@@ -84,6 +84,13 @@ fn a_first_coupon_is_one_of_the_two_coupon_dates_after_the_dated_date() {
 }
 
 #[test]
+fn a_listing_names_its_issuer_at_either_level() {
+    for more in ["", r#","coupon_hundredths":1"#] {
+        assert!(parse(&bond(more)).unwrap().named_accounts().eq([(keelhaul_clearing::AccountId(3), 1)]));
+    }
+}
+
+#[test]
 fn level_1_refuses_a_new_operation_and_a_new_field_even_at_its_default() {
     let refusal =
         |text: &str, level| parse(text).unwrap().check_level(level).err().map(|fault| fault.to_string());

@@ -65,7 +65,7 @@ impl Traces {
     }
 
     pub(crate) fn cursor(&self) -> Cursor<'_> {
-        Cursor { traces: self, chunks: self.in_order.iter(), rest: &[] }
+        Cursor { traces: self, chunks: self.in_order.iter(), rest: &[], used: (Seq(0), 0) }
     }
 }
 
@@ -75,6 +75,8 @@ pub(crate) struct Cursor<'a> {
     chunks: vec_deque::Iter<'a, ChunkTraces>,
     /// What is left of the present chunk.
     rest: &'a [Trace],
+    /// The last transaction that had a valid trace, and the place after that one among its traces.
+    used: (Seq, usize),
 }
 
 impl<'a> Cursor<'a> {
@@ -93,9 +95,14 @@ impl<'a> Cursor<'a> {
             find_conflict(trace, rule, arguments, view)
         };
         let mut source = Source::Untraced;
-        for trace in self.seek(seq) {
-            match validate(trace) {
-                None => return (Some(trace), Source::Validated),
+        // A `settle` has up to 256 traces, and asks for them in order.
+        let (traces, start) = (self.seek(seq), if self.used.0 == seq { self.used.1 } else { 0 });
+        for place in (start..traces.len()).chain(0..start) {
+            match validate(&traces[place]) {
+                None => {
+                    self.used = (seq, place + 1);
+                    return (Some(&traces[place]), Source::Validated);
+                }
                 // It is probably the trace of another member of the group, so an earlier conflict says more.
                 Some(Conflict::Arguments) if source != Source::Untraced => {}
                 Some(conflict) => source = Source::Rerun(conflict),

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash, Shard,
     chain::{ChainHash, Link},
-    history::{ExecutedBundle, Particulars, Statement, StatementQuery},
+    history::{ExecutedBundle, Move, Particulars, Statement, StatementQuery},
     log::{Command, LogIndex, Recall, Reference, Request, StreamId},
     settlement::{BatchNumber, Header},
 };
@@ -135,6 +135,9 @@ pub enum Lookup {
     Recall { stream: StreamId, through: Seq },
     /// The annexes of some sealed batches from this one on. Only the archive's own signer is answered.
     Annexes(BatchNumber),
+    /// The moves of accounts to other brokers `after` one transaction and `through` another, in order. The answer says up
+    /// to which transaction it has them all.
+    Moves { after: Seq, through: Seq },
 }
 
 /// The answer to the [`Lookup`] of the same name.
@@ -152,6 +155,7 @@ pub enum LookupResult {
     Skip(Seq),
     Recall(Option<Recall>),
     Annexes(Vec<(BatchNumber, Bytes)>),
+    Moves(Vec<Move>, Seq),
 }
 
 impl LookupResult {

@@ -57,6 +57,19 @@ pub struct Entry<'a> {
     pub reference: Option<Reference<&'a str>>,
 }
 
+/// That a `set_account` gave an account to another broker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The transaction.
+    pub seq: Seq,
+    /// The account.
+    pub account: AccountId,
+    /// Who carried it before.
+    pub from: BrokerId,
+    /// Who carried it afterwards.
+    pub to: BrokerId,
+}
+
 /// Who sees an entry, besides its submitter and the venue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Audience {
@@ -101,6 +114,18 @@ impl Entry<'_> {
     /// Why a rule stopped it, if one did.
     pub fn reason(&self) -> Option<Reason> {
         self.detail.as_ref()?.reason()
+    }
+
+    /// The account that it moved to another broker, if any.
+    pub fn moved(&self) -> Option<Move> {
+        let &Some(Detail::FormerBroker(from)) = &self.detail else { return None };
+        let Operation::SetAccount { account, broker, .. } = self.transaction.operation else { return None };
+        Some(Move { seq: self.seq, account, from, to: broker? })
+    }
+
+    /// The accounts that it concerns, though it neither names them nor moves anything of theirs.
+    pub fn other_parties(&self) -> &[AccountId] {
+        self.detail.as_ref().map_or(&[], Detail::parties)
     }
 
     /// The bond or fund that it listed, if any.

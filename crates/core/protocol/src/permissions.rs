@@ -143,7 +143,9 @@ fn permits_results(message: &ResultMessage, link: Link) -> bool {
 
 fn permits_speculation(message: &SpeculationMessage, link: Link) -> bool {
     match message {
-        SpeculationMessage::Chunk(_) | SpeculationMessage::Adopt(_) => link.is(&[Resolver], &[Executor]),
+        SpeculationMessage::Chunk(_)
+        | SpeculationMessage::ChunkWithRows(..)
+        | SpeculationMessage::Adopt(_) => link.is(&[Resolver], &[Executor]),
         // An executor runs code that nobody trusts, so these rows also bound what its messages may hold.
         SpeculationMessage::Claim(header) | SpeculationMessage::Traces(Traces { header, .. }) => {
             link.is(&[Executor], &[Resolver]) && header.is_plausible()

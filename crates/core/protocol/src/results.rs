@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Outcome, Packed,
-    Reason, RuleId, Seq, SettledLeg, Transaction,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Lifecycle, Outcome,
+    Packed, Reason, RuleId, Seq, SettledLeg, Transaction,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,10 @@ use crate::{
     log::{Channel, LogIndex, Recall, Reference, STREAM_NAME_BYTES_MAX, StreamId},
     settlement::BatchNumber,
 };
+
+pub mod open_items;
+
+use open_items::{ItemPage, ItemScan};
 
 /// What the log made of one request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,6 +183,8 @@ pub enum Read {
     },
     /// The runs that may have sent some of this file's lines.
     FileRuns(FileRun),
+    /// The reader's instructions, reservations or orders.
+    OpenItems(ItemScan),
 }
 
 impl Read {
@@ -196,6 +202,7 @@ impl Read {
             Self::Stream(stream, _)
             | Self::FileRuns(FileRun { stream, .. })
             | Self::Precedent(Reference::Stream(stream, _)) => (stream.name.len(), STREAM_NAME_BYTES_MAX),
+            Self::OpenItems(scan) => (scan.limit as usize, READ_RECORDS_MAX),
             Self::Keys | Self::Rules | Self::Account(_) => (1, 1),
         };
         (size <= most).then_some(size)
@@ -260,6 +267,35 @@ pub enum ReadResult {
     TooLarge,
     /// Each broker's from the oldest.
     FileRuns(Vec<EarlierRun>),
+    /// What the scan found.
+    OpenItems(ItemPage),
+    /// From feature level 2 on, this answers [`Read::Accounts`]. It adds what is reserved, in the same order.
+    AccountsWithReserved(Vec<Option<Holdings>>, ReservedAmounts),
+    /// And this stands for [`Self::Assets`]. It adds the lifecycle of each, and the business date.
+    AssetsWithLifecycles(Vec<(AssetId, Asset)>, Vec<Lifecycle>, Date),
+}
+
+/// What is reserved of some balances.
+pub type ReservedAmounts = Vec<(AccountId, AssetId, Amount)>;
+
+impl ReadResult {
+    /// The answer to [`Read::Accounts`], with what is reserved if the venue's level has reservations.
+    pub fn into_accounts(self) -> (Vec<Option<Holdings>>, Option<ReservedAmounts>) {
+        match self {
+            Self::AccountsWithReserved(accounts, reserved) => (accounts, Some(reserved)),
+            other => (other.unwrap_accounts(), None),
+        }
+    }
+
+    /// The answer to a read of assets, each with its lifecycle and the date if the venue's level has those.
+    pub fn into_assets(self) -> impl ExactSizeIterator<Item = (AssetId, Asset, Option<(Lifecycle, Date)>)> {
+        let (assets, lifecycles, date) = match self {
+            Self::AssetsWithLifecycles(assets, lifecycles, date) => (assets, lifecycles, date),
+            other => (other.unwrap_assets(), Vec::new(), Date(0)),
+        };
+        let mut lifecycles = lifecycles.into_iter().map(move |lifecycle| (lifecycle, date));
+        assets.into_iter().map(move |(asset, record)| (asset, record, lifecycles.next()))
+    }
 }
 
 /// Ids that were made at some times may have been called expired.

@@ -4,7 +4,7 @@
 //! found on, and the resolver uses it only where the exact state has the same module and gives the same answers.
 
 use bytes::{Buf, BufMut, Bytes};
-use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, RuleId, Seq, Transaction};
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Row, RuleId, Seq, Transaction};
 use keelhaul_rules::{Arguments, HostCall, ModuleHash, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -182,4 +182,6 @@ pub enum SpeculationMessage {
     Adopt(Shard),
     /// Between resolvers.
     Heartbeat(Heartbeat),
+    /// A chunk, with the rows that its rules depend on.
+    ChunkWithRows(Box<Chunk>, Packed<Row>),
 }

@@ -5,7 +5,7 @@
 //! again before it gives out sequence numbers. What it finds depends only on the log and on the keys that the cluster
 //! began with, so every resolver finds the same. Blocks hold the outcome, and whoever reads those checks nothing.
 
-use keelhaul_clearing::{BrokerId, Packed, Transaction};
+use keelhaul_clearing::{BrokerId, Demands, FeatureLevel, Packed, Transaction};
 use keelhaul_protocol::{
     Hash, Timestamp,
     api::REQUEST_TRANSACTIONS_MAX,
@@ -139,5 +139,13 @@ impl Authorizer {
             && change.grant == Some(grant)
             && keys::family(&change.author).contains(&change.key)
             && !self.hold.is_some_and(holds_it)
+    }
+}
+
+impl Registry {
+    /// Who could have made a request, given the feature `level` before its entry: nobody, if that does not allow it.
+    pub fn within_level(&self, submitter: Submitter, demands: &Demands, level: FeatureLevel) -> Submitter {
+        let is_allowed = demands.fit() && demands.level_needed(self.formats().is_old()) <= level;
+        if is_allowed { submitter } else { Submitter::Nobody }
     }
 }

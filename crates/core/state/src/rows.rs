@@ -3,7 +3,11 @@
 //! Each table has a sorted map for each partition. Brokers choose most of a key, so a hash table could be flooded, and
 //! it could not list one account's rows in order.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    ops::RangeInclusive,
+};
 
 use keelhaul_clearing::{PARTITIONS, Row, RowKey, RowValue, Table};
 
@@ -18,6 +22,11 @@ pub(crate) struct Rows {
 
 impl Rows {
     #[inline]
+    pub fn is_used(&self, table: Table) -> bool {
+        self.tables[table as usize].is_some()
+    }
+
+    #[inline]
     pub fn map(&self, table: Table, partition: u16) -> Option<&RowMap> {
         Some(&self.tables[table as usize].as_ref()?[usize::from(partition)])
     }
@@ -29,6 +38,24 @@ impl Rows {
             .map(first.table, first.home().partition())
             .map(|map| map.range(first.place()..=last.place()));
         rows.into_iter().flatten().map(move |(&place, value)| (RowKey::at(first.table, place), &**value))
+    }
+
+    /// The rows between two keys of one table, merged from every partition.
+    pub fn merged(&self, first: RowKey, last: RowKey) -> impl Iterator<Item = (RowKey, &[u8])> {
+        let may_hold = |&partition: &u16| {
+            first <= last && (first.owner != last.owner || partition == first.home().partition())
+        };
+        let maps = (0..PARTITIONS).filter(may_hold).filter_map(|partition| self.map(first.table, partition));
+        let mut ranges = Vec::from_iter(maps.map(|map| map.range(first.place()..=last.place())));
+        let count = ranges.len();
+        let mut next_of =
+            move |index: usize| ranges[index].next().map(|(&place, value)| Reverse((place, index, &**value)));
+        let mut heads = BinaryHeap::from_iter((0..count).filter_map(&mut next_of));
+        std::iter::from_fn(move || {
+            let Reverse((place, index, value)) = heads.pop()?;
+            heads.extend(next_of(index));
+            Some((RowKey::at(first.table, place), value))
+        })
     }
 
     /// All the rows of one table in one partition, in order.

@@ -12,7 +12,7 @@ use crate::{
     catalog::Catalog,
     page_table::{PREFETCH_BATCH, PageTable},
     prefetch::prefetch,
-    rows::{RowMap, Rows},
+    rows::Rows,
     slot::Slot,
 };
 
@@ -136,6 +136,11 @@ impl State {
         self.rows.range(first..=first.last())
     }
 
+    /// The rows from one key to another of the same table, in order.
+    pub fn rows_between(&self, first: RowKey, last: RowKey) -> impl Iterator<Item = (RowKey, &[u8])> {
+        self.rows.merged(first, last)
+    }
+
     /// What is reserved of an account's balances, in order of asset.
     pub fn reserved_of(&self, account: AccountId) -> impl Iterator<Item = (AccountId, AssetId, Amount)> {
         self.rows_from(RowKey::first(Table::Reserved, account.0)).map(Reserved::in_row)
@@ -220,6 +225,15 @@ impl State {
         self.accounts.opened(account).has_authorities = has_authorities;
     }
 
+    /// The search is kept out of the code of every leg, which in most venues never needs it.
+    #[inline(never)]
+    fn find_row(&self, key: RowKey) -> Option<&[u8]> {
+        match table_bit(key.table) {
+            Some(bit) if self.slot(key.home())?.row_tables & bit == 0 => None,
+            _ => self.rows.map(key.table, key.home().partition())?.get(&key.place()).map(|value| &**value),
+        }
+    }
+
     fn set_row(&mut self, row @ Row { key, value }: &Row) {
         self.rows.apply(row);
         if let Some(bit) = table_bit(key.table) {
@@ -235,12 +249,6 @@ impl State {
 #[inline]
 fn table_bit(table: Table) -> Option<u8> {
     1_u8.checked_shl(table as u32).filter(|_| table.is_by_account())
-}
-
-/// The search is kept out of the code of every leg, which seldom needs it.
-#[inline(never)]
-fn find_row(map: &RowMap, place: u128) -> Option<&[u8]> {
-    map.get(&place).map(|value| &**value)
 }
 
 fn listed_balances(slot: &Slot) -> Vec<(AssetId, Amount)> {
@@ -287,11 +295,7 @@ impl View for State {
 
     #[inline]
     fn row(&self, key: RowKey) -> Option<&[u8]> {
-        let map = self.rows.map(key.table, key.home().partition())?;
-        match table_bit(key.table) {
-            Some(bit) if self.slot(key.home())?.row_tables & bit == 0 => None,
-            _ => find_row(map, key.place()),
-        }
+        if self.rows.is_used(key.table) { self.find_row(key) } else { None }
     }
 
     fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])> {

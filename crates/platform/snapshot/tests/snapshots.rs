@@ -179,3 +179,29 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn rows_come_back_and_one_that_is_changed_is_refused_or_changes_the_root() {
+    let mut serial = Serial::new();
+    serial.execute_all(&keelhaul_workload::conflict::level_2(1, 2000));
+    let writes = Vec::from_iter(serial.state().writes());
+    let root_of = |writes: &[Write]| read_back(writes).ok().map(|state| Serial::resume(state).root());
+    assert_eq!(root_of(&writes), Some(serial.root()));
+
+    let changes: [fn(&mut keelhaul_clearing::Row); 5] = [
+        |row| row.key.owner ^= 1 << 20,
+        |row| row.key.major ^= 1 << 63,
+        |row| row.key.minor ^= 1 << 31,
+        |row| row.value = row.value[1..].into(),
+        |row| row.value = [&row.value[..], &[0; 256]].concat()[..].into(),
+    ];
+    let mut forgery_count = 0;
+    for (place, change) in (0..writes.len()).flat_map(|place| changes.map(|change| (place, change))) {
+        let mut forged = writes.clone();
+        let Write::Row(row) = &mut forged[place] else { continue };
+        change(row);
+        assert_ne!(root_of(&forged), Some(serial.root()));
+        forgery_count += 1;
+    }
+    assert!(forgery_count > 100);
+}

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_clearing::{Operation, Packed, RuleId, Seq, Transaction, execute};
+use keelhaul_clearing::{Movement, Operation, Packed, Row, RuleId, Seq, Transaction, call_rules, execute};
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
     speculation::{Cell, Chunk, ChunkHeader, Key, SpeculationMessage, Trace, Traces},
@@ -71,6 +71,7 @@ pub(crate) struct ChunkRun {
 impl ChunkRun {
     pub fn start(
         chunk: Chunk,
+        rows: &Packed<Row>,
         audience: Vec<NodeId>,
         held: &mut VersionedShard,
         context: &mut RunContext,
@@ -100,10 +101,12 @@ impl ChunkRun {
                 held.install_early(*rule, module);
             }
         }
-        for movement in run.again.iter().flat_map(|(_, transaction)| transaction.movements()) {
+        run.known.rows.extend(rows.iter().map(|row| (row.key, row.value)));
+        let mut predict = |movement: &Movement| {
             let rule = held.catalog().asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
             context.access_patterns.predict(rule, movement, |key| _ = run.wanted.insert(key));
-        }
+        };
+        run.again.iter().for_each(|(_, it)| it.for_each_call(|key| run.known.row(key), &mut predict));
         for &(_, key, cell) in &run.predictions {
             run.wanted.remove(&key);
             run.known.insert(key, cell);
@@ -211,8 +214,8 @@ impl ChunkRun {
         held: &VersionedShard,
         context: &mut RunContext,
     ) {
-        let movements = transaction.movements();
-        if movements.is_empty() && seq <= held.head().seq {
+        let is_change = !transaction.operation.may_call_rules();
+        if is_change && seq <= held.head().seq {
             return;
         }
         let later = &self.predictions[self.predictions.partition_point(|&(it, ..)| it < seq)..];
@@ -223,14 +226,20 @@ impl ChunkRun {
         let mut speculative_view = SpeculativeView::new(held.catalog(), &mut self.known);
         let (runner, doubts, traces) = (&mut context.runner, &self.doubts, &mut self.traces);
         let mut tracer = Tracer { runner, seq, doubts, second_runs: &mut self.repeated, traces };
-        execute(&transaction, &mut speculative_view, &mut tracer);
+        if is_change {
+            execute(&transaction, &mut speculative_view, &mut tracer);
+            return self.again.push((seq, transaction));
+        }
+        call_rules(&transaction, &mut speculative_view, &mut tracer);
         let misses = speculative_view.finish();
-        let Some(movement) = movements.first() else { return self.again.push((seq, transaction)) };
         context.counts.speculated += 1;
         context.counts.rule_cost += self.traces[kept..].iter().map(|trace| trace.cost).sum::<u64>();
         if misses.is_empty() || self.passes == PASSES_MAX {
             return;
         }
+        let mut first = None;
+        transaction.for_each_call(|key| self.known.row(key), |&movement| _ = first.get_or_insert(movement));
+        let Some(movement) = &first else { return };
         for (account, asset) in misses {
             let key = (account, asset.unwrap_or(movement.asset()));
             self.wanted.insert(key);

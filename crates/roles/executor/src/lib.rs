@@ -84,6 +84,10 @@ impl Executor {
 
     fn on_speculation(&mut self, from: NodeId, message: SpeculationMessage, io: &mut dyn Io) {
         let own = self.shard_follower.shard();
+        let (message, rows) = match message {
+            SpeculationMessage::ChunkWithRows(chunk, rows) => (SpeculationMessage::Chunk(*chunk), rows),
+            other => (other, Default::default()),
+        };
         match (message, self.shard_follower.loaded_mut()) {
             (SpeculationMessage::Chunk(chunk), Some(held)) => {
                 // After a pause, the oldest are those that the resolver has given up on.
@@ -93,7 +97,7 @@ impl Executor {
                 // What the shard already reflects comes from a resolver that was away, and is no news to another.
                 let is_old = chunk.header.last <= held.head().seq;
                 let audience = if is_old { vec![from] } else { self.resolvers.clone() };
-                let run = ChunkRun::start(chunk, audience, held, &mut self.context, io);
+                let run = ChunkRun::start(chunk, &rows, audience, held, &mut self.context, io);
                 if !self.runs.is_empty() || !run.is_runnable() || run.header.cost > UNCLAIMED_COST_MAX {
                     for &other in run.audience.iter().filter(|&&resolver| resolver != from) {
                         io.send(other, SpeculationMessage::Claim(run.header).into());

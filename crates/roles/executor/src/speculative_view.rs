@@ -31,6 +31,10 @@ pub(crate) struct KnownState {
 }
 
 impl KnownState {
+    pub fn row(&self, key: RowKey) -> Option<&[u8]> {
+        self.rows.get(&key).map(|value| &**value)
+    }
+
     pub fn insert(&mut self, key: Key, cell: Cell) {
         self.accounts.entry(key.0).or_insert(cell.map(|(record, _)| record));
         self.balances.entry(key).or_insert(cell.map_or(Amount(0), |(_, amount)| amount));
@@ -119,7 +123,7 @@ impl View for SpeculativeView<'_> {
     }
 
     fn row(&self, key: RowKey) -> Option<&[u8]> {
-        self.known.rows.get(&key).map(|value| &**value)
+        self.known.row(key)
     }
 
     fn next_row(&self, _: RowKey) -> Option<(RowKey, &[u8])> {

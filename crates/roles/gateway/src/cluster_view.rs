@@ -297,6 +297,7 @@ impl ClusterView {
             has_heard_all_reports: now > REPORT_TIMEOUT,
             is_connected: self.is_connected(now),
             outage: self.outage(now),
+            first_formats: self.topology.formats,
             progress: self.progress.clone(),
             settled: self.settled.clone(),
             rooted: self.archives.values().map(|(status, _)| status.rooted).max().unwrap_or_default(),

@@ -52,7 +52,7 @@ pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
         Lookup::Entries { from, .. } => Some(from),
         Lookup::Statement(query) => Some(query.to),
         Lookup::Reference { min_seq, .. } => Some(min_seq),
-        Lookup::Recall { through, .. } => Some(through),
+        Lookup::Recall { through, .. } | Lookup::Moves { through, .. } => Some(through),
         Lookup::Skip { .. } => Some(Seq(0)),
         _ => None,
     }
@@ -96,6 +96,10 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
             LookupResult::Reference(view.find_number(reference.borrowed())?)
         }
         Lookup::Recall { ref stream, through } => LookupResult::Recall(view.recall(stream, through)?),
+        Lookup::Moves { after, through } => {
+            let (moves, end) = view.moves(after, through);
+            LookupResult::Moves(moves, end)
+        }
         Lookup::Skip { broker, from } => LookupResult::Skip(view.skip(broker, from)?),
         _ => unreachable!("only a question with a reach is taken in"),
     }])

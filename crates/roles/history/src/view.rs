@@ -6,7 +6,7 @@ use keelhaul_clearing::{AssetId, BrokerId, Seq, Terms};
 use keelhaul_protocol::{
     RequestId,
     api::REQUEST_TRANSACTIONS_MAX,
-    history::{Entry, ExecutedBundle},
+    history::{Entry, ExecutedBundle, Move},
     log::{Recall, Reference, StreamId},
 };
 use keelhaul_store::in_parallel;
@@ -44,6 +44,21 @@ impl HistoryView {
             Arc::make_mut(&mut terms).insert(asset, listed);
         }
         terms
+    }
+
+    /// The first moves of accounts in a span, in order, and the transaction up to which those are all.
+    pub fn moves(&self, after: Seq, through: Seq) -> (Vec<Move>, Seq) {
+        /// About 1.5 MB.
+        const PAGE_MOVES: usize = 100_000;
+        let unstored = self
+            .unstored(|it| it.bundle.last() > after && it.is_administrative())
+            .filter_map(|entry| entry.moved());
+        let all = self.catalog.carriers.moves().iter().copied().chain(unstored);
+        let mut moves = Vec::from_iter(all.filter(|moved| after < moved.seq && moved.seq <= through));
+        moves.sort_unstable_by_key(|moved| moved.seq);
+        let end = moves.get(PAGE_MOVES).map_or(through, |next| Seq(next.seq.0 - 1));
+        moves.truncate(PAGE_MOVES);
+        (moves, end)
     }
 
     /// Up to `limit` transactions from a stored one on, and at least that one.

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use keelhaul_clearing::{
-    BrokerId, Operation, Packed, RuleId, Rules, Transaction, View, answer, execute_in_detail, for_each_leg,
+    BrokerId, Operation, Packed, RuleId, Rules, Status, Transaction, View, answer, execute_in_detail,
+    for_each_leg,
 };
 use keelhaul_protocol::{Io, Time, api::REQUEST_TRANSACTIONS_MAX, results::Rehearsed};
 use keelhaul_rule_engine::Runner;
@@ -21,7 +22,7 @@ const WORK_MAX: u64 = 2 * COST_MAX as u64;
 const ACCOUNT_WORK: u64 = 400;
 const MODULE_BYTE_WORK: u64 = 50;
 
-struct MeteredRules<'a> {
+pub(crate) struct MeteredRules<'a> {
     exact: &'a State,
     runner: &'a mut Runner,
     /// For rules that only this dry run has installed. They must not crowd out those in use.
@@ -32,7 +33,26 @@ struct MeteredRules<'a> {
     is_cut_short: bool,
 }
 
-impl MeteredRules<'_> {
+impl<'a> MeteredRules<'a> {
+    pub fn new(exact: &'a State, runner: &'a mut Runner, io: &'a dyn Io) -> Self {
+        Self {
+            exact,
+            runner,
+            passing_runner: Runner::new(),
+            io,
+            deadline: io.now() + TIME_MAX,
+            work: 0,
+            is_cut_short: false,
+        }
+    }
+
+    /// The status that a transaction would have if it were next, unless too much work has been done already.
+    pub fn try_alone(&mut self, transaction: &Transaction) -> Option<Status> {
+        let mut view = Overlay { exact: self.exact, changes: Changes::default() };
+        let (outcome, _) = execute_in_detail(transaction, &mut view, self);
+        (!self.is_cut_short).then_some(outcome.status)
+    }
+
     fn is_spent(&self) -> bool {
         self.work > WORK_MAX && self.io.now() > self.deadline
     }
@@ -68,15 +88,7 @@ pub(crate) fn rehearse(
     io: &dyn Io,
 ) -> Vec<Rehearsed> {
     let mut view = Overlay { exact, changes: Changes::default() };
-    let mut rules = MeteredRules {
-        exact,
-        runner,
-        passing_runner: Runner::new(),
-        io,
-        deadline: io.now() + TIME_MAX,
-        work: 0,
-        is_cut_short: false,
-    };
+    let mut rules = MeteredRules::new(exact, runner, io);
     let mut found = Vec::new();
     transactions.decodes_all(|transaction| {
         // An honest gateway has checked them already.

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use keelhaul_clearing::Transaction;
+use keelhaul_clearing::{Demands, FeatureLevel, Transaction};
 use keelhaul_engine::{Job, STEP_MAX};
 use keelhaul_protocol::{
     api::REQUEST_TRANSACTIONS_MAX,
@@ -48,7 +48,13 @@ struct Waiting {
     /// Once it is examined, who could have made each request.
     submitters: Vec<Submitter>,
     /// And each request's transactions.
-    decoded: Vec<Vec<Transaction>>,
+    decoded: Vec<Decoded>,
+}
+
+#[derive(Clone, Default)]
+struct Decoded {
+    transactions: Vec<Transaction>,
+    demands: Demands,
 }
 
 /// What a round of jobs admitted.
@@ -68,7 +74,7 @@ impl Intake {
     pub fn push(&mut self, entries: Vec<(LogIndex, LogEntry)>) {
         for (index, LogEntry { link, command }) in entries {
             let (weight, count) = (weight(&command), command.requests().len());
-            let (submitters, decoded) = (vec![Submitter::Nobody; count], vec![Vec::new(); count]);
+            let (submitters, decoded) = (vec![Submitter::Nobody; count], vec![Decoded::default(); count]);
             self.weight += weight;
             self.received.push_back(Waiting { index, link, command, weight, submitters, decoded });
         }
@@ -91,20 +97,28 @@ impl Intake {
     }
 
     /// One round of jobs, all of which must be done. They admit what the last round examined, and examine some more.
-    pub fn jobs<'a>(&'a mut self, registry: &'a mut Registry, taken: &'a mut Taken) -> Vec<Job<'a>> {
+    pub fn jobs<'a>(
+        &'a mut self,
+        registry: &'a mut Registry,
+        level: &'a mut FeatureLevel,
+        taken: &'a mut Taken,
+    ) -> Vec<Job<'a>> {
         let mut jobs = Vec::new();
         let examined = std::mem::take(&mut self.examined);
         let (authorizer, unauthorized) = (&self.authorizer, &mut self.requests_unauthorized);
         let (fork, weight) = (&mut self.fork, examined.iter().map(|entry| entry.weight).sum());
         self.weight -= weight;
         let admit = move || {
-            for Waiting { index, link, mut command, submitters, decoded, .. } in examined {
+            for Waiting { index, link, mut command, mut submitters, decoded, .. } in examined {
                 // A block may have brought the entry meanwhile.
                 if index == registry.position().index.next() {
+                    for (submitter, Decoded { demands, .. }) in submitters.iter_mut().zip(&decoded) {
+                        *submitter = registry.within_level(*submitter, demands, *level);
+                    }
                     *unauthorized += authorize(authorizer, &mut command, &submitters, registry);
                     let link = link.unwrap_or(Link::unchanged(registry.position().hash));
                     match NumberedEntry::admit(registry, index, link, command) {
-                        Ok(entry) => taken.push(entry, decoded),
+                        Ok(entry) => taken.push(entry, decoded, level),
                         Err(found) => *fork = Some(found),
                     }
                 }
@@ -125,8 +139,11 @@ impl Intake {
             for (requests, (submitters, decoded)) in command.requests().chunks(length).zip(found) {
                 jobs.push(Job::new(weight * requests.len() / count, move || {
                     for ((request, submitter), decoded) in requests.iter().zip(submitters).zip(decoded) {
-                        decoded.reserve_exact(length_of(request));
-                        *submitter = Submitter::of(request, |transaction| decoded.push(transaction));
+                        decoded.transactions.reserve_exact(length_of(request));
+                        *submitter = Submitter::of(request, |transaction| {
+                            decoded.demands.add(&transaction);
+                            decoded.transactions.push(transaction);
+                        });
                     }
                 }));
             }
@@ -136,10 +153,12 @@ impl Intake {
 }
 
 impl Taken {
-    fn push(&mut self, entry: NumberedEntry, decoded: Vec<Vec<Transaction>>) {
+    fn push(&mut self, entry: NumberedEntry, decoded: Vec<Decoded>, level: &mut FeatureLevel) {
         let requests = decoded.into_iter().zip(entry.admitted.are_sequenced());
-        self.transactions
-            .extend(requests.filter_map(|(request, is_sequenced)| is_sequenced.then_some(request)));
+        for (request, _) in requests.filter(|&(_, is_sequenced)| is_sequenced) {
+            *level = request.demands.raised.max(*level);
+            self.transactions.push(request.transactions);
+        }
         self.entries.push(entry);
     }
 }
@@ -154,7 +173,7 @@ fn authorize(
     let Command::Bundle(bundle) = command else { return 0 };
     let (replaced, gateway) = (authorizer.authorize(bundle, submitters, registry), bundle.channel.gateway);
     if replaced > 0 {
-        log_limited!(warn, %gateway, replaced, "left out requests that their keys did not allow: a key has just ended, or the gateway lies");
+        log_limited!(warn, %gateway, replaced, "left out requests that their keys did not allow, or that need a feature level which the venue has yet to activate: a key has just ended, or the gateway lies");
     }
     replaced as u64
 }

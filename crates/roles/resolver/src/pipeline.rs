@@ -8,7 +8,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction, View};
+use keelhaul_clearing::{BrokerId, Date, FeatureLevel, Operation, Seq, Transaction, View};
 use keelhaul_engine::{Engine, Executed, Job};
 use keelhaul_protocol::{
     Io,
@@ -32,6 +32,8 @@ pub(crate) struct Pipeline {
     pub state: State,
     /// Unlike the state, it is as of the last entry in the queue.
     pub registry: Registry,
+    /// So is this feature level.
+    level: FeatureLevel,
     entries: VecDeque<NumberedEntry>,
     finished: LogIndex,
     executed: Seq,
@@ -51,6 +53,7 @@ impl Pipeline {
         let position = registry.position();
         Self {
             date: state.date(),
+            level: state.feature_level(),
             state,
             registry,
             entries: VecDeque::new(),
@@ -102,7 +105,7 @@ impl Pipeline {
         for _ in 0..2 {
             if intake.weight() > 0 && !engine.workers.pay_for(intake.weight()) {
                 let mut taken = Taken::default();
-                intake.jobs(&mut self.registry, &mut taken).into_iter().for_each(Job::run);
+                intake.jobs(&mut self.registry, &mut self.level, &mut taken).into_iter().for_each(Job::run);
                 self.append(taken);
             }
         }
@@ -117,7 +120,8 @@ impl Pipeline {
     pub fn push_block(&mut self, block: Block) -> Result<(), Fork> {
         if block.index == self.taken().next() {
             let entry = NumberedEntry::admit(&mut self.registry, block.index, block.link, block.command)?;
-            self.transactions.extend(entry.admitted.sequenced(&entry.command).flat_map(|(_, it)| it.iter()));
+            let sequenced = entry.admitted.sequenced(&entry.command).flat_map(|(_, it)| it.iter());
+            self.transactions.extend(sequenced.inspect(|it| self.level = it.level_after(self.level)));
             self.entries.push_back(entry);
         }
         let place = block.index.0.checked_sub(self.finished.next().0);
@@ -167,7 +171,7 @@ impl Pipeline {
             return false;
         }
         let (mut taken, discarded) = (Taken::default(), std::mem::take(&mut self.discarded));
-        let mut jobs = intake.jobs(&mut self.registry, &mut taken);
+        let mut jobs = intake.jobs(&mut self.registry, &mut self.level, &mut taken);
         jobs.push(Job::new(0, || drop(discarded)));
         let first = Seq(self.executed.0 + 1);
         let (count, packed) = validator.execute(&mut self.state, first, transactions, &run_lengths, jobs, io);

@@ -5,13 +5,15 @@
 //! broker's reads get only a small part of this thread's time, whichever gateways they come through. A stolen
 //! gateway could ask in the name of every broker, so what each gateway has waiting, and its time, are bounded too.
 
+mod item_scan;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound::{Excluded, Unbounded},
     time::Duration,
 };
 
-use keelhaul_clearing::{AccountId, BrokerId, RuleId, Seq, View};
+use keelhaul_clearing::{AccountId, Asset, AssetId, BrokerId, FeatureLevel, Lifecycle, RuleId, Seq, View};
 use keelhaul_protocol::{
     Io, NodeId, Time,
     api::{BROKER_QUERY_BALANCES_MAX, QUERY_BALANCES_MAX},
@@ -22,7 +24,10 @@ use keelhaul_protocol::{
 };
 use keelhaul_rule_engine::Runner;
 
-use super::{dry_run::rehearse, pipeline::Pipeline};
+use super::{
+    dry_run::{MeteredRules, rehearse},
+    pipeline::Pipeline,
+};
 
 /// A broker's reads take at most one part in so many of the time, and the venue's one in so many.
 const BROKER_TIME_DIVISOR: u32 = 16;
@@ -184,7 +189,7 @@ impl BrokerReads {
             if !is_expired(&pending) && (broker == BrokerId::VENUE || load.paid_up_at <= now + GATEWAY_BURST)
             {
                 // What rules take cannot be estimated.
-                let began = matches!(pending.read, Read::DryRun(..)).then(|| io.now());
+                let began = matches!(pending.read, Read::DryRun(..) | Read::OpenItems(_)).then(|| io.now());
                 let found = find(broker, &pending.read, pipeline, means, io);
                 let estimate = || time_taken(&pending.read, &found, pipeline);
                 let time = began.map_or_else(estimate, |began| io.now() - began);
@@ -204,12 +209,14 @@ fn time_taken(read: &Read, found: &ReadResult, pipeline: &Pipeline) -> Duration 
         _ => 0,
     };
     let (records, balances) = match found {
-        ReadResult::Accounts(found) => (0, found.iter().flatten().map(|held| held.balances.len()).sum()),
+        ReadResult::Accounts(found) | ReadResult::AccountsWithReserved(found, _) => {
+            (0, found.iter().flatten().map(|held| held.balances.len()).sum())
+        }
         ReadResult::TooLarge => (0, BROKER_QUERY_BALANCES_MAX),
         ReadResult::Account(Some(found)) => (found.authorities.len(), found.holdings.balances.len()),
         // Neighbouring accounts share their cache lines.
         ReadResult::Brokers(found) => (found.len() / 8, 0),
-        ReadResult::Assets(found) => (2 * found.len(), 0),
+        ReadResult::Assets(found) | ReadResult::AssetsWithLifecycles(found, ..) => (2 * found.len(), 0),
         // Those that have expired or were revoked are not sent, but they are looked at.
         ReadResult::Keys(..) => (pipeline.registry.key_count(), 0),
         _ => (0, 0),
@@ -235,7 +242,21 @@ fn find_accounts(reader: BrokerId, accounts: &[AccountId], pipeline: &Pipeline) 
         }
         found.push(holdings);
     }
-    ReadResult::Accounts(found)
+    if pipeline.state.feature_level() == FeatureLevel::FIRST {
+        return ReadResult::Accounts(found);
+    }
+    ReadResult::AccountsWithReserved(
+        found,
+        accounts.iter().flat_map(|&it| pipeline.state.reserved_of(it)).collect(),
+    )
+}
+
+fn with_lifecycles(assets: Vec<(AssetId, Asset)>, Pipeline { state, .. }: &Pipeline) -> ReadResult {
+    if state.feature_level() == FeatureLevel::FIRST {
+        return ReadResult::Assets(assets);
+    }
+    let lifecycles = assets.iter().map(|&(asset, _)| Lifecycle::of(state, asset)).collect();
+    ReadResult::AssetsWithLifecycles(assets, lifecycles, state.date())
 }
 
 fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, means: &mut Means, io: &dyn Io) -> ReadResult {
@@ -243,6 +264,10 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, means: &mut Means, i
     match read {
         Read::DryRun(transactions, wants_legs) => {
             ReadResult::DryRun(rehearse(reader, transactions, *wants_legs, &pipeline.state, runner, io))
+        }
+        &Read::OpenItems(wanted) => {
+            let rules = MeteredRules::new(&pipeline.state, runner, io);
+            ReadResult::OpenItems(item_scan::scan(reader, wanted, &pipeline.state, rules))
         }
         Read::Accounts(accounts) => find_accounts(reader, accounts, pipeline),
         Read::Stream(stream, recall) => ReadResult::Stream(pipeline.registry.stream(stream, *recall)),
@@ -273,12 +298,13 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, means: &mut Means, i
         }
         Read::Assets(assets) => {
             let record = |&asset| Some((asset, pipeline.state.asset(asset)?.clone()));
-            ReadResult::Assets(assets.iter().filter_map(record).collect())
+            with_lifecycles(assets.iter().filter_map(record).collect(), pipeline)
         }
         &Read::AssetsFrom { first, limit } => {
             let later = pipeline.state.catalog().assets().skip_while(|&(asset, _)| asset < first);
-            ReadResult::Assets(
+            with_lifecycles(
                 later.take(limit as usize).map(|(asset, record)| (asset, record.clone())).collect(),
+                pipeline,
             )
         }
     }

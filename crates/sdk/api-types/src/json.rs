@@ -22,6 +22,10 @@ pub fn decimals<S: Serializer>(numbers: &BTreeMap<u32, u64>, serializer: S) -> R
     serializer.collect_map(numbers.iter().map(|(key, number)| (key, number.to_string())))
 }
 
+pub fn amounts<S: Serializer>(map: &Option<crate::Amounts>, serializer: S) -> Result<S::Ok, S::Error> {
+    decimals(map.as_ref().map_or(&BTreeMap::new(), |map| &map.amounts), serializer)
+}
+
 pub fn base64<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_str(&BASE64_STANDARD.encode(bytes))
 }

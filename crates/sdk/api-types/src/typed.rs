@@ -1,6 +1,6 @@
 //! Transactions and assets, as the API's typed messages.
 
-use keelhaul_clearing::{Asset, AssetId, Item, Listing, Movement, Operation, Transaction};
+use keelhaul_clearing::{Asset, AssetId, Date, Item, Lifecycle, Listing, Movement, Operation, Transaction};
 
 use crate::{self as rpc, movement::Operation as Moving, transaction::Operation as Typed};
 
@@ -209,10 +209,14 @@ fn list_asset(asset: AssetId, listing @ Listing { symbol, security }: &Listing) 
     }
 }
 
-/// An asset's terms, mark, supply and rule.
-pub fn asset_record(asset: AssetId, record: &Asset) -> rpc::AssetRecord {
+/// An asset's terms, mark, supply and rule, and from level 2 on its lifecycle on a business date.
+pub fn asset_record(
+    (asset, record, lifecycle): (AssetId, Asset, Option<(Lifecycle, Date)>),
+) -> rpc::AssetRecord {
     let listed = list_asset(asset, &record.listing);
     let has_rule = record.listing.security.is_some();
+    let (lifecycle, date) = lifecycle.filter(|_| has_rule).unzip();
+    let accrual = listed.coupon_bps.and(lifecycle).map(|it| it.accrual);
     rpc::AssetRecord {
         asset: asset.0,
         symbol: listed.symbol,
@@ -233,5 +237,14 @@ pub fn asset_record(asset: AssetId, record: &Asset) -> rpc::AssetRecord {
         end_of_month: listed.end_of_month,
         dated: listed.dated,
         day_count: listed.day_count,
+        coupon_hundredths: accrual.map(|it| it.coupon_hundredths.into()),
+        first_coupon: accrual.and_then(|it| it.first_coupon).map(|date| date.to_string()),
+        suspended: lifecycle.zip(date).map(|(it, date)| it.is_suspended(date)),
+        forward: lifecycle.map(|it| it.forward),
+        record_date: lifecycle.and_then(|it| it.record_date).map(|date| date.to_string()),
+        paying: lifecycle.map(|it| it.event.is_some()),
+        cycle: lifecycle
+            .filter(|it| it.closed.is_some())
+            .map(|it| if it.strike.is_some() { "struck" } else { "closed" }.to_owned()),
     }
 }

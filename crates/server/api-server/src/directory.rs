@@ -1,11 +1,16 @@
 //! What a gateway must know of the state in order to show an entry: who carries each account, and each asset's terms.
 //!
-//! Neither ever changes once it is set. So whatever a resolver has said is kept, and is true of every entry.
+//! Terms never change, and an account's broker only by one of the [`Moves`]. So whatever a resolver has said is kept,
+//! once the moves up to that moment are known.
 
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, Status, Terms};
-use keelhaul_protocol::history::{Audience, Entry};
+use std::ops::RangeInclusive;
+
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, Seq, Status, Terms};
+use keelhaul_protocol::history::{Audience, Entry, Move};
 use parking_lot::{RwLock, RwLockReadGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::moves::Moves;
 
 /// Accounts are opened in ranges, so their neighbours are asked for along with them.
 pub const PAGE_ACCOUNTS: u32 = 64;
@@ -20,10 +25,16 @@ pub struct Known {
     pages: FxHashMap<u32, Box<Page>>,
     /// Cash has no terms.
     terms: FxHashMap<AssetId, Option<Terms>>,
+    pub moves: Moves,
 }
 
 impl Known {
-    pub fn broker(&self, account: AccountId) -> Option<BrokerId> {
+    /// Who carried an account after a transaction.
+    pub fn broker(&self, account: AccountId, seq: Seq) -> Option<BrokerId> {
+        self.moves.broker(account, seq).or_else(|| self.broker_when_asked(account))
+    }
+
+    fn broker_when_asked(&self, account: AccountId) -> Option<BrokerId> {
         self.pages.get(&(account.0 / PAGE_ACCOUNTS))?[(account.0 % PAGE_ACCOUNTS) as usize]
     }
 
@@ -38,6 +49,11 @@ pub struct Directory(RwLock<Known>);
 impl Directory {
     pub fn known(&self) -> RwLockReadGuard<'_, Known> {
         self.0.read()
+    }
+
+    /// Keeps all the moves among some transactions, if those before them are known.
+    pub fn add_moves(&self, span: RangeInclusive<Seq>, moves: impl Iterator<Item = Move>) {
+        self.0.write().moves.extend(span, moves);
     }
 
     /// Keeps the terms of these assets.
@@ -72,7 +88,7 @@ impl Directory {
                 // One open account stands for its page, which spares listing the thousand of an `issue`.
                 let page = |account: &AccountId| account.0 / PAGE_ACCOUNTS;
                 let is_listed = !is_doubtful && accounts.last().map(page) == Some(page(&account));
-                if !is_listed && known.broker(account).is_none() {
+                if !is_listed && known.broker(account, entry.seq).is_none() {
                     accounts.push(account);
                 }
             });
@@ -87,6 +103,7 @@ pub fn for_each_account(entry: &Entry, known: &Known, mut visit: impl FnMut(Acco
         return;
     }
     entry.transaction.named_accounts().flat_map(|(first, count)| first.range(count)).for_each(&mut visit);
+    entry.other_parties().iter().copied().for_each(&mut visit);
     // An issue's legs touch only the accounts that it names, and there may be a thousand.
     if !matches!(entry.transaction.operation, Operation::Issue { .. }) {
         entry.for_each_leg(|asset| known.terms(asset), |leg| leg.accounts().for_each(&mut visit));

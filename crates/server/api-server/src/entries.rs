@@ -6,7 +6,7 @@
 mod excerpt;
 
 use keelhaul_api_types::{self as rpc, typed};
-use keelhaul_clearing::{BrokerId, Seq, SettledLeg, json};
+use keelhaul_clearing::{BrokerId, Detail, Seq, SettledLeg, json};
 use keelhaul_protocol::{
     history::{Audience, Entry, ExecutedBundle},
     log::Reference,
@@ -54,7 +54,10 @@ impl Stretch {
                 }
             };
             admit(entry.transaction.by);
-            for_each_account(&entry, known, |account| known.broker(account).into_iter().for_each(&mut admit));
+            entry.moved().into_iter().for_each(|moved| admit(moved.from));
+            for_each_account(&entry, known, |account| {
+                known.broker(account, entry.seq).into_iter().for_each(&mut admit)
+            });
             stretch.public.extend((entry.audience() == Audience::Everyone).then_some(place));
             let Entry { seq, time, date, transaction, outcome, detail, reference } = entry;
             let entry = Entry { seq, time, date, transaction, outcome, detail, reference: None };
@@ -65,6 +68,15 @@ impl Stretch {
 
     pub fn len(&self) -> u64 {
         self.entries.len() as u64
+    }
+
+    /// How many plain entries take as much memory. A payment to a range of holders may keep thousands of legs.
+    pub fn weight(&self) -> u64 {
+        let legs = self.entries.iter().map(|(entry, _)| match &entry.detail {
+            Some(Detail::Recorded(recorded)) => recorded.legs.len() + entry.transaction.items().len(),
+            _ => entry.transaction.items().len(),
+        });
+        self.len() + (legs.sum::<usize>() * size_of::<SettledLeg>() / size_of::<Entry>()) as u64
     }
 
     pub fn holds(&self, seq: Seq) -> bool {

@@ -1,7 +1,7 @@
 //! Fetching entries from an archive, and from a resolver whatever the directory lacks in order to show them.
 
 use futures_util::future::try_join_all;
-use keelhaul_clearing::{AccountId, BrokerId, Seq};
+use keelhaul_clearing::{AccountId, BrokerId, FeatureLevel, Seq};
 use keelhaul_protocol::{
     api::Failure,
     archive::Lookup,
@@ -13,6 +13,7 @@ use rustc_hash::FxHashSet;
 use crate::{
     directory::PAGE_ACCOUNTS,
     entries::{STRETCH_ENTRIES_MAX, Stretch, entries_from},
+    level,
     service::Service,
 };
 
@@ -50,11 +51,12 @@ pub async fn stretch_of(service: &Service, entries: Vec<Entry<'_>>, first: Seq) 
 async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<(), Failure> {
     let Some(last) = entries.last().map(|entry| entry.seq) else { return Ok(()) };
     let directory = service.directory();
+    directory.add_moves(entries[0].seq..=last, entries.iter().filter_map(Entry::moved));
+    learn_moves(service, last).await?;
     for assets in directory.unknown_assets(entries).chunks(READ_ASSETS_MAX) {
-        let found = service.read(Read::Assets(assets.to_vec()), Some(last)).await?.1.unwrap_assets();
+        let found = service.read(Read::Assets(assets.to_vec()), Some(last)).await?.1.into_assets();
         assert_eq!(found.len(), assets.len(), "an asset that has moved is listed");
-        let terms =
-            found.into_iter().map(|(asset, record)| (asset, record.listing.security.map(|it| it.terms())));
+        let terms = found.map(|(asset, record, _)| (asset, record.listing.security.map(|it| it.terms())));
         directory.add_terms(terms);
     }
     // One of the venue's that failed may name any accounts at all, so it is first found out which of them are open.
@@ -71,6 +73,21 @@ async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<(), 
     Ok(())
 }
 
+/// Learns every move of an account up to an executed transaction.
+pub async fn learn_moves(service: &Service, through: Seq) -> Result<(), Failure> {
+    let known = || service.directory().known().moves.through();
+    while let after = known()
+        && after < through
+    {
+        let (moves, end) = match level::lacking_through(service, FeatureLevel::SECOND, Some(through)).await? {
+            Some(end) => (Vec::new(), end),
+            None => service.look_up(Lookup::Moves { after, through }).await?.unwrap_moves(),
+        };
+        service.directory().add_moves(Seq(after.0 + 1)..=end, moves.into_iter());
+    }
+    Ok(())
+}
+
 /// The brokers of `count` accounts from each of these on, after some transaction or later.
 async fn brokers(
     service: &Service,
@@ -83,7 +100,8 @@ async fn brokers(
     };
     let mut brokers = Vec::new();
     for firsts in firsts.chunks(READS_AT_ONCE * READ_ACCOUNTS_MAX / count as usize) {
-        for (_, found) in try_join_all(firsts.chunks(READ_ACCOUNTS_MAX / count as usize).map(read)).await? {
+        for (seq, found) in try_join_all(firsts.chunks(READ_ACCOUNTS_MAX / count as usize).map(read)).await? {
+            learn_moves(service, seq).await?;
             brokers.extend(found.unwrap_brokers());
         }
     }

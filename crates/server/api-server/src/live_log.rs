@@ -24,10 +24,10 @@ pub struct Stretches {
 
 impl Stretches {
     pub fn push(&mut self, stretch: Arc<Stretch>, entries_max: u64) {
-        self.entry_count += stretch.len();
+        self.entry_count += stretch.weight();
         self.kept.push_back(stretch);
         while self.entry_count > entries_max && self.kept.len() > 1 {
-            self.entry_count -= self.kept.pop_front().map_or(0, |oldest| oldest.len());
+            self.entry_count -= self.kept.pop_front().map_or(0, |oldest| oldest.weight());
         }
     }
 

@@ -27,6 +27,7 @@ use crate::{
     gateway_node::{KeyWatch, QueuedCall, Ticket},
     generation::Generation,
     key_check::KeyCheck,
+    level::KnownLevel,
     live_log::LiveLog,
     venue_time::VenueTime,
 };
@@ -55,6 +56,7 @@ struct Shared {
     quotas: BrokerQuotas,
 
     directory: Directory,
+    level: KnownLevel,
     live_log: LiveLog,
 }
 
@@ -67,7 +69,7 @@ impl Service {
         recoveries: Recoveries,
         stopping: Stopping,
     ) -> Self {
-        let (quotas, directory, live_log) = Default::default();
+        let (quotas, directory, level, live_log) = Default::default();
         let keys_waiters = Semaphore::new(KEYS_WAITERS_MAX);
         let shared = Shared {
             gateway,
@@ -79,6 +81,7 @@ impl Service {
             stopping,
             quotas,
             directory,
+            level,
             live_log,
         };
         Self { shared: Arc::new(shared), permit: None, reader: BrokerId::VENUE }
@@ -102,6 +105,15 @@ impl Service {
 
     pub fn key_check(&self) -> &KeyCheck {
         &self.shared.key_check
+    }
+
+    pub fn level(&self) -> &KnownLevel {
+        &self.shared.level
+    }
+
+    /// This service with its permit, but reading as the venue.
+    pub fn for_venue(&self) -> Self {
+        Self { reader: BrokerId::VENUE, ..self.clone() }
     }
 
     pub fn live_log(&self) -> &LiveLog {

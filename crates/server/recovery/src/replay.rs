@@ -221,7 +221,12 @@ impl<'a, 'b> Replay<'a, 'b> {
     /// Takes an entry that only the sequencers have, as a resolver would.
     fn take_entry(&mut self, link: Link, mut command: Command) -> anyhow::Result<()> {
         if let Command::Bundle(bundle) = &mut command {
-            let submitters: Vec<_> = bundle.requests.iter().map(|it| Submitter::of(it, drop)).collect();
+            let level = self.serial.state().catalog().feature_level();
+            let submitter = |request| {
+                let mut demands = keelhaul_clearing::Demands::default();
+                self.registry.within_level(Submitter::of(request, |it| demands.add(&it)), &demands, level)
+            };
+            let submitters: Vec<_> = bundle.requests.iter().map(submitter).collect();
             self.survey.authorizer.authorize(bundle, &submitters, &self.registry);
         }
         let (sequenced, annex) = self.admit(link, &command)?;

@@ -65,7 +65,9 @@ impl ForkDetector {
                 .iter()
                 .try_for_each(|block| agree(&mut self.blocks, from, block.index, &**block, Check::Serial)),
             Message::Archive(ArchiveMessage::Roots(roots)) => {
-                let partitions = roots.shard.partitions().map(Some).zip(&roots.partitions);
+                // The roots of a partition's rows follow those of all the accounts.
+                let rows = roots.shard.partitions().map(|number| number + keelhaul_clearing::PARTITIONS);
+                let partitions = roots.shard.partitions().chain(rows).map(Some).zip(&roots.partitions);
                 partitions.chain([(None, &roots.catalog)]).try_for_each(|(part, root)| {
                     agree(&mut self.roots, from, (roots.batch, part), root, Check::Serial)
                 })

@@ -75,6 +75,9 @@ pub struct Outcome {
     pub failure: Option<Failure>,
 }
 
+/// From this seed on, the venue runs at feature level 2. A range of its own leaves every lower seed the run that it was.
+pub const FIRST_LEVEL_2_SEED: u64 = 2_000_000_000;
+
 /// Runs one seed. Its thread is named after it, so that even a panic that aborts says which it was.
 pub fn simulate(seed: u64) -> Outcome {
     let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(move || run::run(seed));

@@ -55,7 +55,7 @@ pub(crate) fn first_call(question: &Question) -> Call {
 pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
     Next::Observe(match replies {
         [.., Reply::State(page)] => return export(question, replies, page),
-        [Reply::Found(seq, ReadResult::Accounts(found))] => {
+        [Reply::Found(seq, ReadResult::Accounts(found) | ReadResult::AccountsWithReserved(found, _))] => {
             let balances = found.iter().cloned().map(|held| held.map(|it| it.balances).unwrap_or_default());
             Observation::Accounts(*seq, balances.collect())
         }

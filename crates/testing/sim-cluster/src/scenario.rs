@@ -29,7 +29,7 @@ pub(crate) struct Scenario {
     pub archive: keelhaul_archive::Settings,
     pub ledger: keelhaul_base_ledger::Settings,
     pub poster_segment_bytes: u64,
-    /// A workload's name, or `conflict`.
+    /// A workload's name, `conflict` or `level-2`.
     pub traffic: &'static str,
     /// How many accounts a workload has.
     accounts: u32,
@@ -98,6 +98,15 @@ impl Scenario {
         }
     }
 
+    /// The same, but at feature level 2 for the seeds that are kept for it.
+    pub fn at_level_of(self, seed: u64) -> Self {
+        if seed < crate::FIRST_LEVEL_2_SEED {
+            self
+        } else {
+            Self { traffic: "level-2", has_floods: false, ..self }
+        }
+    }
+
     /// A cluster whose timing is as it is in service, on the main workload.
     pub fn with_default_settings(topology: Topology) -> Self {
         Self {
@@ -119,8 +128,9 @@ impl Scenario {
     }
 
     pub fn traffic(&self, seed: u64) -> Traffic {
-        if self.traffic == "conflict" {
-            let mut setup = conflict::random(seed, CONFLICT_TRANSACTIONS);
+        if matches!(self.traffic, "conflict" | "level-2") {
+            let generate = if self.traffic == "conflict" { conflict::random } else { conflict::level_2 };
+            let mut setup = generate(seed, CONFLICT_TRANSACTIONS);
             let endless = Box::new(setup.split_off(CONFLICT_SETUP_TRANSACTIONS).into_iter().cycle());
             return Traffic { setup, endless, accounts: conflict::accounts().collect() };
         }

@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, thread};
 
 use keelhaul_history_checker::FaultKind;
-use keelhaul_sim_cluster::{Coverage, Mistake, count, simulate, simulate_all};
+use keelhaul_sim_cluster::{Coverage, FIRST_LEVEL_2_SEED, Mistake, count, simulate, simulate_all};
 
 const SEEDS: u64 = 200;
 
@@ -36,6 +36,16 @@ fn every_promise_holds_through_every_kind_of_fault() {
     Mistake::ALL.iter().for_each(|mistake| count(&mut coverage, format_args!("mistake: {mistake:?}"), 0));
     coverage.retain(|_, times| *times == 0);
     assert!(coverage.is_empty(), "these never happened: {:?}", coverage.keys());
+}
+
+#[test]
+fn every_promise_holds_at_feature_level_2() {
+    let (jobs, mut failures) = (thread::available_parallelism().map_or(1, NonZeroUsize::get), Vec::new());
+    simulate_all(FIRST_LEVEL_2_SEED..FIRST_LEVEL_2_SEED + SEEDS / 5, jobs, |outcome| {
+        failures.extend(outcome.failure.map(|failure| format!("seed {}: {failure}", outcome.seed)));
+        true
+    });
+    assert!(failures.is_empty(), "replay with `keelhaul simulate --seed`: {failures:#?}");
 }
 
 #[test]

@@ -4,6 +4,8 @@
 //! leg can be paid turns on the transactions just before it. Every operation occurs, and whatever a rule or a
 //! check can read keeps changing. The rules read exact balances of accounts that the transaction does not name.
 
+mod level_2;
+
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Coupon, Date, DayCount, Movement, Operation, Price, RuleId,
     Security, Transaction, WHOLE_BPS,
@@ -12,6 +14,7 @@ use keelhaul_rules::limits::COST_MAX;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use self::level_2::level_2;
 use crate::{
     market::{CASH, ISSUER, MARKET_MAKER, TODAY},
     rules,
@@ -46,11 +49,7 @@ pub fn accounts() -> impl Iterator<Item = AccountId> {
 
 /// `count` transactions for an empty venue. About the first 200 set it up.
 pub fn random(seed: u64, count: usize) -> Vec<Transaction> {
-    let mut generator = Generator {
-        random: ChaCha8Rng::seed_from_u64(seed),
-        terms: ChaCha8Rng::seed_from_u64(!seed),
-        today: TODAY,
-    };
+    let mut generator = Generator::new(seed);
     let setup = generator.setup().into_iter().map(by_venue);
     setup.chain(std::iter::repeat_with(|| generator.transaction())).take(count).collect()
 }
@@ -80,6 +79,14 @@ struct Generator {
 }
 
 impl Generator {
+    fn new(seed: u64) -> Self {
+        Self {
+            random: ChaCha8Rng::seed_from_u64(seed),
+            terms: ChaCha8Rng::seed_from_u64(!seed),
+            today: TODAY,
+        }
+    }
+
     fn setup(&mut self) -> Vec<Operation> {
         let accounts: Vec<_> = (1..ACCOUNTS - LATECOMERS).map(account).collect();
         let mut operations = vec![Operation::SetDate { date: TODAY }];
@@ -140,6 +147,11 @@ impl Generator {
             }
             _ => (BrokerId::VENUE, self.venue_operation()),
         };
+        self.submitted(by, operation)
+    }
+
+    /// An operation as from its rightful submitter, from the venue, or now and then from anybody.
+    fn submitted(&mut self, by: BrokerId, operation: Operation) -> Transaction {
         let by = match self.random.random_range(0..20) {
             0 => self.broker(),
             1..10 => BrokerId::VENUE,
@@ -148,13 +160,17 @@ impl Generator {
         Transaction { by, operation }
     }
 
-    fn movement(&mut self, client: AccountId) -> Movement {
-        let other = loop {
+    fn other_than(&mut self, client: AccountId) -> AccountId {
+        loop {
             let other = self.account();
             if other != client {
                 break other;
             }
-        };
+        }
+    }
+
+    fn movement(&mut self, client: AccountId) -> Movement {
+        let other = self.other_than(client);
         let (amount, security) = (self.amount(), AssetId(self.random.random_range(2..=ASSETS)));
         let asset = if self.random.random() { CASH } else { security };
         let fund = if self.random.random_ratio(9, 10) { AssetId((security.0 - 1).max(3) | 1) } else { asset };

@@ -6,7 +6,7 @@ use super::{
     entitlements,
     movement::{self, Plan},
 };
-use crate::{Amount, BrokerId, Detail, Leg, Movement, Reserved, Rules, Status, View};
+use crate::{Amount, BrokerId, Detail, Leg, Movement, Record, Reserved, Rules, Status, View};
 
 #[inline(always)]
 pub(super) fn settle_one<V: View>(
@@ -66,14 +66,18 @@ fn settle<V: View>(
 ) -> Result<(), Stop> {
     movement::plan(movement, by, view, rules, plan)?;
     for (applied, &leg) in plan.legs().iter().enumerate() {
-        let reserved = Reserved::of(view, leg.from, leg.asset);
-        let spares_reserved = reserved.0 == 0 || view.holds(leg.from, leg.asset, reserved + leg.amount);
-        if !(spares_reserved && view.try_leg(leg)) {
+        let reserved = view.row(Reserved::key((leg.from, leg.asset)));
+        if reserved.is_some_and(|row| !spares_reserved(view, leg, row)) || !view.try_leg(leg) {
             undo(&plan.legs()[..applied], view);
             return Err(Status::InsufficientFunds.into());
         }
     }
     Ok(())
+}
+
+#[cold]
+fn spares_reserved(view: &impl View, leg: Leg, row: &[u8]) -> bool {
+    view.holds(leg.from, leg.asset, Reserved::decode(row).0 + leg.amount)
 }
 
 fn undo(applied: &[Leg], view: &mut impl View) {

@@ -24,7 +24,7 @@ struct Standing {
 }
 
 impl Standing {
-    #[inline(never)]
+    #[cold]
     fn decode(row: &[u8], date: Date) -> Self {
         let lifecycle @ Lifecycle { accrual, forward, event, .. } = Lifecycle::decode(row);
         Self {

@@ -160,3 +160,47 @@ fn only_the_venue_moves_the_feature_level_and_only_upwards() {
     assert_eq!(copy.catalog().feature_level().0, 3);
     assert_eq!(Serial::resume(copy).root(), serial.root());
 }
+
+#[test]
+fn a_settle_may_pass_both_ends_of_an_amounts_range_on_its_way() {
+    let instruct = |seller, reference| {
+        let (buyer, most) = (3 - seller, i64::MAX);
+        format!(
+            r#"ok 1 {{"op":"instruct","seller":{seller},"buyer":{buyer},"ref":{reference},"asset":3,"quantity":{most},"cash_amount":{most},"settle_date":"1970-01-01"}}"#
+        )
+    };
+    let sellers = [1, 1, 1, 2, 2, 2].into_iter().enumerate();
+    let item =
+        |(reference, seller)| format!(r#"{{"seller":{seller},"buyer":{},"ref":{reference}}}"#, 3 - seller);
+    let items = Vec::from_iter(sellers.clone().map(item));
+    let mut script = vec![r#"ok 0 {"op":"set_feature_level","level":2}"#.to_owned()];
+    script.extend(sellers.map(|(reference, seller)| instruct(seller, reference)));
+    for (status, items) in
+        [("short_of_securities", &items[..4]), ("insufficient_funds", &items[1..]), ("ok", &items[..])]
+    {
+        script.push(format!(r#"{status} 0 {{"op":"settle","items":[{}]}}"#, items.join(",")));
+    }
+    assert!(play(&script.join("\n")).state().balances().eq(play("").state().balances()));
+}
+
+#[test]
+fn pots_and_allotments_that_no_amount_can_hold_overflow() {
+    play(
+        r#"
+        ok 0 {"op":"set_feature_level","level":2}
+        ok 2000000000000 {"op":"transfer","from":2,"to":1,"asset":3,"amount":2000000000000}
+        ok 0 {"op":"announce","asset":3,"record_date":"1970-01-01"}
+        overflow 0 {"op":"declare","asset":3,"rate":9223372036854775807}
+        ok 0 {"op":"set_asset","asset":2,"forward":true}
+        ok 0 {"op":"order","account":1,"asset":2,"cash_amount":9000000000000000000}
+        insufficient_funds 0 {"op":"retire","asset":1,"account":1,"amount":1}
+        ok 0 {"op":"sweep","from":1,"to":2,"asset":1,"keep":0}
+        ok 0 {"op":"cut_off","asset":2}
+        overflow 0 {"op":"strike","asset":2,"price":900000}
+        ok 0 {"op":"strike","asset":2,"price":1,"fill_ppm":1}
+        overflow 0 {"op":"order","account":1,"asset":2,"cash_amount":9300000000000}
+        ok 1 {"op":"fill_orders","asset":2,"first":0,"count":3}
+        ok 9000000000000001000 {"op":"sweep","from":1,"to":2,"asset":2,"keep":0}
+    "#,
+    );
+}

@@ -2,5 +2,6 @@
 
 mod commitment;
 mod corners;
+mod level_2;
 mod properties;
 mod vectors;

@@ -335,7 +335,7 @@ impl Archive {
     fn is_for_historian(&self, lookup: &Lookup) -> bool {
         match *lookup {
             Lookup::Entries { from, .. } => from <= self.storage.floor().seq && !self.historian.lacks(from),
-            Lookup::Statement(_) | Lookup::Recall { .. } => true,
+            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moves { .. } => true,
             Lookup::Skip { .. } => self.historian.can_answer(lookup),
             _ => false,
         }

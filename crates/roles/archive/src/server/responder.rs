@@ -167,7 +167,7 @@ impl Responder<'_> {
                 let found = self.entries(from.max(Seq(1)), limit, min_seq, pending.is_half_over(io.now()))?;
                 found.map(|found| if repeater.is_some() { found.cut(from, limit) } else { found })
             }
-            Lookup::Statement(_) | Lookup::Recall { .. } => None,
+            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moves { .. } => None,
         })
     }
 

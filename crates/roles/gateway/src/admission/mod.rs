@@ -28,7 +28,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AssetId, BrokerId, Operation, RuleId, Transaction};
+use keelhaul_clearing::{AssetId, BrokerId, Demands, Operation, RuleId, Transaction};
 use keelhaul_protocol::{
     Role, Time, Topology,
     api::{Code, Failure, Share},
@@ -82,11 +82,12 @@ pub(crate) fn is_urgent(Submission { broker, transactions, .. }: &Submission) ->
         && transactions.iter().all(|transaction| stops_abuse(&transaction))
 }
 
-/// Whether a transaction freezes an account, changes a rule or takes back an authority.
+/// Whether a transaction freezes an account, suspends an asset, changes a rule or takes back an authority.
 pub fn stops_abuse(transaction: &Transaction) -> bool {
     matches!(
         transaction.operation,
         Operation::SetFrozen { .. }
+            | Operation::SetAsset { suspended: Some(true), .. }
             | Operation::SetRule { .. }
             | Operation::SetAuthority { allowed: false, .. }
     )
@@ -213,8 +214,15 @@ impl<Ticket> Admission<Ticket> {
 
     /// The size of a request, unless it could keep the others waiting too long.
     fn check_size(&mut self, submission: &Submission, now: Time) -> Result<Size, Failure> {
+        let mut demands = Demands::default();
+        let mut add = |size, transaction: &Transaction, fits| {
+            demands.add(transaction);
+            if demands.fit() { Ok(self.rules.add(size, transaction)) } else { Err(too_large(fits)) }
+        };
         if submission.broker == BrokerId::VENUE {
-            return Ok(Size { risk: Duration::ZERO, ..self.rules.size_of(&submission.transactions) });
+            let mut numbered = (0..).zip(submission.transactions.iter());
+            let size = numbered.try_fold(Size::EMPTY_REQUEST, |size, (fits, it)| add(size, &it, fits))?;
+            return Ok(Size { risk: Duration::ZERO, ..size });
         }
         let broker = self.brokers.get_mut(&submission.broker).expect("no broker is forgotten");
         let is_restrained = broker.is_restrained(now);
@@ -225,7 +233,7 @@ impl<Ticket> Admission<Ticket> {
         };
         let mut size = Size::EMPTY_REQUEST;
         for (fits, transaction) in (0..).zip(submission.transactions.iter()) {
-            size = self.rules.add(size, &transaction);
+            size = add(size, &transaction, fits)?;
             let is_too_slow = broker.call_times.price(size) > time_max;
             // One transaction cannot be split, and a request may always make as many calls as one group can.
             let can_split = fits > 0 && !(1..=GROUP_CALLS_MAX).contains(&size.calls);

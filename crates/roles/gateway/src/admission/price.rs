@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AssetId, Operation, Packed, RuleId, Transaction};
+use keelhaul_clearing::{AssetId, Operation, Packed, RuleId, SETTLE_COST_MAX, Transaction};
 use keelhaul_protocol::{Time, log::LogIndex, results::Progress, timing::GATEWAY_CALL_TIMEOUT};
 use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashMap;
@@ -32,7 +32,7 @@ const SURPRISE_FACTOR: f64 = 8.0;
 /// What can be known of some transactions before they run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Size {
-    /// A transaction that moves nothing counts as one, and so does the request itself.
+    /// So counts a transaction that moves nothing, an item, an account of a range, and the request itself.
     pub movements: u32,
     /// Calls to rules.
     pub calls: u32,
@@ -68,6 +68,19 @@ impl Size {
     /// That of a request with nothing in it.
     pub const EMPTY_REQUEST: Self =
         Self { movements: 1, calls: 0, possible_calls: 0, risk: Duration::ZERO, worst: Duration::ZERO };
+
+    /// The greater of two calls, in each respect.
+    fn max(self, other: Self) -> Self {
+        let (calls, possible_calls) =
+            (self.calls.max(other.calls), self.possible_calls.max(other.possible_calls));
+        Self {
+            movements: 0,
+            calls,
+            possible_calls,
+            risk: self.risk.max(other.risk),
+            worst: self.worst.max(other.worst),
+        }
+    }
 }
 
 /// The price of a request without its calls.
@@ -87,6 +100,8 @@ pub(crate) struct AssetRules {
     vetted: Option<BTreeSet<u32>>,
     /// The size of one call. Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
     assets: FxHashMap<AssetId, Size>,
+    /// The greatest of those, in each respect.
+    greatest: Size,
     /// By the asset, and the `risk` and `worst` of a call. Any of an asset's may be the one that stays, so the greatest counts.
     expected: BTreeMap<(AssetId, Duration, Duration), Expected>,
 }
@@ -101,8 +116,8 @@ struct Expected {
 
 impl AssetRules {
     pub(super) fn new(vetted: Option<BTreeSet<u32>>) -> Self {
-        let (assets, expected) = Default::default();
-        Self { digest: 0, is_asking: false, is_known: false, vetted, assets, expected }
+        let (assets, greatest, expected) = Default::default();
+        Self { digest: 0, is_asking: false, is_known: false, vetted, assets, greatest, expected }
     }
 
     fn call(&self, rule: RuleId, cost_max: u32) -> Size {
@@ -116,6 +131,7 @@ impl AssetRules {
     pub(super) fn learn(&mut self, digest: u64, assets: &[(AssetId, RuleId, u32)]) {
         self.assets =
             assets.iter().map(|&(asset, rule, cost_max)| (asset, self.call(rule, cost_max))).collect();
+        self.greatest = self.assets.values().copied().fold(Size::default(), Size::max);
         (self.digest, self.is_known) = (digest, true);
     }
 
@@ -141,6 +157,27 @@ impl AssetRules {
         (its_asset == asset).then_some((risk, worst))
     }
 
+    /// Only the state says which asset an instruction or a reservation is in, so each counts as a call to the worst rule.
+    /// What they turn out to take then sets the broker's price for a call.
+    fn calls_of_unknown_assets(&self, count: u32) -> Size {
+        let coming = self.expected.keys().map(|&(_, risk, worst)| Size {
+            possible_calls: 1,
+            risk,
+            worst,
+            ..Size::default()
+        });
+        let call = coming.fold(self.greatest, Size::max);
+        let time_max = worst_case_time(SETTLE_COST_MAX as u32) + worst_case_time(0) * count;
+        let [risk, worst] = [call.risk, call.worst].map(|time| (time * count).min(time_max));
+        Size {
+            movements: 0,
+            calls: call.calls * count,
+            possible_calls: call.possible_calls * count,
+            risk,
+            worst,
+        }
+    }
+
     /// The size of a whole request.
     pub(super) fn size_of(&self, transactions: &Packed<Transaction>) -> Size {
         transactions.iter().fold(Size::EMPTY_REQUEST, |size, it| self.add(size, &it))
@@ -148,9 +185,16 @@ impl AssetRules {
 
     /// The size of some transactions with one more.
     pub(super) fn add(&self, mut size: Size, transaction: &Transaction) -> Size {
-        let movements = transaction.movements();
-        size.movements += movements.len().max(1) as u32;
-        for asset in movements.iter().map(|movement| movement.asset()) {
+        size.movements += transaction.operation.steps();
+        let ordered = match transaction.operation {
+            Operation::Settle { .. } | Operation::Capture { .. } => {
+                size += self.calls_of_unknown_assets(transaction.operation.steps());
+                None
+            }
+            Operation::Order { asset, .. } => Some(asset),
+            _ => None,
+        };
+        for asset in transaction.movements().iter().map(|movement| movement.asset()).chain(ordered) {
             let mut call = self.assets.get(&asset).copied().unwrap_or_default();
             if let Some((risk, worst)) = self.greatest_expected(asset, Duration::MAX) {
                 // An unvetted rule's `worst` is its `risk`, so only a vetted one can have a greater.
@@ -242,4 +286,24 @@ impl CallTimes {
     fn mean(&self) -> f64 {
         if self.is_measured() { self.seconds / self.calls } else { self.first_guess }
     }
+}
+
+#[test]
+fn a_settle_counts_as_its_items_with_the_worst_rule_and_a_range_as_its_accounts() {
+    let size = |rules: &AssetRules, text: String| {
+        rules.add(Size::default(), &keelhaul_clearing::json::parse(text.as_bytes(), None).unwrap())
+    };
+    let settle = |count| {
+        let items = Vec::from_iter((0..count).map(|id| format!(r#"{{"seller":1,"buyer":2,"ref":{id}}}"#)));
+        format!(r#"{{"op":"settle","by":1,"items":[{}]}}"#, items.join(","))
+    };
+    let mut rules = AssetRules::new(Some([1].into()));
+    assert_eq!(size(&rules, settle(9)), Size { movements: 9, ..Size::default() });
+
+    rules.learn(1, &[(AssetId(1), RuleId(1), 10_000_000), (AssetId(2), RuleId(2), 1_000)]);
+    let (risk, worst) = (3 * worst_case_time(1_000), 3 * worst_case_time(10_000_000));
+    assert_eq!(size(&rules, settle(3)), Size { movements: 3, calls: 3, possible_calls: 3, risk, worst });
+    assert!(size(&rules, settle(256)).worst < 17 * worst_case_time(10_000_000));
+    let range = r#"{"op":"pay_holders","by":1,"asset":1,"first":0,"count":700}"#;
+    assert_eq!(size(&rules, range.to_owned()), Size { movements: 700, ..Size::default() });
 }

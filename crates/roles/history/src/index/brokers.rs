@@ -4,12 +4,14 @@
 //! that broker submitted a transaction, or was a party to one. The venue sees everything and needs no rows, so those
 //! under its number stand for the entries that every broker sees.
 
+mod carriers;
+
 use std::io;
 
-use keelhaul_clearing::{AccountId, BrokerId, Operation, Seq, SettledLeg, Status};
+use keelhaul_clearing::{AccountId, BrokerId, Seq, SettledLeg};
 use keelhaul_protocol::history::{Audience, Entry};
-use serde::{Deserialize, Serialize};
 
+pub(crate) use self::carriers::{Carriers, Opening};
 use super::{
     Manifest,
     sorted::{Cursor, Table, key_of},
@@ -34,49 +36,9 @@ impl Table<WIDTH> for Brokers {
         &[Column::new("broker", Kind::Rising), Column::new("block_last_seq", Kind::Rising)];
 }
 
-/// Consecutive accounts that were opened for one broker, which carries them for good.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Opening {
-    first: AccountId,
-    count: u32,
-    broker: BrokerId,
-}
-
-impl Opening {
-    pub fn of(entry: &Entry) -> Option<Self> {
-        match entry.transaction.operation {
-            Operation::OpenAccounts { first, count, broker, .. } if entry.outcome.status == Status::Ok => {
-                Some(Self { first, count, broker })
-            }
-            _ => None,
-        }
-    }
-}
-
-/// Who carries each account: all openings, in order of account.
-#[derive(Debug, Default)]
-pub(crate) struct Carriers(Vec<Opening>);
-
-impl Carriers {
-    pub fn new(openings: impl Iterator<Item = Opening>) -> Self {
-        let mut openings = Vec::from_iter(openings);
-        openings.sort_by_key(|opening| opening.first);
-        Self(openings)
-    }
-
-    pub fn opening_count(&self) -> usize {
-        self.0.len()
-    }
-
-    fn of(&self, account: AccountId) -> Option<BrokerId> {
-        let opening = self.0[..self.0.partition_point(|opening| opening.first <= account)].last()?;
-        (account.0 - opening.first.0 < opening.count).then_some(opening.broker)
-    }
-}
-
 /// Gathers the rows of one range.
 pub(crate) struct Gatherer<'a> {
-    /// Who carries each account at the end of the range.
+    /// Who has carried each account, up to the end of the range.
     carriers: &'a Carriers,
     /// For each broker, the last block in which it has a row.
     last_blocks: Vec<u64>,
@@ -97,6 +59,11 @@ impl<'a> Gatherer<'a> {
 
     pub fn note_entry(&mut self, entry: &Entry) {
         self.note(Some(entry.transaction.by), entry.seq);
+        entry.other_parties().iter().for_each(|&account| self.note_account(account, entry.seq));
+        // An account that is noted already stays so for the rest of its block, whose row this gives its new broker too.
+        for broker in entry.moved().into_iter().flat_map(|moved| [moved.from, moved.to]) {
+            self.note(Some(broker), entry.seq);
+        }
         match entry.audience() {
             Audience::Nobody => {}
             Audience::Parties => entry.transaction.named_accounts().for_each(|(first, count)| {
@@ -113,7 +80,7 @@ impl<'a> Gatherer<'a> {
     fn note_account(&mut self, account: AccountId, seq: Seq) {
         let noted = (account, seq.0.next_multiple_of(BLOCK_LENGTH));
         if std::mem::replace(&mut self.noted[account.0 as usize % NOTED_ACCOUNTS], noted) != noted {
-            self.note(self.carriers.of(account), seq);
+            self.note(self.carriers.of(account, seq), seq);
         }
     }
 

@@ -5,6 +5,7 @@ use keelhaul_protocol::Report;
 #[derive(Default)]
 pub(super) struct Counters {
     pub chunks: u64,
+    pub cross_checks: u64,
     pub peer_chunks: u64,
     pub hedged: u64,
     pub abandoned: u64,
@@ -20,6 +21,11 @@ pub(super) struct Counters {
 impl Counters {
     pub fn report(&self, report: Report) -> Report {
         report
+            .counter(
+                "cross_checks_total",
+                "Executions whose only purpose was to confirm another.",
+                self.cross_checks,
+            )
             .counter("chunks_total", "Chunks that this resolver sent to executors.", self.chunks)
             .counter(
                 "peer_chunks_total",

@@ -119,6 +119,7 @@ impl Dispatcher {
             }
             *budget -= 1;
             self.cursor = seq;
+            self.sender.rows.expect(seq, transaction, &pipeline.state);
             if changes_catalog(transaction) {
                 if let Operation::SetRule { asset, rule, .. } = transaction.operation {
                     validator.cost_estimator.expect_rule(seq, asset, rule);
@@ -142,7 +143,7 @@ impl Dispatcher {
         state: &State,
         costs: &CostEstimator,
     ) -> Option<u64> {
-        let cost = costs.cost(transaction, state)?;
+        let cost = costs.cost(transaction, state, |key| self.sender.rows.get(key, state))?;
         (cost >= self.settings.speculation_cost_min && self.policy.speculates_on(seq)).then_some(cost)
     }
 }

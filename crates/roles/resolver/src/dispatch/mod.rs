@@ -19,6 +19,7 @@ mod open_chunk;
 mod sender;
 mod speculation_policy;
 mod upcoming;
+mod upcoming_rows;
 
 use std::time::Duration;
 
@@ -171,6 +172,7 @@ impl Dispatcher {
             self.open.retain(|seq| seq > executed);
         }
         validator.cost_estimator.catch_up(executed);
+        self.sender.rows.catch_up(executed);
         let tolerance = self.settings.chunk_cost_min;
         let predicts = self.policy.should_predict(validator.costs, tolerance, executed, self.cursor)
             && self.settings.reruns == Reruns::Parallel;
@@ -299,6 +301,9 @@ impl Dispatcher {
                     self.sender.counters.contradictions += comparison.contradictions;
                     if comparison.contradictions > 0 {
                         log_limited!(error, %author, other = %executor, "two executors gave different verdicts on the same inputs: one is faulty");
+                    }
+                    if header.resolver == self.id {
+                        self.sender.counters.cross_checks += u64::from(header.count);
                     }
                     flight.traces = Some(comparison.agreed);
                 }

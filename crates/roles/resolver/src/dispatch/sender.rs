@@ -15,6 +15,7 @@ use super::{
     flights::Flight,
     open_chunk::OpenChunk,
     upcoming::{Uncommitted, Upcoming},
+    upcoming_rows::UpcomingRows,
 };
 use crate::{Reads, Settings, pipeline::Pipeline, read_cells, validator::Validator};
 
@@ -25,6 +26,7 @@ pub(super) struct Sender {
     pub pool: ExecutorPool,
     pub uncommitted: Uncommitted,
     pub catalog_changes: CatalogChanges,
+    pub rows: UpcomingRows,
     /// There is one while predicting pays.
     pub read_predictor: Option<ReadPredictor>,
     pub counters: Counters,
@@ -51,6 +53,7 @@ impl Sender {
             pool: ExecutorPool::new(id, topology),
             uncommitted: Uncommitted::default(),
             catalog_changes: CatalogChanges::default(),
+            rows: UpcomingRows::default(),
             read_predictor: None,
             counters: Counters::default(),
             last_number: 0,
@@ -115,13 +118,14 @@ impl Sender {
         let upcoming = Upcoming { pipeline, uncommitted: &self.uncommitted };
         if let Some(predictor) = &mut self.read_predictor {
             for Unsent { seqs, chunk, .. } in &mut self.outbox {
-                chunk.predictions = predictor.reads(seqs, upcoming, validator);
+                chunk.predictions = predictor.reads(seqs, upcoming, &self.rows, validator);
             }
         }
         let fill = |Unsent { seen, seqs, doubted, chunk, .. }: &mut Unsent| {
             chunk.transactions = self.catalog_changes.interleave(seqs, *seen, upcoming);
             if self.read_predictor.is_none() && self.settings.reads == Reads::Inlined {
-                let keys = chunk_builder::expected_keys(seqs, upcoming, &validator.access_patterns);
+                let keys =
+                    chunk_builder::expected_keys(seqs, upcoming, &self.rows, &validator.access_patterns);
                 let cells = read_cells(&pipeline.state, &keys);
                 chunk.predictions = cells.map(|(key, cell)| (pipeline.executed(), key, cell)).collect();
                 doubted.extend(keys.iter().filter(|&&key| validator.doubts.contains(key)));
@@ -129,12 +133,18 @@ impl Sender {
         };
         let size = self.outbox.iter().map(|unsent| unsent.seqs.len()).sum();
         validator.engine.workers.for_each(size, self.outbox.iter_mut(), fill);
-        for Unsent { executors, doubted, mut chunk, .. } in self.outbox.drain(..) {
+        for Unsent { executors, seqs, doubted, mut chunk, .. } in self.outbox.drain(..) {
+            let rows = self.rows.for_chunk(&seqs, upcoming);
             chunk.doubts = doubted.into_iter().filter_map(|key| validator.doubts.spend(key)).collect();
             for executor in executors {
                 self.counters.reads_inlined += chunk.predictions.len() as u64;
                 let chunk = Chunk { sources: self.pool.sources(executor), ..chunk.clone() };
-                io.send(executor, SpeculationMessage::Chunk(chunk).into());
+                let message = if rows.is_empty() {
+                    SpeculationMessage::Chunk(chunk)
+                } else {
+                    SpeculationMessage::ChunkWithRows(Box::new(chunk), rows.clone())
+                };
+                io.send(executor, message.into());
             }
         }
     }

@@ -1,6 +1,6 @@
 //! What a transaction's rules are likely to cost, from what they cost lately.
 
-use keelhaul_clearing::{AssetId, Movement, RuleId, Seq, Transaction, View};
+use keelhaul_clearing::{AssetId, Movement, RowKey, RuleId, Seq, Transaction, View};
 use keelhaul_engine::RuleCall;
 use keelhaul_state::State;
 use rustc_hash::FxHashMap;
@@ -67,12 +67,22 @@ impl CostEstimator {
     }
 
     /// The expected cost in instructions, or `None` if no rule will run.
-    pub fn cost(&self, transaction: &Transaction, state: &State) -> Option<u64> {
+    pub fn cost<'a>(
+        &self,
+        transaction: &Transaction,
+        state: &State,
+        row: impl Fn(RowKey) -> Option<&'a [u8]>,
+    ) -> Option<u64> {
         if self.coming.is_empty() && state.catalog().rules_digest() == 0 {
             return None;
         }
-        let costs = transaction.movements().iter().filter_map(|movement| self.cost_of(movement, state));
-        costs.reduce(|sum, cost| sum + cost)
+        let mut sum = None;
+        transaction.for_each_call(row, |movement| {
+            if let Some(cost) = self.cost_of(movement, state) {
+                *sum.get_or_insert(0) += cost;
+            }
+        });
+        sum
     }
 
     fn cost_of(&self, movement: &Movement, state: &State) -> Option<u64> {

@@ -7,7 +7,7 @@ mod cost_estimator;
 mod doubts;
 mod hot_accounts;
 
-use keelhaul_clearing::{Seq, Transaction};
+use keelhaul_clearing::{Seq, Transaction, View};
 use keelhaul_engine::{Conflict, Engine, Executed, Job, RuleCall, Source, Step, Traces};
 use keelhaul_protocol::{Io, Report};
 use keelhaul_speculation::AccessPatterns;
@@ -114,10 +114,14 @@ impl Validator {
                 && let Some(key) = conflict.stale_balance()
             {
                 self.costs.stale += call.cost;
-                let movements = transactions[(call.seq.0 - first.0) as usize].movements();
-                for movement in movements.iter().filter(|movement| movement.asset() == call.asset) {
-                    self.access_patterns.learn(call.rule, movement, key);
-                }
+                transactions[(call.seq.0 - first.0) as usize].for_each_call(
+                    |row| state.row(row),
+                    |movement| {
+                        if movement.asset() == call.asset {
+                            self.access_patterns.learn(call.rule, movement, key);
+                        }
+                    },
+                );
             }
         }
         self.costs.transactions += count as u64;

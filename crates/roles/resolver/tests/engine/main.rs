@@ -8,6 +8,7 @@ mod failover;
 mod feature_levels;
 mod forks;
 mod health;
+mod level_2;
 mod lying_executor;
 mod new_rules;
 mod reruns;

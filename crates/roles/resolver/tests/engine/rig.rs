@@ -39,6 +39,8 @@ struct Feeder {
     queued_at: Vec<Time>,
     waits: Vec<Duration>,
     answered: u64,
+    /// How many of the bundles' transactions are to get no sequence number.
+    in_vain: u64,
     sent: u64,
     retry_at: Time,
     root: Option<(Seq, Hash)>,
@@ -81,7 +83,7 @@ impl Node for Feeder {
         if io.now() >= self.retry_at {
             (self.sent, self.retry_at) = (self.answered, io.now() + Duration::from_millis(50));
             self.tell(Role::Resolver, ResultMessage::Resend { channel: CHANNEL, from: self.answered }, io);
-            let last = Seq(self.bundles.iter().map(|bundle| bundle.len() as u64).sum());
+            let last = Seq(self.bundles.iter().map(|bundle| bundle.len() as u64).sum::<u64>() - self.in_vain);
             self.tell(Role::Archive, ArchiveMessage::Lookup { id: 0, lookup: Lookup::HeaderOf(last) }, io);
         }
         while self.sent < self.answered + self.in_flight_max
@@ -209,6 +211,15 @@ impl Rig {
             feeder.bundles.extend(bundles);
             feeder.queued_at.resize(feeder.bundles.len(), io.now());
         });
+    }
+
+    /// Queues one bundle, which is to get no sequence numbers.
+    pub fn send_in_vain(&mut self, transactions: Vec<Transaction>) {
+        let before = self.log.len();
+        let count = transactions.len() as u64;
+        self.send(transactions, usize::MAX);
+        self.world.call(GATEWAY, |feeder: &mut Feeder, _| feeder.in_vain += count);
+        self.log.truncate(before);
     }
 
     /// The longest that a bundle has waited since this was last asked, on the simulated clock.

@@ -1,6 +1,6 @@
 //! What a back office reads: statements, and the records of accounts and assets.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_api_types::{self as rpc, typed};
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Seq};
@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 };
 
 use super::{reads::not_carried, status::executed};
-use crate::{broker_quota::Work, caller::Caller, service::Service};
+use crate::{broker_quota::Work, caller::Caller, fetch, service::Service};
 
 const LINES_DEFAULT: u64 = 10_000;
 /// Listing the assets keeps a resolver as long as the largest query of an ordinary broker's does.
@@ -24,22 +24,51 @@ fn by_asset(balances: &[(AssetId, Amount)]) -> BTreeMap<u32, u64> {
     balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect()
 }
 
+/// An account's broker, and the transaction after which that was found. Only the venue is told that there is no such account.
+async fn carrier(
+    service: &Service,
+    caller: &Caller,
+    account: u32,
+    min_seq: Option<Seq>,
+) -> Result<(BrokerId, Seq), Failure> {
+    let (seq, carriers) = service.read(Read::Brokers(vec![(AccountId(account), 1)]), min_seq).await?;
+    match carriers.unwrap_brokers()[0] {
+        Some(carrier) => Ok((carrier, seq)),
+        None if caller.broker == BrokerId::VENUE => {
+            Err(Code::NotFound.because(format_args!("there is no account {account}")))
+        }
+        None => Err(not_carried(account)),
+    }
+}
+
+fn ensure_carries(caller: &Caller, carrier: BrokerId, account: u32) -> Result<(), Failure> {
+    if [BrokerId::VENUE, carrier].contains(&caller.broker) { Ok(()) } else { Err(not_carried(account)) }
+}
+
 /// Fails unless the caller may read an account, and gives the transaction after which that was found.
-/// Only the venue is told that an account does not exist.
-async fn check_carrier(
+pub(super) async fn check_carrier(
     service: &Service,
     caller: &Caller,
     account: u32,
     min_seq: Option<Seq>,
 ) -> Result<Seq, Failure> {
-    let (seq, carriers) = service.read(Read::Brokers(vec![(AccountId(account), 1)]), min_seq).await?;
-    match carriers.unwrap_brokers()[0] {
-        Some(carrier) if [BrokerId::VENUE, carrier].contains(&caller.broker) => Ok(seq),
-        None if caller.broker == BrokerId::VENUE => {
-            Err(Code::NotFound.because(format_args!("there is no account {account}")))
-        }
-        _ => Err(not_carried(account)),
+    let (carrier, seq) = carrier(service, caller, account, min_seq).await?;
+    ensure_carries(caller, carrier, account).map(|()| seq)
+}
+
+/// The stretches in which the caller carried an account, as far as `end` at least.
+async fn tenures(
+    service: &Service,
+    caller: &Caller,
+    account: AccountId,
+    end: Seq,
+) -> Result<Vec<RangeInclusive<Seq>>, Failure> {
+    let (carrier, seq) = carrier(service, caller, account.0, Some(end)).await?;
+    if caller.broker == BrokerId::VENUE {
+        return Ok(vec![Seq(1)..=Seq(u64::MAX)]);
     }
+    fetch::learn_moves(service, seq).await?;
+    Ok(service.directory().known().moves.tenures(account, carrier, caller.broker))
 }
 
 pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Result<rpc::Statement, Failure> {
@@ -53,11 +82,22 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
     // The past can be stated without a majority, but "everything acknowledged" cannot.
     let end = executed(&caller.service, wanted).await?;
     let service = &caller.with_permit(Work::Lookup).await?;
-    check_carrier(service, caller, request.account, Some(end)).await?;
+    // A page keeps within one stretch in which the caller carried the account.
+    let mut tenures =
+        tenures(service, caller, account, end).await?.into_iter().filter(|it| from <= *it.end());
+    let (began, ended) = tenures.next().ok_or_else(|| not_carried(account.0))?.into_inner();
 
     caller.expect_items(limit as usize)?;
-    let query = StatementQuery { account, from, to: wanted.min(end), date, limit };
+    let query =
+        StatementQuery { account, from: from.max(began), to: wanted.min(end).min(ended), date, limit };
     let page = service.look_up(Lookup::Statement(query)).await?.unwrap_statement();
+    if page.from < began {
+        return Err(Code::Forbidden.because(format_args!(
+            "this broker has carried account {account} only since transaction {began}"
+        )));
+    }
+    let resumes =
+        tenures.next().map(|it| *it.start()).filter(|&start| page.to == ended && start <= wanted.min(end));
     // An archive whose storing lags far behind may cover less than it was asked for.
     let stops_early = page.has_more || (date.is_none() && page.to < query.to);
     let line = |line: &Line| rpc::StatementLine {
@@ -74,7 +114,7 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
         opening: by_asset(&page.opening),
         lines: page.lines.iter().map(line).collect(),
         closing: by_asset(&page.closing),
-        next: stops_early.then_some(page.to.0 + 1),
+        next: stops_early.then_some(page.to.0 + 1).or(resumes.map(|seq| seq.0)),
     })
 }
 
@@ -88,6 +128,8 @@ pub async fn account(
     let (seq, found) = service.read(Read::Account(AccountId(account)), Some(seq)).await?;
     let AccountDetails { holdings, authorities, date } =
         *found.unwrap_account().expect("an account is never closed");
+    // It may have moved in between.
+    ensure_carries(caller, holdings.record.broker, account)?;
     let authorities = authorities.into_iter().map(|(broker, authority)| rpc::AuthorityRecord {
         broker: broker.0.into(),
         band_bps: authority.band_bps.into(),
@@ -110,8 +152,8 @@ pub async fn asset(
     rpc::AssetRequest { asset }: rpc::AssetRequest,
 ) -> Result<rpc::AssetRecord, Failure> {
     let service = &caller.with_permit(Work::ReadingLatest(1)).await?;
-    let found = service.read(Read::Assets(vec![AssetId(asset)]), None).await?.1.unwrap_assets();
-    let record = found.first().map(|(asset, record)| typed::asset_record(*asset, record));
+    let mut found = service.read(Read::Assets(vec![AssetId(asset)]), None).await?.1.into_assets();
+    let record = found.next().map(typed::asset_record);
     record.ok_or_else(|| Code::NotFound.because(format_args!("there is no asset {asset}")))
 }
 
@@ -121,8 +163,7 @@ pub async fn assets(caller: &Caller, request: rpc::AssetsRequest) -> Result<rpc:
     caller.expect_items(PAGE_ASSETS as usize)?;
     let read = Read::AssetsFrom { first: AssetId(request.from), limit: PAGE_ASSETS + 1 };
     let (seq, found) = service.read(read, None).await?;
-    let mut assets =
-        found.unwrap_assets().into_iter().map(|(asset, record)| typed::asset_record(asset, &record));
+    let mut assets = found.into_assets().map(typed::asset_record);
     Ok(rpc::AssetsReply {
         seq: seq.0,
         assets: assets.by_ref().take(PAGE_ASSETS as usize).collect(),

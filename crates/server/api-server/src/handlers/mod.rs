@@ -7,6 +7,7 @@ pub mod file_runs;
 pub mod keys;
 pub mod legs;
 pub mod log;
+pub mod open_items;
 pub mod reads;
 pub mod status;
 pub mod submit;

@@ -45,10 +45,10 @@ pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::Q
     let balances_max = if broker == BrokerId::VENUE { QUERY_BALANCES_MAX } else { BROKER_QUERY_BALANCES_MAX };
     let too_large =
         || Code::TooLarge.because(format_args!("field `accounts` asks for over {balances_max} balances"));
-    let (seq, found) = match read.await? {
+    let (seq, (found, reserved)) = match read.await? {
         (_, ReadResult::NotCarried(account)) => return Err(not_carried(account.0)),
         (_, ReadResult::TooLarge) => return Err(too_large()),
-        (seq, found) => (seq, found.unwrap_accounts()),
+        (seq, found) => (seq, found.into_accounts()),
     };
     let found: FxHashMap<_, _> = distinct.into_iter().zip(found).collect();
     let mut balances_shown = 0;
@@ -65,7 +65,13 @@ pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::Q
         // A balance is two numbers, in a map.
         caller.expect_items(balances.len() / 4)?;
         let balances = balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect();
-        Ok(rpc::AccountBalances { account, balances })
+        let reserved = reserved.as_ref().map(|all| {
+            let own = all[all.partition_point(|&(its, ..)| its.0 < account)..]
+                .iter()
+                .take_while(|&&(its, ..)| its.0 == account);
+            rpc::Amounts { amounts: own.map(|&(_, asset, amount)| (asset.0, amount.0)).collect() }
+        });
+        Ok(rpc::AccountBalances { account, balances, reserved })
     };
     let accounts = request.accounts.into_iter().map(show).collect::<Result<_, _>>()?;
     Ok(rpc::QueryReply { seq: seq.0, accounts })

@@ -10,7 +10,7 @@ use keelhaul_api_types::{
     self as rpc, PackedResults, RequestTiming, SubmitReply, SubmitRequest, TransactionResult,
 };
 use keelhaul_clearing::{
-    BrokerId, FeatureLevel, Malformed, Operation, Outcome, Packer, Seq, Transaction, json::Draft,
+    BrokerId, Demands, FeatureLevel, Malformed, Operation, Outcome, Packer, Seq, Transaction, json::Draft,
 };
 use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, stops_abuse};
 use keelhaul_protocol::{
@@ -22,8 +22,10 @@ use keelhaul_protocol::{
 
 use super::{dry_run::dry_run, legs::LegsWanted};
 use crate::{
+    broker_quota::Work,
     caller::{Caller, WriteAccess},
     deadline::Deadline,
+    level,
     memory::{ITEM_BYTES, Reservation},
     service::{Service, stream_id},
 };
@@ -37,6 +39,7 @@ pub struct CheckedRequest {
     pub submission: Submission,
     /// The highest feature level that it would set.
     level: FeatureLevel,
+    demands: Demands,
     warning: Option<String>,
     is_dry_run: bool,
     /// Whether its results are to be packed.
@@ -44,12 +47,33 @@ pub struct CheckedRequest {
 }
 
 impl CheckedRequest {
-    /// Checks that every node is ready for it.
+    /// Checks that every node is ready for it, and that its operations' feature level is in force.
     pub async fn ensure_ready(self, service: &Service) -> Result<Self, Failure> {
+        let mut may_have_old_nodes = false;
         if self.level > FeatureLevel::FIRST {
-            service.overview().await?.ensure_ready_for(self.level)?;
+            let overview = service.overview().await?;
+            overview.ensure_ready_for(self.level)?;
+            may_have_old_nodes = overview.first_formats.is_old();
+        }
+        let needed = self.demands.level_needed(may_have_old_nodes);
+        if !service.level().has_reached(needed) {
+            Box::pin(self.ensure_in_force(service, needed)).await?;
+        }
+        if self.demands.raised > FeatureLevel::FIRST && !self.is_dry_run {
+            service.level().expect_a_rise();
         }
         Ok(self)
+    }
+
+    async fn ensure_in_force(&self, service: &Service, needed: FeatureLevel) -> Result<(), Failure> {
+        let service = service.with_permit(self.submission.broker, Work::ReadingLatest(1)).await?;
+        if level::is_in_force(&service, needed).await? {
+            return Ok(());
+        }
+        let mut transactions = self.submission.transactions.iter().enumerate();
+        transactions.try_for_each(|(index, it)| {
+            it.check_level(FeatureLevel(needed.0 - 1)).map_err(|fault| malformed(index, &fault))
+        })
     }
 
     /// Whether the gateway's reply is all that its answer needs.
@@ -118,6 +142,7 @@ fn check_and_pack(
         return Err(too_large());
     }
     let (mut packer, mut level, mut warning) = (Packer::default(), FeatureLevel::FIRST, None);
+    let mut demands = Demands::default();
     for (index, transaction) in transactions.enumerate() {
         let transaction = transaction.map_err(|fault| malformed(index, &fault))?;
         match transaction.operation {
@@ -137,6 +162,7 @@ fn check_and_pack(
             return Err(too_large());
         }
         warning = warning.or_else(|| transaction.operation.warning());
+        demands.add(&transaction);
         packer.push(&transaction);
     }
     let mut transactions = packer.take();
@@ -171,7 +197,7 @@ fn check_and_pack(
         Submission { broker, key, reference, transactions, wants_legs },
         !packed.is_empty() && !wants_legs && !is_dry_run,
     );
-    Ok(CheckedRequest { submission, level, warning, is_dry_run, packed })
+    Ok(CheckedRequest { submission, level, demands, warning, is_dry_run, packed })
 }
 
 fn pack_message(access: WriteAccess, mut request: SubmitRequest) -> Result<CheckedRequest, Failure> {
@@ -287,6 +313,7 @@ pub async fn check_message(
 fn typed_parts(request: &SubmitRequest) -> usize {
     let members = |transaction: &rpc::Transaction| match &transaction.operation {
         Some(rpc::transaction::Operation::Atomic(group)) => group.txs.len(),
+        Some(rpc::transaction::Operation::Settle(settle)) => settle.items.len(),
         _ => 0,
     };
     request.txs.len() + request.txs.iter().map(members).sum::<usize>()

@@ -118,6 +118,36 @@ table! {
         from: Option<u32>
     ) => books::assets(AssetsRequest { from: from.unwrap_or(0) }) -> AssetsReply;
 
+    /// The caller's open instructions, with what each is waiting for.
+    instructions: get "/v1/instructions" () (
+        /// Only those that are `matched`, `unmatched` or `ready`, or that have this as `waiting_for`.
+        state: Option<String>,
+        /// The `next` of the page before.
+        after: Option<String>,
+        /// The most to give. 1,000 unless given, and at most 10,000 are given.
+        limit: Option<u64>
+    ) => open_items::instructions(InstructionsRequest { state, after, limit }) -> InstructionsReply;
+
+    /// One of the caller's open instructions.
+    instruction: get "/v1/instructions/{seller}/{buyer}/{reference}" (seller: u32, buyer: u32, reference: u64) ()
+        => open_items::instruction(InstructionRequest { seller, buyer, r#ref: reference }) -> InstructionRecord;
+
+    /// An account's reservations: all for its broker, and for another those that are for its own accounts.
+    reservations: get "/v1/accounts/{account}/reservations" (account: u32) (
+        /// The `next` of the page before.
+        after: Option<String>,
+        /// The most to give. 1,000 unless given, and at most 10,000 are given.
+        limit: Option<u64>
+    ) => open_items::reservations(AccountItemsRequest { account, after, limit }) -> ReservationsReply;
+
+    /// An account's orders.
+    orders: get "/v1/accounts/{account}/orders" (account: u32) (
+        /// The `next` of the page before.
+        after: Option<String>,
+        /// The most to give. 1,000 unless given, and at most 10,000 are given.
+        limit: Option<u64>
+    ) => open_items::orders(AccountItemsRequest { account, after, limit }) -> OrdersReply;
+
     /// The nodes, and the last sequence number at each stage.
     status: get "/v1/status" () () => status::status(StatusRequest {}) -> StatusReply;
 

@@ -100,7 +100,7 @@ pub(crate) fn run(seed: u64) -> Outcome {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
-        let scenario = Scenario::draw(&mut rng);
+        let scenario = Scenario::draw(&mut rng).at_level_of(seed);
         let mut world = World::new(rng.random())
             .checking_permissions()
             .with_time_per_byte(TIMES_PER_BYTE[seed as usize % TIMES_PER_BYTE.len()]);

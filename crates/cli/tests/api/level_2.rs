@@ -1,0 +1,217 @@
+//! Feature level 2 as brokers see it: the door, what is still open, and whose business each entry is.
+
+use keelhaul_clearing::files;
+use keelhaul_client::rpc::{self, keelhaul_client::KeelhaulClient};
+use serde_json::{Value, json};
+
+use crate::{Caller, Venue, assert_refused, transfer, until};
+
+impl Caller {
+    /// Submits transactions that must all end `ok`, and gives the last one's sequence number.
+    async fn settles(&self, txs: Value) -> u64 {
+        let first = self.get("/v1/streams/level-2").await.unwrap()["next"].as_u64().unwrap();
+        let answer = self.submit("level-2", first, txs).await.unwrap();
+        let results = answer["results"].as_array().unwrap();
+        assert!(results.iter().all(|result| result["status"] == "ok"), "{answer}");
+        number(&results.last().unwrap()["seq"])
+    }
+
+    async fn entries_from(&self, from: u64) -> Vec<Value> {
+        self.get(&format!("/v1/log?from={from}")).await.unwrap()["entries"].as_array().unwrap().clone()
+    }
+}
+
+fn number(decimal: &Value) -> u64 {
+    decimal.as_str().unwrap().parse().unwrap()
+}
+
+fn column(list: &Value, field: &str) -> Value {
+    list.as_array().unwrap().iter().map(|item| item[field].clone()).collect()
+}
+
+/// At level 2, with the fund 2, which broker 3's account 30 issues, and of which accounts 19 and 20 hold 500 each.
+async fn depository() -> (Venue, [Caller; 5]) {
+    let venue = Venue::funded().await;
+    let callers = [0, 1, 2, 3, 4].map(|id| venue.broker(id, usize::from(id % 2)));
+    let setup = json!([
+        {"op": "set_feature_level", "level": 2},
+        {"op": "set_date", "date": "2027-01-04"},
+        {"op": "open_accounts", "first": 30, "broker": 3},
+        {"op": "list_asset", "asset": 2, "symbol": "FUND", "kind": "fund", "cash": 1, "issuer": 30, "price": 1_000_000},
+        {"op": "set_asset", "asset": 2, "forward": true},
+        {"op": "issue", "asset": 1, "first": 30, "amount": 1000},
+        {"op": "issue", "asset": 2, "first": 19, "count": 2, "amount": 500},
+    ]);
+    callers[0].settles(setup).await;
+    (venue, callers)
+}
+
+fn instruct(seller: u32, buyer: u32, reference: u64, quantity: u64, cash: u64) -> Value {
+    json!({"op": "instruct", "seller": seller, "buyer": buyer, "ref": reference, "asset": 2, "quantity": quantity,
+           "cash_amount": cash, "settle_date": "2027-01-04"})
+}
+
+#[tokio::test]
+async fn every_gateway_refuses_level_2_until_it_is_activated_and_takes_it_typed_straight_afterwards() {
+    let venue = Venue::empty();
+    let early = json!([{"op": "cut_off", "asset": 1}]);
+    for request in [json!({"txs": early}), json!({"txs": early, "dry_run": true})] {
+        let error =
+            assert_refused(venue.broker(1, 1).post("/v1/transactions", request).await, 400, "malformed");
+        assert!(error["message"].as_str().unwrap().contains("`keelhaul activate 2`"), "{error}");
+    }
+    assert_eq!(
+        venue.broker(1, 1).get("/v1/instructions").await.unwrap(),
+        json!({"seq": "0", "instructions": []})
+    );
+
+    let vector = include_str!("../../../../tests/vectors/level-2.jsonl");
+    let txs =
+        files::read_transactions(vector.as_bytes()).skip(1).map(|it| rpc::typed::transaction(&it.unwrap()));
+    let (request, operator) =
+        (rpc::SubmitRequest { txs: txs.collect(), ..Default::default() }, venue.broker(0, 1));
+    let mut client = KeelhaulClient::connect(operator.url.clone()).await.unwrap();
+    venue.broker(0, 0).settles(json!([{"op": "set_feature_level", "level": 2}])).await;
+    for dry_run in [Some(true), None] {
+        let reply =
+            client.submit(operator.grpc(rpc::SubmitRequest { dry_run, ..request.clone() })).await.unwrap();
+        let lines = (2..)
+            .zip(reply.into_inner().results)
+            .map(|(seq, it)| format!("{seq} {} {}", it.status, it.amount));
+        let expected = include_str!("../../../../tests/vectors/level-2.results").lines().skip(1);
+        assert_eq!(Vec::from_iter(lines), Vec::from_iter(expected));
+    }
+    let ranges = vec![json!({"op": "pay_holders", "asset": 1, "first": 0, "count": 1_000}); 33];
+    assert_eq!(
+        assert_refused(operator.post("/v1/transactions", json!({"txs": ranges})).await, 413, "too_large")["fits"],
+        32
+    );
+}
+
+#[tokio::test]
+async fn brokers_read_their_own_instructions_reservations_and_orders() {
+    let (_venue, [operator, one, two, agent, stranger]) = depository().await;
+    let both = [instruct(20, 10, 1, 5, 5), instruct(20, 10, 2, 501, 5), instruct(20, 10, 3, 5, 1_001)];
+    one.settles(json!([both[0], both[1], both[2], instruct(19, 30, 4, 5, 5)])).await;
+    two.settles(json!(both)).await;
+    let waits = async |caller: &Caller, query: &str| {
+        column(
+            &caller.get(&format!("/v1/instructions?{query}")).await.unwrap()["instructions"],
+            "waiting_for",
+        )
+    };
+    assert_eq!(waits(&one, "").await, json!(["match", null, "securities", "cash"]));
+    assert_eq!(waits(&two, "").await, waits(&operator, "state=matched").await);
+    assert_eq!(waits(&agent, "").await, json!(["match"]));
+    assert_eq!(waits(&stranger, "").await, json!([]));
+    assert_eq!(waits(&one, "state=cash").await, json!(["cash"]));
+    let next = one.get("/v1/instructions?limit=2").await.unwrap()["next"].clone();
+    assert_eq!(
+        waits(&one, &format!("after={}", next.as_str().unwrap())).await,
+        json!(["securities", "cash"])
+    );
+    for query in ["state=late", "after=x"] {
+        assert_refused(one.get(&format!("/v1/instructions?{query}")).await, 400, "malformed");
+    }
+    let side = |agreed| json!({"agreed": agreed, "held": false, "cancelling": false});
+    assert_eq!(
+        agent.get("/v1/instructions/19/30/4").await.unwrap(),
+        json!({"seller": 19, "buyer": 30, "ref": "4", "asset": 2, "quantity": "5", "cash_amount": "5",
+               "settle_date": "2027-01-04", "partial": false, "state": "unmatched", "seller_side": side(true),
+               "buyer_side": side(false), "waiting_for": "match"})
+    );
+    assert_refused(two.get("/v1/instructions/19/30/4").await, 404, "not_found");
+
+    let reserve = |reference, to| json!({"op": "reserve", "account": 19, "ref": reference, "to": to, "asset": 2, "amount": 7});
+    let order = json!({"op": "order", "account": 19, "asset": 2, "cash_amount": 40});
+    one.settles(json!([reserve(1, 20), reserve(2, 30), order])).await;
+    agent.settles(json!([{"op": "cut_off", "asset": 2}])).await;
+    one.settles(json!([order])).await;
+    for (caller, refs) in [(&one, json!(["1", "2"])), (&two, json!(["1"]))] {
+        assert_eq!(
+            column(&caller.get("/v1/accounts/19/reservations").await.unwrap()["reservations"], "ref"),
+            refs
+        );
+    }
+    assert_refused(stranger.get("/v1/accounts/19/reservations").await, 403, "forbidden");
+    assert_eq!(
+        column(&one.get("/v1/accounts/19/orders").await.unwrap()["orders"], "cycle"),
+        json!(["closed", "open"])
+    );
+    assert_refused(two.get("/v1/accounts/19/orders").await, 403, "forbidden");
+    let accounts = one.post("/v1/query", json!({"accounts": [19, 18]})).await.unwrap()["accounts"].clone();
+    assert_eq!(column(&accounts, "reserved"), json!([{"1": "80", "2": "14"}, {}]));
+    let fund = stranger.get("/v1/assets/2").await.unwrap();
+    assert_eq!(json!([fund["forward"], fund["suspended"], fund["cycle"]]), json!([true, false, "closed"]));
+}
+
+#[tokio::test]
+async fn a_broker_sees_only_its_part_of_a_settle_or_a_coupon_and_a_beneficiary_sees_a_release() {
+    let (_venue, [operator, one, two, _, stranger]) = depository().await;
+    let items = json!([{"seller": 19, "buyer": 18, "ref": "1"}, {"seller": 20, "buyer": 21, "ref": "1"}]);
+    let reserve = json!({"op": "reserve", "account": 30, "ref": 1, "to": 20, "asset": 1, "amount": 7});
+    let first = 1 + operator
+        .settles(json!([instruct(19, 18, 1, 100, 0), instruct(20, 21, 1, 500, 0), reserve]))
+        .await;
+    operator
+        .settles(json!([
+            {"op": "settle", "items": items},
+            {"op": "announce", "asset": 2, "record_date": "2027-01-04"},
+            {"op": "declare", "asset": 2, "rate": 10_000_000_000_u64},
+            {"op": "pay_holders", "asset": 2, "first": 5, "count": 77},
+            {"op": "release", "account": 30, "ref": 1},
+        ]))
+        .await;
+    let ops = async |caller: &Caller| column(&column(&json!(caller.entries_from(first).await), "tx"), "op");
+    assert_eq!(ops(&stranger).await, json!(["announce", "declare"]));
+    assert_eq!(ops(&one).await, json!(["settle", "announce", "declare", "pay_holders"]));
+    let seen = two.entries_from(first).await;
+    assert_eq!(seen[0]["tx"]["items"], json!([items[1]]));
+    assert_eq!(seen[3]["legs"], json!([{"kind": "payout", "from": 30, "to": 21, "asset": 1, "amount": "5"}]));
+    assert!(seen[3]["amount"] != "10" && seen[3]["tx"]["count"] != 77, "{}", seen[3]);
+    assert_eq!(seen[4]["tx"]["op"], "release");
+}
+
+#[tokio::test]
+async fn entries_and_statements_belong_to_whoever_carried_the_account_at_the_time() {
+    let (venue, [operator, ..]) = depository().await;
+    let moved_to = |broker| json!({"op": "set_account", "account": 10, "broker": broker});
+    let first = operator.settles(json!([transfer(10, 30, 1)])).await;
+    // One gateway learns the account's broker before it moves, and the other only once all is in the store.
+    assert_eq!(venue.broker(1, 0).entries_from(first).await.len(), 1);
+    let last = operator
+        .settles(json!([moved_to(4), transfer(10, 30, 2), moved_to(1), transfer(10, 30, 4), moved_to(2)]))
+        .await;
+    for gateway in [0, 1] {
+        for (broker, places) in [(1, &[0, 1, 3, 4, 5][..]), (4, &[1, 2, 3]), (2, &[5])] {
+            let entries = venue.broker(broker, gateway).entries_from(first).await;
+            assert_eq!(Vec::from_iter(entries.iter().map(|entry| number(&entry["seq"]) - first)), places);
+        }
+        let statement = async |broker, query: &str| {
+            venue.broker(broker, gateway).get(&format!("/v1/accounts/10/statement?{query}")).await
+        };
+        let page = statement(4, "").await.unwrap();
+        assert_eq!((number(&page["from"]), column(&page["lines"], "amount")), (first + 1, json!(["-2"])));
+        assert_eq!(
+            json!([page["opening"], page["closing"], page["next"]]),
+            json!([{"1": "999"}, {"1": "997"}, null])
+        );
+        let page = statement(1, "").await.unwrap();
+        assert_eq!(
+            (column(&page["lines"], "amount"), number(&page["next"])),
+            (json!(["1000", "-1"]), first + 3)
+        );
+        assert_eq!(
+            column(&statement(1, &format!("from={}", first + 3)).await.unwrap()["lines"], "amount"),
+            json!(["-4"])
+        );
+        for query in
+            [format!("to={}", first - 1), format!("from={}", first + 4), "date=1970-01-01".to_owned()]
+        {
+            assert_refused(statement(4, &query).await, 403, "forbidden");
+        }
+        assert_refused(venue.broker(4, gateway).get("/v1/accounts/10").await, 403, "forbidden");
+        until(async || (number(&operator.get("/v1/status").await.unwrap()["stored"]) == last).then_some(()))
+            .await;
+    }
+}

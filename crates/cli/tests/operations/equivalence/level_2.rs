@@ -1,0 +1,100 @@
+//! Feature level 2 on a cluster of real processes: its exports, its audit, its restart and its recovery.
+
+use std::{fs, process::Command};
+
+use keelhaul_clearing::files;
+use keelhaul_node::Options;
+use keelhaul_protocol::Role;
+use keelhaul_workload::conflict;
+use tempfile::TempDir;
+
+use crate::{
+    PROGRAM,
+    broker::Connection,
+    process::{failure, keelhaul},
+    start, until,
+};
+
+const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/vectors");
+const EXPORTS: [&str; 4] = ["results", "balances", "reserved", "legs"];
+
+fn options() -> Options {
+    Options { slot_ms: Some(120), counts: [(Role::Executor, 4)].into(), ..Options::default() }
+}
+
+/// Checks that all is as `replay` has it, in the exports and in the audit of the whole chain.
+fn assert_matches_replay(dir: &TempDir, connection: &Connection) {
+    let root = keelhaul(
+        dir,
+        "replay all.jsonl --results results --balances balances --reserved reserved --legs legs",
+    );
+    until("all is final and stored", || {
+        let status = connection.status();
+        status.executed > 0 && (status.r#final(), status.stored) == (status.executed, status.executed)
+    });
+    for what in EXPORTS {
+        keelhaul(dir, &format!("export {what} exported --cluster cluster.json"));
+        let [exported, replayed] = ["exported", what].map(|name| fs::read(dir.path().join(name)).unwrap());
+        assert!(exported == replayed && !exported.is_empty(), "{what}");
+    }
+    assert!(keelhaul(dir, "audit --json --cluster cluster.json").contains(root.trim()));
+}
+
+#[test]
+fn the_vectors_of_level_2_are_refused_until_it_is_activated_and_then_settle_and_audit() {
+    let dir = TempDir::new().unwrap();
+    let vector = fs::read_to_string(format!("{VECTORS}/level-2.jsonl")).unwrap();
+    let (activation, rest) = vector.split_once('\n').unwrap();
+    assert!(activation.contains("set_feature_level"));
+    for (name, text) in [
+        ("all.jsonl", &*vector),
+        ("rest.jsonl", rest),
+        ("early.jsonl", r#"{"op":"cut_off","by":0,"asset":1}"#),
+    ] {
+        fs::write(dir.path().join(name), text).unwrap();
+    }
+    let cluster = start(&dir, options());
+    for (words, place) in
+        [("submit early.jsonl --cluster cluster.json", "1 to 1"), ("replay early.jsonl", "line 1")]
+    {
+        let message = failure(Command::new(PROGRAM).args(words.split(' ')).current_dir(&dir));
+        assert!(message.contains("`keelhaul activate 2`") && message.contains(place), "{message}");
+    }
+    keelhaul(&dir, "activate 2 --cluster cluster.json");
+    keelhaul(&dir, "submit rest.jsonl --cluster cluster.json");
+    assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
+    for what in EXPORTS {
+        assert!(
+            fs::read(dir.path().join(what)).unwrap()
+                == fs::read(format!("{VECTORS}/level-2.{what}")).unwrap(),
+            "{what}"
+        );
+    }
+}
+
+#[test]
+fn a_venue_with_rows_proves_its_balances_resumes_and_is_recovered_from_its_store() {
+    let (dir, mut text) = (TempDir::new().unwrap(), Vec::new());
+    // The file raises the level in its first request, and the next ones do not wait for that.
+    conflict::level_2(3, 20_000).iter().for_each(|it| files::write_transaction(&mut text, it).unwrap());
+    fs::write(dir.path().join("all.jsonl"), text).unwrap();
+    let cluster = start(&dir, options());
+    let connection = Connection::new(&cluster.manifest());
+    keelhaul(&dir, "submit all.jsonl --cluster cluster.json");
+    assert_matches_replay(&dir, &connection);
+    keelhaul(&dir, "prove --account 1 --asset 1 --cluster cluster.json");
+    drop(cluster);
+
+    let cluster = start(&dir, options());
+    assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
+    drop(cluster);
+
+    for node in fs::read_dir(dir.path().join("data")).unwrap().map(Result::unwrap) {
+        if !node.file_name().to_string_lossy().starts_with("ledger") {
+            fs::remove_dir_all(node.path()).unwrap();
+        }
+    }
+    keelhaul(&dir, "recover --dir . --confirm");
+    let cluster = start(&dir, options());
+    assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
+}

@@ -1,0 +1,63 @@
+//! Finding a broker's instructions, reservations and orders.
+//!
+//! Rows are in order of their owner, and nothing lists them by buyer or by broker. So a scan passes over those of
+//! others, and stops after a fixed number of rows.
+
+use keelhaul_clearing::{
+    AccountId, AssetId, BrokerId, InstructionId, Item, Lifecycle, Operation, Record, Ref, Reservation,
+    RowKey, Table, Transaction, View,
+};
+use keelhaul_protocol::results::open_items::{CycleStage, ItemPage, ItemScan, OpenItem};
+use keelhaul_state::State;
+
+use crate::dry_run::MeteredRules;
+
+/// About half a millisecond's worth.
+const ROWS_MAX: usize = 4_096;
+
+pub(crate) fn scan(reader: BrokerId, wanted: ItemScan, state: &State, mut rules: MeteredRules) -> ItemPage {
+    let carries = |account| state.account(account).is_some_and(|record| reader.carries(record));
+    let rows =
+        state.rows_between(RowKey::at(wanted.table, wanted.from), RowKey::at(wanted.table, wanted.through));
+    let (mut items, mut passed) = (Vec::new(), None);
+    for (count, (key, value)) in rows.enumerate() {
+        let resume = Some(
+            passed.replace(key.place()).map_or(wanted.from, |passed| roundest_after(passed, key.place())),
+        );
+        if count == ROWS_MAX || items.len() == wanted.limit as usize {
+            return ItemPage { items, resume };
+        }
+        let (owner, other) = (key.home(), AccountId(key.minor));
+        let item = match key.table {
+            Table::Instruction if carries(owner) || carries(other) => {
+                let id = InstructionId { seller: owner, buyer: other, reference: Ref(key.major) };
+                let operation = Operation::Settle { items: vec![Item { id, quantity: None }] };
+                let Some(status) = rules.try_alone(&Transaction { by: BrokerId::VENUE, operation }) else {
+                    return ItemPage { items, resume };
+                };
+                OpenItem::Instruction(id, Record::decode(value), status)
+            }
+            Table::Reservation if carries(owner) || carries(Reservation::decode(value).pledge.to) => {
+                OpenItem::Reservation(owner, Ref(key.major), Record::decode(value))
+            }
+            Table::Order if carries(owner) => {
+                let asset = AssetId(key.major as u32);
+                let stage = match Lifecycle::of(state, asset) {
+                    Lifecycle { is_open_odd, .. } if u32::from(is_open_odd) == key.minor => CycleStage::Open,
+                    Lifecycle { strike: None, .. } => CycleStage::Closed,
+                    _ => CycleStage::Struck,
+                };
+                OpenItem::Order(asset, Record::decode(value), stage)
+            }
+            _ => continue,
+        };
+        items.push((key.place(), item));
+    }
+    ItemPage { items, resume: None }
+}
+
+/// The roundest place after one row and not after the next. That may be another broker's, whose key must not be shown.
+fn roundest_after(passed: u128, next: u128) -> u128 {
+    let shift = (passed ^ next).ilog2();
+    next >> shift << shift
+}

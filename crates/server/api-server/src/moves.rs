@@ -1,0 +1,71 @@
+//! Every move of an account to another broker, by which a gateway knows who carried it at any moment.
+
+use std::ops::RangeInclusive;
+
+use keelhaul_clearing::{AccountId, BrokerId, Seq};
+use keelhaul_protocol::history::Move;
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub struct Moves {
+    /// Each account's, in order. Only the venue chooses these keys.
+    by_account: FxHashMap<AccountId, Vec<Move>>,
+    through: Seq,
+}
+
+impl Moves {
+    /// The transaction up to which it has them all.
+    pub fn through(&self) -> Seq {
+        self.through
+    }
+
+    /// Takes all the moves among some transactions, unless that would leave a gap.
+    pub fn extend(&mut self, span: RangeInclusive<Seq>, moves: impl Iterator<Item = Move>) {
+        if span.contains(&Seq(self.through.0 + 1)) {
+            let new = moves.filter(|moved| moved.seq > self.through);
+            new.for_each(|moved| self.by_account.entry(moved.account).or_default().push(moved));
+            self.through = *span.end();
+        }
+    }
+
+    /// Who carried an account after a transaction, if it has ever moved.
+    #[inline]
+    pub fn broker(&self, account: AccountId, seq: Seq) -> Option<BrokerId> {
+        let moves = self.by_account.get(&account)?;
+        let made = &moves[..moves.partition_point(|moved| moved.seq <= seq)];
+        Some(made.last().map_or(moves[0].from, |moved| moved.to))
+    }
+
+    /// The stretches in which a broker carried an account, with the moves at both ends. `carrier` is its broker at any
+    /// moment up to [`Self::through`].
+    pub fn tenures(
+        &self,
+        account: AccountId,
+        carrier: BrokerId,
+        broker: BrokerId,
+    ) -> Vec<RangeInclusive<Seq>> {
+        let moves = self.by_account.get(&account).map_or(&[][..], Vec::as_slice);
+        let first = (Seq(1), moves.first().map_or(carrier, |moved| moved.from));
+        let starts = [first].into_iter().chain(moves.iter().map(|moved| (moved.seq, moved.to)));
+        let ends = moves.iter().map(|moved| moved.seq).chain([Seq(u64::MAX)]);
+        starts.zip(ends).filter(|&((_, its), _)| its == broker).map(|((start, _), end)| start..=end).collect()
+    }
+}
+
+#[test]
+fn an_account_that_leaves_a_broker_and_returns_is_its_own_in_two_stretches() {
+    let (account, [one, two]) = (AccountId(7), [BrokerId(1), BrokerId(2)]);
+    let all = [
+        Move { seq: Seq(5), account, from: one, to: two },
+        Move { seq: Seq(9), account, from: two, to: one },
+    ];
+    let mut moves = Moves::default();
+    for (first, last, through) in [(8, 12, 0), (1, 6, 6), (2, 5, 6), (4, 12, 12)] {
+        let span = Seq(first)..=Seq(last);
+        moves.extend(span.clone(), all.into_iter().filter(|moved| span.contains(&moved.seq)));
+        assert_eq!(moves.through(), Seq(through));
+    }
+    assert_eq!([4, 5, 8, 9].map(|seq| moves.broker(account, Seq(seq)).unwrap()), [one, two, two, one]);
+    assert_eq!(moves.tenures(account, two, one), [Seq(1)..=Seq(5), Seq(9)..=Seq(u64::MAX)]);
+    assert_eq!(moves.tenures(AccountId(8), two, one), []);
+}
