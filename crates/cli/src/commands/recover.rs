@@ -25,9 +25,9 @@ pub struct Args {
     /// Do so even if it still runs somewhere: shut it out, and lose what only its own disks hold
     #[arg(long, requires = "confirm")]
     take_over: bool,
-    /// Go on even if the revocation of some API key is in no source, so that the key works again
+    /// Let brokers renew their keys only after `keys approve`. Give this if the store is a copy, which may lack a revocation
     #[arg(long)]
-    accept_lost_revocations: bool,
+    hold_keys: bool,
     /// No id of the old venue's was made after this, as in 2027-01-31T18:00:00Z. The report says if it needs to know
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     ids_made_by: Option<Timestamp>,
@@ -44,10 +44,10 @@ fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (report, records) = match args.confirm {
         true => {
-            keelhaul_node::recover(&args.dir, args.take_over, args.accept_lost_revocations, args.ids_made_by)
+            keelhaul_node::recover(&args.dir, args.take_over, args.hold_keys, args.ids_made_by)
                 .map(|(report, records)| (report, Some(records)))?
         }
-        false => (keelhaul_node::rehearse(&args.dir, args.accept_lost_revocations, args.ids_made_by)?, None),
+        false => (keelhaul_node::rehearse(&args.dir, args.hold_keys, args.ids_made_by)?, None),
     };
     if args.json {
         say!("{}", serde_json::to_string_pretty(&report)?);

@@ -4,6 +4,7 @@ mod driver;
 mod outages;
 #[path = "../common/programs.rs"]
 mod programs;
+mod recovery;
 mod relay;
 mod rust_driver;
 mod scripted;

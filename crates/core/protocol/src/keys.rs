@@ -21,7 +21,7 @@ use keelhaul_clearing::BrokerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Timestamp, settlement::BatchNumber};
+use crate::{Hash, Timestamp, settlement::{BatchNumber, GenerationName}};
 
 /// Keys that are not revoked, by their ids. Those of an earlier epoch are good only for being renewed.
 pub type Keyring = BTreeMap<Hash, KeyGrant>;
@@ -71,7 +71,7 @@ impl Epoch {
         self.mark(hash, &hash)
     }
 
-    pub(crate) fn successor_of(self, key: &str, generation: &str) -> String {
+    pub(crate) fn successor_of(self, key: &str, generation: GenerationName) -> String {
         let mut secret = blake3::derive_key("keelhaul renewed key", format!("{key} {generation}").as_bytes());
         secret[..FAMILY_BYTES].copy_from_slice(&KeyProof::of(key).key_id()[..FAMILY_BYTES]);
         self.key(secret)

@@ -11,10 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash,
     keys::{Epoch, KeyGrant, KeyProof, Keyring},
+    settlement::GenerationName,
 };
-
-/// The name of the generation before the first recovery.
-const FIRST_GENERATION: &str = "00000000000000000000000000000000";
 
 /// What a recovery may have lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,16 +31,21 @@ pub enum Loss {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Recovery {
-    /// The name of the generation that it began.
-    pub generation: String,
+    /// The name of the generation that it began, unless its records are lost or are in another copy of the store.
+    pub generation: Option<GenerationName>,
     /// The last transaction that it kept.
     pub kept_through: u64,
     /// What it may have lost.
     pub loss: Loss,
-    /// Whether the venue did not go on from that generation, as after a drill on a copy of the store.
-    pub is_abandoned: bool,
     /// The keys that it made for `cluster.json`.
     pub first_keys: Vec<FirstKey>,
+}
+
+impl Recovery {
+    /// One of which it is known only that it kept at least so much.
+    pub fn unknown(kept_through: u64) -> Self {
+        Self { generation: None, kept_through, loss: Loss::Revocations, first_keys: Vec::new() }
+    }
 }
 
 /// A key that a recovery made.
@@ -67,8 +70,13 @@ impl Recoveries {
     }
 
     /// The name of the present generation.
-    pub fn generation(&self) -> &str {
-        self.0.last().map_or(FIRST_GENERATION, |last| &last.generation)
+    pub fn generation(&self) -> GenerationName {
+        self.0.last().and_then(|last| last.generation).unwrap_or_default()
+    }
+
+    /// The keys that began the present epoch, unless that is the first.
+    pub fn first_keys(&self) -> Option<&[FirstKey]> {
+        self.0.iter().rfind(|it| it.loss > Loss::Nothing).map(|it| &it.first_keys[..])
     }
 
     /// The epoch of the keys in force.
@@ -94,30 +102,27 @@ impl Recoveries {
         original
     }
 
-    /// The last transaction that is as the holder of an older key saw it.
+    /// The last transaction that is known to be as the holder of an older key saw it.
     pub fn kept_since_epoch(&self, epoch: Epoch) -> u64 {
-        self.kept_after(epoch.0.into())
+        let (earlier, later) = self.0.split_at(epoch.0.into());
+        if earlier.last().is_some_and(|own| own.generation.is_none()) {
+            return 0;
+        }
+        // A generation whose log was kept whole gave out no number that was given out again.
+        later.iter().filter(|it| it.loss > Loss::Nothing).map(|it| it.kept_through).min().unwrap_or(u64::MAX)
     }
 
     /// The last transaction that is as it was in a generation, if there has been one of that name.
-    pub fn kept_since(&self, generation: &str) -> Option<u64> {
-        let mut names = [FIRST_GENERATION].into_iter().chain(self.0.iter().map(|it| &*it.generation));
-        Some(self.kept_after(names.position(|name| name == generation)?))
-    }
-
-    fn kept_after(&self, count: usize) -> u64 {
-        let (earlier, later) = self.0.split_at(count);
-        // An abandoned generation shares only what it began with.
-        let branch = earlier.iter().rev().take_while(|it| it.is_abandoned);
-        let cuts = branch.chain(later.iter().filter(|it| !it.is_abandoned && it.loss > Loss::Nothing));
-        cuts.map(|it| it.kept_through).min().unwrap_or(u64::MAX)
+    pub fn kept_since(&self, generation: GenerationName) -> Option<u64> {
+        let mut names = [Some(GenerationName::default())].into_iter().chain(self.0.iter().map(|it| it.generation));
+        Some(self.kept_since_epoch(Epoch(names.position(|name| name == Some(generation))? as u16)))
     }
 
     /// The key that replaces an older one. It is the same whether or not that was renewed in the epochs between.
     pub fn renewed(&self, key: &str) -> String {
         let epochs = KeyProof::of(key).epoch().0..self.key_epoch().0;
         epochs.fold(key.to_owned(), |key, place| {
-            Epoch(place + 1).successor_of(&key, &self.0[usize::from(place)].generation)
+            Epoch(place + 1).successor_of(&key, self.0[usize::from(place)].generation.unwrap_or_default())
         })
     }
 }
@@ -127,34 +132,33 @@ mod tests {
     use super::*;
     use crate::keys::family;
 
-    fn recoveries(list: &[(u64, Loss, bool)]) -> Recoveries {
-        let recovery = |(&(kept_through, loss, is_abandoned), number): (_, u32)| Recovery {
-            generation: number.to_string(),
-            kept_through,
+    fn recoveries(list: &[(u64, Loss)]) -> Recoveries {
+        let recovery = |(&(kept_through, loss), number)| Recovery {
+            generation: Some(GenerationName([number; 16])),
             loss,
-            is_abandoned,
-            first_keys: Vec::new(),
+            ..Recovery::unknown(kept_through)
         };
         Recoveries(list.iter().zip(1..).map(recovery).collect())
     }
 
     #[test]
     fn what_was_kept_is_the_least_that_any_later_recovery_with_a_loss_kept() {
-        let all = recoveries(&[(10, Loss::Nothing, false), (50, Loss::Tail, false), (70, Loss::Tail, false)]);
-        let kept = [FIRST_GENERATION, "1", "2", "3", "4"].map(|name| all.kept_since(name));
+        let all = recoveries(&[(10, Loss::Nothing), (50, Loss::Tail), (70, Loss::Tail)]);
+        let kept = [0, 1, 2, 3, 4].map(|number| all.kept_since(GenerationName([number; 16])));
         assert_eq!(kept, [Some(50), Some(50), Some(70), Some(u64::MAX), None]);
         assert_eq!([0, 2].map(|epoch| all.kept_since_epoch(Epoch(epoch))), [50, 70]);
     }
 
     #[test]
-    fn an_abandoned_generation_cuts_only_its_own_history() {
-        let all = recoveries(&[(10, Loss::Revocations, true), (50, Loss::Revocations, false)]);
-        assert_eq!([FIRST_GENERATION, "1"].map(|name| all.kept_since(name)), [Some(50), Some(10)]);
+    fn nothing_is_known_to_be_kept_of_a_generation_whose_records_are_lost() {
+        let mut all = recoveries(&[(50, Loss::Revocations)]);
+        all.0.insert(0, Recovery::unknown(40));
+        assert_eq!([0, 1].map(|epoch| all.kept_since_epoch(Epoch(epoch))), [40, 0]);
     }
 
     #[test]
     fn a_key_renews_to_the_same_one_whether_or_not_it_skipped_a_recovery() {
-        let list = [(10, Loss::Tail, false), (20, Loss::Nothing, false), (30, Loss::Tail, false)];
+        let list = [(10, Loss::Tail), (20, Loss::Nothing), (30, Loss::Tail)];
         let first = Epoch(0).key([7; 32]);
         let second = recoveries(&list[..2]).renewed(&first);
         let third = recoveries(&list).renewed(&first);

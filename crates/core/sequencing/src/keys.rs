@@ -110,7 +110,8 @@ impl Registry {
         self.keys.iter().map(|(id, &grant)| (*id, self.as_it_stands(id, grant)))
     }
 
-    pub(crate) fn change_key(&mut self, id: Hash, grant: Option<KeyGrant>) {
+    /// Grants or revokes a key, with no check.
+    pub fn change_key(&mut self, id: Hash, grant: Option<KeyGrant>) {
         self.note_change(Change::Key(id, grant));
         self.keys.insert(id, grant);
         self.keys_version += 1;

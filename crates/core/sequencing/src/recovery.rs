@@ -4,9 +4,8 @@ use std::ops::RangeInclusive;
 
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Hash, Timestamp,
+    Timestamp,
     archive::Position,
-    keys::KeyGrant,
     log::{Command, Reference, Request},
 };
 
@@ -156,23 +155,6 @@ impl<'a> Bridge<'a> {
 }
 
 impl Registry {
-    /// Adds the keys that it does not know, and revokes those that have no grant. These grants replace its own, since after
-    /// a gap it may have taken a late copy of a request for the one that added the key.
-    pub fn merge_keys(&mut self, changes: Vec<(Hash, Option<KeyGrant>)>) {
-        for (id, grant) in changes {
-            if self.keys.get(&id).is_none_or(|known| known.is_some() && *known != grant) {
-                self.change_key(id, grant);
-            }
-        }
-    }
-
-    /// Revokes keys that do not exist in place of revocations that are lost, so that nothing shows the loss any more.
-    pub fn make_up_revocations(&mut self, count: u64) {
-        for number in self.revocation_count..count {
-            self.change_key(blake3::derive_key("keelhaul lost revocation", &number.to_le_bytes()), None);
-        }
-    }
-
     /// Notes that the history lacks ids that were made at these times. An id of such a time is never again taken for new,
     /// nor said to have expired.
     pub fn lose_ids(&mut self, times: RangeInclusive<Timestamp>) {

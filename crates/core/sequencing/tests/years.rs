@@ -46,7 +46,7 @@ fn change(author: Hash, key: Hash, grant: Option<KeyGrant>) -> Request {
 
 fn with_keys(count: usize, grant: impl Fn(usize) -> Option<KeyGrant>) -> Registry {
     let mut registry = Registry::default();
-    registry.merge_keys((0..count).map(|number| (key(number), grant(number))).collect());
+    (0..count).for_each(|number| registry.change_key(key(number), grant(number)));
     registry
 }
 
@@ -93,27 +93,17 @@ fn gateways_are_told_of_the_keys_in_force_of_the_last_to_expire_and_of_first_key
 }
 
 #[test]
-fn no_late_copy_of_its_request_lengthens_a_keys_life_even_through_a_recovery() {
+fn no_late_copy_of_its_request_lengthens_a_keys_life() {
     let mut registry = Registry::default();
     send(&mut registry, 0, change(VENUE, key(1), until(DAY)));
     send(&mut registry, 0, change(VENUE, key(2), until(DAY)));
-    let mut stored = registry.keys();
     send(&mut registry, 0, change(VENUE, key(2), None));
     let kept = registry.keys();
-    stored.extend(&kept);
-
-    // This one has lost those entries in a gap.
-    let mut recovered = Registry::default();
     for time in [MINUTE, 400 * DAY] {
         for copy in [1, 2].map(|number| change(VENUE, key(number), until(time + DAY))) {
-            assert_eq!(send(&mut registry, time, copy.clone()), KeySet);
-            send(&mut recovered, time, copy);
+            assert_eq!(send(&mut registry, time, copy), KeySet);
         }
         assert_eq!(registry.keys(), kept);
-    }
-    for _ in 0..2 {
-        recovered.merge_keys(stored.clone());
-        assert_eq!((recovered.keys(), recovered.revocation_count()), (kept.clone(), 1));
     }
 }
 

@@ -39,7 +39,7 @@ mod settings;
 mod storage;
 
 pub use archive::Archive;
-pub use backup::{NewBackup, StoredKeys, check_snapshots};
+pub use backup::{NewBackup, check_snapshots};
 pub use salvage::Remains;
 pub use settings::Settings;
 pub use storage::{

@@ -51,8 +51,6 @@ pub struct Remains {
     pub beyond_end: Vec<String>,
     /// The last transaction of which it has a sign, and the file or the object with that sign.
     pub last_sign: (Seq, String),
-    /// How many API keys its last entry says had been revoked.
-    pub revocation_count: u64,
     pub(crate) checkpoints: Vec<Position>,
     /// Its history in parts that are read at once, each with its last entry.
     pub(crate) parts: Vec<(Position, Part)>,
@@ -86,7 +84,6 @@ impl Remains {
             parts,
             origin,
             cursor,
-            revocation_count: 0,
         }
     }
 
@@ -188,9 +185,8 @@ impl Remains {
         is_intact
     }
 
-    pub(crate) fn take_history(&mut self, span: Option<(Seq, Position, u64)>) {
-        let Some((start, end, revocation_count)) = span else { return };
-        self.revocation_count = self.revocation_count.max(revocation_count);
+    pub(crate) fn take_history(&mut self, span: Option<(Seq, Position)>) {
+        let Some((start, end)) = span else { return };
         self.start.get_or_insert(start);
         self.end = std::cmp::max_by_key(end, self.end, |end| end.index);
     }
@@ -268,10 +264,10 @@ impl Remains {
     }
 }
 
-/// The transaction after which some records begin, where they end, and how many keys had been revoked there.
-pub(crate) fn span_of(records: &[HistoryRecord]) -> Option<(Seq, Position, u64)> {
+/// The transaction after which some records begin, and where they end.
+pub(crate) fn span_of(records: &[HistoryRecord]) -> Option<(Seq, Position)> {
     let (first, last) = (records.first()?, records.last()?);
-    Some((Seq(first.first().0 - 1), last.end, last.revocation_count))
+    Some((Seq(first.first().0 - 1), last.end))
 }
 
 fn read_whole(files: &mut Files, file: ArchiveFile) -> io::Result<Vec<u8>> {

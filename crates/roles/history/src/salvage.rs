@@ -46,8 +46,6 @@ pub struct Tables {
     holes: Vec<Seq>,
     /// The last transaction that `legs/` or the index has a sign of, and the object with that sign.
     pub last_sign: (Seq, String),
-    /// How many API keys its last file says had been revoked.
-    pub revocation_count: u64,
 }
 
 impl Tables {
@@ -62,12 +60,11 @@ impl Tables {
         let (last, last_intact, holes) = Default::default();
         let strict = ParquetFiles::new(store.for_reading(store.generation()));
         let mut tables =
-            Self { files, strict, firsts, last, last_intact, holes, last_sign, revocation_count: 0 };
+            Self { files, strict, firsts, last, last_intact, holes, last_sign };
         for &first in tables.firsts.iter().rev() {
             let Some(file) = if_intact(transactions::open(&tables.files, first))? else { continue };
             let last = Seq(first.0 + file.row_count() - 1);
             tables.last = tables.last.max(last);
-            tables.revocation_count = tables.revocation_count.max(file.revocation_count());
             if if_intact(tables.files.check(&file.key))?.is_some() {
                 tables.last_intact = last;
                 break;

@@ -378,7 +378,7 @@ mod tests {
     #[test]
     fn a_gateway_hears_of_a_revocation_only_if_it_began_with_the_key() {
         let (first, added, mut registry) = ([1; 32], [2; 32], Registry::default());
-        registry.merge_keys(vec![(first, None), (added, None)]);
+        [first, added].into_iter().for_each(|id| registry.change_key(id, None));
         let mut service = ReadService::new([(first, KeyGrant::full(BrokerId(1)))].into());
         let pending =
             PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: Time::ZERO };
@@ -388,10 +388,17 @@ mod tests {
         assert!(matches!(&io.answers[..], [(0, ReadResult::Keys(2, told))] if told[..] == [(first, None)]));
     }
 
+    fn many_revocations() -> Registry {
+        let mut registry = Registry::default();
+        for number in 0..60_000 {
+            registry.change_key(keelhaul_protocol::keys::KeyProof::of(&number.to_string()).key_id(), None);
+        }
+        registry
+    }
+
     #[test]
     fn reads_of_the_keys_pay_for_those_that_they_pass_over_too() {
-        let mut registry = Registry::default();
-        registry.make_up_revocations(60_000);
+        let registry = many_revocations();
         let (mut service, mut io) = (ReadService::default(), Recorder::default());
         for id in 0..100 {
             let pending = PendingRead {
@@ -408,8 +415,7 @@ mod tests {
 
     #[test]
     fn a_reader_that_is_short_of_time_is_served_at_each_gateway_in_turn() {
-        let mut registry = Registry::default();
-        registry.make_up_revocations(60_000);
+        let registry = many_revocations();
         let pipeline = Pipeline::new(State::genesis(Shard::WHOLE), registry);
         let (mut service, mut io) = (ReadService::default(), Recorder::default());
         for (index, id) in (0..20).map(|id| (0, id)).chain([(1, 100), (1, 101)]) {
@@ -440,7 +446,7 @@ mod tests {
         let mut pipeline = Pipeline::new(State::genesis(Shard::WHOLE), Registry::default());
         let (mut service, mut io) = (ReadService::default(), Recorder::default());
         for (id, added) in [(0, 0..60_000), (1, 60_000..60_001)] {
-            pipeline.registry.merge_keys(added.map(key).collect());
+            added.map(key).for_each(|(id, grant)| pipeline.registry.change_key(id, grant));
             let pending =
                 PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: io.now };
             service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, id, pending);

@@ -83,7 +83,7 @@ impl Feed {
         let mut gateway = self.client.shared.gateways[self.gateway].clone();
         let replies =
             self.replies.insert(self.client.shared.open(gateway.feed(request).await.map_err(failed)?));
-        self.client.saved_in = None;
+        self.client.saved_in = self.client.generation();
         replies.message().await.map_err(failed)?.ok_or(None)
     }
 }

@@ -1,6 +1,6 @@
 //! Noticing a recovery, and going on after one.
 
-use std::sync::{MutexGuard, PoisonError, atomic::Ordering};
+use std::sync::{Arc, MutexGuard, PoisonError, atomic::Ordering};
 
 use keelhaul_api_types as rpc;
 use keelhaul_public_types::api::GENERATION_HEADER;
@@ -27,9 +27,16 @@ impl Client {
 
     /// The key that replaces this client's, once that gets `recovered` with this generation.
     ///
-    /// Reconcile your books before you trade again. This client keeps its old key, so make a new one with the other.
+    /// Reconcile your books before you trade again. This client keeps its old key until [`Self::replace_key`].
     pub async fn renew_key(&self, generation: &str) -> Result<rpc::Key, Failure> {
         call!(self, SLOW_CALL_HEDGE_DELAY, renew_key, rpc::RenewKeyRequest { generation: generation.into() })
+    }
+
+    /// From now on this client, its clones, streams and feeds show this key in place of that of the options.
+    ///
+    /// Requests that are still under way are sent again with it. A feed gets `recovered` if its position was not kept.
+    pub fn replace_key(&self, key: &str) {
+        *self.shared.key.lock().unwrap_or_else(PoisonError::into_inner) = key.into();
     }
 
     /// For the venue: the keys in force, and those that can still be renewed.
@@ -45,7 +52,8 @@ impl Client {
 
     /// A request that shows the key, and names the generation of any position in it.
     pub(crate) fn request<Message>(&self, message: Message) -> Request<Message> {
-        let mut request = with_key(message, &self.key);
+        let key = if *self.key == self.shared.options.key { self.shared.key() } else { self.key.clone() };
+        let mut request = with_key(message, &key);
         if let Some(name) = self.saved_in.clone().or_else(|| self.generation()) {
             // What cannot go in a header is no name, and the gateway will say so.
             let name = name.parse().unwrap_or_else(|_| 0.into());
@@ -56,6 +64,10 @@ impl Client {
 }
 
 impl Shared {
+    pub(crate) fn key(&self) -> Arc<str> {
+        self.key.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
     fn generation(&self) -> MutexGuard<'_, Option<String>> {
         self.generation.lock().unwrap_or_else(PoisonError::into_inner)
     }

@@ -124,6 +124,8 @@ struct Shared {
     seen: AtomicU64,
     /// The generation that answered last.
     generation: Mutex<Option<String>>,
+    /// What stands for the key of the options.
+    key: Mutex<Arc<str>>,
     /// Transactions without an answer. Its limit is what bounds the queue of commands.
     outstanding: AtomicUsize,
     /// How many queues were opened for ids, and how many for streams. Each kind is spread over the gateways.
@@ -146,6 +148,7 @@ impl Client {
             preferred: start.into(),
             seen: 0.into(),
             generation: None.into(),
+            key: key.clone().into(),
             outstanding: 0.into(),
             queues_opened: [start.into(), start.into()],
         });

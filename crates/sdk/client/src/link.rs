@@ -91,12 +91,12 @@ pub fn with_key<Message>(message: Message, key: &str) -> Request<Message> {
 
 /// Keeps a session open to gateway number `link`, until the driver is gone.
 pub async fn maintain(link: usize, shared: Arc<Shared>, events: mpsc::Sender<(usize, Event)>) {
-    let (mut rpc, key) = (shared.gateways[link].clone(), &shared.options.key);
+    let mut rpc = shared.gateways[link].clone();
     let tell = async |event| drop(events.send((link, event)).await);
     let sessions = async {
         loop {
             let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
-            match timeout(CLIENT_ATTEMPT_TIMEOUT, rpc.session(with_key(ReceiverStream::new(queue), key)))
+            match timeout(CLIENT_ATTEMPT_TIMEOUT, rpc.session(with_key(ReceiverStream::new(queue), &shared.key())))
                 .await
             {
                 Ok(Ok(response)) => {

@@ -234,6 +234,8 @@ mod pipelining;
 #[cfg(test)]
 mod rig;
 #[cfg(test)]
+mod unknown_keys;
+#[cfg(test)]
 mod urgent;
 
 #[cfg(test)]

@@ -103,9 +103,9 @@ impl Caller {
     }
 
     /// Fails if it has seen the transactions up to `last_seen` in some generation, and a recovery has lost any of them.
-    pub fn ensure_kept(&self, generation: Option<&str>, last_seen: u64) -> Result<(), Failure> {
-        let named = generation.or(self.generation.as_deref());
-        named.map_or(Ok(()), |name| self.service.generation().ensure_kept(name, last_seen))
+    pub async fn ensure_kept(&self, generation: Option<&str>, last_seen: u64) -> Result<(), Failure> {
+        let Some(name) = generation.or(self.generation.as_deref()) else { return Ok(()) };
+        self.service.generation().ensure_kept(name, last_seen, self.service.key_check()).await
     }
 
     pub fn write_access(&self) -> Result<WriteAccess, Failure> {

@@ -7,6 +7,8 @@ use keelhaul_protocol::{
     recoveries::Recoveries,
 };
 
+use crate::key_check::KeyCheck;
+
 /// The generation that this gateway belongs to, and those before it.
 pub struct Generation {
     pub recoveries: Recoveries,
@@ -18,7 +20,7 @@ pub struct Generation {
 impl From<Recoveries> for Generation {
     fn from(recoveries: Recoveries) -> Self {
         // Every thread copies this for every answer, and a static one has no count of references to contend for.
-        let header = HeaderValue::from_static(recoveries.generation().to_owned().leak());
+        let header = HeaderValue::from_static(recoveries.generation().to_string().leak());
         Self { key_epoch: recoveries.key_epoch(), header, recoveries }
     }
 }
@@ -31,9 +33,13 @@ impl Generation {
     }
 
     /// Fails unless the transactions up to `last_seen` are still those of the generation with this name.
-    pub fn ensure_kept(&self, name: &str, last_seen: u64) -> Result<(), Failure> {
-        let unknown = || Code::Malformed.because("`generation` names none that this venue has had");
-        let kept_through = self.recoveries.kept_since(name).ok_or_else(unknown)?;
+    pub async fn ensure_kept(&self, name: &str, last_seen: u64, check: &KeyCheck) -> Result<(), Failure> {
+        let name = name.parse().map_err(|_| Code::Malformed.because("`generation` must be 32 hexadecimal digits"))?;
+        let kept_through = match self.recoveries.kept_since(name) {
+            Some(kept_through) => kept_through,
+            // It may be a later generation than this gateway's own, unless that is still committing.
+            None => check.catch_up("generation").await.map(|()| 0)?,
+        };
         if last_seen > kept_through {
             let advice =
                 "later numbers were given out again. Undo what you booked after it, and go on from there";
@@ -43,7 +49,7 @@ impl Generation {
     }
 
     fn recovered(&self, kept_through: u64, advice: &str) -> Failure {
-        let generation = self.recoveries.generation().to_owned();
+        let generation = self.recoveries.generation().to_string();
         let failure = Code::Recovered.because(format_args!(
             "the venue was recovered as generation {generation}, which kept the transactions up to {kept_through}, and {advice}"
         ));

@@ -45,21 +45,16 @@ impl KeyCheck {
         self.progress.send_if_modified(|known| std::mem::replace(known, progress) != progress);
     }
 
-    /// Returns once the gateway knows every key that was confirmed before now.
-    pub async fn catch_up(&self) -> Result<(), Failure> {
-        let unsure = || {
-            Code::Unavailable
-                .because("this gateway does not know this key, but is out of touch with the cluster")
-        };
-        let _place = self.waiters.try_acquire().map_err(|_| {
-            Code::Unavailable.because("this gateway does not know this key, and has too many to check")
-        })?;
+    /// Returns once the gateway knows every key that was confirmed before now. A failure says what is `unknown`.
+    pub async fn catch_up(&self, unknown: &str) -> Result<(), Failure> {
+        let unsure = |why| Code::Unavailable.because(format_args!("this gateway does not know this {unknown}, but {why}"));
+        let _place = self.waiters.try_acquire().map_err(|_| unsure("has too many to check"))?;
         let (now, mut sure_as_of) = (Some(Instant::now()), self.sure_as_of.subscribe());
         self.wanted.notify_one();
         timeout(CHECK_TIME_MAX, sure_as_of.wait_for(|&time| time >= now))
             .await
             .map(drop)
-            .map_err(|_| unsure())
+            .map_err(|_| unsure("is out of touch with the cluster"))
     }
 
     /// Whether the backup in the store reaches an entry of the log within some time.

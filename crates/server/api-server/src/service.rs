@@ -182,10 +182,6 @@ impl Service {
         to_renew: bool,
     ) -> Option<Result<KeyGrant, Failure>> {
         let generation = self.generation();
-        if proof.epoch() > generation.key_epoch {
-            let refusal = "this key is from after a recovery that this gateway was left out of: use another";
-            return Some(Err(Code::Unavailable.because(refusal)));
-        }
         let is_known = self.shared.keys.borrow().as_ref().map(|keys| keys.contains_key(&proof.key_id()));
         let may_be_key = is_known == Some(true) || Epoch::of_key(key).is_some();
         if may_be_key && proof.epoch() < generation.key_epoch && !to_renew {
@@ -196,7 +192,7 @@ impl Service {
 
     /// The answer that [`Self::admit_at_once`] could not give.
     pub async fn admit_when_sure(&self, proof: &KeyProof) -> Result<KeyGrant, Failure> {
-        self.shared.key_check.catch_up().await?;
+        self.shared.key_check.catch_up("key").await?;
         self.authenticate(proof)
     }
 

@@ -13,6 +13,7 @@ use keelhaul_clearing::{BrokerId, PARTITIONS};
 use keelhaul_protocol::{
     Formats, Hash, NodeId, Role, Site, Topology,
     keys::{HaltKey, KeyGrant, Keyring},
+    recoveries::Recoveries,
     settlement::GenerationName,
 };
 use keelhaul_runtime::{ClusterView, Faults, Identity, Listing, NodeKey, Tls};
@@ -87,6 +88,11 @@ pub struct Config {
     /// ledger: the BLAKE3 of the venue's token.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub key_hashes: BTreeMap<String, BrokerId>,
+    /// For a gateway or a resolver: what brokers are told of each recovery, and the ids of the keys that it made.
+    #[serde(default, skip_serializing_if = "Recoveries::is_empty")]
+    pub recoveries: Recoveries,
+    /// A hash of those, if there are any. It does for their keys what the venue's name does for the first ones.
+    pub recoveries_hash: Option<String>,
     /// It is written after all the above, so a copy that was cut short lacks it.
     pub end: Option<End>,
     /// What to do to outgoing messages, for tests. A running node follows changes.
@@ -227,14 +233,15 @@ impl Config {
     /// The venue's name stands for its first API keys.
     pub(crate) fn terms(&self) -> BTreeMap<&'static str, String> {
         let voters = self.nodes.keys().filter(|id| VOTING_ROLES.contains(&id.role));
-        BTreeMap::from([
+        let terms = [
             ("venue", self.venue.clone()),
             ("generation", self.generation_label()),
             ("tables_kept", format!("{:?}", self.tables_kept)),
             ("shards", self.shards.to_string()),
             ("slot_ms", self.slot_ms.to_string()),
             ("nodes", voters.map(NodeId::to_string).collect()),
-        ])
+        ];
+        terms.into_iter().chain(self.recoveries_hash.clone().map(|hash| ("recoveries_hash", hash))).collect()
     }
 
     /// The generation's number and name, which no generation from another copy of the store shares.
@@ -286,7 +293,16 @@ impl Config {
             .keeping(&self.tables_kept))
     }
 
+    /// The keys that are in no log.
     pub(crate) fn keys(&self) -> anyhow::Result<Keyring> {
+        ensure!(
+            !matches!(self.name.role, Role::Gateway | Role::Resolver) || recoveries_hash(&self.recoveries) == self.recoveries_hash,
+            "[[recoveries]] are not as `keelhaul recover` wrote them: take a fresh copy, and change keys with `keelhaul keys`"
+        );
+        Ok(self.recoveries.initial_keys(self.original_keys()?))
+    }
+
+    pub(crate) fn original_keys(&self) -> anyhow::Result<Keyring> {
         ensure!(
             !matches!(self.name.role, Role::Gateway | Role::Resolver)
                 || venue_name(&self.key_hashes) == self.venue,
@@ -329,6 +345,11 @@ impl Config {
 pub fn venue_name(key_hashes: &BTreeMap<String, BrokerId>) -> String {
     let lines: String = key_hashes.iter().map(|(hash, broker)| format!("{hash} = {}\n", broker.0)).collect();
     hex::encode(&blake3::hash(lines.as_bytes()).as_bytes()[..8])
+}
+
+pub fn recoveries_hash(recoveries: &Recoveries) -> Option<String> {
+    let text = serde_json::to_vec(recoveries).expect("encoding into memory cannot fail");
+    (!recoveries.is_empty()).then(|| hex::encode(&blake3::hash(&text).as_bytes()[..8]))
 }
 
 #[derive(Deserialize)]

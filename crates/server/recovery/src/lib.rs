@@ -15,10 +15,12 @@
 //! | `ledger`, `stopped_ledger`, `logs` | the base ledger and the sequencers' logs, as sources |
 //! | `replay` | the pass itself |
 //! | `gaps`, `annexes` | how it keeps the registry right where the log is lost |
+//! | `keys` | whether the API keys stay, and the new ones if not |
 //! | `report` | what the operator is told |
 
 mod annexes;
 mod gaps;
+mod keys;
 mod lease;
 mod ledger;
 mod lineage;
@@ -33,13 +35,13 @@ mod unread;
 use std::{io, time::Duration};
 
 use anyhow::Context;
-use keelhaul_archive::StoredKeys;
 use keelhaul_disk::Disk;
 use keelhaul_ledger_format::SigningKey;
-use keelhaul_protocol::{NodeId, Timestamp, archive::Position, keys::Keyring, settlement::GenerationName};
+use keelhaul_protocol::{NodeId, Timestamp, archive::Position, settlement::GenerationName};
 use keelhaul_store::VenueStore;
 
 pub use crate::{
+    keys::{KeyPlan, NewKeys},
     lease::Leaseholder,
     logs::write_log,
     report::{Bridged, Condition, Kept, LeftOut, Report, Source},
@@ -80,10 +82,8 @@ pub struct Sources<'a> {
     pub folders: Vec<Folder>,
     /// How many sequencers the venue has.
     pub sequencer_count: usize,
-    /// The API keys that it began with.
-    pub initial_keys: Keyring,
-    /// Whether to go on even if some key that was revoked may work again.
-    pub accepts_lost_revocations: bool,
+    /// Its API keys.
+    pub keys: KeyPlan,
     /// The operator's word on when the last id was made, which counts only if the history ends without an annex.
     pub ids_made_by: Option<Timestamp>,
 }
@@ -101,14 +101,16 @@ pub struct Recovered {
     pub time: Timestamp,
     /// What its nodes must [tell their store](VenueStore::keeping).
     pub tables_kept: Vec<u64>,
+    /// Its API keys.
+    pub keys: NewKeys,
 }
 
 /// What a rehearsal found.
 pub struct Rehearsal {
     /// What the operator is told.
     pub report: Report,
-    /// The generation that it read, what it made of that, and the copies of keys.
-    rebuilt: Option<(u32, Rebuilt, StoredKeys)>,
+    /// The generation that it read, and what it made of that.
+    rebuilt: Option<(u32, Rebuilt)>,
     predecessor: Option<Predecessor>,
 }
 
@@ -126,11 +128,11 @@ impl Rehearsal {
 pub fn rehearse(sources: &mut Sources) -> Rehearsal {
     let mut report = Report::default();
     let rebuild =
-        |mut survey: Survey| Ok((survey.lineage.generation, survey.rebuild(None, None)?, survey.keys));
+        |mut survey: Survey| Ok((survey.lineage.generation, survey.rebuild(None, None)?));
     let found = Predecessor::find(sources);
-    let rebuilt = Survey::take(sources, StoredKeys::default(), &mut report).and_then(rebuild);
+    let rebuilt = Survey::take(sources, &mut report).and_then(rebuild);
     match &rebuilt {
-        Ok((_, rebuilt, _)) => report.kept = Some(rebuilt.kept.clone()),
+        Ok((_, rebuilt)) => report.kept = Some(rebuilt.kept.clone()),
         Err(error) => report.refusal = Some(format!("{error:#}")),
     }
     match &found {
@@ -146,7 +148,7 @@ pub fn rehearse(sources: &mut Sources) -> Rehearsal {
 /// It does nothing unless the rehearsal succeeded. If it fails later or is interrupted, the generation that it began
 /// must not be started, and it can be called again.
 pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(Recovered, Report)> {
-    let ((rehearsed, earlier, keys), predecessor) =
+    let ((rehearsed, earlier), predecessor) =
         rehearsal.rebuilt.zip(rehearsal.predecessor).context(rehearsal.report.refusal.unwrap_or_default())?;
     let generation = lineage::unused_generation(sources)?;
     let store = sources.store.of_generation(generation).named(sources.successor.0);
@@ -155,12 +157,14 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
 
     let mut report = Report::default();
     let successor = Successor::of(sources);
-    let mut survey = Survey::take(sources, keys, &mut report)?;
+    let mut survey = Survey::take(sources, &mut report)?;
     let earlier = (survey.lineage.generation == rehearsed).then_some(earlier);
     let mut rebuilt = survey.rebuild(Some(&store), earlier)?;
     predecessor.qualify(&mut rebuilt.kept);
     // The generation counts in the store only once no other can win the base ledger.
     let ledger_taken_at = predecessor.yield_ledger(survey.ledger, &successor, &rebuilt.headers)?;
+    let keys = survey.keys.succeed(successor.name, &rebuilt.kept);
+    survey.lineage.recoveries = keys.recoveries.clone();
     survey.lineage.succeed(rebuilt.cut, survey.tables.last_intact(), &rebuilt.kept, &store)?;
     // Until the new generation counts, another run would need these as sources.
     remove_lost_snapshots(&store, &rebuilt.headers).context("cannot write to the store")?;
@@ -174,6 +178,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
             start: rebuilt.start,
             time: rebuilt.time,
             tables_kept: survey.lineage.tables_kept,
+            keys,
         },
         Report { kept: Some(rebuilt.kept), ..report },
     ))

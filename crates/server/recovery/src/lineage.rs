@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, bail};
 use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
-use keelhaul_protocol::archive::Position;
+use keelhaul_protocol::{archive::Position, recoveries::Recoveries};
 use keelhaul_store::{Object, Standing, VenueStore, if_intact};
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +26,9 @@ pub(crate) struct Lineage {
     /// The first and last transaction of each stretch that came from the base ledger, without its ids.
     /// Nothing in the backup or the tables tells those from transactions that never had any.
     pub lost: Vec<(u64, u64)>,
-    /// How many keys had been revoked. The new backup has none of the entries that did so.
-    pub revocation_count: u64,
+    /// What brokers are told of each recovery, and the ids of the keys that it made. The plan has this too.
+    #[serde(default)]
+    pub recoveries: Recoveries,
     /// For each earlier generation, the last transaction of its tables that counts. The plan has this too.
     pub tables_kept: Vec<u64>,
 }

@@ -227,7 +227,7 @@ impl<'a, 'b> Replay<'a, 'b> {
                 self.registry.within_level(Submitter::of(request, |it| demands.add(&it)), &demands, level)
             };
             let submitters: Vec<_> = bundle.requests.iter().map(submitter).collect();
-            self.survey.authorizer.authorize(bundle, &submitters, &self.registry);
+            self.survey.keys.authorize(bundle, &submitters, &self.registry)?;
         }
         let (sequenced, annex) = self.admit(link, &command)?;
         self.reached = self.registry.position();
@@ -458,7 +458,8 @@ impl<'a, 'b> Replay<'a, 'b> {
         let closed_through = self.gaps.finish(&mut registry, survey.ids_made_by);
         (self.kept.streams_lost_through, self.kept.are_all_ids_lost) =
             (closed_through.map(|it| it.0), registry.are_all_ids_lost());
-        survey.complete_keys(&mut registry)?;
+        self.kept.has_gap = !self.is_exact;
+        self.kept.may_have_lost = survey.keys.judge(&registry, &self.kept);
         ensure!(
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"

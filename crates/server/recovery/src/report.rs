@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use keelhaul_protocol::log::{Reference, Request};
+use keelhaul_protocol::{log::{Reference, Request}, recoveries::Loss};
 use serde::Serialize;
 
 /// What was found, and what would be kept or why nothing can be.
@@ -36,6 +36,14 @@ pub struct Kept {
     pub certain_through: u64,
     /// Whether most sequencers' logs end there too. If not, later transactions may have been acknowledged.
     pub is_end_known: bool,
+    /// What may be missing, which decides what becomes of the API keys.
+    pub may_have_lost: Loss,
+    /// Whether any entry of the log was skipped after the last checkpoint that was used.
+    #[serde(skip)]
+    pub has_gap: bool,
+    /// Whether the base ledger has had a generation that was made from another copy of the store.
+    #[serde(skip)]
+    pub follows_rival: bool,
     /// The last whose header is on the base ledger.
     pub anchored_through: u64,
     /// The checkpoint that it started from, after which it executed every transaction.
@@ -179,9 +187,18 @@ impl fmt::Display for Kept {
         if !self.is_end_known {
             writeln!(
                 formatter,
-                "Without most sequencers' logs, nothing shows where it ended. Later transactions may have been acknowledged. So may a revocation in the last moments, so look through the keys."
+                "Without most sequencers' logs, nothing shows where it ended. Later transactions may have been acknowledged."
             )?;
         }
+        let keys = match self.may_have_lost {
+            Loss::Nothing => "Nothing is lost, so the API keys stay as they are.",
+            Loss::Tail => "The recovery voids every API key. cluster.json then has new ones, and brokers can renew their own.",
+            Loss::Revocations => {
+                "The recovery voids every API key, and cluster.json then has new ones. A revocation may be lost, so brokers can \
+                 renew their own only once you have checked `keelhaul keys list` and run `keelhaul keys approve`."
+            }
+        };
+        writeln!(formatter, "{keys}")?;
         if !self.left_out.is_empty() {
             writeln!(
                 formatter,

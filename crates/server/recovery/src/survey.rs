@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use keelhaul_archive::{Batch, HistoryRecord, Remains, StoredKeys};
+use keelhaul_archive::{Batch, HistoryRecord, Remains};
 use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
@@ -11,15 +11,15 @@ use keelhaul_protocol::{
     Role, Timestamp,
     archive::Position,
     chain::Link,
-    keys::Keyring,
     settlement::{BatchNumber, Header},
 };
-use keelhaul_sequencing::{Authorizer, Registry};
+use keelhaul_sequencing::Registry;
 use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
 use crate::{
     Condition, Folder, Report, Sources,
+    keys::OldKeys,
     ledger::Anchors,
     lineage::{self, Lineage},
     logs::{Log, Logs},
@@ -46,18 +46,14 @@ pub(crate) struct Survey<'a> {
     mended_after: Seq,
     /// For each later generation that does not count, how far its backup reaches.
     later_backups: Vec<(u32, Seq)>,
-    pub authorizer: Authorizer,
-    initial_keys: Keyring,
-    pub keys: StoredKeys,
-    accepts_lost_revocations: bool,
+    pub keys: OldKeys,
 }
 
 impl<'a> Survey<'a> {
     /// Lists every source in the report, even if one of them makes it fail.
     ///
     /// The backup is read after all that is made from it, so that beside a live venue it is ahead of those too.
-    /// Of the `keys`, only those are read that an earlier survey has not found.
-    pub fn take(sources: &'a mut Sources, mut keys: StoredKeys, report: &mut Report) -> anyhow::Result<Self> {
+    pub fn take(sources: &'a mut Sources, report: &mut Report) -> anyhow::Result<Self> {
         let anchors = Anchors::read(sources.ledger);
         match &anchors {
             Ok(anchors) => report.note(
@@ -76,7 +72,10 @@ impl<'a> Survey<'a> {
         let store = sources.store.for_reading(lineage.generation).keeping(&lineage.tables_kept).skipping();
         let shown = anchors.as_ref().map_or(Seq(0), Anchors::last);
         let (tables, mended_after, backup) =
-            survey_store(&store, shown, &mut keys, report).context("cannot read the store")?;
+            survey_store(&store, shown, report).context("cannot read the store")?;
+        let lacks_recovery = lineage.generation > sources.store.generation() && lineage.cuts.is_empty();
+        let has_whole_backup = backup.start.is_some() && backup.flaws.is_empty();
+        let keys = OldKeys::new(&sources.keys, &lineage.recoveries, lacks_recovery, has_whole_backup);
         let later_backups = survey_later_backups(&store, marked).context("cannot read the store")?;
 
         let (mut archives, mut logs, mut objection) =
@@ -126,9 +125,6 @@ impl<'a> Survey<'a> {
             mended_after,
             keys,
             later_backups,
-            authorizer: Authorizer::new(sources.initial_keys.clone()),
-            initial_keys: sources.initial_keys.clone(),
-            accepts_lost_revocations: sources.accepts_lost_revocations,
         })
     }
 
@@ -213,34 +209,6 @@ impl<'a> Survey<'a> {
         Ok(())
     }
 
-    /// Gives a registry the changes to keys that gaps have kept from it, and fails if a revocation is in no source.
-    pub fn complete_keys(&mut self, registry: &mut Registry) -> anyhow::Result<()> {
-        let keys = &mut self.keys;
-        keys.refresh(&self.store).context("cannot read the store")?;
-        registry.merge_keys(keys.changes().collect());
-        // No count need be left from after the last revocation.
-        let grants = self.initial_keys.iter().map(|(&id, &grant)| (id, Some(grant))).chain(registry.keys());
-        for (id, grant) in BTreeMap::from_iter(grants) {
-            let copy = StoredKeys::revocation_of(id);
-            ensure!(
-                grant.is_none() || !keys.damaged.contains(&copy) || self.accepts_lost_revocations,
-                "{copy} in the store is damaged or cannot be read, so that key would work again; put it right, or give \
-                 --accept-lost-revocations and revoke it again before brokers can connect"
-            );
-        }
-        let counts = self.archives.iter().map(|(_, remains)| remains.revocation_count);
-        let others = [keys.revocation_count, self.tables.revocation_count, self.lineage.revocation_count];
-        let (known, shown) = (registry.revocation_count(), counts.chain(others).fold(0, u64::max));
-        ensure!(
-            known >= shown || self.accepts_lost_revocations,
-            "only {known} of the {shown} keys that were revoked are known, so another would work again; bring an older copy \
-             of keys/ or of the backup, or give --accept-lost-revocations and revoke it again before brokers can connect"
-        );
-        registry.make_up_revocations(shown);
-        self.lineage.revocation_count = registry.revocation_count();
-        Ok(())
-    }
-
     /// The end of the batch that holds a transaction, or of a later one if that header is lost.
     pub fn batch_end_from(&self, seq: Seq) -> Option<Seq> {
         self.batch_ends.get(self.batch_ends.partition_point(|&end| end < seq)).copied()
@@ -305,7 +273,6 @@ impl<'a> Survey<'a> {
 fn survey_store(
     store: &VenueStore,
     anchored: Seq,
-    keys: &mut StoredKeys,
     report: &mut Report,
 ) -> anyhow::Result<(Tables, Seq, Remains)> {
     let mut tables = Tables::open(store)?;
@@ -358,13 +325,6 @@ fn survey_store(
     if !has_holes {
         report.note_unread(store, &["transactions/", "legs/", "index/"]);
     }
-
-    keys.refresh(store)?;
-    let mut flaws: Vec<_> = keys.damaged.iter().map(|key| format!("{key} is damaged")).collect();
-    let held = keys.changes().filter(|(_, grant)| grant.is_none()).count() as u64;
-    let shown = keys.revocation_count.max(backup.revocation_count).max(tables.revocation_count);
-    flaws.extend((held < shown).then(|| format!("it has {held} of {shown} revocations")));
-    report.note_flaws("keys", Some(format!("{} changes", keys.changes().len() + keys.damaged.len())), &flaws);
     Ok((tables, mended_after, backup))
 }
 

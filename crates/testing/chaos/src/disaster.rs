@@ -8,12 +8,12 @@ use std::{
 };
 
 use keelhaul_history_checker::Check;
-use keelhaul_node::LocalCluster;
+use keelhaul_node::{LocalCluster, Plan};
 use keelhaul_protocol::{NodeId, Role};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{RECOVERY_TIMEOUT, damage::Damage};
+use crate::{RECOVERY_TIMEOUT, damage::Damage, load::Load};
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 /// The first recovery is killed after about this long, and each further one runs 1.5 times as long, until one
@@ -29,6 +29,7 @@ pub(crate) fn strike_and_recover(
     cluster: &mut LocalCluster,
     lost: &[NodeId],
     seed: u64,
+    load: &Load,
 ) -> anyhow::Result<()> {
     let topology = cluster.topology();
     topology.of(Role::Gateway).try_for_each(|id| cluster.kill(id))?;
@@ -43,7 +44,9 @@ pub(crate) fn strike_and_recover(
     let folders: Vec<_> = lost.iter().map(|&id| cluster.data_dir(id)).collect();
     cluster.stop_for(|program, dir| {
         folders.iter().try_for_each(|folder| Damage::Empty.inflict(folder))?;
-        recover_through_interruptions(program, dir, seed)
+        recover_through_interruptions(program, dir, seed)?;
+        load.replace_key(&Plan::open(dir)?.manifest().keys[&0]);
+        Ok(())
     })
 }
 

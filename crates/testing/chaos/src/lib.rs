@@ -67,7 +67,7 @@ impl Trial {
         };
         let must_settle = cluster.is_some();
         (self.print_progress)("Setting up.");
-        let load = Load::prepare(self, &manifest)?;
+        let mut load = Load::prepare(self, &manifest)?;
         let nemesis = cluster.map(|cluster| Nemesis::new(self, cluster)).transpose()?;
 
         let (start, started_at) = (Instant::now(), SystemTime::now());

@@ -29,6 +29,7 @@ pub(crate) struct Load {
     /// How many transactions the cluster had before the load began.
     pub before: Seq,
     notebook: SharedRecorder,
+    senders: Vec<Client>,
 }
 
 impl Load {
@@ -41,16 +42,23 @@ impl Load {
             Options { timeout: RECOVERY_TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(manifest) };
         let venue = Client::new(options)?;
         let before = Seq(runtime.block_on(venue.query_at(&[AccountId::FEES], None))?.seq);
-        Ok(Self { runtime, venue, before, notebook: SharedRecorder::default() })
+        Ok(Self { runtime, venue, before, notebook: SharedRecorder::default(), senders: Vec::new() })
     }
 
     /// The record's times count from `start`.
-    pub fn start(&self, trial: &Trial, manifest: &Manifest, start: Instant) -> anyhow::Result<()> {
+    pub fn start(&mut self, trial: &Trial, manifest: &Manifest, start: Instant) -> anyhow::Result<()> {
         let _inside = self.runtime.enter();
         self.recorder().epoch = Timestamp(Timestamp::now().0 - start.elapsed().as_millis() as u64);
         let name = format!("chaos-{}", self.before);
-        tokio::spawn(Sender::new(trial, manifest, name, self.notebook.clone(), start)?.run());
+        let sender = Sender::new(trial, manifest, name, self.notebook.clone(), start)?;
+        self.senders = sender.clients();
+        tokio::spawn(sender.run());
         Ok(())
+    }
+
+    /// Goes on with the venue's new key after a recovery, and so sends again all that is in doubt.
+    pub fn replace_key(&self, key: &str) {
+        self.senders.iter().chain([&self.venue]).for_each(|client| client.replace_key(key));
     }
 
     pub fn recorder(&self) -> MutexGuard<'_, Recorder> {

@@ -83,7 +83,7 @@ impl<'a> Nemesis<'a> {
             let faults = self.fault_schedule.next_round(&load.recorder().leaders());
             let mut active: Vec<_> =
                 faults.into_iter().map(|fault| ActiveFault::new(fault, start.elapsed())).collect();
-            let outcome = self.play(&mut active, start).and_then(|()| self.await_health(load, start));
+            let outcome = self.play(&mut active, start, load).and_then(|()| self.await_health(load, start));
             let incidents = active.into_iter().map(|active| active.incident).collect();
             rounds.push(Round { incidents, healed: start.elapsed() });
             if let Err(error) = outcome {
@@ -94,11 +94,11 @@ impl<'a> Nemesis<'a> {
         Ok((rounds, None))
     }
 
-    fn play(&mut self, faults: &mut [ActiveFault], start: Instant) -> anyhow::Result<()> {
+    fn play(&mut self, faults: &mut [ActiveFault], start: Instant, load: &Load) -> anyhow::Result<()> {
         while faults.iter().any(ActiveFault::is_unfinished) {
             for place in 0..faults.len() {
                 if faults[place].is_unfinished() && faults[place].next_at <= start.elapsed() {
-                    self.next_phase(faults, place, start)?;
+                    self.next_phase(faults, place, start, load)?;
                 }
             }
             self.ticks += 1;
@@ -109,7 +109,7 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Ends one fault's present phase, and begins its next.
-    fn next_phase(&mut self, faults: &mut [ActiveFault], place: usize, start: Instant) -> anyhow::Result<()> {
+    fn next_phase(&mut self, faults: &mut [ActiveFault], place: usize, start: Instant, load: &Load) -> anyhow::Result<()> {
         let is_first = faults[place].in_force.take().is_none();
         if faults[place].coming.front().is_some_and(|phase| phase.awaits_health) {
             self.enforce(faults)?;
@@ -130,7 +130,7 @@ impl<'a> Nemesis<'a> {
             damage.inflict(&self.cluster.data_dir(id))?;
         }
         if let Some((lost, seed)) = &phase.disaster {
-            disaster::strike_and_recover(self.cluster, lost, *seed)?;
+            disaster::strike_and_recover(self.cluster, lost, *seed, load)?;
             // A folder from before a recovery is refused, so it cannot serve as an old disk.
             keep_old_copies(self.cluster)?;
         }

@@ -87,6 +87,10 @@ impl Sender {
         })
     }
 
+    pub fn clients(&self) -> Vec<Client> {
+        self.readers.iter().chain([&self.writer]).cloned().collect()
+    }
+
     pub async fn run(mut self) {
         for tick in 1.. {
             tokio::time::sleep_until((self.start + TICK * tick).into()).await;

@@ -78,6 +78,7 @@ pub(crate) struct Cluster {
     /// How many times the venue has been recovered.
     pub generation: u32,
     pub tables_kept: Vec<u64>,
+    pub keys: keelhaul_recovery::NewKeys,
     pub scenario: Scenario,
     /// What happens at each step while a recovery waits.
     pub meanwhile: Vec<Happening>,
@@ -114,6 +115,7 @@ impl Cluster {
             empty_folder: MemoryStore::default(),
             generation: 0,
             tables_kept: Vec::new(),
+            keys: Default::default(),
             scenario,
             meanwhile: Vec::new(),
             drives,
@@ -178,7 +180,7 @@ impl Cluster {
             Compression { has_thread: false, segment_bytes: Some(scenario.poster_segment_bytes) };
         match id.role {
             Role::Gateway => {
-                let gateway = Gateway::new(id, topology, scenario.gateway.clone(), initial_keys());
+                let gateway = Gateway::new(id, topology, scenario.gateway.clone(), self.keys.recoveries.initial_keys(original_keys()));
                 world.start(
                     id,
                     GatewayHost { gateway, connection: self.connections.entry(id).or_default().clone() },
@@ -191,7 +193,7 @@ impl Cluster {
             }
             Role::Resolver => world.start(
                 id,
-                Resolver::new(id, topology, scenario.resolver, initial_keys(), scenario.workers(id)),
+                Resolver::new(id, topology, scenario.resolver, self.keys.recoveries.initial_keys(original_keys()), scenario.workers(id)),
             ),
             Role::Executor => world.start(id, Executor::new(id, topology)),
             Role::Archive => {
@@ -234,7 +236,12 @@ impl Cluster {
     }
 
     /// Hands a call to a gateway. `None` if it is down, and otherwise whether it is running.
-    pub fn call(&mut self, gateway: NodeId, call_id: CallId, call: Call) -> Option<bool> {
+    pub fn call(&mut self, gateway: NodeId, call_id: CallId, mut call: Call) -> Option<bool> {
+        if let Call::Submit(keelhaul_gateway::Submission { key, .. }) | Call::SetKey { author: key, .. } | Call::FileRun(_, key) = &mut call
+            && *key == venue_key()
+        {
+            *key = self.keys.secrets.get(&0).map_or(*key, |secret| KeyProof::of(secret));
+        }
         self.connections.get(&gateway)?.borrow_mut().calls.push((call_id, call));
         Some(self.world.call(gateway, |_: &mut GatewayHost, _| ()).is_some())
     }
@@ -276,11 +283,12 @@ impl Cluster {
 
 const HALT_KEY: HaltKey = HaltKey([9; 32]);
 
-/// Every simulated client uses the venue's key, which may act for any broker.
+/// Every simulated client uses the venue's key, which may act for any broker. In a call it stands for whichever has
+/// replaced it since.
 pub fn venue_key() -> KeyProof {
     KeyProof::of("venue")
 }
 
-pub fn initial_keys() -> Keyring {
+pub fn original_keys() -> Keyring {
     [(venue_key().key_id(), KeyGrant::full(keelhaul_clearing::BrokerId::VENUE))].into()
 }

@@ -6,6 +6,7 @@ mod clocks;
 mod files;
 mod generations;
 mod holes;
+mod keys;
 mod losses;
 mod refusals;
 mod upgraded;

@@ -66,11 +66,6 @@ impl BackupChecker {
         std::mem::take(&mut self.notes.lock().is_snapshot_damaged)
     }
 
-    /// Adds damage that another check has found.
-    pub fn count_damage(&mut self, count: u64) {
-        self.notes.lock().damage_count += count;
-    }
-
     /// Keeps the checks going, and says when to be called again. A new one reaches to `end` and `snapshot`.
     pub fn advance(
         &mut self,

@@ -16,7 +16,6 @@
 
 mod check;
 mod download;
-mod keys;
 mod layout;
 mod refill;
 mod rewrite;
@@ -39,10 +38,10 @@ use keelhaul_store::VenueStore;
 
 pub(crate) use self::refill::{Refill, Refilled};
 use self::{
-    check::BackupChecker, keys::KeyCopier, snapshot_uploader::SnapshotUploader, uploader::Uploader,
+    check::BackupChecker, snapshot_uploader::SnapshotUploader, uploader::Uploader,
     writes::WritesUploader,
 };
-pub use self::{keys::StoredKeys, rewrite::NewBackup, salvage::check_snapshots};
+pub use self::{rewrite::NewBackup, salvage::check_snapshots};
 use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Storage};
 
 /// The backup's lag is measured to within this.
@@ -69,7 +68,6 @@ pub(crate) struct Backup {
     snapshots: SnapshotUploader,
     writes: WritesUploader,
     checker: BackupChecker,
-    keys: KeyCopier,
     /// How far the backup is known to hold this archive's own history.
     pub confirmed: BackupEnd,
     /// An end that the archive is yet to reach. A later one does not replace it, or it might never be reached.
@@ -91,7 +89,6 @@ impl Backup {
             snapshots: SnapshotUploader::new(store.clone()),
             writes: WritesUploader::new(store.backup()),
             checker: BackupChecker::new(store.clone()),
-            keys: KeyCopier::new(store),
             confirmed: BackupEnd::default(),
             awaited: None,
             snapshot: Position::default(),
@@ -160,7 +157,6 @@ impl Backup {
         now: Time,
     ) -> io::Result<Time> {
         let may_upload = self.covers(&storage.checkpoints.newest.position);
-        self.checker.count_damage(self.keys.poll(now));
         let (rank, mut writes_due) = (self.uploader.rank(peers), Time::MAX);
         if rank == 0 {
             self.writes.advance(self.snapshot.index, self.confirmed.position.index, storage, files, now);
@@ -171,7 +167,6 @@ impl Backup {
             self.snapshots.advance(may_upload, rank, storage, files, now),
             self.uploader.advance(self.confirmed, storage, files, peers, now),
             self.checker.advance((self.confirmed, self.snapshot.index), storage, files, now)?,
-            self.keys.advance(&storage.registry, now),
         ];
         Ok(due.into_iter().fold(Time::MAX, Time::min))
     }

@@ -176,10 +176,6 @@ impl FileReader {
         entry.map_or(Ok(Vec::new()), |entry| decode(&self.key, &entry))
     }
 
-    pub fn revocation_count(&self) -> u64 {
-        self.directory.revocation_count
-    }
-
     pub fn group_count(&self) -> usize {
         self.directory.groups.len()
     }

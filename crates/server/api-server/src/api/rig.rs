@@ -17,7 +17,8 @@ pub const READ_ONLY_KEY: &str = "reader";
 
 pub struct Rig {
     pub address: SocketAddr,
-    service: Service,
+    pub service: Service,
+    pub keyring: watch::Sender<Option<Arc<keelhaul_protocol::keys::Keyring>>>,
     pub pulse: Arc<Pulse>,
     /// What the API hands to the gateway.
     pub calls: mpsc::UnboundedReceiver<QueuedCall>,
@@ -31,7 +32,7 @@ impl Rig {
                 KeyGrant { is_read_only: key == READ_ONLY_KEY, ..KeyGrant::full(broker) },
             )
         });
-        let (_, keys) = watch::channel(Some(Arc::new(keys.collect())));
+        let (keyring, keys) = watch::channel(Some(Arc::new(keys.collect())));
         let (gateway, calls) = mpsc::unbounded_channel();
         let service = Service::new(
             gateway,
@@ -47,7 +48,8 @@ impl Rig {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(serve(listener, || None, api, Budgets::default(), Stopping::new()));
-        Self { address, service, pulse, calls }
+        tokio::spawn(key_check::run(service.clone()));
+        Self { address, service, keyring, pulse, calls }
     }
 
     pub async fn client(&self) -> KeelhaulClient<Channel> {

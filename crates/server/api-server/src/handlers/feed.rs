@@ -34,7 +34,7 @@ pub async fn open(
     caller: &Arc<Caller>,
     request: rpc::FeedRequest,
 ) -> Result<impl Stream<Item = Result<rpc::LogReply, Failure>> + use<>, Failure> {
-    caller.ensure_kept(request.generation.as_deref(), request.from.saturating_sub(1))?;
+    caller.ensure_kept(request.generation.as_deref(), request.from.saturating_sub(1)).await?;
     caller.memory.add(BATCH_BYTES_MAX)?;
     let feed = Feed {
         caller: caller.clone(),

@@ -89,7 +89,7 @@ pub async fn renew_key(
             Code::Forbidden.because("the venue's keys are never renewed: its new one is in cluster.json")
         );
     }
-    if request.generation != recoveries.generation() {
+    if request.generation.parse() != Ok(recoveries.generation()) {
         return Err(generation.void_key(epoch));
     }
     // This gateway may have yet to hear of the approval, or of a revocation.
@@ -116,7 +116,7 @@ pub async fn approve_keys(
 ) -> Result<rpc::ListKeysReply, Failure> {
     caller.require_venue()?;
     let (author, recoveries) = (caller.write_access()?.key, &caller.service.generation().recoveries);
-    if request.generation != recoveries.generation() {
+    if request.generation.parse() != Ok(recoveries.generation()) {
         return Err(Code::Malformed.because("`generation` is not the present one: list the keys again"));
     }
     let hold = recoveries.approval_epoch().hold();

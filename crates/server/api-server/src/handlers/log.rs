@@ -58,7 +58,7 @@ impl Page {
 
 pub async fn log(caller: &Caller, request: rpc::LogRequest) -> Result<rpc::LogReply, Failure> {
     let (broker, began, start) = (caller.broker, Instant::now(), request.from.max(1));
-    caller.ensure_kept(request.generation.as_deref(), start - 1)?;
+    caller.ensure_kept(request.generation.as_deref(), start - 1).await?;
     let form = if request.packed { Form::Packed } else { caller.form };
     let end = executed(&caller.service, Seq(start)).await?;
     let service = &caller.with_permit(Work::Lookup).await?;

@@ -29,7 +29,7 @@ pub fn not_carried(account: u32) -> Failure {
 }
 
 pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::QueryReply, Failure> {
-    caller.ensure_kept(request.generation.as_deref(), request.min_seq.unwrap_or(0))?;
+    caller.ensure_kept(request.generation.as_deref(), request.min_seq.unwrap_or(0)).await?;
     let broker = caller.broker;
     let most = if broker == BrokerId::VENUE { VENUE_QUERY_ACCOUNTS_MAX } else { QUERY_ACCOUNTS_MAX };
     if request.accounts.len() > most {

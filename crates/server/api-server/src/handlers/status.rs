@@ -66,7 +66,7 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
         outage: overview.outage,
         broker: broker.0.into(),
         rewrites: settled.map_or(0, |it| it.rewrites),
-        generation: Some(caller.service.generation().recoveries.generation().to_owned()),
+        generation: Some(caller.service.generation().recoveries.generation().to_string()),
         feature_level: progress.feature_level.0.into(),
         halted: progress.halted.map(|batch| batch.0),
         batch: header.flatten().map(|header| describe(&header, settled)),

@@ -21,14 +21,14 @@ use std::{
 use anyhow::{Context, ensure};
 use keelhaul_clearing::BrokerId;
 use keelhaul_manifest::{Manifest, NodeEntry};
-use keelhaul_protocol::{Formats, NodeId, Role, keys::KeyProof};
+use keelhaul_protocol::{Formats, NodeId, Role, keys::KeyProof, recoveries::Recoveries};
 use keelhaul_runtime::Faults;
 use keelhaul_store::{Standing, VenueStore};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Config,
-    config::{Certificates, End, PublicCertificate, SiteMembers, is_loopback, venue_name},
+    config::{Certificates, End, PublicCertificate, SiteMembers, is_loopback, recoveries_hash, venue_name},
     files::write_private,
 };
 use authority::{Credential, authority_of, tls_host};
@@ -113,7 +113,13 @@ pub struct Plan {
     public_certificate: Option<PublicCertificate>,
     members: BTreeMap<NodeId, Member>,
     sites: Vec<SiteMembers>,
+    /// The keys that the venue began with. They give it its name, so they stay when they are voided.
     keys: BTreeMap<u16, String>,
+    /// Those that replace them since the last recovery that voided any.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    later_keys: BTreeMap<u16, String>,
+    #[serde(default, skip_serializing_if = "Recoveries::is_empty")]
+    pub(crate) recoveries: Recoveries,
 }
 
 impl Plan {
@@ -364,6 +370,11 @@ impl Plan {
                 .map(|secrets| blake3::hash(secrets.operator_token(id).as_bytes()).to_string())
                 .collect(),
             key_hashes: self.key_hashes(id.role),
+            recoveries: match id.role {
+                Role::Gateway | Role::Resolver => self.recoveries.clone(),
+                _ => Recoveries::default(),
+            },
+            recoveries_hash: recoveries_hash(&self.recoveries),
             end: Some(End {}),
         }
     }
@@ -380,6 +391,11 @@ impl Plan {
             }
             _ => BTreeMap::new(),
         }
+    }
+
+    pub(crate) fn adopt_keys(&mut self, keys: &keelhaul_recovery::NewKeys) {
+        self.recoveries = keys.recoveries.clone();
+        self.later_keys.extend(keys.secrets.clone());
     }
 
     /// What the venue shows to the base ledger's HTTP port. No client needs it.
@@ -415,7 +431,7 @@ impl Plan {
         Manifest {
             gateways: urls(Role::Gateway),
             ledgers: urls(Role::Ledger),
-            keys: self.keys.clone(),
+            keys: if self.later_keys.is_empty() { &self.keys } else { &self.later_keys }.clone(),
             gateway_ca: self.authorities(|name| name.parse() == Ok(Role::Gateway)),
             ledger_ca: self.authorities(|name| name.parse() == Ok(Role::Ledger)),
             monitoring_ca: self.authorities(|_| true),

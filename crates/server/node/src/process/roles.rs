@@ -32,7 +32,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     runtime,
                     stopped,
                     store,
-                    Default::default(),
+                    config.recoveries.clone(),
                     process.stopping.clone(),
                     routes,
                 ))

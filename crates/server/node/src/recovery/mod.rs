@@ -18,7 +18,7 @@ use anyhow::{Context, bail, ensure};
 use keelhaul_ledger_format::SigningKey;
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::{Role, Timestamp, settlement::GenerationName};
-use keelhaul_recovery::{BaseLedger, Folder, Recovered, Report, Sources};
+use keelhaul_recovery::{BaseLedger, Folder, KeyPlan, Recovered, Report, Sources};
 use keelhaul_store::Standing;
 
 use self::folders::Survivors;
@@ -37,14 +37,14 @@ const LEDGERS_MUST_RUN: &str =
 /// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
 pub fn rehearse(
     dir: &Path,
-    accepts_lost_revocations: bool,
+    doubts_store: bool,
     ids_made_by: Option<Timestamp>,
 ) -> anyhow::Result<Report> {
     let plan = Plan::open_existing(dir)?;
     let mut survivors = Survivors::find(&plan)?;
     let mut ledger = ledger::open(&plan, &mut survivors, Instant::now())?;
     let (mut sources, others) = (
-        gather(&plan, survivors.folders, ledger.as_mut(), accepts_lost_revocations, ids_made_by)?,
+        gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, ids_made_by)?,
         survivors.others,
     );
     let mut report = with_others(keelhaul_recovery::rehearse(&mut sources).report, &others);
@@ -59,7 +59,7 @@ pub fn rehearse(
 pub fn recover(
     dir: &Path,
     take_over: bool,
-    accepts_lost_revocations: bool,
+    doubts_store: bool,
     ids_made_by: Option<Timestamp>,
 ) -> anyhow::Result<(Report, PathBuf)> {
     crate::files::keep_new_files_private();
@@ -73,7 +73,7 @@ pub fn recover(
     let began_at = Instant::now();
     let (mut ledger, mut on_own_folders) = (ledger::open(&plan, &mut survivors, began_at)?, None);
     let (mut sources, others) = (
-        gather(&plan, survivors.folders, ledger.as_mut(), accepts_lost_revocations, ids_made_by)?,
+        gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, ids_made_by)?,
         survivors.others,
     );
     let mut rehearsal = keelhaul_recovery::rehearse(&mut sources);
@@ -100,6 +100,7 @@ pub fn recover(
     (plan.generation, plan.tables_kept) = (recovered.generation, recovered.tables_kept.clone());
     plan.generation_name = Some(recovered.name);
     plan.switch_formats();
+    plan.adopt_keys(&recovered.keys);
     plan.write().and_then(|()| renew_manifest(&plan)).context(unfinished)?;
     replace_folders(&plan, &sources.folders, &records, &recovered).context(unfinished)?;
     Ok((report, records))
@@ -129,7 +130,7 @@ fn gather<'a>(
     plan: &Plan,
     folders: Vec<Folder>,
     ledger: &'a mut dyn BaseLedger,
-    accepts_lost_revocations: bool,
+    doubts_store: bool,
     ids_made_by: Option<Timestamp>,
 ) -> anyhow::Result<Sources<'a>> {
     let resolver = plan.nodes(Role::Resolver).next().context("a cluster needs at least one resolver")?;
@@ -139,8 +140,7 @@ fn gather<'a>(
         ledger,
         folders,
         sequencer_count: plan.nodes(Role::Sequencer).count(),
-        initial_keys: plan.config(resolver).keys()?,
-        accepts_lost_revocations,
+        keys: KeyPlan { original: plan.config(resolver).original_keys()?, recoveries: plan.recoveries.clone(), seed: rand::random(), doubts_store },
         slot: archive.topology().slot,
         signing_key: SigningKey::derive(&archive.store_owner()?.key),
         successor: GenerationName(rand::random()),

@@ -8,7 +8,7 @@ use std::{io, time::Duration};
 use keelhaul_disk::Disk;
 use keelhaul_history_checker::{Check, Violation};
 use keelhaul_protocol::{NodeId, Role};
-use keelhaul_recovery::{Folder, Kept, Recovered, Report, Sources};
+use keelhaul_recovery::{Folder, Kept, KeyPlan, Recovered, Report, Sources};
 use keelhaul_store::Store;
 use rand::{Rng, seq::SliceRandom};
 
@@ -75,6 +75,8 @@ impl Run {
             }
         }
         self.cluster.scenario.topology.generation_name = recovered.name;
+        self.cluster.keys.recoveries = recovered.keys.recoveries;
+        self.cluster.keys.secrets.extend(recovered.keys.secrets);
         self.cluster.tables_kept = recovered.tables_kept;
         self.fork_detector = ForkDetector::install(&mut self.cluster.world);
         self.file_runs.forget();
@@ -143,8 +145,12 @@ impl Run {
             folders: survivors.iter().map(folder).collect(),
             store: cluster.venue_store(),
             sequencer_count: cluster.of(Role::Sequencer).len(),
-            initial_keys: cluster::initial_keys(),
-            accepts_lost_revocations: false,
+            keys: KeyPlan {
+                original: cluster::original_keys(),
+                recoveries: cluster.keys.recoveries.clone(),
+                seed: [cluster.generation as u8; 32],
+                doubts_store: false,
+            },
             slot: cluster.scenario.topology.slot,
             signing_key: keelhaul_ledger_format::SigningKey::derive(&[0; 32]),
             successor: keelhaul_protocol::settlement::GenerationName(cluster.world.rng().random()),

@@ -1,0 +1,110 @@
+//! What becomes of the API keys.
+//!
+//! They stay only if nothing can have been lost. Otherwise a new epoch begins, which voids them all, so that no broker goes on
+//! without noticing. A revocation is confirmed only once the backup holds it. So if the backup is whole, and no entry was skipped,
+//! every confirmed one is known, and brokers may renew their keys without the venue's approval.
+
+use std::collections::BTreeMap;
+
+use anyhow::ensure;
+use keelhaul_protocol::{
+    Hash,
+    keys::{Epoch, Keyring},
+    log::Bundle,
+    recoveries::{FirstKey, Loss, Recoveries, Recovery},
+    settlement::GenerationName,
+};
+use keelhaul_sequencing::{Authorizer, Registry, Submitter};
+
+use crate::Kept;
+
+/// What the operator's own files say of the keys.
+#[derive(Clone, Default)]
+pub struct KeyPlan {
+    /// The keys that the venue began with. Each of their brokers gets a new one if they are voided.
+    pub original: Keyring,
+    /// The recoveries that those files know of. They hold the secrets of the last epoch's first keys.
+    pub recoveries: Recoveries,
+    /// A random secret, from which any new keys are made.
+    pub seed: Hash,
+    /// Whether the store may be an old copy, which need show no sign of a revocation that it lacks.
+    pub doubts_store: bool,
+}
+
+/// The keys of the generation that a recovery has made. It has no `Debug` of its secrets.
+#[derive(Clone, Default, derive_more::Debug)]
+pub struct NewKeys {
+    /// All recoveries, with this one last.
+    pub recoveries: Recoveries,
+    /// Each broker's new key, or none if the old ones stay.
+    #[debug(skip)]
+    pub secrets: BTreeMap<u16, String>,
+}
+
+/// The keys of the generation that is read.
+pub(crate) struct OldKeys {
+    plan: KeyPlan,
+    recoveries: Recoveries,
+    authorizer: Authorizer,
+    /// Whether that generation's own recovery is in neither the plan nor the store.
+    lacks_recovery: bool,
+    has_whole_backup: bool,
+    /// The latest of any key that was added. It may be that of a recovery which is not listed.
+    latest_epoch: Epoch,
+}
+
+impl OldKeys {
+    /// `stored` are the recoveries that the store lists.
+    pub fn new(plan: &KeyPlan, stored: &Recoveries, lacks_recovery: bool, has_whole_backup: bool) -> Self {
+        let recoveries = if plan.recoveries.0.starts_with(&stored.0) { &plan.recoveries } else { stored }.clone();
+        let authorizer = Authorizer::new(recoveries.initial_keys(plan.original.clone()));
+        Self { plan: plan.clone(), recoveries, authorizer, lacks_recovery, has_whole_backup, latest_epoch: Epoch(0) }
+    }
+
+    /// Holds a bundle from a sequencer's log to its keys, as the resolvers did.
+    pub fn authorize(&self, bundle: &mut Bundle, submitters: &[Submitter], registry: &Registry) -> anyhow::Result<()> {
+        let epoch = self.recoveries.key_epoch();
+        ensure!(
+            !self.lacks_recovery || bundle.key_proofs.iter().all(|proof| proof.epoch() <= epoch),
+            "the sequencers' logs hold requests with keys that a later recovery made; use that recovery's plan.json, or put \
+             generations/ back in the store"
+        );
+        self.authorizer.authorize(bundle, &submitters, registry);
+        Ok(())
+    }
+
+    /// What may be missing from the registry at the end of a pass.
+    pub fn judge(&mut self, registry: &Registry, &Kept { has_gap, is_end_known, .. }: &Kept) -> Loss {
+        self.latest_epoch = registry.keys().iter().map(|(id, _)| Epoch::of_id(id)).max().unwrap_or_default();
+        let has_secrets = self.plan.recoveries.first_keys() == self.recoveries.first_keys();
+        if self.plan.doubts_store || self.lacks_recovery || has_gap || !(is_end_known || self.has_whole_backup) {
+            Loss::Revocations
+        } else if is_end_known && has_secrets && self.latest_epoch <= self.recoveries.key_epoch() {
+            Loss::Nothing
+        } else {
+            Loss::Tail
+        }
+    }
+
+    /// Adds the recovery that has kept this much.
+    pub fn succeed(&self, name: GenerationName, kept: &Kept) -> NewKeys {
+        let Recoveries(mut list) = self.recoveries.clone();
+        // What was published may be an unknown generation's, under numbers that the earlier ones gave to other transactions.
+        let shared = kept.lost().map(|(first, _)| first - 1).fold(kept.kept_through, u64::min);
+        let unknown = Recovery::unknown(if self.lacks_recovery { 0 } else { shared });
+        let count = list.len() + usize::from(self.lacks_recovery || kept.follows_rival);
+        list.resize(count.max(self.latest_epoch.0.into()), unknown);
+
+        let epoch = Epoch(list.len() as u16 + 1);
+        let brokers = self.plan.original.values().filter(|_| kept.may_have_lost > Loss::Nothing);
+        let key_of = |broker: u16| (broker, epoch.key(blake3::keyed_hash(&self.plan.seed, &broker.to_le_bytes()).into()));
+        let secrets = brokers.map(|grant| key_of(grant.broker.0)).collect();
+        list.push(Recovery {
+            generation: Some(name),
+            kept_through: kept.kept_through,
+            loss: kept.may_have_lost,
+            first_keys: FirstKey::of_each(&secrets),
+        });
+        NewKeys { recoveries: Recoveries(list), secrets }
+    }
+}
