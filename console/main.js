@@ -74,7 +74,7 @@ async function refresh() {
   try {
     status = await call("v1/status");
   } catch (error) {
-    if (error.code === "unauthenticated") return false;
+    if (["unauthenticated", "recovered"].includes(error.code)) return false;
     showHealth("red", `Out of touch: ${error.message}`);
   }
   document.querySelector("main").classList.toggle("stale", !status);

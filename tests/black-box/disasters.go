@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -161,6 +162,11 @@ func (o *operator) recover(struck time.Duration, interrupted bool) error {
 		p.config = install(p.node, "venue", p.host()).config
 	}
 	start(o.all...)
+	successor, err := newRun(filepath.Join(office, "cluster.json"))
+	if err != nil {
+		return err
+	}
+	o.Keys[0] = successor.Keys[0]
 	var answer struct {
 		Seq uint64 `json:",string"`
 	}
@@ -169,6 +175,7 @@ func (o *operator) recover(struck time.Duration, interrupted bool) error {
 	}
 	said := strings.Contains(strings.ReplaceAll(string(output), ",", ""), fmt.Sprint(answer.Seq))
 	o.observe("recovery: it reports the last transaction that it kept", said, "%d: %s", answer.Seq, output)
+	o.renewKeys(answer.Seq)
 	for gateway := range o.Gateways {
 		o.noteAbsence(gateway, Span{struck, o.now()})
 	}
@@ -176,6 +183,27 @@ func (o *operator) recover(struck time.Duration, interrupted bool) error {
 	keep(o.run, &o.record.Troubled, Span{struck, o.now()})
 	o.forgetBeyond(answer.Seq, struck)
 	return nil
+}
+
+// renewKeys does for every broker as docs/brokers/after-a-recovery.md says. No client runs meanwhile.
+func (o *operator) renewKeys(kept uint64) {
+	const claim = "recovery: an older key is told what was kept, and can be renewed"
+	var status struct{ Generation string }
+	eventually(recoveryLimit, func() bool { return o.ask(0, 0, "/v1/status", nil, &status).Code == "ok" })
+	body, renewed := fmt.Appendf(nil, `{"generation":%q}`, status.Generation), make([]struct{ Key string }, len(o.Keys))
+	var renewals sync.WaitGroup
+	for broker := uint32(1); broker < uint32(len(o.Keys)); broker++ {
+		renewals.Go(func() {
+			refusal := o.ask(o.anyGateway(), broker, "/v1/status", nil, nil)
+			o.observe(claim, refusal.Code == "recovered" && strings.Contains(refusal.Message, fmt.Sprintf("up to %d,", kept)), "%+v", refusal)
+			renewal := o.ask(o.anyGateway(), broker, "/v1/keys/renew", body, &renewed[broker])
+			o.observe(claim, renewal.Code == "ok", "%+v", renewal)
+		})
+	}
+	renewals.Wait()
+	for broker := 1; broker < len(renewed); broker++ {
+		o.Keys[uint32(broker)] = renewed[broker].Key
+	}
 }
 
 // expectFenced starts a node from its file as it was before the recovery, in the place of its successor.

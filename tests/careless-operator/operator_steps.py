@@ -102,7 +102,7 @@ def rehearse(venue, folder=None):
 
 def recover(venue, brokers, at_least, *flags):
     """Recovers a stopped venue, which must keep `at_least` transactions. Returns those that lost their ids."""
-    before = contents(venue.dir)
+    before, old_key = contents(venue.dir), venue.keys["1"]
     plan = rehearse(venue)
     require(contents(venue.dir) == before, "recover changed files without --confirm")
     done = venue.operate("recover", "--confirm", "--json", *flags)
@@ -115,8 +115,23 @@ def recover(venue, brokers, at_least, *flags):
     brokers.accept_loss(kept)
     venue.up()
     require(venue.stage("sequenced") == kept, f"recover said {kept}, and the venue has {venue.stage('sequenced')}")
+    if report["may_have_lost"] != "nothing":
+        require(answer_to_key(venue, venue.gateways[0], old_key)[0] in (401, 409), "an older key still works")
     gaps = [gap for gap in report["bridged"] if gap["from_ledger"]]
     return {seq for gap in gaps for seq in range(int(gap["first"]), int(gap["last"]) + 1)}
+
+
+def answer_to_key(venue, url, key, path="/v1/status", body=None):
+    return wait_for(path, lambda: (answer := venue.ask(url, path, key, body))[0] not in (0, 503, 504) and answer, 20)
+
+
+def must_stay_revoked(venue, key):
+    """After a recovery, it must not work, nor be renewed even if the venue approves the list without a look."""
+    named = {"generation": venue.get("/v1/status")[1]["generation"]}
+    require(venue.get("/v1/keys/approve", body=named)[0] == 200, "the list of keys cannot be approved")
+    for url in venue.gateways:
+        require(answer_to_key(venue, url, key)[0] in (401, 409), "a revoked key works again")
+        require(answer_to_key(venue, url, key, "/v1/keys/renew", named)[0] == 401, "a revoked key can be renewed")
 
 
 def wait_for_a_whole_backup(venue, newest_snapshot=0):
@@ -127,7 +142,7 @@ def wait_for_a_whole_backup(venue, newest_snapshot=0):
 
     def is_whole():
         report = json.loads(venue.operate("recover", "--json").stdout or "{}")
-        sources[:], names = report.get("sources", []), ["backup", "tables", "keys"]
+        sources[:], names = report.get("sources", []), ["backup", "tables"]
         if not 0 < newest_snapshot <= int(report.get("executed_after", 0)):
             names.append("snapshots")
         parts = [source for source in sources if source["name"] in names]

@@ -6,8 +6,18 @@ import signal
 import time
 
 from brokers import code_of
-from operator_steps import begin, contents, flip_a_bit, leader, lose_every_disk, must_fail, recover, rehearse
-from venue import PRUNING, call, require, wait_for
+from operator_steps import (
+    begin,
+    contents,
+    flip_a_bit,
+    leader,
+    lose_every_disk,
+    must_fail,
+    must_stay_revoked,
+    recover,
+    rehearse,
+)
+from venue import PRUNING, call, require
 from verdict import judge
 
 
@@ -225,8 +235,7 @@ def hole_in_the_backup(venue, brokers, chance, folders=()):
         shutil.rmtree(venue.store / folder)
     require(any(source["condition"] == "damaged" for source in rehearse(venue)["sources"]), "no damage was listed")
     anonymous = recover(venue, brokers, last, "--take-over")
-    for url in venue.gateways:
-        wait_for("the revoked key's refusal", lambda url=url: call(url, "/v1/status", key["key"])[0] == 401, 20)
+    must_stay_revoked(venue, key["key"])
     return anonymous
 
 

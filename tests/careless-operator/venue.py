@@ -102,7 +102,10 @@ class Venue:
         return done
 
     def operate(self, command, *flags):
-        return self.run(command, "--dir", self.dir, *flags)
+        done = self.run(command, "--dir", self.dir, *flags)
+        if command == "recover" and "--confirm" in flags and done.returncode == 0:
+            self.keys = json.loads((self.dir / "cluster.json").read_text())["keys"]
+        return done
 
     def client(self, *arguments):
         done = self.run(*arguments, "--cluster", self.dir / "cluster.json")
