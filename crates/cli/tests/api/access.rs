@@ -43,6 +43,25 @@ async fn a_seed_gives_the_same_key_with_the_same_expiry_and_another_on_other_ter
     assert_eq!(add(1, false, Some(3_600)).await, first);
 }
 
+#[tokio::test]
+async fn an_idempotency_key_gives_the_same_key_at_any_gateway_but_only_to_the_same_caller() {
+    let venue = Venue::empty();
+    let add = async |caller: &Caller, id: &str| {
+        let request = caller.http().post(format!("{}/v1/keys", caller.url)).bearer_auth(&caller.key);
+        let request = request.header("Idempotency-Key", id).json(&json!({"broker": 300}));
+        let made = until(async || request.try_clone()?.send().await.ok()?.error_for_status().ok()).await;
+        made.json::<serde_json::Value>().await.unwrap()
+    };
+    let (near, far) = (venue.broker(0, 0), venue.broker(0, 1));
+    let key = near.post("/v1/keys", json!({"broker": 0})).await.unwrap()["key"].as_str().unwrap().to_owned();
+    let first = add(&near, "desk").await;
+    assert_eq!(add(&far, "desk").await, first);
+    assert_ne!(add(&near, "office").await, first);
+    assert_ne!(add(&Caller { key, ..far }, "desk").await, first);
+    let listed = near.get("/v1/keys").await.unwrap();
+    assert_eq!(listed["keys"].as_array().unwrap().iter().filter(|key| key["broker"] == 300).count(), 3);
+}
+
 async fn try_every_forbidden_access(mut venue: Venue) {
     let (one, two) = (venue.broker(1, 0), venue.broker(2, 1));
     two.submit("desk", 1, json!([transfer(20, 21, 5), transfer(20, 10, 5)])).await.unwrap();
