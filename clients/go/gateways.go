@@ -132,7 +132,10 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 		grpc.Header(&header), grpc.Trailer(&trailer), grpc.Peer(&reached))
 	switch {
 	case err == nil:
-		g.noteGeneration(header)
+		// What a client has seen before it renews its key is not of the generation that renews it.
+		if c.method != pb.Keelhaul_RenewKey_FullMethodName {
+			g.noteGeneration(header)
+		}
 		return nil
 	case reached.Addr == nil:
 		return unavailable("cannot connect to " + g.options.Gateways[gateway] + ": " + err.Error())

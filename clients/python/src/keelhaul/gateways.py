@@ -277,8 +277,8 @@ class Gateways:
         return answer
 
     def _note_generation(self, response: aiohttp.ClientResponse) -> None:
-        """A refusal does not count, as what the client has seen so far is not of that generation."""
-        if response.status == 200:
+        """Neither a refusal nor a renewal counts, as what the client has seen so far is not of that generation."""
+        if response.status == 200 and not response.url.path.endswith("/v1/keys/renew"):
             self.generation = response.headers.get(GENERATION, self.generation)
 
     async def _events(

@@ -29,7 +29,11 @@ impl Client {
     ///
     /// Reconcile your books before you trade again. This client keeps its old key until [`Self::replace_key`].
     pub async fn renew_key(&self, generation: &str) -> Result<rpc::Key, Failure> {
-        call!(self, SLOW_CALL_HEDGE_DELAY, renew_key, rpc::RenewKeyRequest { generation: generation.into() })
+        let renew = |mut rpc: Rpc, request| async move {
+            // This drops the answer's header, as what the client has seen so far is not of that generation.
+            Ok(Response::new(rpc.renew_key(request).await?.into_inner()))
+        };
+        self.call(SLOW_CALL_HEDGE_DELAY, rpc::RenewKeyRequest { generation: generation.into() }, renew).await
     }
 
     /// From now on this client, its clones, streams and feeds show this key in place of that of the options.

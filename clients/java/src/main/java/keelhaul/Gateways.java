@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import keelhaul.v1.RenewKeyRequest;
 
 /** A connection to each gateway, and what all calls learn of them together. Times are in nanoseconds. */
 final class Gateways {
@@ -104,7 +105,8 @@ final class Gateways {
 
             @Override
             public void onMessage(A reply) {
-                if (named != null) {
+                // What a client has seen before it renews its key is not of the generation that renews it.
+                if (named != null && !(request instanceof RenewKeyRequest)) {
                     generation = named;
                 }
                 isAnswered = method.getType() == MethodDescriptor.MethodType.UNARY;
