@@ -52,8 +52,17 @@ was added, so it works beside 0.4's archives. `not_found` waits likewise, or a s
 ## A key that was called unknown
 
 Under faults, a key that had just been confirmed got 401 once in 351 tries. A gateway believed that it had all keys if it had lately heard from a leader and from any resolver, and knew the keys as of that
-resolver's last report. That report can be old, or come from a resolver that lags. The gateway that adds a key waits for the others, but for 1.2 s at most, and not for one that seems to be down. We found this
-by reading the code, and did not repeat that run.
+resolver's last report. That report can be old, or come from a resolver that lags. The gateway that adds a key waits for the others, but for 1.2 s at most, and not for one that seems to be down.
+
+[A script](../experiments/key-renewal/trial.py) shows each new key to a gateway that seems down to the other. That alone gave no wrong answer in 100 tries. Pausing it while the key was made gave only
+`unavailable`, in 239 of 300, since a pause of 90 ms is long enough to be noticed. With pauses of varied length, 0.4 answered 100 good keys with 13 successes, 86 `unavailable` and one 401.
 
 A longer wait would only make it rarer. Now a gateway sends an empty bundle through the log, and says 401 only when it knows the keys up to that entry. Otherwise it says `unavailable`. All calls that wait share
 one bundle, at most 256 wait, and text that has no key's form is refused at once. The same check keeps a gateway that was left out of a recovery from calling the new generation lost.
+
+All 400 such keys then worked. The cost is that a revoked key waits 16 to 31 ms for its 401 at the median, where it waited 1 ms.
+
+## What it costs
+
+These are from the same script, with a development build on three cores of a busy machine, and a store in a folder. Revoking a key took 93 to 101 ms at the median in four runs, against 93 to 98 ms with 0.4, as the
+wait for the backup overlaps that for the other gateways. The longest took 302 ms, against 122. In one run, 3,000 brokers renewed their keys in 11.6 s, 200 at a time. None was refused, and the longest wait was 1.5 s.
