@@ -10,7 +10,9 @@
 use std::{io, sync::Arc};
 
 use keelhaul_disk::{Task, pause};
-use keelhaul_protocol::{Report, Time, archive::BackupEnd, log::LogIndex, settlement::BatchNumber};
+use keelhaul_protocol::{
+    Report, Time, archive::BackupEnd, log::LogIndex, settlement::BatchNumber, timing::log_limited,
+};
 use keelhaul_store::{SharedStore, Store, VenueStore, if_intact};
 use parking_lot::Mutex;
 
@@ -147,16 +149,17 @@ impl Check {
         // The pieces are needed only for the headers that follow the pages.
         let (end, page_count) = (Place::of(&self.end), self.end.headers.0 / PAGE_HEADERS);
         self.covered.headers = BatchNumber(page_count * PAGE_HEADERS);
-        self.pass_over_pruned()?;
-        let mut pieces = Place::list(&*self.backup)?;
+        let list =
+            |check: &mut Self| Ok(check.pass_over_pruned().and_then(|()| Place::list(&*check.backup))?);
+        let Some(mut pieces) = self.step("pieces", list).await? else { return Ok(()) };
         pieces.retain(|&place| place <= end);
         // The newest piece stays, since it says where the backup ends.
         let is_unneeded =
             |place: &mut Place| place.history < self.covered.next && place.headers <= self.covered.headers;
-        for place in pieces.extract_if(.., is_unneeded).filter(|place| place.history < (verified, 0)) {
-            self.backup.delete(&place.key())?;
+        let unneeded = Vec::from_iter(pieces.extract_if(.., is_unneeded));
+        if let Err(error) = self.delete_before(verified, &unneeded) {
+            log_limited!(warn, %error, "cannot delete what the backup no longer needs");
         }
-        Snapshot::delete_before(&*self.backup, self.covered.next.0.min(verified))?;
         for place in pieces {
             if self.step(&place.key(), |check| check.check_piece(place)).await?.is_none() {
                 self.cover(place);
@@ -170,6 +173,13 @@ impl Check {
             self.step(&layout::page_key(page), |check| check.check_page(page)).await?;
         }
         Ok(())
+    }
+
+    /// Deletes the pieces and snapshots that are unneeded, as far as a `verified` snapshot stands in for them.
+    fn delete_before(&self, verified: LogIndex, unneeded: &[Place]) -> io::Result<()> {
+        let mut replaced = unneeded.iter().filter(|place| place.history < (verified, 0));
+        replaced.try_for_each(|place| self.backup.delete(&place.key()))?;
+        Snapshot::delete_before(&*self.backup, self.covered.next.0.min(verified))
     }
 
     /// Deals with one object, and rests. It gives nothing if the store would not let it, which counts as a hole.

@@ -215,6 +215,24 @@ fn nothing_is_deleted_from_the_backup_until_a_later_snapshot_has_been_read() {
 }
 
 #[test]
+fn what_the_store_refuses_is_reported_and_is_no_damage() {
+    let mut rig = backed_up_venue(600);
+    for (refused, folder) in
+        [(Call::Read, "backup/0/pieces"), (Call::List, "backup/0/pieces"), (Call::List, "backup/0/start")]
+    {
+        rig.store.fail_when(move |call, key| {
+            assert!(call != Call::Change || !key.starts_with(folder), "{key} is written again");
+            (call == refused && key.starts_with(folder)).then_some(Fault::Refused)
+        });
+        rig.world.run_for(2 * A_WHILE);
+        assert!(rig.metric(0, "backup_holes") > 0, "{refused:?} of {folder}");
+        rig.store.fail_when(|_, _| None);
+        rig.world.run_for(3 * A_WHILE);
+        assert_eq!(total(&rig, "backup_holes") + total(&rig, "backup_damage_total"), 0);
+    }
+}
+
+#[test]
 fn a_refill_gives_up_no_history_that_the_store_will_not_give_back() {
     let mut rig = backed_up_venue(600);
     let history = |rig: &Rig| {
