@@ -10,14 +10,15 @@ from operator_steps import (
     begin,
     flip_a_bit,
     make_unreadable,
+    must_stay_revoked,
     recover,
     wait_for_a_whole_backup,
 )
 from tables import require_each_row_once
-from venue import call, require, wait_for
+from venue import call, require
 from verdict import judge
 
-FOLDERS = ("backup/0/pieces", "backup/0/snapshots", "snapshots", "transactions", "legs", "index", "keys")
+FOLDERS = ("backup/0/pieces", "backup/0/snapshots", "snapshots", "transactions", "legs", "index")
 
 
 def lose_some(venue, chance):
@@ -68,7 +69,7 @@ def recovered_from_any_losses(venue, brokers, chance):
         done = venue.operate("recover", "--json")
         report, folders = json.loads(done.stdout or "{}"), [name for name in whole if name in venue.nodes]
         if done.returncode:
-            enough = {"backup/0/pieces", *venue.named("archive")} & {*whole} or {"transactions", "keys"} <= {*whole}
+            enough = {"backup/0/pieces", *venue.named("archive")} & {*whole} or "transactions" in whole
             require(not enough, f"recover refused, though {whole} are whole: {report.get('refusal')} {done.stderr}")
             continue
         kept, is_shown = int(report["kept_through"]), folders or ends or "index" in whole
@@ -81,8 +82,7 @@ def recovered_from_any_losses(venue, brokers, chance):
             record = copy.copy(brokers)
             record.requests, record.reads = copy.deepcopy((brokers.requests, brokers.reads))
             anonymous = recover(venue, record, kept, "--take-over")
-            for url in venue.gateways:
-                wait_for("the revoked key's refusal", lambda url=url: call(url, "/v1/status", key["key"])[0] == 401, 20)
+            must_stay_revoked(venue, key["key"])
             ask_about_everything(record)
             require_each_row_once(venue, len(judge(venue, record, anonymous)))
             venue.stop()
@@ -189,7 +189,7 @@ def revocation_without_a_trace(venue, brokers, chance):
     venue.put_back("old", "store", *venue.named("sequencer", "archive"))
     if venue.operate("recover").returncode == 0:
         recover(venue, brokers, last, "--take-over")
-        require(call(venue.gateways[0], "/v1/status", key["key"])[0] != 200, "a revoked key works again")
+        must_stay_revoked(venue, key["key"])
 
 
 SCENARIOS = [

@@ -43,10 +43,8 @@ fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (report, records) = match args.confirm {
-        true => {
-            keelhaul_node::recover(&args.dir, args.take_over, args.hold_keys, args.ids_made_by)
-                .map(|(report, records)| (report, Some(records)))?
-        }
+        true => keelhaul_node::recover(&args.dir, args.take_over, args.hold_keys, args.ids_made_by)
+            .map(|(report, records)| (report, Some(records)))?,
         false => (keelhaul_node::rehearse(&args.dir, args.hold_keys, args.ids_made_by)?, None),
     };
     if args.json {
@@ -65,8 +63,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (_, None) => say!("Nothing was changed. To recover the venue, stop it and run this with --confirm."),
         (_, Some(records)) => say!(
             "The venue is recovered, and the old folders are in {}.\n\
-             Tell the brokers: whatever was acknowledged after that history is lost, and its sequence numbers will be given \
-             out again. Each must ask where its streams stand, and for its last requests' ids.",
+             If the keys are void, take your own from the new cluster.json. Each broker gets `recovered`, and must reconcile \
+             its books and renew its key.",
             records.display()
         ),
     }

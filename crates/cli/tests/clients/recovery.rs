@@ -10,7 +10,8 @@ use super::*;
 async fn each_client_reports_a_recovery_renews_when_asked_and_resumes_no_feed_past_what_was_kept() {
     Language::all();
     let mut venue = Venue::start(1, false);
-    let watcher = Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    let watcher =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
     while watcher.status().await.unwrap().backed_up < SET_UP {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
@@ -29,11 +30,13 @@ async fn each_client_reports_a_recovery_renews_when_asked_and_resumes_no_feed_pa
         feeds.push(feed);
     }
 
-    let holders = venue.manifest.nodes.iter().filter(|node| matches!(node.role, Role::Sequencer | Role::Archive));
+    let holders =
+        venue.manifest.nodes.iter().filter(|node| matches!(node.role, Role::Sequencer | Role::Archive));
     let recover = |program: &std::path::Path, dir: &std::path::Path| {
         fs::rename(away, store)?;
         holders.clone().try_for_each(|node| fs::remove_dir_all(&node.data_dir))?;
-        let output = Command::new(program).args(["recover", "--confirm", "--take-over", "--dir"]).arg(dir).output()?;
+        let output =
+            Command::new(program).args(["recover", "--confirm", "--take-over", "--dir"]).arg(dir).output()?;
         assert!(output.status.success(), "{output:?}");
         Ok(())
     };
@@ -51,7 +54,8 @@ async fn each_client_reports_a_recovery_renews_when_asked_and_resumes_no_feed_pa
         }
         assert_eq!(client.ask("generation").await, first);
 
-        let client = Driver::patient(client.language, &Manifest { keys: [(1, key)].into(), ..manifest.clone() });
+        let client =
+            Driver::patient(client.language, &Manifest { keys: [(1, key)].into(), ..manifest.clone() });
         seqs(&client.ask("submit - 1 2 1").await);
         assert_eq!(client.ask("generation").await, generation);
         assert_eq!(client.ask(format!("feed {} {first}", last + 1)).await, refusal, "{:?}", client.language);

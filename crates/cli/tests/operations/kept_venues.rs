@@ -86,7 +86,9 @@ fn assert_resumes(dir: &TempDir) -> LocalCluster {
     let connection = Connection::new(&cluster.manifest());
     let Connection { client, threads } = &connection;
     threads.block_on(async {
-        let brokers: Vec<_> = client.keys().await.unwrap().iter().map(|key| key.broker).collect();
+        let listed = client.key_list().await.unwrap();
+        let originals = if listed.renewable.is_empty() { listed.keys } else { listed.renewable };
+        let brokers: Vec<_> = originals.iter().map(|key| key.broker).collect();
         assert!(brokers.contains(&777) && !brokers.contains(&5));
         let next = Transaction { by: BrokerId::VENUE, operation: Operation::SetDateLimit { days: 9 } };
         let results = client.stream("kept", 1_001).submit([next].iter().collect()).await.unwrap();

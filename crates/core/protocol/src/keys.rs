@@ -21,7 +21,10 @@ use keelhaul_clearing::BrokerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Timestamp, settlement::{BatchNumber, GenerationName}};
+use crate::{
+    Hash, Timestamp,
+    settlement::{BatchNumber, GenerationName},
+};
 
 /// Keys that are not revoked, by their ids. Those of an earlier epoch are good only for being renewed.
 pub type Keyring = BTreeMap<Hash, KeyGrant>;

@@ -114,7 +114,8 @@ impl Recoveries {
 
     /// The last transaction that is as it was in a generation, if there has been one of that name.
     pub fn kept_since(&self, generation: GenerationName) -> Option<u64> {
-        let mut names = [Some(GenerationName::default())].into_iter().chain(self.0.iter().map(|it| it.generation));
+        let mut names =
+            [Some(GenerationName::default())].into_iter().chain(self.0.iter().map(|it| it.generation));
         Some(self.kept_since_epoch(Epoch(names.position(|name| name == Some(generation))? as u16)))
     }
 

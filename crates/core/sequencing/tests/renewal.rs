@@ -42,10 +42,13 @@ impl Venue {
 
     fn takes(&mut self, request: Request, key: &str) -> bool {
         let (index, submitter) = (self.registry.position().index, Submitter::of(&request, drop));
-        let channel = Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
-        let mut bundle = Bundle { time: self.time, ..Bundle::new(channel, index.0, [(request, KeyProof::of(key))]) };
+        let channel =
+            Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
+        let mut bundle =
+            Bundle { time: self.time, ..Bundle::new(channel, index.0, [(request, KeyProof::of(key))]) };
         Authorizer::new(self.initial_keys()).authorize(&mut bundle, &[submitter], &self.registry);
-        let admitted = self.registry.admit(index.next(), Default::default(), &Command::Bundle(bundle)).unwrap();
+        let admitted =
+            self.registry.admit(index.next(), Default::default(), &Command::Bundle(bundle)).unwrap();
         matches!(admitted, Admitted::Bundle(it) if matches!(it[0], Disposition::KeySet | Disposition::Sequenced { .. }))
     }
 
@@ -64,7 +67,8 @@ impl Venue {
     }
 
     fn pays(&mut self, key: &str) -> bool {
-        let payment = json::parse(br#"{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}"#, Some(BrokerId(7)));
+        let payment =
+            json::parse(br#"{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}"#, Some(BrokerId(7)));
         let transactions = [payment.unwrap()].iter().collect();
         self.takes(Request::Submit { reference: None, transactions, recall: None }, key)
     }
@@ -124,7 +128,8 @@ fn revoking_any_key_of_a_family_ends_all_of_it_through_later_recoveries() {
 }
 
 #[test]
-fn a_hold_lasts_through_later_recoveries_until_the_venue_approves_and_each_new_doubt_needs_another_approval() {
+fn a_hold_lasts_through_later_recoveries_until_the_venue_approves_and_each_new_doubt_needs_another_approval()
+{
     let mut venue = Venue::default();
     for _ in 0..2 {
         venue.recover(Loss::Revocations);

@@ -73,18 +73,7 @@ impl Remains {
     pub(crate) fn new(origin: Origin) -> Self {
         let (batches, start, end, flaws, beyond_end, last_sign, checkpoints, parts, cursor) =
             Default::default();
-        Self {
-            batches,
-            start,
-            end,
-            flaws,
-            beyond_end,
-            last_sign,
-            checkpoints,
-            parts,
-            origin,
-            cursor,
-        }
+        Self { batches, start, end, flaws, beyond_end, last_sign, checkpoints, parts, origin, cursor }
     }
 
     /// Reads through the folder of an archive that is not running.

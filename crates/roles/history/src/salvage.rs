@@ -59,8 +59,7 @@ impl Tables {
             objects.iter().filter_map(|object| first_of(&object.key)).filter(|first| first.0 > 0).collect();
         let (last, last_intact, holes) = Default::default();
         let strict = ParquetFiles::new(store.for_reading(store.generation()));
-        let mut tables =
-            Self { files, strict, firsts, last, last_intact, holes, last_sign };
+        let mut tables = Self { files, strict, firsts, last, last_intact, holes, last_sign };
         for &first in tables.firsts.iter().rev() {
             let Some(file) = if_intact(transactions::open(&tables.files, first))? else { continue };
             let last = Seq(first.0 + file.row_count() - 1);

@@ -96,8 +96,11 @@ pub async fn maintain(link: usize, shared: Arc<Shared>, events: mpsc::Sender<(us
     let sessions = async {
         loop {
             let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
-            match timeout(CLIENT_ATTEMPT_TIMEOUT, rpc.session(with_key(ReceiverStream::new(queue), &shared.key())))
-                .await
+            match timeout(
+                CLIENT_ATTEMPT_TIMEOUT,
+                rpc.session(with_key(ReceiverStream::new(queue), &shared.key())),
+            )
+            .await
             {
                 Ok(Ok(response)) => {
                     let mut messages = shared.open(response);

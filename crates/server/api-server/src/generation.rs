@@ -34,7 +34,9 @@ impl Generation {
 
     /// Fails unless the transactions up to `last_seen` are still those of the generation with this name.
     pub async fn ensure_kept(&self, name: &str, last_seen: u64, check: &KeyCheck) -> Result<(), Failure> {
-        let name = name.parse().map_err(|_| Code::Malformed.because("`generation` must be 32 hexadecimal digits"))?;
+        let name = name
+            .parse()
+            .map_err(|_| Code::Malformed.because("`generation` must be 32 hexadecimal digits"))?;
         let kept_through = match self.recoveries.kept_since(name) {
             Some(kept_through) => kept_through,
             // It may be a later generation than this gateway's own, unless that is still committing.

@@ -47,7 +47,9 @@ impl KeyCheck {
 
     /// Returns once the gateway knows every key that was confirmed before now. A failure says what is `unknown`.
     pub async fn catch_up(&self, unknown: &str) -> Result<(), Failure> {
-        let unsure = |why| Code::Unavailable.because(format_args!("this gateway does not know this {unknown}, but {why}"));
+        let unsure = |why| {
+            Code::Unavailable.because(format_args!("this gateway does not know this {unknown}, but {why}"))
+        };
         let _place = self.waiters.try_acquire().map_err(|_| unsure("has too many to check"))?;
         let (now, mut sure_as_of) = (Some(Instant::now()), self.sure_as_of.subscribe());
         self.wanted.notify_one();

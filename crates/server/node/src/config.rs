@@ -296,7 +296,8 @@ impl Config {
     /// The keys that are in no log.
     pub(crate) fn keys(&self) -> anyhow::Result<Keyring> {
         ensure!(
-            !matches!(self.name.role, Role::Gateway | Role::Resolver) || recoveries_hash(&self.recoveries) == self.recoveries_hash,
+            !matches!(self.name.role, Role::Gateway | Role::Resolver)
+                || recoveries_hash(&self.recoveries) == self.recoveries_hash,
             "[[recoveries]] are not as `keelhaul recover` wrote them: take a fresh copy, and change keys with `keelhaul keys`"
         );
         Ok(self.recoveries.initial_keys(self.original_keys()?))

@@ -56,13 +56,26 @@ pub(crate) struct OldKeys {
 impl OldKeys {
     /// `stored` are the recoveries that the store lists.
     pub fn new(plan: &KeyPlan, stored: &Recoveries, lacks_recovery: bool, has_whole_backup: bool) -> Self {
-        let recoveries = if plan.recoveries.0.starts_with(&stored.0) { &plan.recoveries } else { stored }.clone();
+        let recoveries =
+            if plan.recoveries.0.starts_with(&stored.0) { &plan.recoveries } else { stored }.clone();
         let authorizer = Authorizer::new(recoveries.initial_keys(plan.original.clone()));
-        Self { plan: plan.clone(), recoveries, authorizer, lacks_recovery, has_whole_backup, latest_epoch: Epoch(0) }
+        Self {
+            plan: plan.clone(),
+            recoveries,
+            authorizer,
+            lacks_recovery,
+            has_whole_backup,
+            latest_epoch: Epoch(0),
+        }
     }
 
     /// Holds a bundle from a sequencer's log to its keys, as the resolvers did.
-    pub fn authorize(&self, bundle: &mut Bundle, submitters: &[Submitter], registry: &Registry) -> anyhow::Result<()> {
+    pub fn authorize(
+        &self,
+        bundle: &mut Bundle,
+        submitters: &[Submitter],
+        registry: &Registry,
+    ) -> anyhow::Result<()> {
         let epoch = self.recoveries.key_epoch();
         ensure!(
             !self.lacks_recovery || bundle.key_proofs.iter().all(|proof| proof.epoch() <= epoch),
@@ -77,7 +90,11 @@ impl OldKeys {
     pub fn judge(&mut self, registry: &Registry, &Kept { has_gap, is_end_known, .. }: &Kept) -> Loss {
         self.latest_epoch = registry.keys().iter().map(|(id, _)| Epoch::of_id(id)).max().unwrap_or_default();
         let has_secrets = self.plan.recoveries.first_keys() == self.recoveries.first_keys();
-        if self.plan.doubts_store || self.lacks_recovery || has_gap || !(is_end_known || self.has_whole_backup) {
+        if self.plan.doubts_store
+            || self.lacks_recovery
+            || has_gap
+            || !(is_end_known || self.has_whole_backup)
+        {
             Loss::Revocations
         } else if is_end_known && has_secrets && self.latest_epoch <= self.recoveries.key_epoch() {
             Loss::Nothing
@@ -97,7 +114,9 @@ impl OldKeys {
 
         let epoch = Epoch(list.len() as u16 + 1);
         let brokers = self.plan.original.values().filter(|_| kept.may_have_lost > Loss::Nothing);
-        let key_of = |broker: u16| (broker, epoch.key(blake3::keyed_hash(&self.plan.seed, &broker.to_le_bytes()).into()));
+        let key_of = |broker: u16| {
+            (broker, epoch.key(blake3::keyed_hash(&self.plan.seed, &broker.to_le_bytes()).into()))
+        };
         let secrets = brokers.map(|grant| key_of(grant.broker.0)).collect();
         list.push(Recovery {
             generation: Some(name),

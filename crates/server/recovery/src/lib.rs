@@ -127,8 +127,7 @@ impl Rehearsal {
 /// Rebuilds the venue in memory and checks it. It changes nothing, and may run beside a live venue.
 pub fn rehearse(sources: &mut Sources) -> Rehearsal {
     let mut report = Report::default();
-    let rebuild =
-        |mut survey: Survey| Ok((survey.lineage.generation, survey.rebuild(None, None)?));
+    let rebuild = |mut survey: Survey| Ok((survey.lineage.generation, survey.rebuild(None, None)?));
     let found = Predecessor::find(sources);
     let rebuilt = Survey::take(sources, &mut report).and_then(rebuild);
     match &rebuilt {

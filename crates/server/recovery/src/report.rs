@@ -2,7 +2,10 @@
 
 use std::fmt;
 
-use keelhaul_protocol::{log::{Reference, Request}, recoveries::Loss};
+use keelhaul_protocol::{
+    log::{Reference, Request},
+    recoveries::Loss,
+};
 use serde::Serialize;
 
 /// What was found, and what would be kept or why nothing can be.
@@ -192,7 +195,9 @@ impl fmt::Display for Kept {
         }
         let keys = match self.may_have_lost {
             Loss::Nothing => "Nothing is lost, so the API keys stay as they are.",
-            Loss::Tail => "The recovery voids every API key. cluster.json then has new ones, and brokers can renew their own.",
+            Loss::Tail => {
+                "The recovery voids every API key. cluster.json then has new ones, and brokers can renew their own."
+            }
             Loss::Revocations => {
                 "The recovery voids every API key, and cluster.json then has new ones. A revocation may be lost, so brokers can \
                  renew their own only once you have checked `keelhaul keys list` and run `keelhaul keys approve`."

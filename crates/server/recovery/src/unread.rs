@@ -43,7 +43,9 @@ impl Survey<'_> {
             // The pass would have failed if it had asked for its rows.
             Some(FileRole::Settled) => None,
             _ if is_beyond_end && !kept.is_end_known => Some("it may hold later transactions"),
-            _ if kept.has_gap || !kept.bridged.is_empty() => Some("it may hold what a gap in the history lacks"),
+            _ if kept.has_gap || !kept.bridged.is_empty() => {
+                Some("it may hold what a gap in the history lacks")
+            }
             Some(FileRole::BeyondEnd | FileRole::Manifest) => {
                 (!is_movable).then_some("no more history could be stored without it")
             }

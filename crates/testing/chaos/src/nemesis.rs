@@ -109,7 +109,13 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Ends one fault's present phase, and begins its next.
-    fn next_phase(&mut self, faults: &mut [ActiveFault], place: usize, start: Instant, load: &Load) -> anyhow::Result<()> {
+    fn next_phase(
+        &mut self,
+        faults: &mut [ActiveFault],
+        place: usize,
+        start: Instant,
+        load: &Load,
+    ) -> anyhow::Result<()> {
         let is_first = faults[place].in_force.take().is_none();
         if faults[place].coming.front().is_some_and(|phase| phase.awaits_health) {
             self.enforce(faults)?;

@@ -180,7 +180,12 @@ impl Cluster {
             Compression { has_thread: false, segment_bytes: Some(scenario.poster_segment_bytes) };
         match id.role {
             Role::Gateway => {
-                let gateway = Gateway::new(id, topology, scenario.gateway.clone(), self.keys.recoveries.initial_keys(original_keys()));
+                let gateway = Gateway::new(
+                    id,
+                    topology,
+                    scenario.gateway.clone(),
+                    self.keys.recoveries.initial_keys(original_keys()),
+                );
                 world.start(
                     id,
                     GatewayHost { gateway, connection: self.connections.entry(id).or_default().clone() },
@@ -193,7 +198,13 @@ impl Cluster {
             }
             Role::Resolver => world.start(
                 id,
-                Resolver::new(id, topology, scenario.resolver, self.keys.recoveries.initial_keys(original_keys()), scenario.workers(id)),
+                Resolver::new(
+                    id,
+                    topology,
+                    scenario.resolver,
+                    self.keys.recoveries.initial_keys(original_keys()),
+                    scenario.workers(id),
+                ),
             ),
             Role::Executor => world.start(id, Executor::new(id, topology)),
             Role::Archive => {
@@ -237,7 +248,9 @@ impl Cluster {
 
     /// Hands a call to a gateway. `None` if it is down, and otherwise whether it is running.
     pub fn call(&mut self, gateway: NodeId, call_id: CallId, mut call: Call) -> Option<bool> {
-        if let Call::Submit(keelhaul_gateway::Submission { key, .. }) | Call::SetKey { author: key, .. } | Call::FileRun(_, key) = &mut call
+        if let Call::Submit(keelhaul_gateway::Submission { key, .. })
+        | Call::SetKey { author: key, .. }
+        | Call::FileRun(_, key) = &mut call
             && *key == venue_key()
         {
             *key = self.keys.secrets.get(&0).map_or(*key, |secret| KeyProof::of(secret));

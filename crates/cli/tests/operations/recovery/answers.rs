@@ -227,7 +227,7 @@ fn files_of_a_history_that_was_given_up_give_no_statement_when_they_come_back() 
 }
 
 #[test]
-fn the_copy_of_a_revocation_is_mended_and_no_recovery_passes_over_one_that_is_lost() {
+fn a_revocation_in_a_hole_of_the_backup_holds_though_the_venue_approves_the_keys_unseen() {
     let venue = Venue::new();
     let desk = Desk::open(&venue);
     let Connection { client, threads } = &desk.connection;
@@ -239,31 +239,13 @@ fn the_copy_of_a_revocation_is_mended_and_no_recovery_passes_over_one_that_is_lo
         desk.settle(&desk.pay(1, json!({"id": new_id()}), &[1]));
     };
     let hole = gained(&venue, "store/backup/0/pieces", || revoke(7));
-    until("it has a copy", || {
-        venue.path("store/keys").exists() && !paths_under(&venue.path("store/keys")).is_empty()
-    });
-    let copy = paths_under(&venue.path("store/keys")).remove(0);
-    let intact = fs::read(&copy).unwrap();
-    fs::write(&copy, "rubbish").unwrap();
-    until("it is mended", || fs::read(&copy).unwrap() == intact);
     revoke(8);
-    until("that has a copy too", || paths_under(&venue.path("store/keys")).len() == 2);
+    let keys = desk.cluster.manifest().keys;
     drop(desk);
     venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
-    hole.iter().chain([&copy]).try_for_each(fs::remove_file).unwrap();
+    hole.iter().try_for_each(fs::remove_file).unwrap();
 
-    // Each of these shows the loss by itself.
-    let witnesses = ["backup", "keys", "transactions"];
-    for witness in witnesses {
-        let others = || witnesses.into_iter().filter(|&it| it != witness);
-        let places = |name: &str| (venue.path("store").join(name), venue.path(name));
-        others().map(places).try_for_each(|(home, aside)| fs::rename(home, aside)).unwrap();
-        assert!(venue.recovery_fails().contains("of the 2 keys that were revoked"), "{witness}");
-        others().map(places).try_for_each(|(home, aside)| fs::rename(aside, home)).unwrap();
-    }
-    let report = recover(&venue.dir, " --confirm --take-over --accept-lost-revocations");
-    assert_eq!(condition(&report, "keys"), "damaged");
+    assert_eq!(venue.recover()["may_have_lost"], "revocations");
     let desk = Desk::resume(&venue);
-    until("the other stays revoked", || desk.ask(8, "status", None)["error"]["code"] == "unauthenticated");
-    until("the loss is accepted for good", || condition(&recover(&venue.dir, ""), "keys") == "whole");
+    assert_eq!([7, 8, 9].map(|broker| works(&desk.connection, &keys[&broker])), [false, false, true]);
 }

@@ -1,7 +1,6 @@
 //! A backup that has holes, or objects that do not belong in it.
 
 use keelhaul_clearing::{BrokerId, files::write_transaction};
-use keelhaul_client::Code;
 use keelhaul_protocol::{RequestId, Timestamp};
 use serde_json::json;
 
@@ -13,13 +12,6 @@ fn files(venue: &Venue, folder: &str) -> Vec<PathBuf> {
     let mut paths = paths_under(&venue.path(folder));
     paths.retain(|path| !path.to_string_lossy().contains('#'));
     paths
-}
-
-fn works(connection: &Connection, key: &str) -> bool {
-    match connection.threads.block_on(connection.client.with_key(key).stream_next("any")) {
-        Err(failure) if failure.code == Code::Unauthenticated => false,
-        answer => answer.map(|_| true).unwrap(),
-    }
 }
 
 /// Sends a transaction under an id, until the gateway knows what to say, or says that it cannot know.
@@ -201,7 +193,7 @@ fn a_store_that_has_lost_everything_is_made_again_from_the_ledger_and_the_archiv
     drop(cluster);
     let LastWords { acknowledged, .. } = venue.trade_and_die();
     fs::remove_file(venue.path("data/archive-2/disk/history-00000000000000000000")).unwrap();
-    for folder in ["backup", "snapshots", "transactions", "legs", "index", "keys"] {
+    for folder in ["backup", "snapshots", "transactions", "legs", "index"] {
         fs::remove_dir_all(venue.path("store").join(folder)).unwrap();
     }
     venue.destroy(&["archive-0", "archive-1"]);
@@ -228,14 +220,10 @@ fn a_key_cannot_be_planted_in_a_snapshots_registry() {
     }
     let [own, forged] = [&venue, &forger].map(|each| files(each, "store/backup/1/registry").remove(0));
     fs::copy(&forged, own.with_file_name(forged.file_name().unwrap())).unwrap();
-    files(&forger, "store/keys").iter().for_each(|key| copy(key, &venue.path("store/keys")));
     // Nor can a generation be made up, whose backup would then seem to be lost.
     fs::write(venue.path("store/generations/9"), "").unwrap();
     let report = recover(&venue.dir, "");
-    assert_eq!(
-        ["backup", "snapshots", "keys"].map(|it| condition(&report, it)),
-        ["whole", "whole", "damaged"]
-    );
+    assert_eq!(["backup", "snapshots"].map(|it| condition(&report, it)), ["whole", "whole"]);
     fs::copy(&forged, &own).unwrap();
 
     let report = venue.recover();

@@ -16,7 +16,11 @@ struct Api {
 impl Api {
     fn of(venue: &Venue) -> Self {
         let cluster = venue.start();
-        Self { connection: Connection::new(&cluster.manifest()), manifest: cluster.manifest(), _cluster: cluster }
+        Self {
+            connection: Connection::new(&cluster.manifest()),
+            manifest: cluster.manifest(),
+            _cluster: cluster,
+        }
     }
 
     fn key(&self, broker: u16) -> String {
@@ -26,10 +30,12 @@ impl Api {
     /// The answer's body, with its `status` and its `header`.
     fn ask_once(&self, key: &str, method: Method, path: &str, body: &Value) -> Value {
         self.connection.threads.block_on(async {
-            let request = reqwest::Client::new().request(method, format!("{}/v1/{path}", self.manifest.gateways[0]));
+            let request =
+                reqwest::Client::new().request(method, format!("{}/v1/{path}", self.manifest.gateways[0]));
             let request = if body.is_null() { request } else { request.json(body) };
             let response = request.bearer_auth(key).send().await.unwrap();
-            let (status, header) = (response.status().as_u16(), response.headers()["keelhaul-generation"].clone());
+            let (status, header) =
+                (response.status().as_u16(), response.headers()["keelhaul-generation"].clone());
             let mut answer: Value = response.json().await.unwrap();
             (answer["status"], answer["header"]) = (status.into(), header.to_str().unwrap().into());
             answer
@@ -39,7 +45,9 @@ impl Api {
     fn ask(&self, key: &str, method: Method, path: &str, body: Value) -> Value {
         let mut answers = (0..100).map(|_| self.ask_once(key, method.clone(), path, &body));
         let is_passing = |answer: &Value| answer["status"].as_u64() > Some(500);
-        answers.find(|answer| is_passing(answer).then(|| thread::sleep(Duration::from_millis(200))).is_none()).unwrap()
+        answers
+            .find(|answer| is_passing(answer).then(|| thread::sleep(Duration::from_millis(200))).is_none())
+            .unwrap()
     }
 
     fn get(&self, key: &str, path: &str) -> Value {
@@ -66,7 +74,8 @@ impl Api {
     #[track_caller]
     fn assert_recovered(&self, answer: Value, kept_through: u64) {
         let Value::Object(error) = &answer["error"] else { panic!("{answer}") };
-        let said = json!([answer["status"], error["code"], error.get("generation"), error.get("kept_through")]);
+        let said =
+            json!([answer["status"], error["code"], error.get("generation"), error.get("kept_through")]);
         assert_eq!(said, json!([409, "recovered", self.generation(), kept_through.to_string()]));
     }
 
@@ -93,7 +102,8 @@ fn older_keys_get_recovered_and_those_that_were_in_force_renew_through_two_recov
     let api = Api::of(&venue);
     let [own, prompt, absent] = [0, 7, 8].map(|broker| api.key(broker));
     let limited = api.add(json!({"broker": 7, "read_only": true, "valid_for_seconds": 86_400}));
-    let [revoked, expired] = [None, Some(1)].map(|life| api.add(json!({"broker": 9, "valid_for_seconds": life})));
+    let [revoked, expired] =
+        [None, Some(1)].map(|life| api.add(json!({"broker": 9, "valid_for_seconds": life})));
     api.revoke(&revoked);
     thread::sleep(Duration::from_secs(1));
     let first_cut = api.trade_and_stop(&venue);
@@ -109,19 +119,27 @@ fn older_keys_get_recovered_and_those_that_were_in_force_renew_through_two_recov
     let refused = [own, api.key(7), text(&revoked["key"]), text(&expired["key"])];
     assert_eq!(refused.map(|key| api.renew(&key)["status"].clone()), [403, 403, 401, 401]);
     let renewed = api.renew(&text(&limited["key"]));
-    assert!(["broker", "read_only", "expires"].iter().all(|term| renewed[term] == limited[term]), "{renewed}");
+    assert!(
+        ["broker", "read_only", "expires"].iter().all(|term| renewed[term] == limited[term]),
+        "{renewed}"
+    );
     assert_eq!(api.renew(&text(&limited["key"])), renewed);
     assert_eq!(api.get(&text(&renewed["key"]), "status")["broker"], 7);
     // The venue may know only the older key's id.
     api.revoke(&limited);
     assert_eq!(api.get(&text(&renewed["key"]), "status")["status"], 401);
-    let printed = keelhaul(&venue.dir, &format!("keys renew {} --key {prompt} --cluster cluster.json", api.generation()));
+    let printed = keelhaul(
+        &venue.dir,
+        &format!("keys renew {} --key {prompt} --cluster cluster.json", api.generation()),
+    );
     let (second, from_file) = (printed.trim_end().rsplit(' ').next().unwrap(), api.key(5));
     let second_cut = api.trade_and_stop(&venue);
     lose_every_disk(&venue);
 
     let api = Api::of(&venue);
-    for (key, cut) in [(&*absent, first_cut), (&prompt, first_cut), (second, second_cut), (&from_file, second_cut)] {
+    for (key, cut) in
+        [(&*absent, first_cut), (&prompt, first_cut), (second, second_cut), (&from_file, second_cut)]
+    {
         api.assert_recovered(api.get(key, "status"), cut);
         assert_eq!(api.get(&text(&api.renew(key)["key"]), "status")["status"], 200);
     }
@@ -162,7 +180,10 @@ fn while_the_store_is_away_no_revocation_is_confirmed_and_positions_from_then_ge
     venue.submit(&api.connection, 5);
     let path = format!("keys/{}", text(&stolen["id"]));
     for _ in 0..2 {
-        assert_eq!(api.ask_once(&api.key(0), Method::DELETE, &path, &Value::Null)["error"]["code"], "outcome_unknown");
+        assert_eq!(
+            api.ask_once(&api.key(0), Method::DELETE, &path, &Value::Null)["error"]["code"],
+            "outcome_unknown"
+        );
         assert_eq!(api.get(&text(&stolen["key"]), "status")["status"], 401);
     }
     drop(api);
@@ -174,16 +195,22 @@ fn while_the_store_is_away_no_revocation_is_confirmed_and_positions_from_then_ge
     let (key, present, foreign) = (api.key(0), api.generation(), "f".repeat(32));
     for path in ["log", "feed/next", "accounts/1/statement"] {
         let read = |from: u64, name: &str| api.get(&key, &format!("{path}?from={from}&generation={name}"));
-        assert!([read(3_001, &first), read(3_006, &present)].iter().all(|answer| answer["status"] == 200), "{path}");
+        assert!(
+            [read(3_001, &first), read(3_006, &present)].iter().all(|answer| answer["status"] == 200),
+            "{path}"
+        );
         api.assert_recovered(read(3_002, &first), 3_000);
         api.assert_recovered(read(2, &foreign), 0);
         assert_eq!(read(1, "1")["error"]["code"], "malformed");
     }
-    let query = |seq: u64| api.ask(&key, Method::POST, "query", json!({"accounts": [], "min_seq": seq, "generation": first}));
+    let query = |seq: u64| {
+        api.ask(&key, Method::POST, "query", json!({"accounts": [], "min_seq": seq, "generation": first}))
+    };
     assert_eq!(query(3_000)["status"], 200);
     api.assert_recovered(query(3_001), 3_000);
     for (last_event, status) in [("3000", 200), ("3001", 409)] {
-        let feed = reqwest::Client::new().get(format!("{}/v1/feed?generation={first}", api.manifest.gateways[0]));
+        let feed =
+            reqwest::Client::new().get(format!("{}/v1/feed?generation={first}", api.manifest.gateways[0]));
         let feed = feed.bearer_auth(&key).header("Last-Event-ID", last_event);
         assert_eq!(api.connection.threads.block_on(async { feed.send().await.unwrap().status() }), status);
     }
@@ -209,7 +236,10 @@ fn keys_await_the_venues_approval_whenever_a_confirmed_revocation_may_be_lost() 
         venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
         fs::remove_dir_all(venue.path("store")).unwrap();
         fs::rename(venue.path("earlier"), venue.path("store")).unwrap();
-        assert_eq!(recover(&venue.dir, &format!(" --confirm --take-over{flag}"))["may_have_lost"], "revocations");
+        assert_eq!(
+            recover(&venue.dir, &format!(" --confirm --take-over{flag}"))["may_have_lost"],
+            "revocations"
+        );
         // A recovery that has no doubt of its own must not end that one's.
         Api::of(&venue).trade_and_stop(&venue);
         assert_eq!(lose_every_disk(&venue)["may_have_lost"], "tail");
@@ -222,7 +252,10 @@ fn keys_await_the_venues_approval_whenever_a_confirmed_revocation_may_be_lost() 
         if listed.contains(&text(&stolen["id"])) {
             api.revoke(&stolen);
         }
-        assert_eq!(keelhaul(&venue.dir, "keys approve --cluster cluster.json").trim(), "400 keys can be renewed.");
+        assert_eq!(
+            keelhaul(&venue.dir, "keys approve --cluster cluster.json").trim(),
+            "400 keys can be renewed."
+        );
         assert_eq!([honest, text(&stolen["key"])].map(|key| api.renew(&key)["status"].clone()), [200, 401]);
     }
 }

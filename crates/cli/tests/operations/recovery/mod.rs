@@ -21,7 +21,7 @@ use std::{
 };
 
 use keelhaul_clearing::{Outcome, Seq, Transaction};
-use keelhaul_client::Client;
+use keelhaul_client::{Client, Code, Failure};
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_state::Serial;
 use keelhaul_workload::{Params, Workload};
@@ -190,6 +190,18 @@ fn await_settlement(connection: &Connection, last: u64) {
     until("all is final and stored", || {
         connection.status().r#final().min(connection.status().stored) == last
     });
+}
+
+/// Whether a key works, or can be renewed once the venue has approved whatever is listed.
+fn works(Connection { client, threads }: &Connection, key: &str) -> bool {
+    threads.block_on(async {
+        let mut answer = client.with_key(key).stream_next("any").await.map(drop);
+        if let Err(Failure { recovered: Some(recovered), .. }) = answer {
+            client.approve_keys(&recovered.generation).await.unwrap();
+            answer = client.with_key(key).renew_key(&recovered.generation).await.map(drop);
+        }
+        answer.map_err(|failure| assert_eq!(failure.code, Code::Unauthenticated, "{failure}")).is_ok()
+    })
 }
 
 fn copy(from: &Path, to: &Path) {

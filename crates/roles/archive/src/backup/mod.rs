@@ -38,8 +38,7 @@ use keelhaul_store::VenueStore;
 
 pub(crate) use self::refill::{Refill, Refilled};
 use self::{
-    check::BackupChecker, snapshot_uploader::SnapshotUploader, uploader::Uploader,
-    writes::WritesUploader,
+    check::BackupChecker, snapshot_uploader::SnapshotUploader, uploader::Uploader, writes::WritesUploader,
 };
 pub use self::{rewrite::NewBackup, salvage::check_snapshots};
 use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Storage};

@@ -19,14 +19,18 @@ async fn show(rig: &Rig, key: &str) -> JoinHandle<Code> {
 
 async fn next_barrier(rig: &mut Rig) -> impl FnOnce(u64) + use<> {
     let queued = rig.calls.recv().await.unwrap();
-    let (Call::Barrier, Ticket::Call(reply, _)) = (queued.call, queued.ticket) else { panic!("it is no barrier") };
+    let (Call::Barrier, Ticket::Call(reply, _)) = (queued.call, queued.ticket) else {
+        panic!("it is no barrier")
+    };
     |index| _ = reply.send(Ok(Reply::Reached(Seq(0), LogIndex(index))))
 }
 
 fn learn(rig: &Rig, key: Option<&str>, through: u64) {
     let keys = key.map(|key| (KeyProof::of(key).key_id(), KeyGrant::full(BrokerId(1))));
     rig.keyring.send_replace(Some(Arc::new(keys.into_iter().collect())));
-    rig.service.key_check().publish(KeyProgress { known_through: LogIndex(through), ..KeyProgress::default() });
+    rig.service
+        .key_check()
+        .publish(KeyProgress { known_through: LogIndex(through), ..KeyProgress::default() });
 }
 
 #[tokio::test]

@@ -35,18 +35,12 @@ const LEDGERS_MUST_RUN: &str =
     "the base ledger must record the recovery, and does not answer: start the ledgers";
 
 /// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
-pub fn rehearse(
-    dir: &Path,
-    doubts_store: bool,
-    ids_made_by: Option<Timestamp>,
-) -> anyhow::Result<Report> {
+pub fn rehearse(dir: &Path, doubts_store: bool, ids_made_by: Option<Timestamp>) -> anyhow::Result<Report> {
     let plan = Plan::open_existing(dir)?;
     let mut survivors = Survivors::find(&plan)?;
     let mut ledger = ledger::open(&plan, &mut survivors, Instant::now())?;
-    let (mut sources, others) = (
-        gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, ids_made_by)?,
-        survivors.others,
-    );
+    let (mut sources, others) =
+        (gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, ids_made_by)?, survivors.others);
     let mut report = with_others(keelhaul_recovery::rehearse(&mut sources).report, &others);
     folders::heed_unreadable(&others, &mut report);
     report.warnings.extend((sources.ledger.is_stopped() && !plan.is_local).then(|| LEDGERS_MUST_RUN.into()));
@@ -72,10 +66,8 @@ pub fn recover(
     }
     let began_at = Instant::now();
     let (mut ledger, mut on_own_folders) = (ledger::open(&plan, &mut survivors, began_at)?, None);
-    let (mut sources, others) = (
-        gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, ids_made_by)?,
-        survivors.others,
-    );
+    let (mut sources, others) =
+        (gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, ids_made_by)?, survivors.others);
     let mut rehearsal = keelhaul_recovery::rehearse(&mut sources);
     folders::heed_unreadable(&others, &mut rehearsal.report);
     if rehearsal.report.refusal.is_some() {
@@ -140,7 +132,12 @@ fn gather<'a>(
         ledger,
         folders,
         sequencer_count: plan.nodes(Role::Sequencer).count(),
-        keys: KeyPlan { original: plan.config(resolver).original_keys()?, recoveries: plan.recoveries.clone(), seed: rand::random(), doubts_store },
+        keys: KeyPlan {
+            original: plan.config(resolver).original_keys()?,
+            recoveries: plan.recoveries.clone(),
+            seed: rand::random(),
+            doubts_store,
+        },
         slot: archive.topology().slot,
         signing_key: SigningKey::derive(&archive.store_owner()?.key),
         successor: GenerationName(rand::random()),

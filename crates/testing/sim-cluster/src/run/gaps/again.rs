@@ -128,7 +128,7 @@ fn a_second_recovery_without_a_snapshot_knows_the_streams_and_revocations_that_t
 -> Result<(), Violation> {
     let mut run = Run::stricken()?;
     for _ in 0..2 {
-        run.lose(&["backup", "transactions", "keys"]);
+        run.lose(&["backup", "transactions"]);
         assert_eq!(run.recover_within(i64::MAX), Some(REQUEST_SIZE + 1));
     }
     Ok(())

@@ -283,6 +283,8 @@ fn what_one_broker_has_closed_in_a_false_future_leaves_the_others_their_ids_afte
         let text = br#"{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}"#;
         let transactions = [json::parse(text, Some(broker)).unwrap()].into_iter().collect();
         let reference = Some(Reference::Id(broker, RequestId::new(run.true_time(), 0)));
+        let (author, key) = (key, KeyProof::of(&run.cluster.keys.recoveries.renewed("another")));
+        run.cluster.call_and_wait(Call::SetKey { key: key.key_id(), grant, author })?;
         let fresh = Submission { key, broker, reference, transactions, wants_legs: false };
         assert_eq!(run.try_one(fresh), Ok(()), "{step} {is_trading}");
         if is_trading {

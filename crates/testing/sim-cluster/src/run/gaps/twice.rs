@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use keelhaul_archive::Remains;
 use keelhaul_protocol::{
     file_runs::{FileRun, RunChange},
-    keys::KeyGrant,
+    keys::{KeyGrant, KeyProof},
     log::StreamId,
 };
 use keelhaul_sequencing::Registry;
@@ -58,8 +58,9 @@ impl Story {
                 let expires = Some(Timestamp(self.time(run) + pick(&mut run.rng, &[HOUR, 1_000 * HOUR])));
                 let grant =
                     run.rng.random_bool(0.7).then_some(KeyGrant { expires, ..KeyGrant::full(BrokerId(1)) });
+                let epoch = run.cluster.keys.recoveries.key_epoch();
                 run.cluster.call_and_wait(Call::SetKey {
-                    key: [run.rng.random_range(1..9); 32],
+                    key: KeyProof::of(&epoch.key([run.rng.random_range(1..9); 32])).key_id(),
                     grant,
                     author,
                 })?;
