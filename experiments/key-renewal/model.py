@@ -200,7 +200,7 @@ def explore(name: str, start: State, is_goal: Callable[[State, str], bool]) -> b
                 queue.append(after)
 
     def story(state: State) -> list[str]:
-        parent = parents[state]
+        parent: tuple[State, str] | None = parents[state]
         return [*story(parent[0]), parent[1]] if parent else []
 
     print(f"{name}: {len(parents)} states, {len(found)} faults", flush=True)
