@@ -199,13 +199,12 @@ def explore(name: str, start: State, is_goal: Callable[[State, str], bool]) -> b
                 parents[after] = (state, step)
                 queue.append(after)
 
-    def story(state: State) -> list[str]:
-        parent: tuple[State, str] | None = parents[state]
-        return [*story(parent[0]), parent[1]] if parent else []
-
     print(f"{name}: {len(parents)} states, {len(found)} faults", flush=True)
     for fault, state in found.items():
-        print(f"    {fault}: {'; '.join(story(state))}")
+        story: list[str] = []
+        while parent := parents[state]:
+            state, story = parent[0], [parent[1], *story]
+        print(f"    {fault}: {'; '.join(story)}")
     return reaches_goal and not found
 
 
