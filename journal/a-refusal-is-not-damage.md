@@ -85,6 +85,9 @@ No object's bytes may vanish, nothing may count as damaged, and a recovery must 
 The first sweep failed at call 728 of 1,581. The answer to the creation of the owner's mark was lost, the retry found the mark, and `recover` took itself for a rival. The mark now holds a random number for that moment.
 We had thought of retries as harmless, and a conditional write is the one call for which they are not.
 
+We first had *any* unreadable object stop a recovery that met a gap. Of 300 seeds, 49 and 174 then failed: an old snapshot lay on a bad sector, and nothing mends one that a newer has replaced.
+So the rule now passes over what is known not to fill a gap, and still stops at everything else.
+
 ## What stays
 
 - A server that answers a read with status 200 and the same wrong bytes every time has damaged the object, as far as anyone can tell.

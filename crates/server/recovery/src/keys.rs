@@ -82,7 +82,7 @@ impl OldKeys {
             "the sequencers' logs hold requests with keys that a later recovery made; use that recovery's plan.json, or put \
              generations/ back in the store"
         );
-        self.authorizer.authorize(bundle, &submitters, registry);
+        self.authorizer.authorize(bundle, submitters, registry);
         Ok(())
     }
 

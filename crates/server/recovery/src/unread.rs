@@ -39,11 +39,13 @@ impl Survey<'_> {
         let role = self.tables.role_of(key);
         let is_beyond_end = role == Some(FileRole::BeyondEnd)
             || self.archives[0].1.beyond_end.iter().any(|inner| key.ends_with(inner));
+        let may_fill_gap = role != Some(FileRole::Manifest)
+            && self.archives[0].1.may_fill_gap(key, keelhaul_clearing::Seq(kept.executed_after));
         match role {
             // The pass would have failed if it had asked for its rows.
             Some(FileRole::Settled) => None,
             _ if is_beyond_end && !kept.is_end_known => Some("it may hold later transactions"),
-            _ if kept.has_gap || !kept.bridged.is_empty() => {
+            _ if may_fill_gap && (kept.has_gap || !kept.bridged.is_empty()) => {
                 Some("it may hold what a gap in the history lacks")
             }
             Some(FileRole::BeyondEnd | FileRole::Manifest) => {

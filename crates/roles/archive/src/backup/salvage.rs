@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{archive::ArchiveFile, log::LogIndex};
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
 
@@ -129,6 +130,24 @@ fn survey_writes(backup: &dyn Store, remains: &mut Remains) -> io::Result<()> {
     Ok(())
 }
 
+impl Remains {
+    /// Whether an object may help to follow the log after a transaction. Those that are known not to are the writes, the
+    /// marks of the start, the auditors' manifests, and all of a snapshot that a later one up to there has replaced.
+    pub fn may_fill_gap(&self, key: &str, after: Seq) -> bool {
+        let earlier = self.checkpoints.iter().filter(|it| it.seq <= after);
+        let newest = earlier.max_by_key(|it| it.index).copied().unwrap_or_default();
+        let is_before = |name: &str, limit| {
+            name.split('-').next().and_then(|it| it.parse().ok()).is_some_and(|it: u64| it < limit)
+        };
+        match Vec::from_iter(key.split('/'))[..] {
+            ["backup", _, "writes" | "start", _] | ["snapshots", "manifests", ..] => false,
+            ["backup", _, "snapshots" | "registry", name] => !is_before(name, newest.index.0),
+            ["snapshots", "parts", batch, _] => !is_before(batch, newest.batch.0),
+            _ => true,
+        }
+    }
+}
+
 pub(crate) fn download_snapshot(
     store: &VenueStore,
     index: LogIndex,
@@ -154,4 +173,24 @@ pub fn check_snapshots(store: &VenueStore) -> io::Result<Vec<String>> {
     // A live venue may have pruned some meanwhile.
     let listed = Snapshot::list(&*backup)?.into_iter().filter(|index| damaged.contains(index));
     Ok(listed.map(|index| format!("the one at entry {} is damaged", index.0)).collect())
+}
+
+#[test]
+fn a_snapshot_may_fill_a_gap_unless_a_later_one_precedes_the_gap() {
+    use keelhaul_protocol::{archive::Position, settlement::BatchNumber};
+    let mut remains = Remains::new(Origin::Backup(VenueStore::simulated(&Default::default())));
+    remains.checkpoints.push(Position {
+        index: LogIndex(50),
+        seq: Seq(90),
+        batch: BatchNumber(5),
+        ..Default::default()
+    });
+    let keys = [
+        "backup/0/snapshots/49",
+        "snapshots/parts/4/a.zst",
+        "backup/0/registry/51-ab",
+        "backup/0/pieces/1-2-3",
+    ];
+    assert_eq!(keys.map(|key| remains.may_fill_gap(key, Seq(90))), [false, false, true, true]);
+    assert_eq!(keys.map(|key| remains.may_fill_gap(key, Seq(89))), [true; 4]);
 }
