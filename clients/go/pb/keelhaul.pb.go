@@ -2968,6 +2968,247 @@ func (x *EarlierRuns) GetRuns() []*EarlierRun {
 	return nil
 }
 
+// A file or its beginning: the name that its contents give it, and how many transactions it has.
+type FileVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileVersion) Reset() {
+	*x = FileVersion{}
+	mi := &file_keelhaul_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileVersion) ProtoMessage() {}
+
+func (x *FileVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileVersion.ProtoReflect.Descriptor instead.
+func (*FileVersion) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *FileVersion) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FileVersion) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type AppliedFilesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The `by` of their first transaction.
+	FirstBy uint32 `protobuf:"varint,1,opt,name=first_by,json=firstBy,proto3" json:"first_by,omitempty"`
+	// At most 1,024.
+	Files         []*FileVersion `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppliedFilesRequest) Reset() {
+	*x = AppliedFilesRequest{}
+	mi := &file_keelhaul_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedFilesRequest) ProtoMessage() {}
+
+func (x *AppliedFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedFilesRequest.ProtoReflect.Descriptor instead.
+func (*AppliedFilesRequest) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *AppliedFilesRequest) GetFirstBy() uint32 {
+	if x != nil {
+		return x.FirstBy
+	}
+	return 0
+}
+
+func (x *AppliedFilesRequest) GetFiles() []*FileVersion {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type AppliedFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whose stream applied it.
+	Broker uint32 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
+	// Empty if it is the venue's, and the caller is a broker.
+	Stream string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// How many transactions the file has.
+	Count uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// Whether the stream has applied more.
+	HasGrown      bool `protobuf:"varint,4,opt,name=has_grown,json=hasGrown,proto3" json:"has_grown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppliedFile) Reset() {
+	*x = AppliedFile{}
+	mi := &file_keelhaul_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedFile) ProtoMessage() {}
+
+func (x *AppliedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedFile.ProtoReflect.Descriptor instead.
+func (*AppliedFile) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *AppliedFile) GetBroker() uint32 {
+	if x != nil {
+		return x.Broker
+	}
+	return 0
+}
+
+func (x *AppliedFile) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *AppliedFile) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *AppliedFile) GetHasGrown() bool {
+	if x != nil {
+		return x.HasGrown
+	}
+	return false
+}
+
+type AppliedFiles struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files []*AppliedFile         `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// How long any other applied file that begins with that broker's line can be, in order.
+	StreamLengths []uint64 `protobuf:"varint,2,rep,packed,name=stream_lengths,json=streamLengths,proto3" json:"stream_lengths,omitempty"`
+	// The business date.
+	Date          string `protobuf:"bytes,3,opt,name=date,proto3" json:"date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppliedFiles) Reset() {
+	*x = AppliedFiles{}
+	mi := &file_keelhaul_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedFiles) ProtoMessage() {}
+
+func (x *AppliedFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedFiles.ProtoReflect.Descriptor instead.
+func (*AppliedFiles) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *AppliedFiles) GetFiles() []*AppliedFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *AppliedFiles) GetStreamLengths() []uint64 {
+	if x != nil {
+		return x.StreamLengths
+	}
+	return nil
+}
+
+func (x *AppliedFiles) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
 type AddKeyRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Broker uint32                 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
@@ -2983,7 +3224,7 @@ type AddKeyRequest struct {
 
 func (x *AddKeyRequest) Reset() {
 	*x = AddKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[40]
+	mi := &file_keelhaul_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3236,7 @@ func (x *AddKeyRequest) String() string {
 func (*AddKeyRequest) ProtoMessage() {}
 
 func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[40]
+	mi := &file_keelhaul_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3249,7 @@ func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddKeyRequest.ProtoReflect.Descriptor instead.
 func (*AddKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{40}
+	return file_keelhaul_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AddKeyRequest) GetBroker() uint32 {
@@ -3048,7 +3289,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[41]
+	mi := &file_keelhaul_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3301,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[41]
+	mi := &file_keelhaul_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3314,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{41}
+	return file_keelhaul_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RevokeKeyRequest) GetId() string {
@@ -3091,7 +3332,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_keelhaul_proto_msgTypes[42]
+	mi := &file_keelhaul_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3344,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[42]
+	mi := &file_keelhaul_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3357,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{42}
+	return file_keelhaul_proto_rawDescGZIP(), []int{46}
 }
 
 type ListKeysReply struct {
@@ -3133,7 +3374,7 @@ type ListKeysReply struct {
 
 func (x *ListKeysReply) Reset() {
 	*x = ListKeysReply{}
-	mi := &file_keelhaul_proto_msgTypes[43]
+	mi := &file_keelhaul_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3386,7 @@ func (x *ListKeysReply) String() string {
 func (*ListKeysReply) ProtoMessage() {}
 
 func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[43]
+	mi := &file_keelhaul_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3399,7 @@ func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysReply.ProtoReflect.Descriptor instead.
 func (*ListKeysReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{43}
+	return file_keelhaul_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListKeysReply) GetKeys() []*Key {
@@ -3192,7 +3433,7 @@ type RenewKeyRequest struct {
 
 func (x *RenewKeyRequest) Reset() {
 	*x = RenewKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[44]
+	mi := &file_keelhaul_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3445,7 @@ func (x *RenewKeyRequest) String() string {
 func (*RenewKeyRequest) ProtoMessage() {}
 
 func (x *RenewKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[44]
+	mi := &file_keelhaul_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3458,7 @@ func (x *RenewKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewKeyRequest.ProtoReflect.Descriptor instead.
 func (*RenewKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{44}
+	return file_keelhaul_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RenewKeyRequest) GetGeneration() string {
@@ -3237,7 +3478,7 @@ type ApproveKeysRequest struct {
 
 func (x *ApproveKeysRequest) Reset() {
 	*x = ApproveKeysRequest{}
-	mi := &file_keelhaul_proto_msgTypes[45]
+	mi := &file_keelhaul_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3490,7 @@ func (x *ApproveKeysRequest) String() string {
 func (*ApproveKeysRequest) ProtoMessage() {}
 
 func (x *ApproveKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[45]
+	mi := &file_keelhaul_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3503,7 @@ func (x *ApproveKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveKeysRequest.ProtoReflect.Descriptor instead.
 func (*ApproveKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{45}
+	return file_keelhaul_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ApproveKeysRequest) GetGeneration() string {
@@ -3288,7 +3529,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_keelhaul_proto_msgTypes[46]
+	mi := &file_keelhaul_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3541,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[46]
+	mi := &file_keelhaul_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3554,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{46}
+	return file_keelhaul_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Key) GetId() string {
@@ -3646,7 +3887,22 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\tsame_file\x18\x03 \x01(\bR\bsameFile\x12\x1a\n" +
 	"\bfinished\x18\x04 \x01(\bR\bfinished\":\n" +
 	"\vEarlierRuns\x12+\n" +
-	"\x04runs\x18\x01 \x03(\v2\x17.keelhaul.v1.EarlierRunR\x04runs\"\xb2\x01\n" +
+	"\x04runs\x18\x01 \x03(\v2\x17.keelhaul.v1.EarlierRunR\x04runs\"7\n" +
+	"\vFileVersion\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"`\n" +
+	"\x13AppliedFilesRequest\x12\x19\n" +
+	"\bfirst_by\x18\x01 \x01(\rR\afirstBy\x12.\n" +
+	"\x05files\x18\x02 \x03(\v2\x18.keelhaul.v1.FileVersionR\x05files\"p\n" +
+	"\vAppliedFile\x12\x16\n" +
+	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x1b\n" +
+	"\thas_grown\x18\x04 \x01(\bR\bhasGrown\"y\n" +
+	"\fAppliedFiles\x12.\n" +
+	"\x05files\x18\x01 \x03(\v2\x18.keelhaul.v1.AppliedFileR\x05files\x12%\n" +
+	"\x0estream_lengths\x18\x02 \x03(\x04R\rstreamLengths\x12\x12\n" +
+	"\x04date\x18\x03 \x01(\tR\x04date\"\xb2\x01\n" +
 	"\rAddKeyRequest\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12 \n" +
 	"\tread_only\x18\x02 \x01(\bH\x00R\breadOnly\x88\x01\x01\x12/\n" +
@@ -3678,7 +3934,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\aexpires\x18\x05 \x01(\tH\x01R\aexpires\x88\x01\x01B\x06\n" +
 	"\x04_keyB\n" +
 	"\n" +
-	"\b_expires2\x88\x0f\n" +
+	"\b_expires2\xd9\x0f\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12=\n" +
 	"\aSession\x12\x18.keelhaul.v1.Submissions\x1a\x14.keelhaul.v1.Answers(\x010\x01\x12;\n" +
@@ -3706,7 +3962,8 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\bGetProof\x12\x19.keelhaul.v1.ProofRequest\x1a\x17.keelhaul.v1.ProofReply\x12>\n" +
 	"\bGetState\x12\x19.keelhaul.v1.StateRequest\x1a\x17.keelhaul.v1.StateReply\x12>\n" +
 	"\fListFileRuns\x12\x14.keelhaul.v1.FileRun\x1a\x18.keelhaul.v1.EarlierRuns\x12I\n" +
-	"\rRecordFileRun\x12\x1a.keelhaul.v1.FileRunChange\x1a\x1c.keelhaul.v1.FileRunRecorded\x126\n" +
+	"\rRecordFileRun\x12\x1a.keelhaul.v1.FileRunChange\x1a\x1c.keelhaul.v1.FileRunRecorded\x12O\n" +
+	"\x10FindAppliedFiles\x12 .keelhaul.v1.AppliedFilesRequest\x1a\x19.keelhaul.v1.AppliedFiles\x126\n" +
 	"\x06AddKey\x12\x1a.keelhaul.v1.AddKeyRequest\x1a\x10.keelhaul.v1.Key\x12<\n" +
 	"\tRevokeKey\x12\x1d.keelhaul.v1.RevokeKeyRequest\x1a\x10.keelhaul.v1.Key\x12D\n" +
 	"\bListKeys\x12\x1c.keelhaul.v1.ListKeysRequest\x1a\x1a.keelhaul.v1.ListKeysReply\x12:\n" +
@@ -3725,7 +3982,7 @@ func file_keelhaul_proto_rawDescGZIP() []byte {
 	return file_keelhaul_proto_rawDescData
 }
 
-var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_keelhaul_proto_goTypes = []any{
 	(*Error)(nil),               // 0: keelhaul.v1.Error
 	(*SubmitRequest)(nil),       // 1: keelhaul.v1.SubmitRequest
@@ -3767,128 +4024,136 @@ var file_keelhaul_proto_goTypes = []any{
 	(*FileRunRecorded)(nil),     // 37: keelhaul.v1.FileRunRecorded
 	(*EarlierRun)(nil),          // 38: keelhaul.v1.EarlierRun
 	(*EarlierRuns)(nil),         // 39: keelhaul.v1.EarlierRuns
-	(*AddKeyRequest)(nil),       // 40: keelhaul.v1.AddKeyRequest
-	(*RevokeKeyRequest)(nil),    // 41: keelhaul.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),     // 42: keelhaul.v1.ListKeysRequest
-	(*ListKeysReply)(nil),       // 43: keelhaul.v1.ListKeysReply
-	(*RenewKeyRequest)(nil),     // 44: keelhaul.v1.RenewKeyRequest
-	(*ApproveKeysRequest)(nil),  // 45: keelhaul.v1.ApproveKeysRequest
-	(*Key)(nil),                 // 46: keelhaul.v1.Key
-	nil,                         // 47: keelhaul.v1.PackedResults.ReasonsEntry
-	nil,                         // 48: keelhaul.v1.AccountBalances.BalancesEntry
-	nil,                         // 49: keelhaul.v1.Amounts.AmountsEntry
-	nil,                         // 50: keelhaul.v1.NodeStatus.MetricsEntry
-	(*Transaction)(nil),         // 51: keelhaul.v1.Transaction
-	(*Legs)(nil),                // 52: keelhaul.v1.Legs
-	(*Leg)(nil),                 // 53: keelhaul.v1.Leg
-	(*StatementRequest)(nil),    // 54: keelhaul.v1.StatementRequest
-	(*AccountRequest)(nil),      // 55: keelhaul.v1.AccountRequest
-	(*AssetRequest)(nil),        // 56: keelhaul.v1.AssetRequest
-	(*AssetsRequest)(nil),       // 57: keelhaul.v1.AssetsRequest
-	(*InstructionsRequest)(nil), // 58: keelhaul.v1.InstructionsRequest
-	(*InstructionRequest)(nil),  // 59: keelhaul.v1.InstructionRequest
-	(*AccountItemsRequest)(nil), // 60: keelhaul.v1.AccountItemsRequest
-	(*Statement)(nil),           // 61: keelhaul.v1.Statement
-	(*AccountRecord)(nil),       // 62: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),         // 63: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),         // 64: keelhaul.v1.AssetsReply
-	(*InstructionsReply)(nil),   // 65: keelhaul.v1.InstructionsReply
-	(*InstructionRecord)(nil),   // 66: keelhaul.v1.InstructionRecord
-	(*ReservationsReply)(nil),   // 67: keelhaul.v1.ReservationsReply
-	(*OrdersReply)(nil),         // 68: keelhaul.v1.OrdersReply
+	(*FileVersion)(nil),         // 40: keelhaul.v1.FileVersion
+	(*AppliedFilesRequest)(nil), // 41: keelhaul.v1.AppliedFilesRequest
+	(*AppliedFile)(nil),         // 42: keelhaul.v1.AppliedFile
+	(*AppliedFiles)(nil),        // 43: keelhaul.v1.AppliedFiles
+	(*AddKeyRequest)(nil),       // 44: keelhaul.v1.AddKeyRequest
+	(*RevokeKeyRequest)(nil),    // 45: keelhaul.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),     // 46: keelhaul.v1.ListKeysRequest
+	(*ListKeysReply)(nil),       // 47: keelhaul.v1.ListKeysReply
+	(*RenewKeyRequest)(nil),     // 48: keelhaul.v1.RenewKeyRequest
+	(*ApproveKeysRequest)(nil),  // 49: keelhaul.v1.ApproveKeysRequest
+	(*Key)(nil),                 // 50: keelhaul.v1.Key
+	nil,                         // 51: keelhaul.v1.PackedResults.ReasonsEntry
+	nil,                         // 52: keelhaul.v1.AccountBalances.BalancesEntry
+	nil,                         // 53: keelhaul.v1.Amounts.AmountsEntry
+	nil,                         // 54: keelhaul.v1.NodeStatus.MetricsEntry
+	(*Transaction)(nil),         // 55: keelhaul.v1.Transaction
+	(*Legs)(nil),                // 56: keelhaul.v1.Legs
+	(*Leg)(nil),                 // 57: keelhaul.v1.Leg
+	(*StatementRequest)(nil),    // 58: keelhaul.v1.StatementRequest
+	(*AccountRequest)(nil),      // 59: keelhaul.v1.AccountRequest
+	(*AssetRequest)(nil),        // 60: keelhaul.v1.AssetRequest
+	(*AssetsRequest)(nil),       // 61: keelhaul.v1.AssetsRequest
+	(*InstructionsRequest)(nil), // 62: keelhaul.v1.InstructionsRequest
+	(*InstructionRequest)(nil),  // 63: keelhaul.v1.InstructionRequest
+	(*AccountItemsRequest)(nil), // 64: keelhaul.v1.AccountItemsRequest
+	(*Statement)(nil),           // 65: keelhaul.v1.Statement
+	(*AccountRecord)(nil),       // 66: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),         // 67: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),         // 68: keelhaul.v1.AssetsReply
+	(*InstructionsReply)(nil),   // 69: keelhaul.v1.InstructionsReply
+	(*InstructionRecord)(nil),   // 70: keelhaul.v1.InstructionRecord
+	(*ReservationsReply)(nil),   // 71: keelhaul.v1.ReservationsReply
+	(*OrdersReply)(nil),         // 72: keelhaul.v1.OrdersReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
-	51, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
+	55, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
 	4,  // 1: keelhaul.v1.SubmitReply.results:type_name -> keelhaul.v1.TransactionResult
 	5,  // 2: keelhaul.v1.SubmitReply.packed:type_name -> keelhaul.v1.PackedResults
 	3,  // 3: keelhaul.v1.SubmitReply.timing:type_name -> keelhaul.v1.RequestTiming
-	52, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
-	47, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
+	56, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
+	51, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
 	7,  // 6: keelhaul.v1.Submissions.submissions:type_name -> keelhaul.v1.Submission
 	1,  // 7: keelhaul.v1.Submission.request:type_name -> keelhaul.v1.SubmitRequest
 	9,  // 8: keelhaul.v1.Answers.answers:type_name -> keelhaul.v1.Answer
 	2,  // 9: keelhaul.v1.Answer.reply:type_name -> keelhaul.v1.SubmitReply
 	0,  // 10: keelhaul.v1.Answer.error:type_name -> keelhaul.v1.Error
 	12, // 11: keelhaul.v1.QueryReply.accounts:type_name -> keelhaul.v1.AccountBalances
-	48, // 12: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
+	52, // 12: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
 	13, // 13: keelhaul.v1.AccountBalances.reserved:type_name -> keelhaul.v1.Amounts
-	49, // 14: keelhaul.v1.Amounts.amounts:type_name -> keelhaul.v1.Amounts.AmountsEntry
+	53, // 14: keelhaul.v1.Amounts.amounts:type_name -> keelhaul.v1.Amounts.AmountsEntry
 	22, // 15: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
 	22, // 16: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
-	51, // 17: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
-	53, // 18: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
+	55, // 17: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
+	57, // 18: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
 	25, // 19: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
 	30, // 20: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
 	26, // 21: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
-	50, // 22: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
+	54, // 22: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
 	22, // 23: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
 	30, // 24: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
 	35, // 25: keelhaul.v1.FileRunChange.begin:type_name -> keelhaul.v1.FileRun
 	35, // 26: keelhaul.v1.FileRunChange.finish:type_name -> keelhaul.v1.FileRun
 	38, // 27: keelhaul.v1.EarlierRuns.runs:type_name -> keelhaul.v1.EarlierRun
-	46, // 28: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
-	46, // 29: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
-	1,  // 30: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
-	6,  // 31: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
-	10, // 32: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
-	14, // 33: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
-	19, // 34: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
-	16, // 35: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
-	17, // 36: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
-	20, // 37: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
-	54, // 38: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
-	55, // 39: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
-	56, // 40: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
-	57, // 41: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
-	58, // 42: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
-	59, // 43: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
-	60, // 44: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
-	60, // 45: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
-	23, // 46: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	27, // 47: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	29, // 48: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	31, // 49: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	33, // 50: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	35, // 51: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
-	36, // 52: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
-	40, // 53: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	41, // 54: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	42, // 55: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	44, // 56: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
-	45, // 57: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
-	2,  // 58: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	8,  // 59: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	11, // 60: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	15, // 61: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	21, // 62: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	22, // 63: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	18, // 64: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	21, // 65: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	61, // 66: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	62, // 67: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	63, // 68: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	64, // 69: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	65, // 70: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
-	66, // 71: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
-	67, // 72: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
-	68, // 73: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
-	24, // 74: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	28, // 75: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	30, // 76: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	32, // 77: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	34, // 78: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	39, // 79: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
-	37, // 80: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
-	46, // 81: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	46, // 82: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	43, // 83: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	46, // 84: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
-	43, // 85: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
-	58, // [58:86] is the sub-list for method output_type
-	30, // [30:58] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	40, // 28: keelhaul.v1.AppliedFilesRequest.files:type_name -> keelhaul.v1.FileVersion
+	42, // 29: keelhaul.v1.AppliedFiles.files:type_name -> keelhaul.v1.AppliedFile
+	50, // 30: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
+	50, // 31: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
+	1,  // 32: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
+	6,  // 33: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
+	10, // 34: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
+	14, // 35: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
+	19, // 36: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
+	16, // 37: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
+	17, // 38: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
+	20, // 39: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
+	58, // 40: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
+	59, // 41: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
+	60, // 42: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
+	61, // 43: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
+	62, // 44: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
+	63, // 45: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
+	64, // 46: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
+	64, // 47: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
+	23, // 48: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	27, // 49: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	29, // 50: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	31, // 51: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	33, // 52: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	35, // 53: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
+	36, // 54: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
+	41, // 55: keelhaul.v1.Keelhaul.FindAppliedFiles:input_type -> keelhaul.v1.AppliedFilesRequest
+	44, // 56: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	45, // 57: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	46, // 58: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	48, // 59: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
+	49, // 60: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
+	2,  // 61: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	8,  // 62: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	11, // 63: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	15, // 64: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	21, // 65: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	22, // 66: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	18, // 67: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	21, // 68: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	65, // 69: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	66, // 70: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	67, // 71: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	68, // 72: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	69, // 73: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
+	70, // 74: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
+	71, // 75: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
+	72, // 76: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
+	24, // 77: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	28, // 78: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	30, // 79: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	32, // 80: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	34, // 81: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	39, // 82: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
+	37, // 83: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
+	43, // 84: keelhaul.v1.Keelhaul.FindAppliedFiles:output_type -> keelhaul.v1.AppliedFiles
+	50, // 85: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	50, // 86: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	47, // 87: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	50, // 88: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
+	47, // 89: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
+	61, // [61:90] is the sub-list for method output_type
+	32, // [32:61] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_proto_init() }
@@ -3923,15 +4188,15 @@ func file_keelhaul_proto_init() {
 		(*FileRunChange_Finish)(nil),
 		(*FileRunChange_Abandon)(nil),
 	}
-	file_keelhaul_proto_msgTypes[40].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[46].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[44].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_proto_rawDesc), len(file_keelhaul_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   51,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,6 +43,7 @@ const (
 	Keelhaul_GetState_FullMethodName         = "/keelhaul.v1.Keelhaul/GetState"
 	Keelhaul_ListFileRuns_FullMethodName     = "/keelhaul.v1.Keelhaul/ListFileRuns"
 	Keelhaul_RecordFileRun_FullMethodName    = "/keelhaul.v1.Keelhaul/RecordFileRun"
+	Keelhaul_FindAppliedFiles_FullMethodName = "/keelhaul.v1.Keelhaul/FindAppliedFiles"
 	Keelhaul_AddKey_FullMethodName           = "/keelhaul.v1.Keelhaul/AddKey"
 	Keelhaul_RevokeKey_FullMethodName        = "/keelhaul.v1.Keelhaul/RevokeKey"
 	Keelhaul_ListKeys_FullMethodName         = "/keelhaul.v1.Keelhaul/ListKeys"
@@ -105,6 +106,8 @@ type KeelhaulClient interface {
 	ListFileRuns(ctx context.Context, in *FileRun, opts ...grpc.CallOption) (*EarlierRuns, error)
 	// For `keelhaul submit`: says that a run begins or ends. It sequences nothing, and may be repeated.
 	RecordFileRun(ctx context.Context, in *FileRunChange, opts ...grpc.CallOption) (*FileRunRecorded, error)
+	// For `keelhaul submit`: which of some files have been applied in full.
+	FindAppliedFiles(ctx context.Context, in *AppliedFilesRequest, opts ...grpc.CallOption) (*AppliedFiles, error)
 	// For the venue: makes a key for a broker.
 	AddKey(ctx context.Context, in *AddKeyRequest, opts ...grpc.CallOption) (*Key, error)
 	// For the venue: revokes a key.
@@ -367,6 +370,16 @@ func (c *keelhaulClient) RecordFileRun(ctx context.Context, in *FileRunChange, o
 	return out, nil
 }
 
+func (c *keelhaulClient) FindAppliedFiles(ctx context.Context, in *AppliedFilesRequest, opts ...grpc.CallOption) (*AppliedFiles, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AppliedFiles)
+	err := c.cc.Invoke(ctx, Keelhaul_FindAppliedFiles_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *keelhaulClient) AddKey(ctx context.Context, in *AddKeyRequest, opts ...grpc.CallOption) (*Key, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Key)
@@ -472,6 +485,8 @@ type KeelhaulServer interface {
 	ListFileRuns(context.Context, *FileRun) (*EarlierRuns, error)
 	// For `keelhaul submit`: says that a run begins or ends. It sequences nothing, and may be repeated.
 	RecordFileRun(context.Context, *FileRunChange) (*FileRunRecorded, error)
+	// For `keelhaul submit`: which of some files have been applied in full.
+	FindAppliedFiles(context.Context, *AppliedFilesRequest) (*AppliedFiles, error)
 	// For the venue: makes a key for a broker.
 	AddKey(context.Context, *AddKeyRequest) (*Key, error)
 	// For the venue: revokes a key.
@@ -560,6 +575,9 @@ func (UnimplementedKeelhaulServer) ListFileRuns(context.Context, *FileRun) (*Ear
 }
 func (UnimplementedKeelhaulServer) RecordFileRun(context.Context, *FileRunChange) (*FileRunRecorded, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordFileRun not implemented")
+}
+func (UnimplementedKeelhaulServer) FindAppliedFiles(context.Context, *AppliedFilesRequest) (*AppliedFiles, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindAppliedFiles not implemented")
 }
 func (UnimplementedKeelhaulServer) AddKey(context.Context, *AddKeyRequest) (*Key, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddKey not implemented")
@@ -993,6 +1011,24 @@ func _Keelhaul_RecordFileRun_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Keelhaul_FindAppliedFiles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AppliedFilesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).FindAppliedFiles(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_FindAppliedFiles_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).FindAppliedFiles(ctx, req.(*AppliedFilesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Keelhaul_AddKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AddKeyRequest)
 	if err := dec(in); err != nil {
@@ -1173,6 +1209,10 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordFileRun",
 			Handler:    _Keelhaul_RecordFileRun_Handler,
+		},
+		{
+			MethodName: "FindAppliedFiles",
+			Handler:    _Keelhaul_FindAppliedFiles_Handler,
 		},
 		{
 			MethodName: "AddKey",

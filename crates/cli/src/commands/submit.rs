@@ -4,10 +4,9 @@
 //! So a second run goes on where the first stopped. It sends the applied transactions again first, which gives their
 //! results, and lets the venue compare them before anything new is sent.
 
+mod applied_files;
 mod earlier_runs;
 mod input;
-mod lost_runs;
-mod notes;
 
 use std::{
     collections::VecDeque,
@@ -37,7 +36,8 @@ const REQUEST_TRANSACTIONS_MAX: usize = 2048;
 
 /// Submit a transactions file, in its order
 ///
-/// Each line is applied once, however often the command is interrupted and run again.
+/// Each line is applied once, however often the command is interrupted and run again. A file that may or may not be
+/// an earlier one, as it has grown or comes again on a later business date, is refused until it has a name.
 #[derive(clap::Args)]
 pub struct Args {
     /// The transactions, as JSON Lines
@@ -57,8 +57,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     ensure_apart([&*args.file, args.cluster.path()], args.results.as_deref())?;
-    if let Some(name) = args.stream.as_ref().filter(|name| !args.file.is_file() && parse_name(name).is_none())
-    {
+    if args.stream.as_ref().is_some_and(|name| !args.file.is_file() && parse_name(name).is_none()) {
         // A pipe that has a name of the user's is sent as it comes. A mended file must be known by all its contents.
         let pipe = input::open(&args.file)?;
         return args.cluster.run(async |client, status| {
@@ -67,14 +66,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let first = lines.next().transpose()?;
             let survey = Survey::of_beginning(first.as_ref())?;
             let run = Run::choose(&args, &survey, &client, broker).await?;
-            if let Some(stretch) = &run.lost {
-                let reason = anyhow!("a pipe cannot be compared with those");
-                return Err(lost_runs::refusal(stretch, run.namesake, run.applied, reason));
-            }
             run.begin().await?;
-            apply(&args, &client, name, run.applied, first.map(Ok).into_iter().chain(lines), None).await?;
-            finish(&run).await;
-            Ok(())
+            let unreported =
+                apply(&args, &client, &run, first.map(Ok).into_iter().chain(lines), None).await?;
+            finish(&args, &run, unreported).await
         });
     }
     let snapshot = Snapshot::take(&args.file)?;
@@ -83,44 +78,51 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // A line that is malformed or forbidden is best found before anything is sent.
         let survey = Survey::of(snapshot.lines(broker)?)?;
         let run = Run::choose(&args, &survey, &client, broker).await?;
-        if let Some(stretch) = &run.lost {
-            lost_runs::ensure_new(&client, stretch, run.namesake, run.applied, snapshot.lines(broker)?)
-                .await?;
+        if args.stream.is_none() && applied_files::can_be_found(&status) {
+            applied_files::ensure_unambiguous(&client, &run, &snapshot, broker, args.abandon.as_deref()).await?;
+        } else if args.stream.is_none() {
+            remark!("warning: nodes of 0.4 still run, and cannot tell whether this file continues or repeats a finished one");
         }
         let ensure_current = || if args.stream.is_some() { Ok(()) } else { snapshot.ensure_current(&survey) };
         ensure_current()?;
         run.begin().await?;
         let name = run.stream();
-        apply(&args, &client, name, run.applied, snapshot.lines(broker)?, Some(survey.count)).await?;
+        let unreported = apply(&args, &client, &run, snapshot.lines(broker)?, Some(survey.count)).await?;
         ensure_current().with_context(|| format!("to apply only what is new, give --stream {name}"))?;
-        finish(&run).await;
-        Ok(())
+        finish(&args, &run, unreported).await
     })
 }
 
-async fn finish(run: &Run<'_>) {
+async fn finish(args: &Args, run: &Run<'_>, unreported: u64) -> anyhow::Result<()> {
     if let Err(failure) = run.finish().await {
         remark!(
             "warning: every line is applied, but the venue could not be told so ({failure}). Run this again, or a file \
              like this one will be refused"
         );
     }
+    ensure!(
+        unreported == 0 || args.results.is_none(),
+        "every line is applied, but the file of results lacks {unreported} that the venue cannot read just now"
+    );
+    Ok(())
 }
 
-/// Applies those of the lines that the stream lacks, once the others have proved to be the ones that it has `applied`.
+/// Applies those of the lines that the stream lacks, once the others have proved to be the ones that it has applied.
+/// Gives the number of those whose results the venue could not repeat.
 async fn apply(
     args: &Args,
     client: &Client,
-    name: &str,
-    applied: u64,
+    run: &Run<'_>,
     lines: impl Iterator<Item = Line>,
     total: Option<u64>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<u64> {
+    let (name, applied) = (run.stream(), run.applied);
     let mut lines = lines.inspect(warn_of_uncapped_rule()).fuse();
     let began = Instant::now();
     let output = args.results.as_deref().map(Output::create).transpose()?;
     let (stream, progress) = (client.fresh_stream(name, 1), progress_bar(total));
-    let mut sender = Sender { stream, progress, output, succeeded: 0 };
+    let mut sender =
+        Sender { stream, progress, output, may_skip: run.is_only_version, succeeded: 0, unreported: 0 };
     let sent = async {
         sender.send(lines.by_ref().take(applied as usize), |_, _| REQUEST_TRANSACTIONS_MAX).await?;
         let count = sender.progress.position();
@@ -139,20 +141,34 @@ async fn apply(
         )
     })?;
     let seconds = began.elapsed().as_secs_f64();
-    say!("Confirmed {confirmed} transactions in {seconds:.1} s; {} were ok.", sender.succeeded);
-    if applied > 0 {
+    let Sender { succeeded, unreported, .. } = sender;
+    if applied > 0 && applied == confirmed {
         say!(
-            "The first {applied} had been applied before. To apply a file anew, give it a new name with --stream."
+            "Applied nothing now. All {applied} transactions had been applied before; {succeeded} were ok then."
         );
+    } else {
+        say!("Confirmed {confirmed} transactions in {seconds:.1} s; {succeeded} were ok.");
+        if applied > 0 {
+            say!("The first {applied} had been applied before, and only {} are new.", confirmed - applied);
+        }
     }
-    Ok(())
+    if unreported > 0 {
+        say!("That count leaves out {unreported} earlier ones, whose results the venue cannot read.");
+    }
+    if applied > 0 {
+        say!("To apply a file anew, give it a new name with --stream.");
+    }
+    Ok(unreported)
 }
 
 struct Sender<'a> {
     stream: Stream,
     progress: indicatif::ProgressBar,
     output: Option<Output<'a>>,
+    /// Whether the stream's name shows that its used numbers were these lines, should the venue be unable to compare them.
+    may_skip: bool,
     succeeded: usize,
+    unreported: u64,
 }
 
 impl Sender<'_> {
@@ -167,10 +183,21 @@ impl Sender<'_> {
             while in_flight.len() < REQUESTS_IN_FLIGHT
                 && let Some((numbers, request)) = next_request(&mut lines, size)?
             {
-                in_flight.push_back((Instant::now(), numbers, self.stream.submit(request)));
+                in_flight.push_back((
+                    Instant::now(),
+                    numbers,
+                    request.len() as u64,
+                    self.stream.submit(request),
+                ));
             }
-            let Some((sent_at, numbers, results)) = in_flight.pop_front() else { return Ok(()) };
-            let results = results.await.map_err(|failure| {
+            let Some((sent_at, numbers, count, results)) = in_flight.pop_front() else { return Ok(()) };
+            let results = results.await;
+            if self.may_skip && results.as_ref().is_err_and(|failure| failure.code == Code::AlreadyApplied) {
+                self.unreported += count;
+                self.progress.inc(count);
+                continue;
+            }
+            let results = results.map_err(|failure| {
                 let (first, last) = numbers.into_inner();
                 // The requests in flight beside a conflict fail with it, as their cause.
                 if failure.to_string().contains(Code::StreamConflict.name()) {

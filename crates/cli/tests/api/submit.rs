@@ -1,5 +1,7 @@
 //! `keelhaul submit`, interrupted and run again.
 
+mod finished_files;
+
 use std::{fs, io::Write, process::Stdio};
 
 use keelhaul_client::{Client, OnRefusal, Options, rpc};
@@ -233,14 +235,14 @@ async fn a_file_that_is_mended_on_another_machine_is_not_paid_twice() {
 #[tokio::test]
 async fn a_run_that_is_given_up_holds_up_no_other_file() {
     let venue = Venue::funded().await;
-    venue.write("file", &[&payment(1, 1)]);
+    venue.write("file", &[&payment(1, 1), &payment(1, 8)]);
     let name = venue.submit_unfinished("file");
     venue.write("file", &[&payment(1, 2)]);
     assert!(venue.refusal(&submit("file")).contains(&format!("--abandon {name}")));
     venue.run(&submit(&format!("file --abandon {name}")));
     venue.write("file", &[&payment(1, 1), &payment(1, 4)]);
     venue.run(&submit("file"));
-    assert_eq!(venue.paid().await, 8);
+    assert_eq!(venue.paid().await, 16);
 }
 
 #[tokio::test]
@@ -368,7 +370,7 @@ async fn files_whose_runs_had_to_make_room_are_not_paid_again() {
     let name = venue.submit_unfinished("mended");
     venue.write("mended", &[&one, &two]);
     venue.run(&submit(&format!("mended --stream {name}")));
-    venue.write("stopped", &[&four]);
+    venue.write("stopped", &[&four, &one]);
     venue.submit_unfinished("stopped");
 
     let client =
@@ -387,7 +389,7 @@ async fn files_whose_runs_had_to_make_room_are_not_paid_again() {
     assert!(venue.refusal(&submit("mended")).contains("long ago"));
     venue.write("grown", &[&four, &eight]);
     let said = venue.refusal(&submit("grown --as 1"));
-    assert_eq!(venue.paid().await, 7);
+    assert_eq!(venue.paid().await, 8);
 
     // Other files are served, and so are these once their sender has said what they are.
     venue.write("other", &[&eight]);
@@ -395,7 +397,7 @@ async fn files_whose_runs_had_to_make_room_are_not_paid_again() {
     for run in ["other".to_owned(), format!("mended --stream {name}"), format!("grown --abandon {all}")] {
         venue.run(&submit(&run));
     }
-    assert_eq!(venue.paid().await, 27);
+    assert_eq!(venue.paid().await, 28);
 }
 
 #[tokio::test]

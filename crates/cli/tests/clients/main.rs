@@ -9,6 +9,7 @@ mod relay;
 mod rust_driver;
 mod scripted;
 mod silence;
+mod submit_skips;
 mod venue;
 
 use std::time::Duration;

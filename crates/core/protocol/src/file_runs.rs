@@ -108,3 +108,28 @@ pub struct EarlierRun {
     /// Whether it has ended.
     pub is_finished: bool,
 }
+
+/// The most files that one question may ask about.
+pub const FILE_VERSIONS_MAX: usize = 1_024;
+
+/// A file, or the beginning of one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FileVersion {
+    /// The broker that may submit all of it, or else the venue.
+    pub owner: BrokerId,
+    /// Of all its transactions.
+    pub contents: Digest,
+    /// How many those are.
+    pub count: u64,
+}
+
+/// A file that a stream has applied in full.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppliedFile {
+    /// To a broker, one of the venue's has an empty name.
+    pub stream: StreamId,
+    /// How many transactions the file has.
+    pub count: u64,
+    /// Whether the stream has applied more.
+    pub has_grown: bool,
+}

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash, Timestamp,
     api::REQUEST_BYTES_MAX,
-    file_runs::{EarlierRun, FileRun},
+    file_runs::{AppliedFile, EarlierRun, FILE_VERSIONS_MAX, FileRun, FileVersion},
     keys::KeyGrant,
     log::{Channel, LogIndex, Recall, Reference, STREAM_NAME_BYTES_MAX, StreamId},
     settlement::BatchNumber,
@@ -185,6 +185,8 @@ pub enum Read {
     FileRuns(FileRun),
     /// The reader's instructions, reservations or orders.
     OpenItems(ItemScan),
+    /// Which of these files were applied in full. All begin with a line of this broker's.
+    AppliedFiles(BrokerId, Vec<FileVersion>),
 }
 
 impl Read {
@@ -196,6 +198,10 @@ impl Read {
                 (ranges.iter().map(|range| range.1.max(1) as usize).sum(), READ_RECORDS_MAX)
             }
             Self::DryRun(transactions, _) => (transactions.bytes().len() / 4, REQUEST_BYTES_MAX / 4),
+            // It goes through all of a broker's streams, however few files it names.
+            Self::AppliedFiles(_, files) => {
+                (READ_RECORDS_MAX + files.len(), READ_RECORDS_MAX + FILE_VERSIONS_MAX)
+            }
             Self::Assets(assets) => (assets.len(), READ_RECORDS_MAX),
             Self::AssetsFrom { limit, .. } => (*limit as usize, READ_RECORDS_MAX + 1),
             Self::Precedent(Reference::Id(..) | Reference::Piece(..)) => (1, 1),
@@ -273,6 +279,8 @@ pub enum ReadResult {
     AccountsWithReserved(Vec<Option<Holdings>>, ReservedAmounts),
     /// And this stands for [`Self::Assets`]. It adds the lifecycle of each, and the business date.
     AssetsWithLifecycles(Vec<(AssetId, Asset)>, Vec<Lifecycle>, Date),
+    /// Those files, the lengths that any other may have, and the business date.
+    AppliedFiles(Vec<AppliedFile>, Vec<u64>, Date),
 }
 
 /// What is reserved of some balances.

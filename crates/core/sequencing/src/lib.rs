@@ -5,6 +5,7 @@
 //! gateway's bundles by their number in its channel, and a broker's requests by their id or their number in its stream.
 
 mod annex;
+mod applied_files;
 mod authorization;
 mod channels;
 mod closed;

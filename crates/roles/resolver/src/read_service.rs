@@ -272,6 +272,11 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, means: &mut Means, i
         Read::Accounts(accounts) => find_accounts(reader, accounts, pipeline),
         Read::Stream(stream, recall) => ReadResult::Stream(pipeline.registry.stream(stream, *recall)),
         Read::FileRuns(file) => ReadResult::FileRuns(pipeline.registry.earlier_runs(reader, file)),
+        &Read::AppliedFiles(first_by, ref files) => ReadResult::AppliedFiles(
+            pipeline.registry.applied_files(reader, first_by, files),
+            pipeline.registry.stream_lengths(reader, first_by),
+            pipeline.state.date(),
+        ),
         Read::Rules => {
             let catalog = pipeline.state.catalog();
             let with_rules = catalog.assets().filter(|(_, asset)| asset.rule != RuleId::NONE);

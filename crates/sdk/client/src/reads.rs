@@ -102,6 +102,14 @@ impl Client {
         Ok(call!(self, HEDGE_DELAY, list_file_runs, file)?.runs)
     }
 
+    /// For `keelhaul submit`: which of some files have been applied in full.
+    pub async fn applied_files(
+        &self,
+        request: rpc::AppliedFilesRequest,
+    ) -> Result<rpc::AppliedFiles, Failure> {
+        call!(self, HEDGE_DELAY, find_applied_files, request)
+    }
+
     /// For `keelhaul submit`: says that a run begins or ends. If this fails, the venue may still have heard it.
     pub async fn record_run(&self, change: rpc::file_run_change::Change) -> Result<(), Failure> {
         call!(self, SLOW_CALL_HEDGE_DELAY, record_file_run, rpc::FileRunChange { change: Some(change) })

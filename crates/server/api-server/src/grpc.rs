@@ -115,6 +115,7 @@ pub async fn call(
         "GetStatus" => one!(status::status),
         "GetBatch" => one!(status::batch),
         "ListFileRuns" => one!(file_runs::list),
+        "FindAppliedFiles" => one!(file_runs::find_applied),
         "RecordFileRun" => one!(file_runs::record),
         "AddKey" => {
             let request = rpc::decode(bytes, make_room)?;

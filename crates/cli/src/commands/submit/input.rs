@@ -10,7 +10,8 @@ use std::{
 
 use anyhow::{Context, ensure};
 use keelhaul_clearing::{BrokerId, Packer, Transaction};
-use keelhaul_protocol::file_runs::{Digest, digest};
+use keelhaul_client::rpc::FileVersion;
+use keelhaul_protocol::file_runs::{Digest, digest, stream_name};
 
 use crate::output::read_lines;
 
@@ -34,8 +35,6 @@ pub struct Survey {
     pub owner: BrokerId,
     /// Every broker that has a line in it.
     brokers: BTreeSet<u32>,
-    /// Whether unread lines may follow, which may be anyone's.
-    pub is_beginning: bool,
 }
 
 impl<'a> Snapshot<'a> {
@@ -51,6 +50,17 @@ impl<'a> Snapshot<'a> {
         let mut copy = self.copy.try_clone()?;
         copy.rewind()?;
         Ok(lines(copy, self.path, broker))
+    }
+
+    /// What the file would be called if it ended after each of these counts, which must be in order.
+    pub fn beginnings(&self, broker: BrokerId, counts: &[u64]) -> anyhow::Result<Vec<FileVersion>> {
+        let (mut versions, longest) = (Vec::new(), counts.last().map_or(0, |&count| count as usize));
+        Survey::step_by_step(self.lines(broker)?.take(longest), |count, owner, hasher| {
+            if counts.get(versions.len()) == Some(&count) {
+                versions.push(FileVersion { name: stream_name(owner, &digest(hasher.finalize())), count });
+            }
+        })?;
+        Ok(versions)
     }
 
     /// Fails if the file now holds other transactions, as it would then be known by another name.
@@ -70,6 +80,14 @@ impl<'a> Snapshot<'a> {
 
 impl Survey {
     pub fn of(lines: impl Iterator<Item = Line>) -> anyhow::Result<Self> {
+        Self::step_by_step(lines, |_, _, _| {})
+    }
+
+    /// After each line, `visit` gets the count, the owner and the hash so far.
+    fn step_by_step(
+        lines: impl Iterator<Item = Line>,
+        mut visit: impl FnMut(u64, BrokerId, &blake3::Hasher),
+    ) -> anyhow::Result<Self> {
         let (mut count, mut first, mut owner, mut brokers) = (0, None, BrokerId::VENUE, BTreeSet::new());
         let (mut packer, mut hasher) = (Packer::default(), blake3::Hasher::new());
         for line in lines {
@@ -84,8 +102,9 @@ impl Survey {
             if !may_submit(owner, &transaction) {
                 owner = BrokerId::VENUE;
             }
+            visit(count, owner, &hasher);
         }
-        Ok(Self { count, contents: digest(hasher.finalize()), first, owner, brokers, is_beginning: false })
+        Ok(Self { count, contents: digest(hasher.finalize()), first, owner, brokers })
     }
 
     /// A broker's stream has only its own lines, so its runs hold up no file that has none of those.
@@ -96,7 +115,7 @@ impl Survey {
     /// For a pipe that is sent as it comes, and so is known only by its first line. No file has its digest.
     pub fn of_beginning(first: Option<&(u64, Transaction)>) -> anyhow::Result<Self> {
         let survey = Self::of(first.cloned().map(Ok).into_iter())?;
-        Ok(Self { contents: digest(blake3::hash(&survey.contents)), is_beginning: true, ..survey })
+        Ok(Self { contents: digest(blake3::hash(&survey.contents)), ..survey })
     }
 }
 

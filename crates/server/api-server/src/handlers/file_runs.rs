@@ -5,7 +5,7 @@ use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::Call;
 use keelhaul_protocol::{
     api::{Code, Failure},
-    file_runs::{Digest, FileRun, RunChange},
+    file_runs::{Digest, FILE_VERSIONS_MAX, FileRun, FileVersion, RunChange, parse_name},
     results::Read,
 };
 
@@ -22,6 +22,32 @@ pub async fn list(caller: &Caller, file: rpc::FileRun) -> Result<rpc::EarlierRun
         finished: run.is_finished,
     });
     Ok(rpc::EarlierRuns { runs: runs.collect() })
+}
+
+pub async fn find_applied(
+    caller: &Caller,
+    request: rpc::AppliedFilesRequest,
+) -> Result<rpc::AppliedFiles, Failure> {
+    if request.files.len() > FILE_VERSIONS_MAX {
+        return Err(Code::TooLarge.because(format_args!("field `files` holds at most {FILE_VERSIONS_MAX}")));
+    }
+    let version = |file: &rpc::FileVersion| {
+        parse_name(&file.name).map(|(owner, contents)| FileVersion { owner, contents, count: file.count })
+    };
+    let files = request.files.iter().map(version).collect::<Option<_>>();
+    let files =
+        files.ok_or_else(|| Code::Malformed.because("field `name` is not that of a file's contents"))?;
+    let read = Read::AppliedFiles(first_by(request.first_by)?, files);
+    let (_, found) = caller.with_permit(Work::ReadingLatest(usize::MAX)).await?.read(read, None).await?;
+    let (files, stream_lengths, date) = found.unwrap_applied_files();
+    caller.expect_items(files.len() + stream_lengths.len())?;
+    let files = files.into_iter().map(|file| rpc::AppliedFile {
+        broker: file.stream.broker.0.into(),
+        stream: file.stream.name,
+        count: file.count,
+        has_grown: file.has_grown,
+    });
+    Ok(rpc::AppliedFiles { files: files.collect(), stream_lengths, date: date.to_string() })
 }
 
 pub async fn record(caller: &Caller, request: rpc::FileRunChange) -> Result<rpc::FileRunRecorded, Failure> {
@@ -43,13 +69,15 @@ pub async fn record(caller: &Caller, request: rpc::FileRunChange) -> Result<rpc:
 fn checked(caller: &Caller, file: rpc::FileRun) -> Result<FileRun, Failure> {
     let digest =
         |bytes: &[u8]| Digest::try_from(bytes).map_err(|_| Code::Malformed.because("a digest has 16 bytes"));
-    let first_by =
-        file.first_by.try_into().map_err(|_| Code::Malformed.because("field `first_by` is over 65,535"))?;
     Ok(FileRun {
         stream: stream_id(caller.broker, file.stream)?,
         contents: digest(&file.contents)?,
         first: digest(&file.first)?,
-        first_by: BrokerId(first_by),
+        first_by: first_by(file.first_by)?,
         path: (!file.path.is_empty()).then(|| digest(&file.path)).transpose()?,
     })
+}
+
+fn first_by(broker: u32) -> Result<BrokerId, Failure> {
+    broker.try_into().map(BrokerId).map_err(|_| Code::Malformed.because("field `first_by` is over 65,535"))
 }

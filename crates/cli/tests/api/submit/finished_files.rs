@@ -1,0 +1,123 @@
+//! A file that equals or continues one whose run has finished.
+
+use super::*;
+
+impl Venue {
+    async fn set_date(&self, date: &str) {
+        self.broker(0, 0).submit(date, 1, json!([{"op": "set_date", "date": date}])).await.unwrap();
+    }
+
+    fn said(&self, words: &str) -> String {
+        String::from_utf8(self.run(&submit(words))).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_equals_an_earlier_business_dates_needs_a_name() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
+    venue.write("stopped", &[&payment(1, 4)]);
+    assert!(venue.said("file --as 1").starts_with("Confirmed 2"));
+    let again = venue.said("file --as 1");
+    assert!(again.starts_with("Applied nothing") && !again.contains("Confirmed"), "{again}");
+    venue.submit_unfinished("stopped");
+
+    venue.set_date("2027-01-05").await;
+    for words in ["file --as 1", "file", "stopped"] {
+        let said = venue.refusal(&submit(words));
+        assert!(said.contains("1970-01-01, and it is now 2027-01-05"), "{said}");
+        assert!(venue.said(&format!("{words} --stream {}", offered(&said))).starts_with("Applied nothing"));
+    }
+    assert_eq!(venue.paid().await, 7);
+    venue.run(&submit("file --as 1 --stream tuesday"));
+    assert_eq!(venue.paid().await, 10);
+}
+
+#[tokio::test]
+async fn a_file_that_sets_the_date_itself_may_be_run_again() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1), r#"{"op":"set_date","by":0,"date":"2027-01-05"}"#]);
+    venue.run(&submit("file --results told"));
+    venue.run(&submit("file --results again"));
+    assert_eq!((venue.paid().await, venue.read("again")), (1, venue.read("told")));
+}
+
+#[tokio::test]
+async fn a_finished_file_that_has_grown_needs_a_name_however_it_was_sent() {
+    let venue = Venue::funded().await;
+    let ways = [("", ""), (" --as 1", ""), ("", " --as 1"), (" --as 1 --stream monday", " --as 1")];
+    for (first, (words, key)) in (1..).zip(ways) {
+        let (before, mut lines) = (venue.paid().await, vec![payment(1, first), payment(1, 10)]);
+        venue.write("file", &[&lines.join("\n")]);
+        venue.run(&submit(&format!("file{words}")));
+        // The second time, the finished file is no longer the one that its stream is named after.
+        for path in ["file", "copy"] {
+            lines.push(payment(1, 20));
+            venue.write(path, &[&lines.join("\n")]);
+            let said = venue.refusal(&submit(&format!("{path}{key}")));
+            assert!(said.contains(&format!("begins with all {} transactions", lines.len() - 1)), "{said}");
+            venue.run(&submit(&format!("{path}{key} --stream {}", offered(&said))));
+        }
+        assert_eq!(venue.paid().await - before, first + 50, "{words}");
+    }
+}
+
+#[tokio::test]
+async fn a_finished_file_that_has_grown_by_another_brokers_line_needs_a_name() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    venue.run(&submit("file --as 1"));
+    venue.write("file", &[&payment(1, 1), &payment(2, 2)]);
+    let said = venue.refusal(&submit("file"));
+    assert!(venue.refusal(&submit(&format!("file --stream {}", offered(&said)))).contains("in another file"));
+    assert_eq!(venue.paid().await, 1);
+}
+
+#[tokio::test]
+async fn a_file_that_has_grown_is_found_among_more_streams_than_one_question_holds() {
+    let venue = Venue::funded().await;
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    let (by, operation) =
+        (keelhaul_clearing::BrokerId::VENUE, keelhaul_clearing::Operation::SetDateLimit { days: 9 });
+    let filler = keelhaul_clearing::Transaction { by, operation };
+    let most = keelhaul_protocol::file_runs::FILE_VERSIONS_MAX + 10;
+    for length in 1..most {
+        let stream = client.fresh_stream(&length.to_string(), 1);
+        stream.submit(std::iter::repeat_n(&filler, length).collect()).await.unwrap();
+    }
+    let line = payment(1, 5_000);
+    venue.write("file", &vec![&*line; most]);
+    venue.run(&submit("file"));
+    venue.write("file", &vec![&*line; most + 1]);
+    assert!(venue.refusal(&submit("file")).contains(&format!("all {most} transactions")));
+}
+
+#[tokio::test]
+async fn a_file_that_finished_under_a_name_is_not_paid_again_without_one() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    venue.run(&submit("file --stream secret-name"));
+    assert_eq!(offered(&venue.refusal(&submit("file"))), "secret-name");
+    let said = venue.refusal(&submit("file --as 1"));
+    assert!(said.contains("broker 0's key") && !said.contains("secret-name"), "{said}");
+    assert_eq!(venue.paid().await, 1);
+}
+
+#[tokio::test]
+async fn a_broker_learns_nothing_of_anothers_applied_files() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    let name = venue.submit_unfinished("file");
+    for words in ["file", "file --stream monday"] {
+        venue.run(&submit(words));
+    }
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    let request = rpc::AppliedFilesRequest { first_by: 1, files: vec![rpc::FileVersion { name, count: 1 }] };
+    for (broker, due) in [(1, (2, vec![1])), (2, (0, vec![]))] {
+        let found =
+            client.with_key(&venue.manifest.keys[&broker]).applied_files(request.clone()).await.unwrap();
+        assert_eq!((found.files.len(), found.stream_lengths), due);
+    }
+}
