@@ -269,7 +269,10 @@ impl Driver {
                     ..Default::default()
                 };
                 self.attempts_made += 1;
-                let (id, key_shown) = (self.attempts_made, routed.key.to_string());
+                // An empty one stands for the session's own, which may have been replaced.
+                let key_shown =
+                    if *routed.key == self.options.key { String::new() } else { routed.key.to_string() };
+                let id = self.attempts_made;
                 self.attempts.insert(id, Attempt { queue, key, sent_at: now });
                 routed.sent.push_back((id, now));
                 link.outbox.push(Submission { id, key: key_shown, request: Some(request) });
