@@ -23,7 +23,7 @@ One request may raise the level and use it, but not in a venue that began with 0
 ## A request's size bounded its block
 
 8,000 `pay_holders` take 80 KB, and would make 8,000,000 legs and as many writes: a block several times larger than a message may be, which no archive could fetch. Requests now have a limit of 32,000 steps, even the venue's, and resolvers hold gateways to it.
-For the same reason a gateway's cache of the log now weighs entries by their legs.
+For the same reason a gateway's cache of the log now weighs entries by their legs, and a recovery from the base ledger cuts each frame to the same limit.
 
 ## A transaction named its rule's arguments
 

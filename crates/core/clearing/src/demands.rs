@@ -1,6 +1,6 @@
 //! What the transactions of one request ask of the venue between them.
 
-use crate::{FeatureLevel, Transaction};
+use crate::{FeatureLevel, Packed, Transaction};
 
 /// The most items and accounts that one request's operations of level 2 may go through. A few bytes can name a thousand
 /// accounts, and all that they do must fit in one block.
@@ -36,6 +36,20 @@ impl Demands {
         self.steps <= REQUEST_STEPS_MAX
     }
 
+    /// Cuts transactions into the longest pieces that each [fit](Self::fit).
+    pub fn pieces_that_fit(transactions: &Packed<Transaction>) -> impl Iterator<Item = Packed<Transaction>> {
+        let mut rest = transactions.iter().peekable();
+        std::iter::from_fn(move || {
+            let (mut demands, first) = (Self::default(), rest.next()?);
+            demands.add(&first);
+            let mut fits = |next: &Transaction| {
+                demands.add(next);
+                demands.fit()
+            };
+            Some([first].into_iter().chain(std::iter::from_fn(|| rest.next_if(&mut fits))).collect())
+        })
+    }
+
     /// The level that must be in force before them.
     ///
     /// While the venue `may_have_old_nodes`, a request cannot both set a level and use it. A resolver that could not
@@ -43,4 +57,16 @@ impl Demands {
     pub fn level_needed(&self, may_have_old_nodes: bool) -> FeatureLevel {
         if may_have_old_nodes { self.highest } else { self.presumed }
     }
+}
+
+#[test]
+fn ranges_of_level_2_are_cut_into_pieces_that_fit_and_those_of_level_1_are_not() {
+    let lengths = |text: &str| {
+        let transaction = crate::json::parse(text.as_bytes(), Some(crate::BrokerId::VENUE)).unwrap();
+        Vec::from_iter(
+            Demands::pieces_that_fit(&std::iter::repeat_n(transaction, 70).collect()).map(|it| it.len()),
+        )
+    };
+    assert_eq!(lengths(r#"{"op":"fill_orders","asset":1,"first":0,"count":1000}"#), [32, 32, 6]);
+    assert_eq!(lengths(r#"{"op":"issue","asset":1,"first":0,"count":1000,"amount":1}"#), [70]);
 }

@@ -73,7 +73,7 @@ fn the_vectors_of_level_2_are_refused_until_it_is_activated_and_then_settle_and_
 }
 
 #[test]
-fn a_venue_with_rows_proves_its_balances_resumes_and_is_recovered_from_its_store() {
+fn a_venue_with_rows_proves_its_balances_resumes_and_is_recovered_from_backup_tables_or_ledger() {
     let (dir, mut text) = (TempDir::new().unwrap(), Vec::new());
     // The file raises the level in its first request, and the next ones do not wait for that.
     conflict::level_2(3, 20_000).iter().for_each(|it| files::write_transaction(&mut text, it).unwrap());
@@ -89,12 +89,15 @@ fn a_venue_with_rows_proves_its_balances_resumes_and_is_recovered_from_its_store
     assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
     drop(cluster);
 
-    for node in fs::read_dir(dir.path().join("data")).unwrap().map(Result::unwrap) {
-        if !node.file_name().to_string_lossy().starts_with("ledger") {
-            fs::remove_dir_all(node.path()).unwrap();
+    for lost in [&[][..], &["backup"], &["backup", "transactions", "legs"]] {
+        lost.iter().for_each(|folder| fs::remove_dir_all(dir.path().join("store").join(folder)).unwrap());
+        for node in fs::read_dir(dir.path().join("data")).unwrap().map(Result::unwrap) {
+            if !node.file_name().to_string_lossy().starts_with("ledger") {
+                fs::remove_dir_all(node.path()).unwrap();
+            }
         }
+        keelhaul(&dir, "recover --dir . --confirm");
+        let cluster = start(&dir, options());
+        assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
     }
-    keelhaul(&dir, "recover --dir . --confirm");
-    let cluster = start(&dir, options());
-    assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
 }
