@@ -15,7 +15,9 @@ all the connections that it may, 4,096 on Linux, is out of reach in that sense.
 
 **Test.** `sequencers_that_hang_without_their_store_while_it_is_taken_over_stop_when_they_wake`, which also has a pause heal in spite of a forged order, and
 `sequencers_that_are_down_in_a_take_over_do_not_start_again_on_the_word_of_the_old_archives`, in [the tests of generations](../../crates/cli/tests/operations/recovery/generations.rs). Also
-`a_letter_is_read_even_if_the_port_is_too_full_to_take_connections` in [`letterbox.rs`](../../crates/server/node/src/process/letterbox.rs).
+`a_letter_is_read_even_if_the_port_is_too_full_to_take_connections` in `letterbox.rs`.
 
 **Cost.** Archives have `POST /generation` too. After a standstill, a sequencer or an archive waits until it has accepted the connections that came meanwhile: with 3,000 of them at each sequencer, trading went on 0.3 s after the pause.
 Strangers who keep the port full can stretch that to about 3 s, after which all who still wait there are turned away. The order crosses the network without TLS.
+
+In 0.5, [a lease](../one-successor.md) has replaced the order to stop.

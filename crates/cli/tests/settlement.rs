@@ -294,6 +294,29 @@ fn a_false_challenge_changes_nothing_and_an_upheld_one_halts_the_venue() {
     });
 }
 
+/// The wrong entry has no header, so nothing on the ledger contradicts the history that `recover` finds.
+#[test]
+fn recover_does_not_call_a_venue_recovered_that_is_still_halted() {
+    let mut venue = Venue::start(&["ledger.rewrite_one_in=0"]);
+    venue.submit(workload().setup());
+    venue.wait_until_final();
+    let watermarks = venue.ledger.standing().unwrap().tip.watermarks;
+    venue.sign_and_append(Payload { headers: Vec::new(), watermarks, body: "not a body".into() });
+    let wrong = venue.json("audit", 1)["wrong_batch"].take();
+    assert_eq!(venue.json(&format!("challenge --batch {wrong}"), 0)["upheld"], true);
+
+    let recover = |program: &Path, dir: &Path| {
+        let output = Command::new(program).args(["recover", "--confirm", "--dir"]).arg(dir).output()?;
+        let said = String::from_utf8([output.stdout, output.stderr].concat())?;
+        assert!(
+            !output.status.success() && said.contains("still halted") && !said.contains("is recovered"),
+            "{said}"
+        );
+        Ok(())
+    };
+    venue.cluster.stop_for(recover).unwrap();
+}
+
 #[test]
 fn an_upheld_challenge_halts_the_venue_after_the_halt_key_was_replaced() {
     let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());

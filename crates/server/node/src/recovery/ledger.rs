@@ -89,7 +89,9 @@ pub fn open_own_folders(plan: &Plan, began_at: Instant) -> anyhow::Result<OnOwnF
         disks.iter().try_for_each(|disk| StoppedLog::bootstrap(disk.share()))?;
     }
     let disks = Vec::from_iter(plan.nodes(Role::Ledger).zip(disks));
-    let ledger = StoppedLedger::open_to_write(&plan.config(disks[0].0).topology(), disks, began_at)?;
+    let mut ledger = StoppedLedger::open_to_write(&plan.config(disks[0].0).topology(), disks, began_at)?;
+    // Replicas that cannot start must show that before the store is taken.
+    ledger.head()?;
     Ok(OnOwnFolders { ledger, _claims: claims })
 }
 
