@@ -239,7 +239,8 @@ func (s *saboteur) falseBody() {
 		// The bytes after the last frame's length belong to the last batch.
 		body, last := slices.Clone(p.body), []byte(nil)
 		for frames := (scanner{rest: body}); len(frames.rest) > 0 && !frames.broken; {
-			last = frames.take(int(frames.frameLength()))
+			length := frames.frameLength()
+			last, frames.rest = frames.rest[:length], frames.rest[length:]
 		}
 		for i := range last {
 			last[i] ^= 0x55
