@@ -15,7 +15,6 @@ mod compose;
 mod fold;
 mod frame;
 mod frame_checker;
-mod memo;
 mod notice;
 mod payload;
 mod signing;
@@ -25,7 +24,6 @@ pub use body_encoder::{BodyEncoder, BodyMismatch};
 pub use compose::compose;
 pub use fold::{ChainState, Claim, Ruling};
 pub use frame::Frame;
-pub use memo::Memo;
 pub use notice::{Notice, Verdict};
 pub use payload::{
     BatchEnd, CodecSegment, Cursor, DecodeError, Kind, Payload, Signed, Succession, Watermarks,

@@ -155,10 +155,10 @@ pub struct Rewrite {
     pub replace: bool,
 }
 
-/// Something on the notice board, or a memo. It is final as soon as it can be read.
+/// Something on the notice board. It is final as soon as it can be read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
-    /// Its place on the board or among the memos, from 1.
+    /// Its place on the board, from 1.
     pub number: u64,
     /// The slot in which it was posted.
     pub slot: u64,
@@ -186,10 +186,9 @@ pub enum Request {
     /// Posts a note, or finds the one with the same author and body. `stamp` is the proof of work that
     /// the public must bring while the board is busy, and otherwise anything.
     Post { body: Bytes, stamp: u64 },
-    /// For the venue only. Leaves a *memo*: a note to itself, which stays off the notice board. One that repeats a recent
-    /// one is not kept again.
+    /// From a poster of 0.4, which publishes nothing until this is `Posted`. Only 0.4 reads it from the log.
     Memo(Bytes),
-    /// Up to `limit` memos from number `from` on.
+    /// A replica of 0.4 may pass this on. It is rejected.
     Memos { from: u64, limit: u32 },
 }
 
@@ -207,12 +206,10 @@ pub enum Reply {
     Accepted(EntryRef),
     /// This many entries were taken.
     Rewritten(u8),
-    /// The note or the memo is durable under this number.
+    /// The note is durable under this number.
     Posted(u64),
     /// Nothing changed.
     Rejected(Rejection),
-    /// Consecutive memos, perhaps none.
-    Memos(Vec<Note>),
 }
 
 /// Why the ledger turned a request down.

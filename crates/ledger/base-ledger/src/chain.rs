@@ -15,12 +15,12 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use keelhaul_protocol::ledger::{
-    Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerEntry, PAGE_ENTRIES_MAX, Rejection, Reply,
+    Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerEntry, NOTE_BYTES_MAX, PAGE_ENTRIES_MAX, Rejection, Reply,
     Request, Response, Rewrite,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{memos::Memos, notice_board::NoticeBoard};
+use crate::notice_board::NoticeBoard;
 
 /// An entry is final once this many later slots have begun.
 const FINALITY_SLOTS: u64 = 2;
@@ -29,7 +29,7 @@ const LATENCY_SLOTS: u64 = 2;
 /// Two pending appends use every slot. The rest is slack for a poster that works ahead.
 const PENDING_MAX: usize = 4;
 
-/// The chain, its notice board, and the venue's memos.
+/// The chain, and its notice board.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Chain {
     /// The final entries that have not been handed over, the recent ones and the pending ones.
@@ -41,7 +41,6 @@ pub struct Chain {
     /// It only grows, so a replica stores it note by note.
     #[serde(skip)]
     pub(crate) board: NoticeBoard,
-    pub(crate) memos: Memos,
 }
 
 impl Chain {
@@ -51,11 +50,12 @@ impl Chain {
             Request::Head => Ok(Reply::Head),
             Request::Entries { from, limit, pending } => Ok(Reply::Entries(self.page(from, limit, pending))),
             Request::Notes { from, limit } => Ok(Reply::Notes(self.board.page(from, limit))),
-            Request::Memos { from, limit } => Ok(Reply::Memos(self.memos.page(from, limit))),
+            Request::Memos { .. } => Err(Rejection::Forbidden),
             Request::Append(_) | Request::Rewrite(_) | Request::Memo(_) if !may_write(author) => {
                 Err(Rejection::Forbidden)
             }
-            Request::Memo(body) => self.memos.add(self.slot, body).map(Reply::Posted),
+            Request::Memo(body) if body.len() > NOTE_BYTES_MAX => Err(Rejection::TooLarge),
+            Request::Memo(_) => Ok(Reply::Posted(0)),
             Request::Append(append) => self.append(append).map(Reply::Accepted),
             Request::Rewrite(rewrite) => self.rewrite(rewrite).map(Reply::Rewritten),
             Request::Post { body, stamp } => self.post(author, body, stamp).map(Reply::Posted),
@@ -134,7 +134,7 @@ impl Chain {
         match request {
             Request::Head | Request::Entries { .. } | Request::Notes { .. } | Request::Memos { .. } => false,
             Request::Append(_) | Request::Rewrite(_) | Request::Memo(_) if !may_write(author) => false,
-            Request::Memo(body) => self.memos.check(body) == Ok(None),
+            Request::Memo(body) => body.len() <= NOTE_BYTES_MAX,
             Request::Append(append) => self.check_append(append).is_ok(),
             Request::Rewrite(rewrite) => check_depth(*rewrite).is_ok() && !self.head().recent.is_empty(),
             Request::Post { body, stamp } => self.board.check(self.slot, author, body, *stamp) == Ok(None),

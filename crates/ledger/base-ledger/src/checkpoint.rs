@@ -2,54 +2,45 @@
 //!
 //! | file | holds |
 //! |---|---|
-//! | `checkpoint` | the chain's newest entries, as of one place in the log |
+//! | `checkpoint-2` | the chain's newest entries, as of one place in the log |
 //! | `final-entries` | for each final entry, a slot of fixed size that says where in the log its payload is |
 //! | `notes` | the notice board |
-//! | `memos` | for each memo, a slot of fixed size that holds it |
 //!
-//! All four follow from the log, so if one is damaged the replica makes them again. The last three are written as
+//! All three follow from the log, so if one is damaged the replica makes them again. The last two are written as
 //! the log is applied and synced only before a checkpoint. A restart writes the same bytes over what came after.
 
 use std::{collections::BTreeMap, io};
 
 use keelhaul_disk::{Disk, or_missing, record};
 use keelhaul_protocol::{
-    ledger::{Height, LedgerEntry, NOTE_BYTES_MAX, Note},
+    Hash,
+    ledger::{Height, LedgerEntry, Note},
     log::LogIndex,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::Chain;
 
-const CHECKPOINT: &str = "checkpoint";
+const CHECKPOINT: &str = "checkpoint-2";
+/// It also counts the memos. It is left as it is, so that 0.4, if it is put back, finds the later ones in the log.
+const CHECKPOINT_OF_0_4: &str = "checkpoint";
 const NOTES: &str = "notes";
-/// Has room for a [`FinalEntry`] with a filler's payload.
-const FINAL_ENTRIES: Slots = Slots { name: "final-entries", record_bytes: 128 };
-const MEMOS: Slots = Slots { name: "memos", record_bytes: NOTE_BYTES_MAX + 48 };
-
+const FINAL_ENTRIES: &str = "final-entries";
+/// Room for a [`FinalEntry`] with a filler's payload, and its record's header.
+const RECORD_BYTES: usize = 128;
 /// A slot holds its record twice. Damage is noticed only when a leader reads it, and to replay the whole log then
 /// would stop the ledger for as long.
 const COPIES: usize = 2;
 
-/// A file of records that are found by their number, from 1.
-#[derive(Clone, Copy)]
-struct Slots {
-    name: &'static str,
-    /// The room for each, with its header.
-    record_bytes: usize,
-}
-
-impl Slots {
-    fn offset(self, number: u64, copy: usize) -> u64 {
-        ((number - 1) * COPIES as u64 + copy as u64) * self.record_bytes as u64
-    }
+fn slot_offset(height: Height, copy: usize) -> u64 {
+    ((height.0 - 1) * COPIES as u64 + copy as u64) * RECORD_BYTES as u64
 }
 
 /// The chain after some prefix of the log.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     pub applied: LogIndex,
-    /// It has handed over its final entries and memos, and its notes are stored apart.
+    /// It has handed over its final entries, and its notes are stored apart.
     pub chain: Chain,
     /// For each height that is not final, the last append that was accepted there.
     pub appends: BTreeMap<Height, LogIndex>,
@@ -66,13 +57,13 @@ pub(crate) struct FinalEntry {
     pub append: Option<LogIndex>,
 }
 
-/// The four files.
+/// The three files.
 pub(crate) struct CheckpointFiles(pub Box<dyn Disk>);
 
 impl CheckpointFiles {
     /// The last checkpoint, with its notes. If there is none or it is damaged, the start of the log.
     pub fn load(&mut self) -> io::Result<Checkpoint> {
-        let Some(mut checkpoint) = self.read::<Checkpoint>(CHECKPOINT, 0)?.map(|(value, _)| value) else {
+        let Some(mut checkpoint) = self.read_checkpoint()? else {
             return Ok(Checkpoint::default());
         };
         let mut offset = 0;
@@ -89,12 +80,13 @@ impl CheckpointFiles {
     /// Gives up the checkpoint, and gives the start of the log in its place.
     pub fn discard(&mut self, reason: &str) -> io::Result<Checkpoint> {
         tracing::warn!(reason, "discarding the checkpoint: applying the whole log again");
+        self.0.remove(CHECKPOINT_OF_0_4)?;
         self.0.remove(CHECKPOINT)?;
         Ok(Checkpoint::default())
     }
 
     pub fn save(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
-        for name in [FINAL_ENTRIES.name, NOTES, MEMOS.name] {
+        for name in [FINAL_ENTRIES, NOTES] {
             or_missing(self.0.sync(name))?;
         }
         record::replace(&mut *self.0, CHECKPOINT, &encode(checkpoint))
@@ -109,44 +101,31 @@ impl CheckpointFiles {
     }
 
     pub fn write_final_entry(&mut self, final_entry: &FinalEntry) -> io::Result<()> {
-        self.write_slot(FINAL_ENTRIES, final_entry.entry.height.0, final_entry)
+        let mut bytes = Vec::new();
+        record::append(&mut bytes, &encode(final_entry));
+        assert!(bytes.len() <= RECORD_BYTES, "only a filler's short payload is kept here");
+        bytes.resize(RECORD_BYTES, 0);
+        self.0.write(FINAL_ENTRIES, slot_offset(final_entry.entry.height, 0), &bytes.repeat(COPIES))
     }
 
     /// A final entry, unless all its copies are damaged.
     pub fn read_final_entry(&mut self, height: Height) -> io::Result<Option<FinalEntry>> {
-        self.read_slot(FINAL_ENTRIES, height.0, |found: &FinalEntry| found.entry.height.0)
-    }
-
-    pub fn write_memo(&mut self, memo: &Note) -> io::Result<()> {
-        self.write_slot(MEMOS, memo.number, memo)
-    }
-
-    /// A memo, unless all its copies are damaged.
-    pub fn read_memo(&mut self, number: u64) -> io::Result<Option<Note>> {
-        self.read_slot(MEMOS, number, |found: &Note| found.number)
-    }
-
-    fn write_slot(&mut self, file: Slots, number: u64, value: &impl Serialize) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        record::append(&mut bytes, &encode(value));
-        assert!(bytes.len() <= file.record_bytes, "only a memo or a filler's short payload is kept here");
-        bytes.resize(file.record_bytes, 0);
-        self.0.write(file.name, file.offset(number, 0), &bytes.repeat(COPIES))
-    }
-
-    fn read_slot<T: DeserializeOwned>(
-        &mut self,
-        file: Slots,
-        number: u64,
-        number_of: fn(&T) -> u64,
-    ) -> io::Result<Option<T>> {
         for copy in 0..COPIES {
-            let read = self.read(file.name, file.offset(number, copy))?;
-            if let Some((found, _)) = read.filter(|(found, _)| number_of(found) == number) {
+            let read = self.read::<FinalEntry>(FINAL_ENTRIES, slot_offset(height, copy))?;
+            if let Some((found, _)) = read.filter(|(found, _)| found.entry.height == height) {
                 return Ok(Some(found));
             }
         }
         Ok(None)
+    }
+
+    fn read_checkpoint(&mut self) -> io::Result<Option<Checkpoint>> {
+        type Memos = (u64, Vec<Hash>, Vec<Note>);
+        if let Some((checkpoint, _)) = self.read(CHECKPOINT, 0)? {
+            return Ok(Some(checkpoint));
+        }
+        let old = self.read::<(_, _, Memos, _, _)>(CHECKPOINT_OF_0_4, 0)?;
+        Ok(old.map(|((applied, chain, _, appends, notes_bytes), _)| Checkpoint { applied, chain, appends, notes_bytes }))
     }
 
     /// The value of an intact record, and that record's size.
@@ -168,4 +147,18 @@ fn the_format_is_pinned() {
         .with::<Checkpoint>("a checkpoint")
         .with::<FinalEntry>("a final entry")
         .assert_pinned("base-ledger-checkpoint");
+}
+
+#[test]
+fn a_checkpoint_of_0_4_is_read_past_its_memos_and_left_in_place() {
+    let (mut files, mut chain) = (CheckpointFiles(Box::new(keelhaul_disk::SimulatedDisk::new())), Chain::default());
+    chain.tick();
+    let (memos, appends) = ((300u64, vec![[7u8; 32]; 64], Vec::<Note>::new()), BTreeMap::from([(Height(4), LogIndex(8))]));
+    let old = encode(&(LogIndex(9), chain, memos, &appends, 0u64));
+    record::replace(&mut *files.0, CHECKPOINT_OF_0_4, &old).unwrap();
+    let loaded = files.load().unwrap();
+    assert_eq!((loaded.applied, loaded.chain.head().slot, &loaded.appends), (LogIndex(9), 1, &appends));
+    files.save(&Checkpoint { applied: LogIndex(50), ..loaded }).unwrap();
+    assert_eq!(files.load().unwrap().applied, LogIndex(50));
+    assert!(record::read(&mut *files.0, CHECKPOINT_OF_0_4, 0).unwrap().is_ok_and(|kept| kept == old));
 }

@@ -6,7 +6,6 @@
 mod chain;
 mod checkpoint;
 pub mod http;
-mod memos;
 mod node;
 mod notice_board;
 mod read_index;

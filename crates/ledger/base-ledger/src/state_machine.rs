@@ -9,7 +9,7 @@ use bytes::Bytes;
 use keelhaul_protocol::{
     Fatal,
     ledger::{
-        Author, Height, LedgerEntry, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response, Rewrite,
+        Author, Height, LedgerEntry, PAGE_ENTRIES_MAX, Reply, Request, Response, Rewrite,
     },
     log::LogIndex,
 };
@@ -99,7 +99,6 @@ impl StateMachine {
                 for note in state.chain.board.page(notes_before + 1, u32::MAX) {
                     state.notes_bytes = self.files.write_note(state.notes_bytes, &note)?;
                 }
-                state.chain.memos.take().iter().try_for_each(|memo| self.files.write_memo(memo))?;
                 Ok(Some(response))
             }
         }
@@ -125,20 +124,8 @@ impl StateMachine {
     ) -> Result<Option<Response>, Fatal> {
         match request {
             Request::Entries { from, limit, pending } => self.read_entries(replica, from, limit, pending),
-            Request::Memos { from, limit } => self.read_memos(from, limit),
             _ => Ok(Some(self.state.chain.serve(author, request))),
         }
-    }
-
-    fn read_memos(&mut self, from: u64, limit: u32) -> Result<Option<Response>, Fatal> {
-        let mut memos = Vec::new();
-        for number in (from.max(1)..=self.chain().memos.len()).take(limit.min(PAGE_NOTES_MAX) as usize) {
-            let Some(memo) = self.files.read_memo(number)? else {
-                return self.start_again("a memo is damaged").map(|()| None);
-            };
-            memos.push(memo);
-        }
-        Ok(Some(Response { head: self.chain().head(), reply: Reply::Memos(memos) }))
     }
 
     fn start_again(&mut self, reason: &str) -> Result<(), Fatal> {

@@ -80,17 +80,12 @@ fn the_venue_appends_a_full_entry_and_anyone_reads_it_from_any_replica() {
         for request in [
             first_append(1),
             Request::Rewrite(Rewrite { depth: 1, replace: false }),
-            Request::Memo("a".into()),
         ] {
             assert_eq!(stranger.ask(request).unwrap().reply, Reply::Rejected(Rejection::Forbidden));
         }
     }
     let too_large = venue.ask(first_append(ENTRY_BYTES_MAX + 1)).unwrap();
     assert_eq!(too_large.reply, Reply::Rejected(Rejection::TooLarge));
-
-    assert_eq!(venue.ask(Request::Memo("to myself".into())).unwrap().reply, Reply::Posted(1));
-    let memos = public.ask(Request::Memos { from: 1, limit: 9 }).unwrap().reply;
-    assert!(matches!(memos, Reply::Memos(memos) if memos.len() == 1 && memos[0].body == "to myself"));
 
     let tip = venue.ask(first_append(ENTRY_BYTES_MAX)).unwrap().head.tip();
     assert_eq!(tip.height, Height(1));

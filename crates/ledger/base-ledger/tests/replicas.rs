@@ -327,60 +327,24 @@ fn a_restart_reads_only_the_end_of_a_long_log() {
 }
 
 #[test]
-fn memos_are_kept_once_each_and_survive_a_power_cut() {
+fn a_memo_from_a_poster_of_0_4_is_acknowledged_and_stays_off_the_notice_board() {
     let mut cluster = Cluster::new(7, NO_REWRITES);
-    let body = |number: u64| number.to_le_bytes().repeat(NOTE_BYTES_MAX / 8);
-    for number in 1..=300 {
-        for _ in 0..2 {
-            assert_eq!(cluster.ask(Request::Memo(body(number).into())).reply, Reply::Posted(number));
-        }
-    }
-    for index in 0..3 {
-        assert!(cluster.disks[index].filled_bytes("checkpoint") < 4096, "memory holds no memo");
-        cluster.disks[index].lose_power(index as u64);
-        cluster.start(index);
-    }
-    let mut read = Vec::new();
-    while let Reply::Memos(page) =
-        cluster.ask(Request::Memos { from: read.len() as u64 + 1, limit: u32::MAX }).reply
-        && !page.is_empty()
-    {
-        read.extend(page.into_iter().map(|memo| memo.body));
-    }
-    assert_eq!(read, Vec::from_iter((1..=300).map(body)));
-    assert_eq!(cluster.ask(Request::Head).head.notes, 0);
-}
-
-#[test]
-fn memos_outlive_every_disk_that_they_were_first_written_to() {
-    let mut cluster = Cluster::new(8, NO_REWRITES);
-    (0..100u8).for_each(|number| _ = cluster.ask(Request::Memo(vec![number].into())));
-    let memos = |cluster: &mut Cluster| cluster.ask(Request::Memos { from: 1, limit: 100 }).reply;
-    let before = memos(&mut cluster);
-    assert!(matches!(&before, Reply::Memos(page) if page.len() == 100));
-    for index in 0..3 {
-        cluster.post_for(20 * SLOT);
-        cluster.disks[index].wipe();
-        cluster.start(index);
-    }
-    assert_eq!(memos(&mut cluster), before);
+    let answer = cluster.ask(Request::Memo(vec![1; NOTE_BYTES_MAX].into()));
+    assert!(matches!(answer.reply, Reply::Posted(_)) && answer.head.notes == 0);
 }
 
 #[test]
 fn damage_to_any_file_of_the_checkpoint_changes_no_answer() {
-    for name in ["checkpoint", "final-entries", "notes", "memos"] {
+    for name in ["checkpoint-2", "final-entries", "notes"] {
         let mut cluster = Cluster::new(6, Settings { rewrite_one_in: 6, rewrite_seed: 6 });
         cluster.ask(Request::Post { body: "hello".into(), stamp: 0 });
         cluster.ask(Request::Memo("to myself".into()));
         cluster.post_for(60 * SLOT);
-        let notes = |cluster: &mut Cluster| {
-            [Request::Notes { from: 1, limit: 9 }, Request::Memos { from: 1, limit: 9 }]
-                .map(|it| cluster.ask(it).reply)
-        };
+        let notes = |cluster: &mut Cluster| cluster.ask(Request::Notes { from: 1, limit: 9 }).reply;
         let before = (cluster.final_chain(), notes(&mut cluster));
         for index in 0..3 {
             assert!(cluster.disks[index].filled_bytes(name) > 0);
-            // This reaches both copies of the first final entry, and of the memo.
+            // This reaches both copies of the first final entry.
             [20, 148, 580].into_iter().for_each(|byte| cluster.disks[index].flip_bit_in(name, byte * 8));
             cluster.start(index);
         }

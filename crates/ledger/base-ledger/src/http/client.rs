@@ -14,7 +14,7 @@ use reqwest::{
     blocking::{self, RequestBuilder},
 };
 
-use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, MEMOS_PATH, NOTES_PATH, Page, Post, REWRITE_PATH};
+use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRITE_PATH};
 use crate::find_stamp;
 
 /// A replica that sends nothing for this long is given up. A live one answers sooner, if only with an error.
@@ -78,7 +78,7 @@ impl Client {
             for _ in 0..self.urls.len() {
                 let replica = self.failures.get() % self.urls.len();
                 let url = &self.urls[replica];
-                match fetch(self.prepare(url, self.tokens.get(replica), &request), ANSWER_BYTES_MAX)
+                match fetch(self.prepare(url, self.tokens.get(replica), &request)?, ANSWER_BYTES_MAX)
                     .and_then(parse)
                 {
                     Ok(response) => return Ok(response),
@@ -108,11 +108,11 @@ impl Client {
         }
     }
 
-    fn prepare(&self, url: &str, token: Option<&String>, request: &Request) -> RequestBuilder {
+    fn prepare(&self, url: &str, token: Option<&String>, request: &Request) -> io::Result<RequestBuilder> {
         let get = |path| self.http.get(format!("{url}{path}"));
         let post =
             |path| token.iter().fold(self.http.post(format!("{url}{path}")), RequestBuilder::bearer_auth);
-        match request.clone() {
+        Ok(match request.clone() {
             Request::Head => get(HEAD_PATH),
             Request::Entries { from, limit, pending } => {
                 get(ENTRIES_PATH).query(&Page { from: from.0, limit, pending })
@@ -121,9 +121,8 @@ impl Client {
             Request::Append(append) => post(APPEND_PATH).json(&append),
             Request::Rewrite(rewrite) => post(REWRITE_PATH).json(&rewrite),
             Request::Post { body, stamp } => post(NOTES_PATH).json(&Post { body, stamp }),
-            Request::Memo(body) => post(MEMOS_PATH).json(&Post { body, stamp: 0 }),
-            Request::Memos { from, limit } => get(MEMOS_PATH).query(&Page { from, limit, pending: false }),
-        }
+            Request::Memo(_) | Request::Memos { .. } => return Err(io::ErrorKind::Unsupported.into()),
+        })
     }
 }
 

@@ -12,11 +12,10 @@ pub use server::{router, shows_token};
 const HEAD_PATH: &str = "/v1/head";
 const ENTRIES_PATH: &str = "/v1/entries";
 const NOTES_PATH: &str = "/v1/notes";
-const MEMOS_PATH: &str = "/v1/memos";
 const APPEND_PATH: &str = "/v1/append";
 const REWRITE_PATH: &str = "/v1/rewrite";
 
-/// The query that picks a page of entries, notes or memos.
+/// The query that picks a page of entries or notes.
 #[derive(Serialize, Deserialize, smart_default::SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 struct Page {
@@ -27,7 +26,7 @@ struct Page {
     pending: bool,
 }
 
-/// The body that posts a note or a memo.
+/// The body that posts a note.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Post {

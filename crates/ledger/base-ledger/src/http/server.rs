@@ -20,7 +20,7 @@ use keelhaul_runtime::Handle;
 use serde::Serialize;
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, MEMOS_PATH, NOTES_PATH, Page, Post, REWRITE_PATH};
+use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRITE_PATH};
 use crate::Ledger;
 
 /// Every request is answered within this.
@@ -52,7 +52,6 @@ pub fn router(
         .route(HEAD_PATH, get(head))
         .route(ENTRIES_PATH, get(entries))
         .route(NOTES_PATH, get(notes).post(post_note))
-        .route(MEMOS_PATH, get(memos).post(post_memo))
         .route(APPEND_PATH, post(append))
         .route(REWRITE_PATH, post(rewrite))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
@@ -82,15 +81,6 @@ async fn notes(server: Shared, page: Result<Query<Page>, QueryRejection>) -> Han
 async fn post_note(server: Shared, headers: HeaderMap, note: Result<Json<Post>, JsonRejection>) -> Handled {
     let Post { body, stamp } = note?.0;
     server.serve(server.author(&headers), Request::Post { body, stamp }).await
-}
-
-async fn memos(server: Shared, page: Result<Query<Page>, QueryRejection>) -> Handled {
-    let Page { from, limit, .. } = page?.0;
-    server.serve(Author::Public, Request::Memos { from, limit }).await
-}
-
-async fn post_memo(server: Shared, headers: HeaderMap, memo: Result<Json<Post>, JsonRejection>) -> Handled {
-    server.serve(server.author(&headers), Request::Memo(memo?.0.body)).await
 }
 
 async fn append(server: Shared, headers: HeaderMap, append: Result<Json<Append>, JsonRejection>) -> Handled {
