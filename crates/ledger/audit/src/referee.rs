@@ -309,8 +309,10 @@ impl Node for Referee {
     fn report(&self) -> Report {
         let obstacle = self.too_old.filter(|_| self.open.last() > Some(&self.auditor.verified.batch));
         let upheld = self.decided.values().filter(|&&is_upheld| is_upheld).count();
+        // Once a challenge is upheld, the halt speaks for itself.
+        let unchallenged = self.logged_wrong.filter(|_| upheld == 0);
         Report::healthy()
-            .not_ready_if(self.logged_wrong.is_some(), self.logged_wrong.map(alert).unwrap_or_default())
+            .not_ready_if(unchallenged.is_some(), unchallenged.map(alert).unwrap_or_default())
             .not_ready_if(obstacle.is_some(), obstacle.map(|too_old| too_old.to_string()).unwrap_or_default())
             .not_ready_if(!self.ledger_contact.is_current(), "the base ledger does not answer it")
             .gauge("challenges_open", "Challenges that wait for a verdict.", self.open.len())

@@ -60,7 +60,7 @@ fn start_replicas(slot: Duration) -> Vec<(String, Handle<Ledger>)> {
         let token_hashes = tokio::sync::watch::channel(vec![blake3::hash(TOKEN.as_bytes()).into()]).1;
         let serve = axum::serve(
             public,
-            http::router(handle, token_hashes, tokio::sync::watch::channel(Vec::new()).1),
+            http::router(handle, token_hashes, tokio::sync::watch::channel(vec![blake3::hash(b"operator").into()]).1),
         );
         std::thread::spawn(move || server.block_on(serve.into_future()));
     }
@@ -69,6 +69,17 @@ fn start_replicas(slot: Duration) -> Vec<(String, Handle<Ledger>)> {
 
 fn first_append(bytes: usize) -> Request {
     Request::Append(Append { height: Height(1), parent: [0; 32], payload: vec![7; bytes].into() })
+}
+
+#[test]
+fn only_the_operators_token_posts_a_note_as_an_archive() {
+    let urls = start(Duration::from_millis(50));
+    let public = http::Client::new(&urls, None).unwrap().with_timeout(TIMEOUT);
+    for token in ["a guess", TOKEN, "operator"] {
+        public.clone().with_token(token).post("a key".into()).unwrap();
+    }
+    let Reply::Notes(notes) = public.ask(Request::Notes { from: 1, limit: 9 }).unwrap().reply else { panic!() };
+    assert!(notes.iter().map(|note| note.author).eq([Author::Public, Author::Venue, Author::Archive]));
 }
 
 #[test]
