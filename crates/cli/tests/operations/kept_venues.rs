@@ -171,6 +171,7 @@ impl LedgerSource for KeptChain {
                 let entries = self.0.iter().filter(|entry| entry.height >= from);
                 Reply::Entries(entries.take(limit as usize).cloned().collect())
             }
+            Request::Notes { .. } => Reply::Notes(Vec::new()),
             _ => Reply::Head,
         };
         Ok(Response { head: Head { finalized, slot: finalized.slot, ..Head::default() }, reply })

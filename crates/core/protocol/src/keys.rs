@@ -160,16 +160,6 @@ impl KeyGrant {
     }
 }
 
-/// A secret with which the posters seal what they leave on the base ledger for a recovery. It is never replaced.
-#[derive(Clone, Copy, Default)]
-pub struct MemoKey(pub Hash);
-
-impl std::fmt::Debug for MemoKey {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("MemoKey(..)")
-    }
-}
-
 /// A secret that only the referee and the sequencers hold. A poster carries the referee's word to the sequencers,
 /// but cannot make it up.
 #[derive(Clone, Copy)]

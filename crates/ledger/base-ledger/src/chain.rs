@@ -15,8 +15,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use keelhaul_protocol::ledger::{
-    Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerEntry, NOTE_BYTES_MAX, PAGE_ENTRIES_MAX, Rejection, Reply,
-    Request, Response, Rewrite,
+    Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerEntry, NOTE_BYTES_MAX, PAGE_ENTRIES_MAX,
+    Rejection, Reply, Request, Response, Rewrite,
 };
 use serde::{Deserialize, Serialize};
 

@@ -125,7 +125,12 @@ impl CheckpointFiles {
             return Ok(Some(checkpoint));
         }
         let old = self.read::<(_, _, Memos, _, _)>(CHECKPOINT_OF_0_4, 0)?;
-        Ok(old.map(|((applied, chain, _, appends, notes_bytes), _)| Checkpoint { applied, chain, appends, notes_bytes }))
+        Ok(old.map(|((applied, chain, _, appends, notes_bytes), _)| Checkpoint {
+            applied,
+            chain,
+            appends,
+            notes_bytes,
+        }))
     }
 
     /// The value of an intact record, and that record's size.
@@ -151,9 +156,11 @@ fn the_format_is_pinned() {
 
 #[test]
 fn a_checkpoint_of_0_4_is_read_past_its_memos_and_left_in_place() {
-    let (mut files, mut chain) = (CheckpointFiles(Box::new(keelhaul_disk::SimulatedDisk::new())), Chain::default());
+    let (mut files, mut chain) =
+        (CheckpointFiles(Box::new(keelhaul_disk::SimulatedDisk::new())), Chain::default());
     chain.tick();
-    let (memos, appends) = ((300u64, vec![[7u8; 32]; 64], Vec::<Note>::new()), BTreeMap::from([(Height(4), LogIndex(8))]));
+    let (memos, appends) =
+        ((300u64, vec![[7u8; 32]; 64], Vec::<Note>::new()), BTreeMap::from([(Height(4), LogIndex(8))]));
     let old = encode(&(LogIndex(9), chain, memos, &appends, 0u64));
     record::replace(&mut *files.0, CHECKPOINT_OF_0_4, &old).unwrap();
     let loaded = files.load().unwrap();

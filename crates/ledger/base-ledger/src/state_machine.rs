@@ -8,9 +8,7 @@ use std::io;
 use bytes::Bytes;
 use keelhaul_protocol::{
     Fatal,
-    ledger::{
-        Author, Height, LedgerEntry, PAGE_ENTRIES_MAX, Reply, Request, Response, Rewrite,
-    },
+    ledger::{Author, Height, LedgerEntry, PAGE_ENTRIES_MAX, Reply, Request, Response, Rewrite},
     log::LogIndex,
 };
 use keelhaul_replicated_log::Replica;

@@ -60,7 +60,11 @@ fn start_replicas(slot: Duration) -> Vec<(String, Handle<Ledger>)> {
         let token_hashes = tokio::sync::watch::channel(vec![blake3::hash(TOKEN.as_bytes()).into()]).1;
         let serve = axum::serve(
             public,
-            http::router(handle, token_hashes, tokio::sync::watch::channel(vec![blake3::hash(b"operator").into()]).1),
+            http::router(
+                handle,
+                token_hashes,
+                tokio::sync::watch::channel(vec![blake3::hash(b"operator").into()]).1,
+            ),
         );
         std::thread::spawn(move || server.block_on(serve.into_future()));
     }
@@ -78,7 +82,9 @@ fn only_the_operators_token_posts_a_note_as_an_archive() {
     for token in ["a guess", TOKEN, "operator"] {
         public.clone().with_token(token).post("a key".into()).unwrap();
     }
-    let Reply::Notes(notes) = public.ask(Request::Notes { from: 1, limit: 9 }).unwrap().reply else { panic!() };
+    let Reply::Notes(notes) = public.ask(Request::Notes { from: 1, limit: 9 }).unwrap().reply else {
+        panic!()
+    };
     assert!(notes.iter().map(|note| note.author).eq([Author::Public, Author::Venue, Author::Archive]));
 }
 
@@ -88,10 +94,7 @@ fn the_venue_appends_a_full_entry_and_anyone_reads_it_from_any_replica() {
     let public = http::Client::new(&urls, None).unwrap().with_timeout(TIMEOUT);
     let venue = public.clone().with_token(TOKEN);
     for stranger in [public.clone(), public.clone().with_token("a guess")] {
-        for request in [
-            first_append(1),
-            Request::Rewrite(Rewrite { depth: 1, replace: false }),
-        ] {
+        for request in [first_append(1), Request::Rewrite(Rewrite { depth: 1, replace: false })] {
             assert_eq!(stranger.ask(request).unwrap().reply, Reply::Rejected(Rejection::Forbidden));
         }
     }

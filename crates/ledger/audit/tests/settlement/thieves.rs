@@ -225,5 +225,8 @@ fn a_false_root_that_is_signed_is_wrong_and_the_referee_says_so_unasked() {
     assert!(report.not_ready.is_some_and(|reason| reason.starts_with("batch 1 is wrong")));
     assert_eq!(challenge(&mut stage, 1).wrong, Some(BatchNumber(1)));
     stage.run_for(SLOT / 4);
-    assert!(stage.world.report(node(Role::Referee, 0)).unwrap().is_ready(), "a halted venue's nodes are healthy");
+    assert!(
+        stage.world.report(node(Role::Referee, 0)).unwrap().is_ready(),
+        "a halted venue's nodes are healthy"
+    );
 }
