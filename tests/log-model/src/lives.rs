@@ -99,10 +99,11 @@ pub fn admit(state: &mut State, action: Any, check: &Check) -> Option<()> {
         }
         Any::Recovery(RestartEmpty(id) | RestartOld(id, _)) => {
             (Some(own) > other).then_some(())?;
+            // Only the excused replica could tell this disk that the older life is outlived, so that life stays an old disk.
+            (other.is_none() || check.history.is_none() || check.has(Flaw::ForgetsBesideATwin))
+                .then_some(())?;
             state.lives.known[id] = 0;
-            let awaited = state.committed.last().map_or(Set::MAX, |entry| entry.roster.counted);
-            let known = (0..check.size).filter(|it| awaited & 1 << it != 0).map(|it| state.lives.known[it]);
-            let heard = known.max().filter(|_| check.flaw != Some(Flaw::NoHearsay));
+            let heard = state.lives.known.into_iter().max().filter(|_| check.flaw != Some(Flaw::NoHearsay));
             state.lives.in_first_round[id] = heard.unwrap_or(0);
             return Some(());
         }

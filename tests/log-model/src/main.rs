@@ -68,6 +68,8 @@ enum Flaw {
     GoesByItsOwnRoster,
     /// A disk forgets while the replica that `resume` went on without still believes in its roster.
     ForgetsAfterOverruling,
+    /// With one replica excused, a disk forgets while an outlived process of the third runs on.
+    ForgetsBesideATwin,
 }
 
 #[derive(Clone)]
@@ -218,12 +220,13 @@ fn main() -> ExitCode {
     let mut outcome = ExitCode::SUCCESS;
     for check in checks.into_iter().filter(|check| check.name().contains(&filter)).map(Check::with_actions) {
         let must_hold = check.flaw.is_none() && (check.forgetting != Forgetting::Any || check.has_witnesses);
+        let is_long = check.has(Flaw::ForgetsBesideATwin);
         print!("{}: ", check.name());
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         let checker = check.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
         // Depth first takes less memory, and breadth first finds the shortest fork.
         let (discoveries, state_count) =
-            if must_hold { findings(checker.spawn_dfs()) } else { findings(checker.spawn_bfs()) };
+            if must_hold || is_long { findings(checker.spawn_dfs()) } else { findings(checker.spawn_bfs()) };
         let fork = discoveries.get(SAFETY);
         match &fork {
             None => println!("holds in all {state_count} states"),
