@@ -28,6 +28,8 @@ empty disks that count, a marker that is not committed, a vote in the term of jo
 
 Since 0.4 it also runs [two lives of one replica](bugs/log-replaced-sequencer-returns.md), with two more protections to take away. That is 3.7 million states with the first leader doubled, and 3.3 with a follower.
 
+Since 0.5 it has [the roster](the-roster-in-the-log.md#checks) too. Those checks take over an hour of processor time, and a fourth argument picks checks by their names.
+
 ## What it found
 
 A replica won an election with the vote of another, whose disk was then emptied. All logs were still empty, so `bootstrap` went ahead, and made the empty disk whole. After a `resume` without the winner,

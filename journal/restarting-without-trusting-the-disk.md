@@ -1,7 +1,8 @@
 # Restarting without trusting the disk
 
 *Since 0.3 an empty disk is no witness in a census, a fresh cluster needs `bootstrap`, and `resume` can excuse a silent replica. [One history](one-history.md) has those changes.
-Since 0.4, one life at a time is [enforced](bugs/log-replaced-sequencer-returns.md), and no longer assumed.*
+Since 0.4, one life at a time is [enforced](bugs/log-replaced-sequencer-returns.md), and no longer assumed.
+Since 0.5, a census leaves out those that [the log's roster](the-roster-in-the-log.md) has excused.*
 
 **Problem.** Raft assumes that a disk remembers. Let an entry be on A and B but not C. B comes back with
 yesterday's disk, A is slow, and B and C elect a leader without the entry. B cannot tell: its checksums are

@@ -14,4 +14,7 @@ in simulated time, over six seeds with three and five replicas (`crates/platform
 
 **Wrong guess.** We began with four, since a change of leader takes four. At 70 ms that was slower than doing nothing. The timeout is also the time in which a death is noticed, and only one round of votes has to fit into it.
 
-**Choice.** Two. Nothing changes below 30 ms. A failover takes under six round trips, so at 70 ms it cannot fit into 200 ms. The simulated links have little jitter, and we have not tried real long ones.
+**Choice.** Two. Nothing changes below 30 ms. A failover takes under six round trips, so at 70 ms it cannot fit into 200 ms.
+
+On real processes with 70 ms injected, and the gateway half a trip from every sequencer, three failovers took one term each and held a request for 498–506 ms. On 0.4 they had taken two terms and 544–576 ms.
+Those runs were not alternated. Injected delays have little jitter, and we have not tried real long links.

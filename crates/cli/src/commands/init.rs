@@ -48,6 +48,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     say!("\nCopy {dir}/config/NAME.toml to each node's machine, and run `keelhaul node --config NAME.toml`.");
     say!("If the venue is new, then run `keelhaul bootstrap --dir {dir}`.");
     say!("Clients take --cluster {dir}/cluster.json. Keep {dir}/plan.json secret, and keep a copy of it.");
+    for id in plan.leaving() {
+        say!(
+            "{id} is leaving. Copy its file out too, and stop it once its /health says that it has left. The next `init` shuts it out."
+        );
+    }
+    if plan.may_need_activation() {
+        say!("0.4 began this venue, so no sequencer or ledger joins or leaves before `keelhaul activate 2`.");
+    }
     if let Err(weakness) = plan.check_sites() {
         remark!("keelhaul: warning: {weakness:#}");
     }

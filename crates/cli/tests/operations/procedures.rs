@@ -22,11 +22,12 @@ const DURABLE_ROLES: [Role; 3] = [Role::Sequencer, Role::Archive, Role::Ledger];
 type Procedure = fn(&mut Operator);
 
 /// By the words in the table's first column.
-const PROCEDURES: [(&str, Procedure); 12] = [
+const PROCEDURES: [(&str, Procedure); 13] = [
     ("add an executor", add_an_executor),
     ("add a gateway, resolver or poster", add_a_node_of_each_other_role),
     ("remove an executor", remove_an_executor),
     ("replace a sequencer, archive or ledger", replace_every_node_with_a_disk),
+    ("change the number of sequencers or ledgers", add_two_replicas_and_remove_two_others),
     ("restart all nodes, as for an upgrade", restart_all_nodes),
     ("switch new behaviour on", switch_new_behaviour_on),
     ("change a setting", change_a_setting),
@@ -51,6 +52,30 @@ fn add_a_node_of_each_other_role(operator: &mut Operator) {
         operator.init("");
         operator.start_node(&host);
         operator.await_health(&host);
+    }
+}
+
+fn add_two_replicas_and_remove_two_others(operator: &mut Operator) {
+    for role in [Role::Sequencer, Role::Ledger] {
+        let newcomers = [operator.buy_machine(), operator.buy_machine()];
+        operator.machines.extend(newcomers.clone().map(|host| (host, role)));
+        operator.init("");
+        newcomers.iter().for_each(|host| operator.start_node(host));
+        newcomers.iter().for_each(|host| operator.await_health(host));
+
+        let mut leavers = operator.manifest().nodes;
+        leavers.retain(|node| [1, 3].iter().any(|index| node.name == format!("{role}-{index}")));
+        operator.machines.retain(|(host, _)| leavers.iter().all(|node| host_of(node) != *host));
+        operator.init("");
+        for node in &leavers {
+            let file = operator.dir.path().join(format!("venue/config/{}.toml", node.name));
+            fs::copy(file, operator.path(&host_of(node), "node.toml")).unwrap();
+        }
+        for host in leavers.iter().map(host_of) {
+            until("it has left", || operator.ask(&host, "/health").contains("it has left the log"));
+            operator.stop_node(&host);
+        }
+        operator.init("");
     }
 }
 

@@ -1,4 +1,4 @@
-//! The logs do without a replica that is gone.
+//! The logs do without a replica that is gone, and change their number of replicas.
 
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{NodeId, Role};
@@ -55,4 +55,41 @@ fn a_power_cut_from_which_a_machine_never_returns_needs_resume_once() {
         assert!(report.contains("They have resumed") && !report.contains("would still wait"), "{report}");
         restart_the_rest(&mut cluster);
     });
+}
+
+fn start_with(dir: &TempDir, count: u16) -> LocalCluster {
+    let counts = [(Role::Sequencer, count), (Role::Ledger, count)].into();
+    let cluster = start(dir, Options { counts, ..Options::default() });
+    assert_eq!(cluster.manifest().ledgers.len(), usize::from(count));
+    until("all are voters", || {
+        (0..count).flat_map(replicas).all(|id| cluster.metric(id, "log_voters") == Some(count.into()))
+    });
+    cluster
+}
+
+#[test]
+fn up_changes_the_number_of_sequencers_and_ledgers_of_a_stopped_venue() {
+    let dir = TempDir::new().unwrap();
+    let mut broker = Broker::new(&start_with(&dir, 3).manifest());
+    for count in [3, 5, 3, 1, 3] {
+        let mut cluster = start_with(&dir, count);
+        broker.reconnect(&cluster.manifest());
+        broker.trade_during(|_| (0..count / 2).flat_map(replicas).for_each(|id| cluster.wipe(id).unwrap()));
+    }
+}
+
+#[test]
+fn a_venue_that_has_grown_is_recovered_with_all_its_sequencers_as_voters() {
+    let dir = TempDir::new().unwrap();
+    drop(start_with(&dir, 3));
+    let mut cluster = start_with(&dir, 5);
+    let mut broker = Broker::new(&cluster.manifest());
+    broker.trade_during(|_| {});
+    cluster.nodes().into_iter().for_each(|id| cluster.kill(id).unwrap());
+    (0..2).for_each(|index| cluster.wipe(replicas(index)[0]).unwrap());
+    drop(cluster);
+    keelhaul(&dir, "recover --dir . --confirm --take-over");
+    let mut cluster = start_with(&dir, 5);
+    broker.reconnect(&cluster.manifest());
+    broker.trade_during(|_| (0..2).for_each(|index| cluster.kill(replicas(index)[0]).unwrap()));
 }

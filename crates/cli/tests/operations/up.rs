@@ -107,7 +107,7 @@ fn a_folder_is_refused_to_whoever_does_not_own_it() {
     let older = TempDir::new().unwrap();
     fs::write(older.path().join("owner.sequencer-0.0123456789abcdef"), "").unwrap();
     assert!(node("sequencer-0", older.path()).contains("whose format"));
-    assert!(failure(up_command(dir.path()).args(["--sequencers", "5"])).contains("has 3 sequencers"));
+    assert!(failure(up_command(dir.path()).args(["--archives", "5"])).contains("has 3 archives"));
     fs::remove_file(dir.path().join("plan.json")).unwrap();
     assert!(failure(&mut up_command(dir.path())).contains("the store belongs to another venue"));
     fs::remove_dir_all(dir.path().join("store")).unwrap();

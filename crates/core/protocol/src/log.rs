@@ -487,6 +487,7 @@ pub enum LogMessage {
     AskClock(Time),
     /// The answer, with that same uptime.
     Clock(Time, ClockReading),
-    /// From an archive of a venue that 0.4 began, each second: the log has switched to the formats of 0.5.
+    /// From an archive of a venue that 0.4 began, each second: the log has switched to the formats of 0.5. Sequencers pass it
+    /// on to the ledgers.
     Switched,
 }

@@ -119,7 +119,8 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
         LogMessage::AskWitness => link.is(&[Sequencer], &[Archive, Resolver, Executor]),
         LogMessage::Witness { store_end: Some(_), .. } => link.is(&[Archive], &[Sequencer]),
         LogMessage::Witness { store_end: None, .. } => link.is(&[Archive, Resolver, Executor], &[Sequencer]),
-        LogMessage::Release(_) | LogMessage::Switched => link.is(&[Archive], &[Sequencer]),
+        LogMessage::Release(_) => link.is(&[Archive], &[Sequencer]),
+        LogMessage::Switched => link.is(&[Archive], &[Sequencer]) || link.is(&[Sequencer], &[Ledger]),
     }
 }
 

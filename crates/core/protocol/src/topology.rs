@@ -73,6 +73,10 @@ pub struct Topology {
     pub shards: u16,
     /// The base ledger's slot, which is also its latency.
     pub slot: Duration,
+    /// The sequencers and ledgers that their logs began with, if those are not the ones in `nodes`.
+    pub founders: Vec<NodeId>,
+    /// Sequencers and ledgers that are no longer in `nodes`, but take part in their logs until those have let them go.
+    pub leaving: Vec<NodeId>,
     /// Where each node runs. It is empty if the whole cluster is in one site.
     pub sites: BTreeMap<NodeId, Site>,
     /// What the base ledger calls this generation of the venue.
@@ -85,6 +89,13 @@ impl Topology {
     /// The nodes of one role.
     pub fn of(&self, role: Role) -> impl Iterator<Item = NodeId> + Clone + '_ {
         self.nodes.iter().copied().filter(move |node| node.role == role)
+    }
+
+    /// The nodes that the log of a role began with.
+    pub fn founders_of(&self, role: Role) -> impl Iterator<Item = NodeId> + Clone + '_ {
+        let has_changed = self.founders.iter().any(|node| node.role == role);
+        let nodes = if has_changed { &self.founders } else { &self.nodes };
+        nodes.iter().copied().filter(move |node| node.role == role)
     }
 
     /// Where a node runs.

@@ -17,7 +17,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     lease::LeaseMessage,
     ledger::{Author, Head, LedgerMessage, Request, Response},
-    log::LogIndex,
+    log::{LogIndex, LogMessage},
 };
 use keelhaul_replicated_log::{
     Replica,
@@ -106,7 +106,6 @@ struct Leadership {
 pub struct Ledger {
     settings: Settings,
     slot: Duration,
-    peers: Vec<NodeId>,
     /// The base ledger is not the venue's, so its disks brake nothing. If they fill, settlement waits.
     disk_watch: DiskWatch,
     replica: Replica,
@@ -129,7 +128,6 @@ impl Ledger {
         Ok(Self {
             settings,
             slot: topology.slot,
-            peers: topology.of(Role::Ledger).filter(|&peer| peer != id).collect(),
             disk_watch: DiskWatch::new(&*disk),
             state: StateMachine::open(disk.share())?,
             replica: Replica::open(id, topology, log_settings(), disk)?,
@@ -203,7 +201,7 @@ impl Ledger {
     /// Answers the reads that a majority has confirmed, and says when to look again.
     fn serve_reads(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         while let Some((author, request, caller)) =
-            self.leadership.as_mut().and_then(|leadership| leadership.reads.pop_confirmed())
+            self.leadership.as_mut().and_then(|leadership| leadership.reads.pop_confirmed(&self.replica))
         {
             if self.state.chain().would_change(author, &request) {
                 // It is a write that would have been rejected when it came, but the chain has moved since.
@@ -216,10 +214,9 @@ impl Ledger {
                 return Ok(io.now());
             }
         }
-        Ok(self
-            .leadership
-            .as_mut()
-            .map_or(Time::MAX, |leadership| leadership.reads.advance(self.replica.life(), io)))
+        Ok(self.leadership.as_mut().map_or(Time::MAX, |leadership| {
+            leadership.reads.advance(&self.replica.peers(), self.replica.life(), io)
+        }))
     }
 
     fn respond(&self, caller: Caller, mut response: Response, io: &mut dyn Io) {
@@ -277,7 +274,7 @@ impl Ledger {
                 is_current: false,
                 in_flight: None,
                 queue: VecDeque::new(),
-                reads: ReadIndex::new(self.peers.iter().copied(), io),
+                reads: ReadIndex::new(io),
             });
         }
     }
@@ -329,6 +326,7 @@ impl Node for Ledger {
             (Role::Ledger, Message::Ledger(LedgerMessage::Forward { id, author, request })) => {
                 self.enqueue(author, request, Caller::Node(from, id));
             }
+            (_, Message::Log(LogMessage::Switched)) => self.replica.switch_formats()?,
             // A replica forgets its leader as soon as it takes part in a later term.
             (Role::Ledger, Message::Ledger(LedgerMessage::ConfirmLeader { round, life }))
                 if self.replica.leader() == Some(from) && !self.replica.is_outlived(from, life) =>
@@ -390,8 +388,9 @@ impl Node for Ledger {
         assert!(self.leadership.as_ref().is_none_or(|leadership| leadership.queue.len() <= QUEUED_MAX));
     }
 
-    /// It knows only its peers, which never change, and otherwise answers whoever asks.
-    fn reconfigure(&mut self, _: &Topology) {}
+    fn reconfigure(&mut self, topology: &Topology) {
+        self.replica.reconfigure(topology);
+    }
 
     fn report(&self) -> Report {
         let head = self.head();

@@ -9,6 +9,7 @@ use std::{
 };
 
 use keelhaul_protocol::{Io, NodeId, Time, ledger::LedgerMessage};
+use keelhaul_replicated_log::Replica;
 
 /// A round that gets no majority in this time is sent again, as its messages may have been lost.
 const RETRY_PERIOD: Duration = Duration::from_millis(20);
@@ -19,6 +20,7 @@ const WAITING_MAX: usize = 4096;
 pub(crate) struct ReadIndex<Read> {
     /// The last round that each other replica has confirmed.
     confirmed: BTreeMap<NodeId, u64>,
+    first_round: u64,
     /// The last round that was sent, and when.
     round: u64,
     sent_at: Time,
@@ -27,11 +29,16 @@ pub(crate) struct ReadIndex<Read> {
 }
 
 impl<Read> ReadIndex<Read> {
-    pub fn new(peers: impl Iterator<Item = NodeId>, io: &mut dyn Io) -> Self {
+    pub fn new(io: &mut dyn Io) -> Self {
         // Rounds start anywhere, so that a late confirmation from another term or life matches none of them.
         let round = io.random() / 2;
-        let confirmed = peers.map(|peer| (peer, round)).collect();
-        Self { confirmed, round, sent_at: Time::ZERO, waiting: VecDeque::new() }
+        Self {
+            confirmed: BTreeMap::new(),
+            first_round: round,
+            round,
+            sent_at: Time::ZERO,
+            waiting: VecDeque::new(),
+        }
     }
 
     pub fn push(&mut self, read: Read) {
@@ -41,33 +48,29 @@ impl<Read> ReadIndex<Read> {
     }
 
     pub fn on_confirmation(&mut self, from: NodeId, round: u64) {
-        if let Some(confirmed) = self.confirmed.get_mut(&from)
-            && (*confirmed..=self.round).contains(&round)
-        {
+        let confirmed = self.confirmed.entry(from).or_insert(self.first_round);
+        if (*confirmed..=self.round).contains(&round) {
             *confirmed = round;
         }
     }
 
     /// Sends a round if a read needs one, and says when to be called again.
-    pub fn advance(&mut self, life: (u64, u64), io: &mut dyn Io) -> Time {
+    pub fn advance(&mut self, peers: &[NodeId], life: (u64, u64), io: &mut dyn Io) -> Time {
         let Some(&(needed, _)) = self.waiting.back() else { return Time::MAX };
         if needed > self.round || io.now() >= self.sent_at + RETRY_PERIOD {
             self.round += 1;
             self.sent_at = io.now();
-            io.send_each(
-                self.confirmed.keys().copied(),
-                LedgerMessage::ConfirmLeader { round: self.round, life },
-            );
+            io.send_each(peers.iter().copied(), LedgerMessage::ConfirmLeader { round: self.round, life });
         }
         self.sent_at + RETRY_PERIOD
     }
 
     /// Takes the oldest read, if it may now be answered.
-    pub fn pop_confirmed(&mut self) -> Option<Read> {
-        // The leader is the rest of the majority.
-        let quorum = self.confirmed.len().div_ceil(2);
-        let is_confirmed =
-            |round: u64| self.confirmed.values().filter(|&&last| last >= round).count() >= quorum;
+    pub fn pop_confirmed(&mut self, replica: &Replica) -> Option<Read> {
+        let is_confirmed = |round: u64| {
+            let confirmers = self.confirmed.iter().filter(|&(_, &last)| last >= round);
+            replica.is_quorum_with(confirmers.map(|(&peer, _)| peer))
+        };
         self.waiting.pop_front_if(|(round, _)| is_confirmed(*round)).map(|(_, read)| read)
     }
 }

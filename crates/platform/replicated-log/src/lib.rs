@@ -33,6 +33,7 @@ mod timers;
 mod wire;
 
 pub use replica::Replica;
+pub use roster::REPLICAS_MAX;
 pub use settings::Settings;
 pub use stopped::StoppedLog;
 pub use switch::SWITCH_NOTE;

@@ -38,6 +38,8 @@ pub struct Member {
     pub id: NodeId,
     /// The replicas that the cluster's configuration has now.
     pub listed: Peers,
+    /// Those that it had before, and that may still be needed.
+    leaving: Peers,
     /// What a log goes by until it holds a roster.
     pub founders: Roster,
     /// The last one in this replica's log, saved or not.
@@ -58,13 +60,13 @@ impl Member {
         settings: &Settings,
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
-        if !topology.nodes.contains(&id) {
+        if !topology.nodes.contains(&id) && !topology.leaving.contains(&id) {
             return Err(Fatal::other(format!("{id} is not in the cluster's configuration")));
         }
-        if topology.of(id.role).any(|it| peer_of(it) > Peers::PEER_MAX) {
+        if topology.of(id.role).chain(topology.founders_of(id.role)).any(|it| peer_of(it) > Peers::PEER_MAX) {
             return Err(Fatal::other(format!("there can be at most {} {}s", Peers::PEER_MAX, id.role)));
         }
-        let founders = Roster::of_founders(topology.of(id.role).map(peer_of).collect());
+        let founders = Roster::of_founders(topology.founders_of(id.role).map(peer_of).collect());
         let config = raft::Config {
             id: peer_of(id),
             pre_vote: true,
@@ -81,6 +83,7 @@ impl Member {
         let mut member = Self {
             id,
             listed: Peers::NONE,
+            leaving: Peers::NONE,
             founders,
             roster: founders,
             absent: Peers::NONE,
@@ -96,6 +99,8 @@ impl Member {
 
     pub fn reconfigure(&mut self, topology: &Topology) {
         self.listed = topology.of(self.id.role).map(peer_of).collect();
+        self.leaving =
+            topology.leaving.iter().copied().filter(|it| it.role == self.id.role).map(peer_of).collect();
         self.configure_raft();
     }
 
@@ -148,7 +153,7 @@ impl Member {
 
     /// The other replicas, in the configuration or in the roster.
     pub fn peers(&self) -> Peers {
-        (self.listed | self.roster.voters | self.roster.awaited) - Peers::only(self.raft.id)
+        (self.listed | self.leaving | self.roster.voters | self.roster.awaited) - Peers::only(self.raft.id)
     }
 
     /// Those whose votes and acknowledgements count.

@@ -18,6 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::Peer;
 
+/// A replica's index must be below this.
+pub const REPLICAS_MAX: u16 = u64::BITS as u16;
+
 /// A set of replicas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peers(u64);
@@ -25,7 +28,7 @@ pub struct Peers(u64);
 impl Peers {
     pub const NONE: Self = Self(0);
     /// The highest name that fits.
-    pub const PEER_MAX: Peer = u64::BITS as Peer;
+    pub const PEER_MAX: Peer = REPLICAS_MAX as Peer;
 
     pub fn only(peer: Peer) -> Self {
         if (1..=Self::PEER_MAX).contains(&peer) { Self(1 << (peer - 1)) } else { Self::NONE }

@@ -4,10 +4,12 @@ use std::io;
 
 use bytes::Bytes;
 use keelhaul_disk::Disk;
-use keelhaul_protocol::log::LogIndex;
+use keelhaul_protocol::{NodeId, Role, Topology, log::LogIndex};
 
 use crate::{
     log::{Entry, Log, Name, Position, Segment},
+    member::peer_of,
+    roster::{Peers, Roster},
     settings::Settings,
 };
 
@@ -25,6 +27,32 @@ impl StoppedLog {
 
     /// Begins a log on an empty disk, with these committed entries after `pruned`. The disk counts as whole.
     pub fn create(disk: Box<dyn Disk>, pruned: LogIndex, payloads: Vec<Bytes>) -> io::Result<()> {
+        Self::create_under(disk, pruned, payloads, None)
+    }
+
+    /// The same for the replicas that a role has now, which need not be those that it began with.
+    pub fn create_for(
+        role: Role,
+        topology: &Topology,
+        disk: Box<dyn Disk>,
+        pruned: LogIndex,
+        mut payloads: Vec<Bytes>,
+    ) -> io::Result<()> {
+        if topology.of(role).eq(topology.founders_of(role)) {
+            return Self::create(disk, pruned, payloads);
+        }
+        payloads.resize(payloads.len().max(1), Bytes::new());
+        let roster =
+            Roster { since: pruned.0 + 1, ..Roster::of_founders(topology.of(role).map(peer_of).collect()) };
+        Self::create_under(disk, pruned, payloads, Some(roster))
+    }
+
+    fn create_under(
+        disk: Box<dyn Disk>,
+        pruned: LogIndex,
+        payloads: Vec<Bytes>,
+        mut roster: Option<Roster>,
+    ) -> io::Result<()> {
         let mut log = Log::open(disk, &Settings::default())?;
         assert_eq!(log.last(), Position::default(), "the disk is empty");
         if pruned > LogIndex(0) {
@@ -34,7 +62,7 @@ impl StoppedLog {
         let entry = |(index, payload)| Entry {
             position: Position { term: FIRST_TERM, index },
             payload,
-            roster: None,
+            roster: roster.take(),
         };
         log.append(&Vec::from_iter((pruned.0 + 1..).zip(payloads).map(entry)), u64::MAX)?;
         log.mark_whole()
@@ -54,6 +82,13 @@ impl StoppedLog {
     /// Whether the disk has taken part in its log. One that has not may hold a part of it, but shows nothing by its end.
     pub fn is_whole(&self) -> bool {
         self.0.is_whole()
+    }
+
+    /// Whether some replicas are a majority of the voters that this log ends with.
+    pub fn is_majority(&self, replicas: impl IntoIterator<Item = NodeId>, founders: &[NodeId]) -> bool {
+        let founders = founders.iter().copied().map(peer_of).collect();
+        let voters = self.0.roster_at(u64::MAX).map_or(founders, |roster| roster.voters);
+        replicas.into_iter().map(peer_of).collect::<Peers>().are_most_of(voters)
     }
 
     /// The last term that it has seen.

@@ -19,7 +19,7 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct ForkGuard {
-    ledger_replicas: usize,
+    pub ledger_replicas: usize,
     /// Whether the wait that follows a start is over.
     has_started: bool,
     /// The latest finding.

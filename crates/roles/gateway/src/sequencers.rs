@@ -55,10 +55,19 @@ pub(crate) struct Sequencers {
 
 impl Sequencers {
     pub fn new(gateway: NodeId, topology: &Topology) -> Self {
-        let round_trips = [Duration::MAX; ROUND_TRIP_SAMPLES];
-        let link = |sequencer| Link { sequencer, status: None, unanswered_since: None, round_trips };
-        let links = topology.nearest_first(Role::Sequencer, gateway).into_iter().map(link).collect();
-        Self { links, ..Self::default() }
+        let mut sequencers = Self::default();
+        sequencers.reconfigure(gateway, topology);
+        sequencers
+    }
+
+    /// Keeps what it knows of the sequencers that stay.
+    pub fn reconfigure(&mut self, gateway: NodeId, topology: &Topology) {
+        let (mut known, round_trips) = (std::mem::take(&mut self.links), [Duration::MAX; ROUND_TRIP_SAMPLES]);
+        let link = |sequencer| {
+            let known = known.extract_if(.., |link| link.sequencer == sequencer).next();
+            known.unwrap_or(Link { sequencer, status: None, unanswered_since: None, round_trips })
+        };
+        self.links = topology.nearest_first(Role::Sequencer, gateway).into_iter().map(link).collect();
     }
 
     /// Pings every sequencer if it is time, and says when it next will be.

@@ -130,7 +130,7 @@ pub struct Clocks {
 impl Clocks {
     pub fn new(id: NodeId, topology: &Topology, mut disk: Box<dyn Disk>) -> io::Result<Self> {
         Ok(Self {
-            peers: topology.of(Role::Sequencer).filter(|&peer| peer != id).collect(),
+            peers: Self::peers_of(id, topology),
             reckoning: load(&mut *disk, FILE)?.map(|bytes| Duration::from_millis(u64::from_le_bytes(bytes))),
             is_kept: false,
             now: Time::ZERO,
@@ -149,6 +149,15 @@ impl Clocks {
             saver: Worker::new("reckoning", disk.is_simulated()),
             disk,
         })
+    }
+
+    fn peers_of(id: NodeId, topology: &Topology) -> Vec<NodeId> {
+        topology.of(Role::Sequencer).filter(|&peer| peer != id).collect()
+    }
+
+    pub fn reconfigure(&mut self, id: NodeId, topology: &Topology) {
+        self.peers = Self::peers_of(id, topology);
+        self.answers.retain(|peer, _| self.peers.contains(peer));
     }
 
     /// The venue's time at the last turn, and how far most clocks were from it.

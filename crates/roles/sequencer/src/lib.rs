@@ -10,14 +10,13 @@ mod inbox;
 mod leadership;
 pub mod payload;
 mod subscribers;
-mod switch;
 mod witnesses;
 
 use std::{collections::BTreeMap, io::ErrorKind, time::Duration};
 
 use keelhaul_disk::{Disk, DiskWatch};
 use keelhaul_protocol::{
-    Fatal, Formats, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     chain::ChainKey,
     keys::HaltKeys,
     log::{Command, LogIndex, LogMessage, OutageKind, Proposal, SequencerStatus},
@@ -43,9 +42,6 @@ use crate::{
 pub struct Sequencer {
     id: NodeId,
     topology: Topology,
-    formats: Formats,
-    /// For its own notes, beside the log.
-    disk: Box<dyn Disk>,
     disk_watch: DiskWatch,
     replica: Replica,
     chain_key: ChainKey,
@@ -80,13 +76,10 @@ impl Sequencer {
     ) -> Result<Self, Fatal> {
         let disk_watch = DiskWatch::new(&*disk);
         let clocks = Clocks::new(id, topology, disk.share())?;
-        let (formats, notes) = (switch::recall(&*disk, topology)?, disk.share());
         let mut replica = Replica::open(id, topology, settings, disk)?;
         Ok(Self {
             id,
             topology: topology.clone(),
-            formats,
-            disk: notes,
             disk_watch,
             witnesses: Witnesses::new(&mut replica),
             replica,
@@ -158,7 +151,10 @@ impl Sequencer {
                     leadership.check_subscriber(from, have, &mut self.replica);
                 }
             }
-            LogMessage::Switched if self.formats.is_old() => self.formats = switch::note(&mut *self.disk)?,
+            LogMessage::Switched => {
+                self.replica.switch_formats()?;
+                io.send_each(self.topology.of(Role::Ledger), message);
+            }
             LogMessage::AskTime(asked_at) => self.clocks.tell(from, asked_at, io),
             LogMessage::AskClock(asked_at) => self.clocks.answer(from, asked_at, io),
             LogMessage::Clock(asked_at, reading) => self.clocks.hear(from, asked_at, reading, io),
@@ -278,7 +274,7 @@ impl Node for Sequencer {
         self.inbox.expire(io.now(), grace);
         self.clocks.advance(self.leadership.is_some(), io);
         if let Some(leadership) = &mut self.leadership {
-            leadership.announce(self.formats, &mut self.replica);
+            leadership.announce(self.replica.formats(), &mut self.replica);
             if let Some(stamp) = self.clocks.stamp() {
                 let until = self.clocks.stamp_serves_until(io);
                 self.bundles_appended +=
@@ -306,6 +302,8 @@ impl Node for Sequencer {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
+        self.replica.reconfigure(topology);
+        self.clocks.reconfigure(self.id, topology);
     }
 
     fn check_invariants(&self) {

@@ -61,6 +61,12 @@ pub struct Config {
     pub store_key: Option<String>,
     /// For a poster: the secret that seals its memos on the base ledger.
     pub memo_key: Option<String>,
+    /// The sequencers and the ledgers that the venue began with, once it has had others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub founders: Vec<NodeId>,
+    /// Those among `nodes` that their logs are to let go. A running node follows changes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaving: Vec<NodeId>,
     /// The settings of the node's role.
     #[serde(default)]
     pub settings: toml::Table,
@@ -205,7 +211,7 @@ impl Config {
     }
 
     pub(crate) fn topology(&self) -> Topology {
-        let nodes = self.nodes.keys().copied().collect();
+        let nodes = self.nodes.keys().copied().filter(|id| !self.leaving.contains(id)).collect();
         let numbered = self.sites.iter().zip(0..);
         let sites = numbered.flat_map(|(site, number)| site.nodes.iter().map(move |&id| (id, Site(number))));
         Topology {
@@ -213,6 +219,8 @@ impl Config {
             shards: self.shards,
             slot: Duration::from_millis(self.slot_ms),
             sites: sites.collect(),
+            founders: self.founders.clone(),
+            leaving: self.leaving.clone(),
             formats: self.formats,
             generation_name: self.generation_name.unwrap_or_default(),
         }
@@ -232,14 +240,15 @@ impl Config {
     /// All in a file that bears on what is sequenced or on what comes of it, and so must be the same in every node's.
     /// The venue's name stands for its first API keys.
     pub(crate) fn terms(&self) -> BTreeMap<&'static str, String> {
-        let voters = self.nodes.keys().filter(|id| VOTING_ROLES.contains(&id.role));
+        let topology = self.topology();
+        let voters = VOTING_ROLES.into_iter().flat_map(|role| topology.founders_of(role));
         let terms = [
             ("venue", self.venue.clone()),
             ("generation", self.generation_label()),
             ("tables_kept", format!("{:?}", self.tables_kept)),
             ("shards", self.shards.to_string()),
             ("slot_ms", self.slot_ms.to_string()),
-            ("nodes", voters.map(NodeId::to_string).collect()),
+            ("nodes", voters.map(|id| id.to_string()).collect()),
         ];
         terms.into_iter().chain(self.recoveries_hash.clone().map(|hash| ("recoveries_hash", hash))).collect()
     }

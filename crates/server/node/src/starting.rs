@@ -15,7 +15,7 @@ use anyhow::{anyhow, bail, ensure};
 use keelhaul_protocol::{NodeId, Role, clocks::ClockDoubt};
 use keelhaul_replicated_log::operator::{self, Order, Refusal, Survey, Surveys};
 
-use crate::{Plan, files::POLL_PERIOD, probe, process::OPERATOR_PATH};
+use crate::{Plan, files::POLL_PERIOD, plan::LOG_ROLES, probe, process::OPERATOR_PATH};
 
 /// How long nodes that were just started have to answer, and replicas that were given orders to elect a leader.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -129,6 +129,15 @@ pub(crate) fn have_started(plan: &Plan) -> Result<(), Refusal> {
     [Role::Sequencer, Role::Ledger]
         .into_iter()
         .try_for_each(|role| operator::has_started(&survey(plan, role)))
+}
+
+/// Whether every replica that stays could do without those that are leaving.
+pub(crate) fn have_let_go(plan: &Plan) -> bool {
+    let is_free = |survey: Survey| {
+        survey.voters.iter().chain(survey.awaited.iter().flatten()).all(|id| !plan.leaving().contains(id))
+    };
+    let mut surveys = LOG_ROLES.into_iter().flat_map(|role| survey(plan, role));
+    surveys.all(|(id, survey)| plan.leaving().contains(&id) || survey.is_some_and(is_free))
 }
 
 pub(crate) fn give(plan: &Plan, orders: &Orders) -> anyhow::Result<()> {

@@ -80,8 +80,8 @@ pub struct Sources<'a> {
     pub successor: GenerationName,
     /// The disks that survive.
     pub folders: Vec<Folder>,
-    /// How many sequencers the venue has.
-    pub sequencer_count: usize,
+    /// The sequencers that the venue began with. A log that has had others says so itself.
+    pub founders: Vec<NodeId>,
     /// Its API keys.
     pub keys: KeyPlan,
     /// The operator's word on when the last id was made, which counts only if the history ends without an annex.

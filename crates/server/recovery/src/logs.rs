@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, io};
 use anyhow::ensure;
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{
-    NodeId, Timestamp,
+    NodeId, Role, Timestamp, Topology,
     archive::Position,
     chain::Link,
     log::{Command, LogEntry, LogIndex},
@@ -21,14 +21,24 @@ use keelhaul_sequencer::payload;
 use crate::{Folder, LeftOut, Recovered};
 
 /// Begins the log of a recovered venue on an empty disk. Every sequencer must be given the same.
-pub fn write_log(mut disk: Box<dyn Disk>, &Recovered { start, time, .. }: &Recovered) -> io::Result<()> {
+pub fn write_log(
+    mut disk: Box<dyn Disk>,
+    topology: &Topology,
+    &Recovered { start, time, .. }: &Recovered,
+) -> io::Result<()> {
     if time > Timestamp(0) {
         keelhaul_sequencer::save_reckoning(&mut *disk, time)?;
     }
     // A leader goes on from the last link in its log, so the snapshot's own entry is there for its hash.
     let first =
         (start.index > LogIndex(0)).then(|| payload::encode(Link::unchanged(start.hash), &Command::Seal));
-    StoppedLog::create(disk, LogIndex(start.index.0.saturating_sub(1)), Vec::from_iter(first))
+    StoppedLog::create_for(
+        Role::Sequencer,
+        topology,
+        disk,
+        LogIndex(start.index.0.saturating_sub(1)),
+        Vec::from_iter(first),
+    )
 }
 
 pub(crate) struct Log {
@@ -85,13 +95,13 @@ impl Log {
 pub(crate) struct Logs {
     /// The most up-to-date first.
     logs: Vec<Log>,
-    majority: usize,
+    founders: Vec<NodeId>,
 }
 
 impl Logs {
-    pub fn new(mut logs: Vec<Log>, sequencer_count: usize) -> Self {
+    pub fn new(mut logs: Vec<Log>, founders: Vec<NodeId>) -> Self {
         logs.sort_by_key(|log| std::cmp::Reverse(log.stopped.last()));
-        Self { logs, majority: sequencer_count / 2 + 1 }
+        Self { logs, founders }
     }
 
     /// Forgets which of them have left the history, so that they can be read along it again.
@@ -153,20 +163,22 @@ impl Logs {
     /// one, from the leader of the last term that each of them has seen.
     fn committed_in(&self, log: &Log) -> LogIndex {
         let (term, last) = log.stopped.last();
-        let holders = self.logs.iter().filter(|Log { stopped, left_after, .. }| {
+        let mut holders = self.logs.iter().filter(|Log { stopped, left_after, .. }| {
             left_after.is_none() && stopped.is_whole() && (stopped.last().0, stopped.term()) == (term, term)
         });
         // They come longest first, and a node counts once however many copies of its folder there are.
         let mut nodes = BTreeSet::new();
-        let shortest = holders.filter(|holder| nodes.insert(holder.node)).nth(self.majority - 1);
+        let shortest = holders.find(|holder| {
+            nodes.insert(holder.node) && log.stopped.is_majority(nodes.iter().copied(), &self.founders)
+        });
         log.stopped.committed().max(shortest.map_or(LogIndex(0), |it| it.stopped.last().1.min(last)))
     }
 
     /// The log that holds all that was ever committed: the most up-to-date one, if most of them survive.
     fn elected(&self) -> Option<&Log> {
         let sound = self.logs.iter().filter(|log| log.is_intact && log.stopped.is_whole());
-        let is_majority = sound.map(|log| log.node).collect::<BTreeSet<_>>().len() >= self.majority;
-        self.logs.first().filter(|best| is_majority && best.left_after.is_none())
+        let is_elected = |best: &&Log| best.stopped.is_majority(sound.map(|log| log.node), &self.founders);
+        self.logs.first().filter(is_elected).filter(|best| best.left_after.is_none())
     }
 
     /// Whether nothing can have been acknowledged after an entry.
@@ -202,5 +214,35 @@ impl Logs {
             );
         }
         Ok(())
+    }
+}
+
+#[test]
+fn the_end_of_the_log_is_known_only_from_a_majority_of_its_last_voters() {
+    let sequencers = |count| Vec::from_iter((0..count).map(|index| NodeId { role: Role::Sequencer, index }));
+    for (founders, voters, surviving, is_known) in [
+        (3, 5, 0..2, false),
+        (3, 5, 2..5, true),
+        (5, 3, 2..5, false),
+        (5, 3, 0..2, true),
+        (3, 3, 2..5, false),
+    ] {
+        let topology =
+            Topology { nodes: sequencers(voters), founders: sequencers(founders), ..Topology::default() };
+        let open = |&node| {
+            let disk = keelhaul_disk::SimulatedDisk::new();
+            StoppedLog::create_for(
+                Role::Sequencer,
+                &topology,
+                disk.share(),
+                LogIndex(0),
+                vec![Default::default()],
+            )
+            .unwrap();
+            let stopped = StoppedLog::open(disk.share()).unwrap();
+            Log { name: String::new(), node, stopped, is_intact: true, left_after: None }
+        };
+        let logs = Logs::new(sequencers(5)[surviving].iter().map(open).collect(), topology.founders.clone());
+        assert_eq!(logs.end_at(LogIndex(1)), is_known, "{founders} founders, and now {voters}");
     }
 }

@@ -119,7 +119,7 @@ impl<'a> Survey<'a> {
             ids_made_by: sources.ids_made_by,
             tables,
             archives,
-            logs: Logs::new(logs, sources.sequencer_count),
+            logs: Logs::new(logs, sources.founders.clone()),
             batch_ends: batches.values().map(|batch| batch.header.last).collect(),
             batches,
             mended_after,

@@ -38,12 +38,14 @@ use crate::{
 };
 
 /// The metrics that show whether a run reached the code that it is meant to test.
-const COVERAGE_METRICS: [(Role, &str, &str); 23] = [
+const COVERAGE_METRICS: [(Role, &str, &str); 25] = [
     (Role::Archive, "history_merges_total", "merges of history"),
     (Role::Archive, "history_store_failures_total", "failures of the store"),
     (Role::Gateway, "bundles_resent_total", "bundles resent"),
     (Role::Gateway, "duplicate_lookups_total", "results recalled"),
     (Role::Sequencer, "log_repairs_total", "log entries repaired"),
+    (Role::Sequencer, "log_excused_voters", "sequencers excused"),
+    (Role::Ledger, "log_excused_voters", "ledgers excused"),
     (Role::Sequencer, "log_pruned_index", "log entries pruned"),
     (Role::Resolver, "peer_chunks_total", "chunks shared between resolvers"),
     (Role::Resolver, "traces_validated_total", "traces validated"),

@@ -59,7 +59,7 @@ impl Cluster {
     fn begin(size: usize, seed: u64, settings: Settings, formats: Formats) -> Self {
         let disks = (0..size).map(|_| SimulatedDisk::new()).collect();
         let nodes: Vec<_> = (0..size).map(node).collect();
-        let topology = Topology { nodes, shards: 1, formats, ..Topology::default() };
+        let topology = Topology { founders: nodes.clone(), nodes, shards: 1, formats, ..Topology::default() };
         let mut cluster =
             Self { world: World::new(seed), disks, history: Rc::default(), settings, topology, proposals: 0 };
         cluster.disks.iter().for_each(|disk| StoppedLog::bootstrap(disk.share()).unwrap());
@@ -67,6 +67,15 @@ impl Cluster {
         cluster.settle();
         cluster.load_for(60);
         cluster
+    }
+
+    /// Gives every replica a list of this many, and starts the new ones on whatever disks they last had.
+    pub fn resize(&mut self, size: usize) {
+        let before = self.listed().end;
+        self.disks.resize_with(size.max(self.disks.len()), SimulatedDisk::new);
+        (self.topology.nodes, self.topology.leaving) = self.all().map(node).partition(|id| *id < node(size));
+        self.world.reconfigure(&self.topology);
+        (before..size).for_each(|index| self.start(index));
     }
 
     pub fn listed(&self) -> std::ops::Range<usize> {

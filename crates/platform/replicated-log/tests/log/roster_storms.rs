@@ -16,6 +16,8 @@ const FAULTS: usize = 60;
 
 struct Storm {
     cluster: Cluster,
+    /// Whether it goes between three, four and five replicas. Only one disk may then be unsound at a time.
+    resizes: bool,
     backups: Vec<(usize, DiskImage)>,
     /// Replicas whose disk went back in time, and that have not caught up.
     forgetful: BTreeSet<usize>,
@@ -33,7 +35,14 @@ impl Storm {
             cluster.world.set_network_conditions(NetworkConditions::LOSSY);
         }
         let (backups, forgetful, rosters) = Default::default();
-        Self { cluster, backups, forgetful, flaky: (seed % 7 < 2).then_some(0), rosters }
+        Self {
+            cluster,
+            resizes: seed % 4 < 2,
+            backups,
+            forgetful,
+            flaky: (seed % 7 < 2).then_some(0),
+            rosters,
+        }
     }
 
     fn draw(&mut self, range: Range<usize>) -> usize {
@@ -45,7 +54,7 @@ impl Storm {
     }
 
     fn strike(&mut self) {
-        let (victim, other, kind) = (self.victim(), self.victim(), self.draw(0..30));
+        let (victim, other, size, kind) = (self.victim(), self.victim(), self.draw(3..6), self.draw(0..30));
         let cluster = &mut self.cluster;
         self.backups.push((other, cluster.disks[other].snapshot()));
         match kind {
@@ -64,6 +73,7 @@ impl Storm {
             18 | 19 if let Some(flaky) = self.flaky => {
                 drop(cluster.disks[flaky].flip_bit(cluster.world.rng().random()))
             }
+            20..=23 if self.resizes => cluster.resize(size),
             _ => self.end_faults(),
         }
         let pause_ms = [4, 40, 400, 900][self.draw(0..4)];
@@ -88,7 +98,7 @@ impl Storm {
     fn forget(&mut self, victim: usize, wipe: bool) {
         self.forgetful.retain(|&index| !self.cluster.is_ready(index));
         let unsound: BTreeSet<_> = self.forgetful.iter().copied().chain([victim]).chain(self.flaky).collect();
-        if unsound.len() > self.cluster.disks.len() / 2 {
+        if unsound.len() > if self.resizes { 1 } else { self.cluster.disks.len() / 2 } {
             return;
         }
         self.forgetful.insert(victim);
@@ -125,7 +135,7 @@ impl Storm {
 }
 
 #[test]
-fn no_storm_of_excuses_changes_a_committed_entry_and_the_log_always_comes_back() {
+fn no_storm_of_excuses_and_resizing_changes_a_committed_entry_and_the_log_always_comes_back() {
     let (mut failed, mut rosters) = (Vec::new(), BTreeSet::new());
     for seed in seeds() {
         match std::panic::catch_unwind(|| Storm::new(seed).run()) {
@@ -134,7 +144,7 @@ fn no_storm_of_excuses_changes_a_committed_entry_and_the_log_always_comes_back()
         }
     }
     assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
-    let expected = [(3, 0), (3, 1), (5, 0), (5, 1), (5, 2)];
+    let expected = [(3, 0), (3, 1), (4, 0), (4, 1), (5, 0), (5, 1), (5, 2)];
     assert!(
         seeds().count() < 100 || expected.iter().all(|it| rosters.contains(it)),
         "it saw only {rosters:?}"

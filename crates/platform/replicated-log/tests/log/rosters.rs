@@ -182,6 +182,21 @@ fn an_excuse_that_was_never_committed_lets_nobody_start_without_that_replica() {
     cluster.settle();
 }
 
+/// The one that is leaving may still be standing for election, with a vote that its giver has forgotten.
+#[test]
+fn a_removal_that_was_never_committed_lets_nobody_start_without_that_replica() {
+    let mut cluster = Cluster::with_roster(4, 0, EXCUSE_MS);
+    cluster.drop_messages(|kinds| kinds[0] == ROSTERS);
+    cluster.resize(3);
+    cluster.until("a leader has saved a roster", |cluster| (0..3).any(|index| cluster.has_roster(index)));
+    cluster.isolate(&[3]);
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.drop_messages(|_| false);
+    cluster.assert_stands_still();
+    cluster.world.heal();
+    cluster.await_roster();
+}
+
 /// An earlier leader's change may still be on some disk, and the two rosters need have no quorum in common.
 #[test]
 fn a_leader_changes_no_roster_before_it_has_committed_an_entry() {
@@ -264,4 +279,56 @@ fn a_roster_outlives_the_loss_of_any_file_but_the_last() {
         cluster.settle();
         assert_eq!(cluster.metric(follower, "log_excused_voters"), 1);
     }
+}
+
+#[test]
+fn three_become_five_and_three_again_while_commits_go_on() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::with_roster(3, seed, EXCUSE_MS);
+        cluster.resize(5);
+        assert!(cluster.load_for(1_000) < 20);
+        cluster.await_roster();
+        [0, 1].into_iter().for_each(|index| cluster.world.kill(node(index)));
+        cluster.settle();
+        [0, 1].into_iter().for_each(|index| cluster.restart_empty(index));
+        cluster.await_roster();
+
+        // The leader may be among those that leave, which takes an election.
+        cluster.load_for(1_000);
+        cluster.resize(3);
+        assert!(cluster.load_for(1_000) < 60);
+        cluster.await_roster();
+        [3, 4].into_iter().for_each(|index| cluster.world.kill(node(index)));
+        cluster.black_out(&[0, 1, 2]);
+        cluster.settle();
+        cluster.world.kill(node(0));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn newcomers_that_never_start_cost_no_spare() {
+    let mut cluster = Cluster::with_roster(3, 0, EXCUSE_MS);
+    cluster.resize(5);
+    [3, 4].into_iter().for_each(|index| cluster.world.kill(node(index)));
+    cluster.load_for(1_000);
+    cluster.black_out(&[0, 1, 2]);
+    cluster.settle();
+    cluster.world.kill(node(0));
+    cluster.settle();
+}
+
+#[test]
+fn a_disk_from_when_its_replica_was_alone_does_not_go_on_alone() {
+    let mut cluster = Cluster::with_roster(1, 0, EXCUSE_MS);
+    let old_disk = cluster.disks[0].snapshot();
+    cluster.resize(3);
+    cluster.await_roster();
+    cluster.isolate(&[0]);
+    cluster.disks[0].restore(&old_disk);
+    cluster.start(0);
+    cluster.load_for(1_000);
+    assert!(!cluster.is_ready(0));
+    cluster.world.heal();
+    cluster.settle();
 }

@@ -337,6 +337,9 @@ impl<Ticket> Node for Gateway<Ticket> {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.cluster.topology = topology.clone();
+        self.cluster.sequencers.reconfigure(self.id, topology);
+        self.cluster.observer.iter_mut().for_each(|observer| observer.reconfigure(topology));
+        self.cluster.fork_guard.ledger_replicas = topology.of(Role::Ledger).count();
     }
 
     fn report(&self) -> Report {

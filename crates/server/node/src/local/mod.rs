@@ -25,7 +25,7 @@ use anyhow::{Context, bail, ensure};
 use keelhaul_disk::or_missing;
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::{NodeId, Role, Topology};
-use keelhaul_replicated_log::operator::Refusal;
+use keelhaul_replicated_log::{SWITCH_NOTE, operator::Refusal};
 use keelhaul_runtime::Faults;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -70,6 +70,11 @@ impl LocalCluster {
         reaper::kill_all(&dir);
         let mut ports = Ports::new(options.base_port.or(plan.base_port));
         options.apply(&mut plan, &mut ports)?;
+        let has_switched = |id| dir.join(format!("data/{id}/disk/{SWITCH_NOTE}")).exists();
+        ensure!(
+            !plan.may_need_activation() || plan.endpoints().into_keys().any(has_switched),
+            "0.4 began this venue, so the number of its sequencers or ledgers can change only after `keelhaul activate 2`"
+        );
         if plan.is_new() {
             plan.found_store()?;
         }
@@ -85,6 +90,7 @@ impl LocalCluster {
             cluster.spawn(id)?;
         }
         cluster.start_logs()?;
+        cluster.dismiss_leavers()?;
         let (gateways, others): (Vec<_>, _) =
             cluster.nodes().into_iter().partition(|id| id.role == Role::Gateway);
         cluster.wait_until_ready(&gateways)?;
@@ -208,7 +214,7 @@ impl LocalCluster {
         self.publish()
     }
 
-    /// Starts one more node of a role that does not vote.
+    /// Starts one more node of a role, which may be any but archive.
     pub fn add(&mut self, role: Role) -> anyhow::Result<NodeId> {
         let id = free_name(&self.plan.endpoints(), role)?;
         self.replace(id).map(|()| id)
@@ -240,7 +246,7 @@ impl LocalCluster {
 
     fn replan(&mut self, endpoints: BTreeMap<NodeId, Endpoint>) -> anyhow::Result<()> {
         let mut plan = self.plan.clone();
-        plan.place(endpoints)?;
+        plan.place(endpoints, Vec::new())?;
         plan.write()?;
         self.plan = plan;
         Ok(())
@@ -311,6 +317,25 @@ impl LocalCluster {
             }
         }
         Ok(())
+    }
+
+    /// Waits until the logs have let go of the replicas that are leaving, and takes those out of the cluster.
+    fn dismiss_leavers(&mut self) -> anyhow::Result<()> {
+        let (deadline, leaving) = (Instant::now() + READY_TIMEOUT, self.plan.leaving().to_vec());
+        if leaving.is_empty() {
+            return Ok(());
+        }
+        while !starting::have_let_go(&self.plan) {
+            ensure!(
+                Instant::now() < deadline,
+                "the logs still need {}; see {}",
+                leaving[0],
+                self.log_path(leaving[0]).display()
+            );
+            self.pause_a_moment("the number of replicas had changed")?;
+        }
+        leaving.iter().try_for_each(|&id| self.kill(id))?;
+        self.replan(self.plan.endpoints().into_iter().filter(|(id, _)| !leaving.contains(id)).collect())
     }
 
     /// Returns a node that was still not ready when the time was up.

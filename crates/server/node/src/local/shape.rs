@@ -20,7 +20,8 @@ fn default_count(role: Role) -> u16 {
 impl Options {
     /// Applies these options to a plan, and puts every node on ports that were claimed for it.
     pub(super) fn apply(&self, plan: &mut Plan, ports: &mut Ports) -> anyhow::Result<()> {
-        let before = plan.endpoints();
+        let (places, mut before) = (plan.endpoints(), plan.endpoints());
+        before.retain(|id, _| !plan.leaving().contains(id));
         let mut nodes = Vec::new();
         for role in Role::ALL {
             let numbered = |count| (0..count).map(|index| NodeId { role, index }).collect::<Vec<_>>();
@@ -30,7 +31,9 @@ impl Options {
                 _ => before.keys().copied().filter(|id| id.role == role).collect(),
             });
         }
-        let place_before = |id: &NodeId| before.get(id).filter(|_| self.base_port.is_none());
+        let leaving = plan.replicas_besides(&nodes);
+        nodes.extend(&leaving);
+        let place_before = |id: &NodeId| places.get(id).filter(|_| self.base_port.is_none());
         // Those that stay come first, so that no newcomer takes their ports.
         nodes.sort_by_key(|id| place_before(id).is_none());
         let mut endpoints = BTreeMap::new();
@@ -40,7 +43,7 @@ impl Options {
         if count(&endpoints, Role::Executor) != count(&before, Role::Executor) {
             plan.shards = None;
         }
-        plan.place(endpoints)?;
+        plan.place(endpoints, leaving)?;
         plan.is_local = true;
         plan.tune(self)
     }

@@ -43,9 +43,13 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     let lowest_port = plan.members.values().map(|member| member.place.port).min();
     let base_port = options.base_port.or(plan.base_port).or(lowest_port).unwrap_or(DEFAULT_BASE_PORT);
     plan.base_port = Some(base_port);
-    let endpoints = assign(&list, plan.endpoints(), base_port, shards.max(1))?;
+    let mut endpoints = assign(&list, plan.endpoints(), base_port, shards.max(1))?;
     plan.sites = list.sites.members(endpoints.iter().map(|(&id, place)| (id, place.host.as_str())))?;
-    plan.place(endpoints)?;
+    // A replica that is taken off the list stays in the files until the next run.
+    let mut leaving = plan.replicas_besides(&Vec::from_iter(endpoints.keys().copied()));
+    leaving.retain(|id| !plan.leaving.contains(id));
+    endpoints.extend(plan.endpoints().into_iter().filter(|(id, _)| leaving.contains(id)));
+    plan.place(endpoints, leaving)?;
     plan.tune(options)?;
     // A venue that has lost a site is better off with its nodes in the two that are left than without them.
     if plan.is_new() {

@@ -22,6 +22,7 @@ use anyhow::{Context, ensure};
 use keelhaul_clearing::BrokerId;
 use keelhaul_manifest::{Manifest, NodeEntry};
 use keelhaul_protocol::{Formats, NodeId, Role, keys::KeyProof, recoveries::Recoveries};
+use keelhaul_replicated_log::REPLICAS_MAX;
 use keelhaul_runtime::Faults;
 use keelhaul_store::{Standing, VenueStore};
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,9 @@ const NEW_MARK: &str = "awaits-bootstrap";
 const DRAFT: &str = "plan.draft";
 /// By default the venue and this many brokers start with a key. More can be added while the cluster runs.
 const BROKERS_WITH_KEYS: u16 = 200;
+
+/// The roles whose logs keep a roster.
+pub(crate) const LOG_ROLES: [Role; 2] = [Role::Sequencer, Role::Ledger];
 
 /// Where a node runs. It serves HTTP on `port`, and other nodes on the port after.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +116,12 @@ pub struct Plan {
     unfinished_step: Option<RotationStep>,
     public_certificate: Option<PublicCertificate>,
     members: BTreeMap<NodeId, Member>,
+    /// The sequencers and the ledgers that the venue began with, once it has had others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    founders: Vec<NodeId>,
+    /// The members that are kept only until their logs have let them go.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    leaving: Vec<NodeId>,
     sites: Vec<SiteMembers>,
     /// The keys that the venue began with. They give it its name, so they stay when they are voided.
     keys: BTreeMap<u16, String>,
@@ -223,15 +233,32 @@ impl Plan {
     }
 
     /// Makes these the cluster's nodes. One that stays in its place keeps its key, and any other gets a new one.
-    pub(crate) fn place(&mut self, endpoints: BTreeMap<NodeId, Endpoint>) -> anyhow::Result<()> {
-        // Another set of members would have other majorities, which could forget what the old ones decided.
-        for role in VOTING_ROLES {
-            let (before, after) = (count(&self.members, role), count(&endpoints, role));
+    /// Those that are `leaving` are among them, since a log may need them to agree to that.
+    pub(crate) fn place(
+        &mut self,
+        endpoints: BTreeMap<NodeId, Endpoint>,
+        leaving: Vec<NodeId>,
+    ) -> anyhow::Result<()> {
+        // Other archives would have other majorities, which could forget what the old ones decided.
+        let (before, after) = (count(&self.members, Role::Archive), count(&endpoints, Role::Archive));
+        ensure!(
+            before == 0 || before == after,
+            "this cluster has {before} archives, not {after}; they can be replaced, but their number is fixed"
+        );
+        for role in LOG_ROLES {
+            let staying = endpoints.keys().copied().filter(|id| id.role == role && !leaving.contains(id));
             ensure!(
-                before == 0 || before == after,
-                "this cluster has {before} {role}s, not {after}; they can be replaced, but their number is fixed"
+                staying.clone().all(|id| id.index < REPLICAS_MAX),
+                "there can be at most {REPLICAS_MAX} {role}s"
             );
+            if self.has_begun()
+                && !self.nodes(role).eq(staying)
+                && self.founders.iter().all(|id| id.role != role)
+            {
+                self.founders.extend(Vec::from_iter(self.nodes(role)));
+            }
         }
+        self.leaving = leaving;
         let leavers = self.members.extract_if(.., |id, member| endpoints.get(id) != Some(&member.place));
         for (id, _) in Vec::from_iter(leavers) {
             self.accepted_secrets_mut().for_each(|secrets| secrets.forget(id));
@@ -241,6 +268,26 @@ impl Plan {
             self.members.entry(id).or_insert(Member { place, credential: Credential::default() });
         }
         self.provide_for_members(None)
+    }
+
+    /// The sequencers and ledgers that would have to leave their logs, if only these nodes were wanted.
+    pub(crate) fn replicas_besides(&self, wanted: &[NodeId]) -> Vec<NodeId> {
+        let replicas = LOG_ROLES.into_iter().flat_map(|role| self.nodes(role));
+        replicas.filter(|id| self.has_begun() && !wanted.contains(id)).collect()
+    }
+
+    /// The nodes that have been taken off the list, and that their logs may still need.
+    pub fn leaving(&self) -> &[NodeId] {
+        &self.leaving
+    }
+
+    /// Whether its replicas have changed, though 0.4 began the venue and its logs may keep no roster yet.
+    pub fn may_need_activation(&self) -> bool {
+        self.formats().is_old() && !self.founders.is_empty()
+    }
+
+    fn has_begun(&self) -> bool {
+        !self.is_new() && !self.awaits_bootstrap()
     }
 
     /// Whether it has never been written, so that its venue does not exist yet.
@@ -352,6 +399,8 @@ impl Plan {
             settings: self.settings.get(&id.role).cloned().unwrap_or_default(),
             nodes: self.members.iter().map(|(&id, member)| (id, member.place.peer_address())).collect(),
             node_keys: self.members.keys().map(|id| (*id, fingerprints(id))).collect(),
+            founders: self.founders.clone(),
+            leaving: self.leaving.clone(),
             sites: self.sites.clone(),
             faults: self.faults.clone(),
             tls: self.authorities(|name| name == authority_of(id)).map(|authority| Certificates {
@@ -425,7 +474,8 @@ impl Plan {
 
     /// What clients need to know, with the plainest command for each node.
     pub fn manifest(&self) -> Manifest {
-        let nodes: Vec<NodeEntry> = self.members.iter().map(|(&id, member)| self.entry(id, member)).collect();
+        let staying = self.members.iter().filter(|(id, _)| !self.leaving.contains(id));
+        let nodes: Vec<NodeEntry> = staying.map(|(&id, member)| self.entry(id, member)).collect();
         let urls =
             |role| nodes.iter().filter(|node| node.role == role).map(|node| node.url.clone()).collect();
         Manifest {

@@ -97,7 +97,8 @@ fn a_wrong_list_is_explained_and_changes_nothing() {
         ("[08-11]", "[11-08]", "write the range"),
         ("fd00::7", "big:80", "not a host name"),
         ("resolver,", "", "at least one resolver"),
-        ("[1-3]", "[1-5]", "has 3 sequencers, not 5"),
+        ("archive*3", "archive*5", "has 3 archives, not 5"),
+        ("[1-3]", "[1-65]", "at most 64 sequencers"),
         ("[08-11]", "08", "shard 1 of 2 has no executor"),
     ] {
         let error = try_init(&dir, &MACHINES.replace(right, wrong), &[]).err().unwrap();
@@ -574,10 +575,6 @@ fn a_folder_that_a_wrong_file_has_only_stamped_takes_the_right_one() {
     start(&right).unwrap();
 
     let refusal = |config: &Config| start(config).map(drop).unwrap_err().to_string();
-    let order = dir.path().join("data/superseded-by.1");
-    fs::write(&order, "").unwrap();
-    assert!(refusal(&read(&plan, "archive-0")).contains("belongs to another node"));
-    fs::remove_file(order).unwrap();
     StoppedLog::bootstrap(start(&right).unwrap().disk().unwrap()).unwrap();
     assert!(refusal(&read(&plan, "archive-0")).contains("belongs to another node"));
 }

@@ -112,8 +112,8 @@ impl ConfigWatcher {
         let public_certificate = public_certificate_versions(&new);
         // These come before the line in the log, which tells the operator that the next step is safe.
         self.take_tokens(&new)?;
-        if (&new.nodes, &new.node_keys, &new.sites, &new.faults)
-            != (&old.nodes, &old.node_keys, &old.sites, &old.faults)
+        if (&new.nodes, &new.leaving, &new.node_keys, &new.sites, &new.faults)
+            != (&old.nodes, &old.leaving, &old.node_keys, &old.sites, &old.faults)
         {
             handle.reconfigure(new.cluster_view()?)?;
             tracing::info!(nodes = new.nodes.len(), faults = !new.faults.is_empty(), "reconfigured");
@@ -140,6 +140,8 @@ fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
     ensure!(written.venue == applied.venue, "the file is that of another venue");
     let mut merged = Config {
         nodes: written.nodes.clone(),
+        founders: written.founders.clone(),
+        leaving: written.leaving.clone(),
         node_keys: written.node_keys.clone(),
         sites: written.sites.clone(),
         faults: written.faults.clone(),
@@ -157,7 +159,10 @@ fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
     if applied.name.role == Role::Ledger {
         merged.key_hashes = written.key_hashes.clone();
     }
-    ensure!(merged.terms() == applied.terms(), "the sequencers, archives and ledgers must keep their names");
+    ensure!(
+        merged.terms() == applied.terms(),
+        "only `keelhaul init` may change which sequencers and ledgers there are, and the archives must keep their names"
+    );
     if merged != written {
         tracing::warn!(
             "changes other than to nodes, sites, faults and credentials take effect at the next start"

@@ -4,22 +4,29 @@ use std::{
     fs::{self, File},
     io,
     path::{Path, PathBuf},
+    thread,
 };
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_disk::{Disk, FileDisk};
 use keelhaul_protocol::{NodeId, Role};
-use keelhaul_replicated_log::StoppedLog;
+use keelhaul_replicated_log::{SWITCH_NOTE, StoppedLog};
 
-use crate::{Config, files::lock_folder, plan::VOTING_ROLES};
+use crate::{
+    Config,
+    files::{POLL_PERIOD, lock_folder},
+    plan::VOTING_ROLES,
+};
 
 /// The stamp is an empty file whose name says it all, so that no torn write can leave it half made.
 const STAMP_PREFIX: &str = "owner.";
 /// Change it whenever the same log would give other files, as replicas repair each other byte for byte.
 const FORMAT: &str = ".format-4";
 
-/// An empty file too, whose name says how many sequencers, archives and ledgers there are.
+/// An empty file too, whose name says how many sequencers, archives and ledgers the venue began with.
 const VOTERS_PREFIX: &str = "voters.";
+/// A second such name makes 0.4 refuse the folder. It would take a log with rosters for a damaged one, and cut it.
+const ROSTER_MARK: &str = "a-roster-that-needs-0.5";
 
 pub struct DataDir {
     path: PathBuf,
@@ -42,6 +49,22 @@ impl DataDir {
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
 
+    /// In a venue that 0.4 began, closes a replica's folder to that release as soon as the replica has noted the switch.
+    pub fn close_to_the_old_release_once_switched(&self, config: &Config) {
+        if config.formats.is_old() && matches!(config.name.role, Role::Sequencer | Role::Ledger) {
+            let (note, path) = (self.path.join("disk").join(SWITCH_NOTE), self.path.clone());
+            let mark = move || {
+                File::create(path.join(format!("{VOTERS_PREFIX}{ROSTER_MARK}")))?;
+                File::open(&path)?.sync_all()
+            };
+            thread::spawn(move || {
+                while !note.exists() || mark().is_err() {
+                    thread::sleep(POLL_PERIOD);
+                }
+            });
+        }
+    }
+
     fn check_owner(path: &Path, config: &Config) -> anyhow::Result<()> {
         let owner = owner(config);
         let Some(other) = read_stamp(path)?.filter(|other| *other != owner) else { return Ok(()) };
@@ -57,13 +80,18 @@ impl DataDir {
         )
     }
 
-    /// A voter's file must list as many voters as ever. With fewer, it could be a majority with no link that would refuse it.
+    /// A voter's file must say that the venue began with as many voters as ever. With fewer, it could be a majority
+    /// with no link that would refuse it.
     fn check_voters(path: &Path, config: &Config) -> anyhow::Result<Option<String>> {
-        let voters =
-            VOTING_ROLES.map(|role| format!("{}-{role}s", config.topology().of(role).count())).join(".");
-        if let Some(other) = names_after(VOTERS_PREFIX, path)?.into_iter().find(|other| *other != voters) {
+        let voters = VOTING_ROLES
+            .map(|role| format!("{}-{role}s", config.topology().founders_of(role).count()))
+            .join(".");
+        if let Some(other) = names_after(VOTERS_PREFIX, path)?
+            .into_iter()
+            .find(|other| *other != voters && other != ROSTER_MARK)
+        {
             bail!(
-                "{} is of a cluster with {other}, and this node's file lists {voters}; their numbers are fixed, so take a fresh copy of the file, and to go on without some, run `keelhaul resume` or `keelhaul recover`",
+                "{} is of a cluster that began with {other}, and this node's file says {voters}; their numbers are fixed unless `keelhaul init` changes them, so take a fresh copy of the file, and to go on without some, run `keelhaul resume` or `keelhaul recover`",
                 path.display()
             );
         }

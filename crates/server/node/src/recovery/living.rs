@@ -70,7 +70,7 @@ fn a_node_that_hangs_up_on_its_callers_may_be_running() {
     let mut plan = crate::init(&list, dir.path(), &crate::Options { store, ..Default::default() }).unwrap();
     let (id, mut endpoints) = ("sequencer-0".parse().unwrap(), plan.endpoints());
     endpoints.get_mut(&id).unwrap().port = port.local_addr().unwrap().port();
-    plan.place(endpoints).unwrap();
+    plan.place(endpoints, Vec::new()).unwrap();
     thread::spawn(move || port.incoming().for_each(drop));
     assert!(sign_of_life(&plan, id).is_some());
 }

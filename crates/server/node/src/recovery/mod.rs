@@ -131,7 +131,7 @@ fn gather<'a>(
         store: archive.open_store()?.patient(),
         ledger,
         folders,
-        sequencer_count: plan.nodes(Role::Sequencer).count(),
+        founders: archive.topology().founders_of(Role::Sequencer).collect(),
         keys: KeyPlan {
             original: plan.config(resolver).original_keys()?,
             recoveries: plan.recoveries.clone(),
@@ -172,7 +172,7 @@ fn replace_folders(plan: &Plan, old: &[Folder], records: &Path, recovered: &Reco
     for (id, home) in homes() {
         let disk = DataDir::claim(&home, &plan.config(id))?.disk()?;
         if id.role == Role::Sequencer {
-            keelhaul_recovery::write_log(disk, recovered)?;
+            keelhaul_recovery::write_log(disk, &plan.config(id).topology(), recovered)?;
         }
     }
     Ok(File::open(dir)?.sync_all()?)

@@ -38,6 +38,10 @@ impl LedgerCheck {
         Self { name, client, tail, questions, awaited_since, last_turn }
     }
 
+    pub fn reconfigure(&mut self, topology: &Topology) {
+        self.client.reconfigure(Role::Ledger, topology);
+    }
+
     /// Whether it has been asked for long enough, and has given no word.
     pub fn is_silent(&self) -> bool {
         self.last_turn.is_some_and(|now| now >= self.awaited_since + LEASE_LEDGER_TIMEOUT)

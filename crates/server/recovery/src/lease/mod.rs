@@ -240,6 +240,7 @@ impl<N: Node> Node for Leaseholder<N> {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
+        self.lease.iter_mut().for_each(|lease| lease.ledger.reconfigure(topology));
         self.node.reconfigure(topology);
     }
 

@@ -71,7 +71,8 @@ impl Run {
             let drive = self.cluster.drive(id);
             drive.disk.wipe();
             if id.role == Role::Sequencer {
-                keelhaul_recovery::write_log(drive.share(), &recovered).expect("the disk works");
+                keelhaul_recovery::write_log(drive.share(), &self.cluster.scenario.topology, &recovered)
+                    .expect("the disk works");
             }
         }
         self.cluster.scenario.topology.generation_name = recovered.name;
@@ -144,7 +145,7 @@ impl Run {
         work(&mut Sources {
             folders: survivors.iter().map(folder).collect(),
             store: cluster.venue_store(),
-            sequencer_count: cluster.of(Role::Sequencer).len(),
+            founders: cluster.scenario.topology.founders_of(Role::Sequencer).collect(),
             keys: KeyPlan {
                 original: cluster::original_keys(),
                 recoveries: cluster.keys.recoveries.clone(),

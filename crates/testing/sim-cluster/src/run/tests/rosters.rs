@@ -1,4 +1,6 @@
-//! The whole venue, while its logs excuse replicas and take them back.
+//! The whole venue, while its logs excuse replicas, take them back and change their size.
+
+use keelhaul_protocol::{Formats, log::LogMessage};
 
 use super::*;
 
@@ -39,5 +41,85 @@ fn after_a_minority_of_each_log_is_lost_restarts_and_power_cuts_need_no_operator
         run.heal()?;
         run.check()?;
     }
+    Ok(())
+}
+
+/// Lists so many replicas of each log. The rest of five are leaving, and run on until they are killed.
+fn resize(run: &mut Run, count: u16) {
+    let topology = &mut run.cluster.scenario.topology;
+    if topology.founders.is_empty() {
+        topology.founders = LOG_ROLES.into_iter().flat_map(|role| topology.of(role)).collect();
+    }
+    let all = LOG_ROLES.into_iter().flat_map(|role| (0..5).map(move |index| NodeId { role, index }));
+    let (listed, leaving): (Vec<_>, _) = all.partition(|id| id.index < count);
+    topology.nodes.retain(|id| !LOG_ROLES.contains(&id.role));
+    topology.nodes.extend(listed);
+    topology.nodes.sort_unstable();
+    topology.leaving = leaving;
+    run.cluster.world.reconfigure(topology);
+}
+
+fn await_voters(run: &mut Run, count: u16) -> Result<(), Violation> {
+    run.wait(|run| {
+        let mut replicas = LOG_ROLES.into_iter().flat_map(|role| run.cluster.of(role));
+        let other = replicas.find(|&id| run.cluster.report(id).metric("log_voters") != u64::from(count));
+        other.map(|id| format!("{id} does not have {count} voters: {:?}", run.cluster.report(id)))
+    })?;
+    run.await_health()
+}
+
+#[test]
+fn both_logs_grow_and_shrink_under_load_while_replicas_crash_and_one_disk_goes_back() -> Result<(), Violation>
+{
+    for seed in 0..6 {
+        let mut run = Run::new(seed);
+        run.store_faults.end(&run.cluster.store);
+        run.heal()?;
+        run.is_trading = true;
+        let mut old_disks = vec![run.copy_disks()];
+        for count in [5, 3, 5, 3] {
+            resize(&mut run, count);
+            let forgetful = run.rng.random_range(0..3);
+            for _ in 0..12 {
+                run.pass_some(1..150)?;
+                let id = NodeId { role: pick(&mut run.rng, &LOG_ROLES), index: run.rng.random_range(0..5) };
+                run.cluster.kill(id);
+                run.cluster.drive(id).disk.lose_power(run.rng.random());
+                if id.index == forgetful {
+                    run.cluster
+                        .drive(id)
+                        .disk
+                        .restore(&old_disks[run.rng.random_range(0..old_disks.len())][&id]);
+                }
+                run.cluster.start(id);
+            }
+            await_voters(&mut run, count)?;
+            run.await_service()?;
+            old_disks.push(run.copy_disks());
+        }
+        run.cluster.scenario.topology.leaving.clone().into_iter().for_each(|id| run.cluster.kill(id));
+        run.heal()?;
+        run.check()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_venue_that_began_with_the_old_formats_excuses_replicas_only_once_it_has_switched()
+-> Result<(), Violation> {
+    let mut run = Run::new(0);
+    run.cluster.scenario.topology.formats = Formats::V0_4;
+    run.store_faults.end(&run.cluster.store);
+    run.heal()?;
+    let [gone, kept] = [0, 1].map(|index| LOG_ROLES.map(|role| NodeId { role, index }));
+    let excused = |run: &Run| kept.map(|id| run.cluster.report(id).metric("log_excused_voters"));
+    run.nemesis.keep_down(&gone, &mut run.cluster);
+    run.pass(Duration::from_secs(5))?;
+    assert_eq!(excused(&run), [0, 0]);
+    for id in run.cluster.of(Role::Sequencer) {
+        run.cluster.world.send(archive(0), id, LogMessage::Switched.into());
+    }
+    run.pass(Duration::from_secs(2))?;
+    assert_eq!(excused(&run), [1, 1]);
     Ok(())
 }
