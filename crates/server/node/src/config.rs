@@ -59,7 +59,7 @@ pub struct Config {
     pub store: String,
     /// For an archive or a sequencer: the secret by which the store's objects prove that they are this venue's.
     pub store_key: Option<String>,
-    /// For a poster: the secret that seals its memos on the base ledger.
+    /// For a poster of 0.4, which may be put back until the switch of formats. This release does not use it.
     pub memo_key: Option<String>,
     /// The sequencers and the ledgers that the venue began with, once it has had others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -394,7 +394,7 @@ impl Plan {
             formats: self.formats(),
             store: self.store(),
             store_key: matches!(id.role, Role::Archive | Role::Sequencer).then(|| self.store_key.clone()),
-            memo_key: (id.role == Role::Poster)
+            memo_key: (id.role == Role::Poster && self.formats().is_old())
                 .then(|| hex::encode(blake3::derive_key("keelhaul memo key", self.store_key.as_bytes()))),
             settings: self.settings.get(&id.role).cloned().unwrap_or_default(),
             nodes: self.members.iter().map(|(&id, member)| (id, member.place.peer_address())).collect(),
