@@ -48,6 +48,7 @@ impl Desk {
         let mut answer = Value::Null;
         until(path, || {
             answer = self.ask(broker, path, body.clone());
+            println!("{path}: {answer}");
             answer["error"].is_null()
         });
         answer
