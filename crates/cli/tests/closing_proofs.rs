@@ -31,14 +31,13 @@ fn a_proof_of_a_dates_close_has_all_of_that_day_and_nothing_of_the_next() {
         set_date("2027-02-01"),
         issue(4000),
     ];
-    let request: Vec<Transaction> =
-        lines.iter().map(|line| json::parse(line.as_bytes(), None).unwrap()).collect();
-    for day in [0..3, 3..8, 8..10] {
-        runtime.block_on(client.submit(request[day.clone()].iter().collect())).unwrap();
-        common::until("all is final", || {
-            runtime.block_on(client.status()).is_ok_and(|status| status.r#final() == day.end as u64)
-        });
-    }
+    // They are one request, which also ends more batches than executors keep roots for.
+    let lines = lines.into_iter().chain((0..600).flat_map(|_| [set_date("2027-02-01"), issue(1)]));
+    let request: Vec<Transaction> = lines.map(|line| json::parse(line.as_bytes(), None).unwrap()).collect();
+    runtime.block_on(client.submit(request.iter().collect())).unwrap();
+    common::until("all is final", || {
+        runtime.block_on(client.status()).is_ok_and(|status| status.r#final() == request.len() as u64)
+    });
 
     let store = format!("--snapshot=file://{}/store", dir.path().display());
     for (date, wanted) in [

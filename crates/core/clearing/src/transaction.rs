@@ -194,6 +194,11 @@ impl Operation {
 }
 
 impl Transaction {
+    /// Whether a batch ends just before it, once the venue's formats are switched.
+    pub fn begins_batch(&self) -> bool {
+        self.by == BrokerId::VENUE && matches!(self.operation, Operation::SetDate { .. })
+    }
+
     /// Its items, if it is a `settle`.
     #[inline]
     pub fn items(&self) -> &[Item] {

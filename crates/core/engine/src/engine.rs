@@ -65,6 +65,9 @@ pub struct Engine {
     pub traces: Traces,
     /// Between steps, the caller may use them for work of its own.
     pub workers: Workers,
+    /// After this transaction, each that [begins a batch](Transaction::begins_batch) writes the date even if it fails. That
+    /// shows the archives which of a block's writes are in which batch.
+    pub switched_at: Option<Seq>,
     worker_states: Vec<WorkerState>,
     /// The transactions that are executed and not yet packed.
     journal: Journal,
@@ -87,6 +90,7 @@ impl Engine {
             traces: Traces::default(),
             worker_states: (0..workers.count()).map(|_| WorkerState::default()).collect(),
             workers,
+            switched_at: None,
             journal: Journal::default(),
             closed_journal: Journal::default(),
             calls: Vec::new(),
@@ -135,7 +139,7 @@ impl Engine {
         let runs_through = if looks_ahead { Seq(0) } else { Seq(u64::MAX) };
         let pass = |worker: &mut WorkerState| {
             let verdicts = Verdicts::new(&self.traces, &mut worker.runner, &mut self.calls, runs_through);
-            serial_pass(state, &mut self.journal, verdicts, first, transactions)
+            serial_pass(state, &mut self.journal, verdicts, first, transactions, self.switched_at)
         };
         let passed =
             self.workers.run_alongside(size, &mut self.worker_states, tasks, |it, task| task(it), pass);
@@ -147,7 +151,8 @@ impl Engine {
             // The members of a group may depend on each other's charges, so the first may still have rules to run.
             let runner = &mut self.worker_states[0].runner;
             let verdicts = Verdicts::new(&self.traces, runner, &mut self.calls, next);
-            executed += serial_pass(state, &mut self.journal, verdicts, next, rest).transactions;
+            executed +=
+                serial_pass(state, &mut self.journal, verdicts, next, rest, self.switched_at).transactions;
         }
         assert!(executed > 0 || transactions.is_empty(), "the engine always makes progress");
         self.traces.release(Seq(first.0 + executed as u64 - 1));

@@ -171,6 +171,13 @@ impl Journal {
         self.outcomes.push((outcome, end));
     }
 
+    /// Gives the last transaction, which failed, a write that changes nothing.
+    pub fn restate(&mut self, write: Write) {
+        self.push_write(write, 0);
+        let (_, end) = self.outcomes.last_mut().expect("a transaction has ended");
+        *end = Mark { effects: self.effects.len() as u32, rare: self.rare.len() as u32 };
+    }
+
     /// Forgets the effects of the present transaction, all of which must have been taken back.
     pub fn discard(&mut self) {
         let start = self.start_of(self.outcomes.len());

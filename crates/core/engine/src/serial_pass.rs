@@ -1,6 +1,8 @@
 //! The one part of execution that goes in sequence order, on one thread.
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, Leg, Seq, Transaction, View, Write, execute_in_detail};
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, Leg, Seq, Status, Transaction, View, Write, execute_in_detail,
+};
 use keelhaul_state::{PREFETCH_BATCH, State};
 
 use crate::{
@@ -26,6 +28,7 @@ pub(crate) fn serial_pass(
     mut verdicts: Verdicts<'_>,
     first: Seq,
     transactions: &[Transaction],
+    switched_at: Option<Seq>,
 ) -> PassResult {
     let mut exact = Exact { state, journal, spent: 0 };
     for (place, transaction) in transactions.iter().enumerate() {
@@ -42,6 +45,12 @@ pub(crate) fn serial_pass(
             return PassResult { transactions: place, needs_rule: true };
         }
         exact.journal.end(outcome, detail);
+        if outcome.status != Status::Ok
+            && transaction.begins_batch()
+            && switched_at.is_some_and(|at| at < verdicts.seq)
+        {
+            exact.journal.restate(Write::Date(exact.state.date()));
+        }
         exact.spent += STEP_COST * u64::from(transaction.operation.steps() - 1);
     }
     PassResult { transactions: transactions.len(), needs_rule: false }

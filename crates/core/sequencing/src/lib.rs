@@ -7,6 +7,7 @@
 mod annex;
 mod applied_files;
 mod authorization;
+mod batch_ends;
 mod channels;
 mod closed;
 mod file_runs;
@@ -39,6 +40,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::annex::{Annex, AnnexKey, BROKER_CHANGES_MAX};
 pub use crate::authorization::{Authorizer, Submitter};
+pub use crate::batch_ends::Sealed;
 pub use crate::file_runs::FILE_RUNS_MAX;
 pub use crate::ids::IDS_MAX;
 pub use crate::keys::{EXPIRED_KEYS_SHOWN, KEYS_MAX};
@@ -59,16 +61,25 @@ const LOST: Precedent = Precedent::OldId { may_be_lost: true };
 pub enum Admitted {
     /// Nothing to execute or answer: a repeated or early bundle, an empty batch, a halt.
     Nothing,
-    /// A bundle that counts, with what became of each request.
-    Bundle(Vec<Disposition>),
-    /// The end of this batch, with its annex if it began with the switch on.
-    Sealed(BatchNumber, Option<Box<Annex>>),
+    /// A bundle that counts, with what became of each request, and the batches that ended before its last transaction.
+    Bundle(Vec<Disposition>, Vec<Sealed>),
+    /// The end of a batch.
+    Sealed(Sealed),
 }
 
 impl Admitted {
+    /// The batches that end with the entry, or within it.
+    pub fn batch_ends(&self) -> &[Sealed] {
+        match self {
+            Self::Nothing => &[],
+            Self::Bundle(_, ended) => ended,
+            Self::Sealed(sealed) => std::slice::from_ref(sealed),
+        }
+    }
+
     /// Says for each of the entry's requests whether it got sequence numbers.
     pub fn are_sequenced(&self) -> impl Iterator<Item = bool> {
-        let dispositions = if let Self::Bundle(dispositions) = self { &dispositions[..] } else { &[] };
+        let dispositions = if let Self::Bundle(dispositions, _) = self { &dispositions[..] } else { &[] };
         dispositions.iter().map(|it| matches!(it, Disposition::Sequenced { .. }))
     }
 
@@ -78,7 +89,7 @@ impl Admitted {
         command: &'a Command,
     ) -> impl Iterator<Item = (Seq, &'a Packed<Transaction>)> + Clone {
         let (requests, dispositions) = match (command, self) {
-            (Command::Bundle(bundle), Self::Bundle(dispositions)) => {
+            (Command::Bundle(bundle), Self::Bundle(dispositions, _)) => {
                 (&bundle.requests[..], &dispositions[..])
             }
             _ => (&[][..], &[][..]),
@@ -136,10 +147,7 @@ impl Registry {
         (self.position.index, self.position.hash) = (index, link.hash);
         Ok(match command {
             Command::Bundle(bundle) => self.admit_bundle(index, bundle),
-            Command::Seal if self.position.seq > self.sealed => {
-                let annex = self.end_batch();
-                Admitted::Sealed(self.position.batch, annex)
-            }
+            Command::Seal if self.position.seq > self.sealed => Admitted::Sealed(self.end_batch()),
             Command::Halt(batch) if self.halted.is_none() => {
                 self.halt(*batch);
                 Admitted::Nothing
@@ -164,7 +172,9 @@ impl Registry {
         let now = self.take_stamp(bundle.time, bundle.skew);
         self.age_keys(bundle.time);
         self.ids.old_doubts.pass(now.at_most());
-        Admitted::Bundle(bundle.requests.iter().map(|request| self.admit_request(request, now)).collect())
+        let mut ended = Vec::new();
+        let dispositions = bundle.requests.iter().map(|request| self.admit_request(request, now, &mut ended));
+        Admitted::Bundle(dispositions.collect(), ended)
     }
 
     /// A stamp may be earlier than the last. Ids go by it all the same, so that they work once a wrong time is set back.
@@ -175,17 +185,14 @@ impl Registry {
         now
     }
 
-    fn admit_request(&mut self, request: &Request, now: Now) -> Disposition {
+    fn admit_request(&mut self, request: &Request, now: Now, ended: &mut Vec<Sealed>) -> Disposition {
         match request {
             Request::Submit { reference, transactions, recall } => {
                 let (first, count) = (Seq(self.position.seq.0 + 1), transactions.len() as u32);
-                if let Err(refusal) =
-                    self.take_reference(reference.as_ref(), *recall, first, transactions, now)
-                {
-                    return refusal;
+                match self.take_reference(reference.as_ref(), *recall, first, transactions, now) {
+                    Ok(key) => self.sequence(reference.as_ref(), key, transactions, ended),
+                    Err(refusal) => return refusal,
                 }
-                self.position.seq.0 += u64::from(count);
-                self.switch_on_activation(reference.as_ref(), transactions);
                 Disposition::Sequenced { first, count }
             }
             Request::SetKey(change) => self.set_key(change),
@@ -206,7 +213,8 @@ impl Registry {
         self.note_change(Change::Run(change.clone()));
     }
 
-    /// A repeat comes before the halt, so that a broker can still learn what it was told before.
+    /// A repeat comes before the halt, so that a broker can still learn what it was told before. It gives any
+    /// stream's key.
     fn take_reference(
         &mut self,
         reference: Option<&Reference>,
@@ -214,10 +222,10 @@ impl Registry {
         first: Seq,
         transactions: &Packed<Transaction>,
         now: Now,
-    ) -> Result<(), Disposition> {
+    ) -> Result<Option<StreamKey>, Disposition> {
         let unless_halted = self.halted.map_or(Ok(()), |_| Err(Disposition::Halted));
         match reference {
-            None => unless_halted,
+            None => unless_halted.map(|()| None),
             Some(&(Reference::Id(broker, id) | Reference::Piece(broker, id, _))) => {
                 let verdict = self.judge_id(broker, id, now);
                 let (doubts, is_orphan) =
@@ -231,8 +239,7 @@ impl Registry {
                     }
                     verdict => unless_halted.and(verdict).and_then(|()| self.ids.take(broker, id, first)),
                 }?;
-                self.draft().into_iter().for_each(|draft| draft.note_id(id, transactions.len()));
-                Ok(())
+                Ok(None)
             }
             Some(&Reference::Stream(ref stream, number)) => {
                 let key = StreamKey::of(stream);
@@ -255,8 +262,7 @@ impl Registry {
                 if number > kept.next {
                     return Err(Disposition::OutOfOrder { next: kept.next });
                 }
-                self.use_stream(stream, key, number, transactions);
-                Ok(())
+                Ok(Some(key))
             }
         }
     }

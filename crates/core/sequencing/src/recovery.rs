@@ -10,7 +10,7 @@ use keelhaul_protocol::{
 };
 
 use crate::{
-    Annex, Registry, StreamKey,
+    Annex, Registry,
     annex::{Change, RecentStreams},
 };
 
@@ -100,17 +100,10 @@ impl<'a> Bridge<'a> {
     fn submit(&mut self, reference: Option<&Reference>, transactions: &Packed<Transaction>) {
         self.apply_changes();
         let (first, registry) = (Seq(self.registry.position.seq.0 + 1), &mut *self.registry);
-        match reference {
-            Some(&Reference::Stream(ref stream, number)) => {
-                registry.use_stream(stream, StreamKey::of(stream), number, transactions);
-            }
-            Some(&(Reference::Id(broker, id) | Reference::Piece(broker, id, _))) => {
-                registry.ids.assume(broker, id, first, registry.formats);
-                registry.draft().into_iter().for_each(|draft| draft.note_id(id, transactions.len()));
-            }
-            None => {}
+        if let Some(&(Reference::Id(broker, id) | Reference::Piece(broker, id, _))) = reference {
+            registry.ids.assume(broker, id, first, registry.formats);
         }
-        registry.position.seq.0 += transactions.len() as u64;
+        registry.sequence_in_batch(reference, None, transactions);
         registry.switch_on_activation(reference, transactions);
     }
 
@@ -150,7 +143,7 @@ impl<'a> Bridge<'a> {
             (draft.id_count, draft.id_times) = (annex.id_count, annex.id_times.clone());
             draft.expired = annex.expired.clone();
         }
-        (lost, registry.end_batch())
+        (lost, registry.end_batch().annex)
     }
 }
 

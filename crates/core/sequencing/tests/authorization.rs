@@ -37,7 +37,7 @@ impl Venue {
         Authorizer::new(keys.into()).authorize(&mut bundle, &submitters, &self.registry);
         assert_eq!(bundle.key_proofs, [], "a proof would reach the archives");
         self.registry.admit(index.next(), Default::default(), &Command::Bundle(bundle)).unwrap()
-            != Admitted::Bundle(vec![Disposition::Unauthorized])
+            != Admitted::Bundle(vec![Disposition::Unauthorized], Vec::new())
     }
 }
 

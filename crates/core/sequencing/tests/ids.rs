@@ -43,7 +43,7 @@ fn submit_skewed(registry: &mut Registry, time: u64, shown: u64, broker: u16, id
     }];
     let (time, skew) = (Timestamp(time), Skew::between(Timestamp(time), Timestamp(shown)));
     let bundle = Bundle { requests, time, skew, ..Bundle::new(channel, 0, []) };
-    let Admitted::Bundle(dispositions) = admit(registry, &Command::Bundle(bundle)) else {
+    let Admitted::Bundle(dispositions, _) = admit(registry, &Command::Bundle(bundle)) else {
         panic!("it counts")
     };
     let mut loaded = Registry::default();

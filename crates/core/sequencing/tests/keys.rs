@@ -31,7 +31,7 @@ fn apply<const N: usize>(changes: [(u8, u8, Option<BrokerId>); N]) -> Vec<Dispos
         key_proofs: Vec::new(),
     };
     match Registry::default().admit(LogIndex(1), Default::default(), &Command::Bundle(bundle)).unwrap() {
-        Admitted::Bundle(dispositions) => dispositions,
+        Admitted::Bundle(dispositions, _) => dispositions,
         other => panic!("a new channel's first bundle gave {other:?}"),
     }
 }

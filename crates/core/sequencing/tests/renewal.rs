@@ -49,7 +49,7 @@ impl Venue {
         Authorizer::new(self.initial_keys()).authorize(&mut bundle, &[submitter], &self.registry);
         let admitted =
             self.registry.admit(index.next(), Default::default(), &Command::Bundle(bundle)).unwrap();
-        matches!(admitted, Admitted::Bundle(it) if matches!(it[0], Disposition::KeySet | Disposition::Sequenced { .. }))
+        matches!(admitted, Admitted::Bundle(it, _) if matches!(it[0], Disposition::KeySet | Disposition::Sequenced { .. }))
     }
 
     fn sets(&mut self, author: &str, key: Hash, grant: Option<KeyGrant>) -> bool {

@@ -10,7 +10,7 @@ use keelhaul_protocol::{
     },
     settlement::BatchNumber,
 };
-use keelhaul_sequencing::{Admitted, Registry, STREAMS_KEPT, simulate_streams_kept};
+use keelhaul_sequencing::{Admitted, Registry, STREAMS_KEPT, Sealed, simulate_streams_kept};
 
 fn admit(registry: &mut Registry, command: &Command) -> Admitted {
     registry.admit(registry.position().index.next(), Default::default(), command).unwrap()
@@ -69,7 +69,7 @@ fn send_with(
             key_proofs: Vec::new(),
         }),
     ) {
-        Admitted::Bundle(dispositions) => dispositions[0],
+        Admitted::Bundle(dispositions, _) => dispositions[0],
         other => panic!("a new channel's first bundle gave {other:?}"),
     }
 }
@@ -99,7 +99,7 @@ fn no_batch_is_empty() {
     let mut registry = Registry::default();
     assert_eq!(admit(&mut registry, &Command::Seal), Admitted::Nothing);
     submit(&mut registry, 1, 1, 1);
-    assert_eq!(admit(&mut registry, &Command::Seal), Admitted::Sealed(BatchNumber(1), None));
+    assert_eq!(admit(&mut registry, &Command::Seal), Admitted::Sealed(Sealed { last: Seq(1), annex: None }));
     assert_eq!(admit(&mut registry, &Command::Seal), Admitted::Nothing);
 }
 

@@ -27,7 +27,7 @@ fn send(registry: &mut Registry, time: u64, request: Request) -> Disposition {
         key_proofs: Vec::new(),
     };
     match registry.admit(index.next(), Default::default(), &Command::Bundle(bundle)).unwrap() {
-        Admitted::Bundle(dispositions) => dispositions[0],
+        Admitted::Bundle(dispositions, _) => dispositions[0],
         other => panic!("a channel's next bundle gave {other:?}"),
     }
 }

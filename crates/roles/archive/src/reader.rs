@@ -124,8 +124,13 @@ pub(crate) fn annexes(
     let segment = storage.segment(|end| end.batch < from);
     let mark = segment.mark(files, |position| position.batch < from)?;
     let entries = files.read::<HistoryRecord>(segment.entries(mark.history_offset), MARK_SPAN_BYTES)?;
-    let mut annexes = Vec::from_iter(entries.map(|it| (it.end.batch, it.annex)).filter(|it| it.0 >= from));
-    // The first entry to reach a batch is its seal.
+    let mut annexes = Vec::from_iter(
+        entries
+            .flat_map(|it| it.batch_ends())
+            .map(|(batch, _, annex)| (batch, annex))
+            .filter(|it| it.0 >= from),
+    );
+    // The first entry to reach a batch is the one that ends it.
     annexes.dedup_by_key(|&mut (batch, _)| batch);
     Ok(annexes)
 }

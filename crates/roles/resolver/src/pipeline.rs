@@ -170,6 +170,7 @@ impl Pipeline {
         if transactions.is_empty() && run_lengths.is_empty() && intake.weight() == 0 {
             return false;
         }
+        validator.engine.switched_at = self.registry.switched_at();
         let (mut taken, discarded) = (Taken::default(), std::mem::take(&mut self.discarded));
         let mut jobs = intake.jobs(&mut self.registry, &mut self.level, &mut taken);
         jobs.push(Job::new(0, || drop(discarded)));
@@ -223,7 +224,7 @@ impl Pipeline {
         let NumberedEntry { index, link, command, admitted, last, .. } = self.entries.pop_front()?;
         self.finished = index;
         let block = Arc::new(Block { index, link, command, outcomes, particulars, writes });
-        let (Command::Bundle(bundle), Admitted::Bundle(dispositions)) = (&block.command, admitted) else {
+        let (Command::Bundle(bundle), Admitted::Bundle(dispositions, _)) = (&block.command, admitted) else {
             return Some((block, None));
         };
         let seq = |place| Seq(last.0 - block.outcomes.len() as u64 + 1 + u64::from(place));

@@ -163,7 +163,7 @@ impl Resolver {
     /// Counts the entry that is under way, so that a broker is named while it holds up the log, and not only afterwards.
     fn review_holdups(&mut self, now: Time) -> Vec<Holdup> {
         let executors = self.dispatcher.executor_pool().usable();
-        if let Some(NumberedEntry { index, command, admitted: Admitted::Bundle(dispositions), .. }) =
+        if let Some(NumberedEntry { index, command, admitted: Admitted::Bundle(dispositions, _), .. }) =
             self.pipeline.front()
         {
             let times = dispositions.iter().map(|disposition| match *disposition {

@@ -11,9 +11,9 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch, annex_key};
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Amount, Outcome, Seq, Status};
 use keelhaul_protocol::{Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber};
-use keelhaul_sequencing::{Admitted, Annex, AnnexKey, Registry, Submitter};
+use keelhaul_sequencing::{Annex, AnnexKey, Registry, Submitter};
 use keelhaul_state::{Serial, State};
 use keelhaul_store::VenueStore;
 
@@ -147,7 +147,8 @@ impl<'a, 'b> Replay<'a, 'b> {
     fn gather(&mut self) -> anyhow::Result<bool> {
         while self.last_seq < self.reached.seq {
             let (seq, header) = (self.last_seq, self.survey.batches[&self.open_number()].header);
-            let records = match self.survey.first_record(|end| end.seq > seq)? {
+            let next = self.survey.first_record(|end| end.seq > seq)?.map(HistoryRecord::split_at_batch_ends);
+            let records = match next.into_iter().flatten().find(|part| part.end.seq > seq) {
                 Some(record) if record.first().0 == seq.0 + 1 => vec![record],
                 later => {
                     self.read_tables(later.map_or(header.last, |it| header.last.min(Seq(it.first().0 - 1))))?
@@ -162,7 +163,10 @@ impl<'a, 'b> Replay<'a, 'b> {
                 let mut annex = Bytes::new();
                 if self.registry.switched_at().is_some_and(|at| at < header.first) {
                     let seal = self.survey.first_record(|end| end.batch >= header.number)?;
-                    let in_seal = seal.filter(|it| it.end.seq == header.last).map(|it| it.annex);
+                    let mut parts = seal.into_iter().flat_map(HistoryRecord::split_at_batch_ends);
+                    let in_seal = parts
+                        .find(|it| it.command == Command::Seal && it.end.seq == header.last)
+                        .map(|it| it.annex);
                     let found = self.find_annex(in_seal.unwrap_or_default())?;
                     annex = found
                         .filter(|(_, it)| it.span() == self.open_span())
@@ -201,7 +205,7 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     /// Takes an entry that a resolver has executed, and so was committed.
-    fn take_record(&mut self, mut record: HistoryRecord) -> anyhow::Result<()> {
+    fn take_record(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
         if self.is_exact {
             self.survey.logs.follow(record.end.index, record.link())?;
             let (sequenced, annex) = self.admit(record.link(), &record.command)?;
@@ -212,8 +216,10 @@ impl<'a, 'b> Replay<'a, 'b> {
             );
         }
         self.reached = record.end;
-        self.check_results(&mut record)?;
-        self.take(record)?;
+        for mut part in record.split_at_batch_ends() {
+            self.check_results(&mut part)?;
+            self.take(part)?;
+        }
         self.kept.certain_through = self.last_seq.0;
         Ok(())
     }
@@ -232,8 +238,11 @@ impl<'a, 'b> Replay<'a, 'b> {
         let (sequenced, annex) = self.admit(link, &command)?;
         self.reached = self.registry.position();
         self.survey.logs.follow(self.reached.index, link)?;
-        let (end, time, (outcomes, particulars)) = (self.reached, self.registry.time(), Default::default());
-        let mut record = HistoryRecord {
+        let (end, time, particulars) = (self.reached, self.registry.time(), Default::default());
+        // Each batch's part is executed on its own, and gets its true results then.
+        let outcomes =
+            (self.last_seq.0..end.seq.0).map(|_| Outcome { status: Status::Ok, amount: Amount(0) }).collect();
+        let record = HistoryRecord {
             end,
             previous: link.previous,
             time,
@@ -244,8 +253,10 @@ impl<'a, 'b> Replay<'a, 'b> {
             revocation_count: self.registry.revocation_count(),
             annex,
         };
-        record.execute(&mut self.serial)?;
-        self.take(record)?;
+        for mut part in record.split_at_batch_ends() {
+            part.execute(&mut self.serial)?;
+            self.take(part)?;
+        }
         if self.survey.logs.is_committed(end.index) {
             self.kept.certain_through = self.last_seq.0;
         }
@@ -254,10 +265,8 @@ impl<'a, 'b> Replay<'a, 'b> {
 
     /// Says for each of an entry's requests whether it got sequence numbers, and gives the annex of any batch that it seals.
     fn admit(&mut self, link: Link, command: &Command) -> anyhow::Result<(Vec<bool>, Bytes)> {
-        Ok(match self.registry.admit(self.reached.index.next(), link, command)? {
-            Admitted::Sealed(_, Some(annex)) => (Vec::new(), self.annex_key.seal(&annex)),
-            admitted => (admitted.are_sequenced().collect(), Bytes::new()),
-        })
+        let admitted = self.registry.admit(self.reached.index.next(), link, command)?;
+        Ok((admitted.are_sequenced().collect(), HistoryRecord::annex_for(&admitted, &self.annex_key)))
     }
 
     fn check_results(&mut self, record: &mut HistoryRecord) -> anyhow::Result<()> {
@@ -421,9 +430,10 @@ impl<'a, 'b> Replay<'a, 'b> {
         }
         let root = self.serial.root();
         let is_last = self.survey.batches.keys().next_back() == Some(&self.open_number());
-        let is_sealed_here = self.registry.sealed() == self.last_seq;
+        let is_sealed_here = self.registry.sealed() >= self.last_seq;
         if is_last
             && is_sealed_here
+            && self.registry.position().seq == self.last_seq
             && self.output.is_none()
             && self.kept.lost().next().is_none()
             && !self.gaps.has_losses()

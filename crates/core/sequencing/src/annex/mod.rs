@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::recent::{Recent, RecentStreams};
 pub use self::sealing::AnnexKey;
 use self::uses::{Source, Use, Uses};
-use crate::{Registry, StreamKey, closed::Closed, ids::LOST_REACH_MS, spans::Spans, streams::Kept};
+use crate::{Registry, Sealed, StreamKey, closed::Closed, ids::LOST_REACH_MS, spans::Spans, streams::Kept};
 
 /// The most changes that one broker may put in an annex. They need no transaction, so nothing else would bound them.
 pub const BROKER_CHANGES_MAX: u32 = 4_096;
@@ -169,17 +169,20 @@ impl Registry {
     }
 
     /// Ends the open batch with the last transaction that was sequenced.
-    pub(crate) fn end_batch(&mut self) -> Option<Box<Annex>> {
+    pub(crate) fn end_batch(&mut self) -> Sealed {
         let (has_annex, count) = (self.draft().is_some(), self.position.seq.0 - self.sealed.0);
         self.sealed = self.position.seq;
         self.position.batch.0 += 1;
         if self.formats.is_old() {
-            return None;
+            return Sealed { last: self.sealed, annex: None };
         }
         let Draft { annex, recent, .. } = std::mem::take(&mut self.draft);
         let next = Annex { after: self.sealed, recent_digest: recent.digest(), ..Annex::default() };
         self.draft = Draft { annex: next, recent, ..Draft::default() };
         let (time, key_lag_ms) = (self.time, self.time.0.saturating_sub(self.key_time.0));
-        has_annex.then_some(Box::new(Annex { count, time, key_lag_ms, ..annex }))
+        Sealed {
+            last: self.sealed,
+            annex: has_annex.then_some(Box::new(Annex { count, time, key_lag_ms, ..annex })),
+        }
     }
 }

@@ -27,7 +27,7 @@ fn switched() -> Registry {
 }
 
 fn seal(registry: &mut Registry) -> Option<Box<Annex>> {
-    if let Admitted::Sealed(_, annex) = admit(registry, &Command::Seal) { annex } else { None }
+    admit(registry, &Command::Seal).batch_ends().first()?.annex.clone()
 }
 
 /// An entry of the true log, with the registry after it.
@@ -93,34 +93,40 @@ fn wherever_the_log_is_lost_annexes_restore_the_registry_and_each_transactions_s
         let (mut batch, mut expired) = (Vec::new(), Vec::new());
         for Step { command, admitted, registry } in &log[kept_count..] {
             batch.extend(rows(command, admitted.are_sequenced()));
-            if let Admitted::Bundle(answers) = admitted {
+            if let Admitted::Bundle(answers, _) = admitted {
                 let old = Disposition::Repeat(Precedent::OldId { may_be_lost: false });
                 let refused = command.requests().iter().zip(answers).filter(|(_, answer)| **answer == old);
                 expired.extend(refused.filter_map(|(request, _)| request.submission()?.0));
             }
-            let Admitted::Sealed(_, Some(annex)) = admitted else { continue };
-            let opened = KEY.open(&KEY.seal(annex)).unwrap();
-            let (mut bridge, mut restored) = (Bridge::new(&mut recovered, Some(&opened)), Vec::new());
-            for some in batch.chunks(1 + dice.below(8) as usize) {
-                restored.extend(take_rows(&mut bridge, some, dice.below(3) == 0));
-            }
-            let (lost, remade) = bridge.seal();
-            assert_eq!(remade.as_ref(), Some(annex), "seed {seed}");
-            lost.into_iter().for_each(|times| recovered.lose_ids(times));
-            assert!(recovered.clone().without_ids() == registry.clone().without_ids(), "seed {seed}");
-            for ((_, true_one), (_, restored)) in batch.drain(..).zip(restored) {
-                if restored != true_one {
-                    let precedent = recovered.precedent(&true_one.unwrap());
-                    let is_barred = matches!(
-                        precedent,
-                        Some(Precedent::Id { .. } | Precedent::OldId { may_be_lost: true })
-                    );
-                    assert!(restored.is_none() && is_barred, "seed {seed}");
-                    lost_id_count += 1;
+            for sealed in admitted.batch_ends() {
+                let annex = sealed.annex.as_ref().unwrap();
+                let batch =
+                    Vec::from_iter(batch.drain(..(sealed.last.0 - recovered.position().seq.0) as usize));
+                let opened = KEY.open(&KEY.seal(annex)).unwrap();
+                let (mut bridge, mut restored) = (Bridge::new(&mut recovered, Some(&opened)), Vec::new());
+                for some in batch.chunks(1 + dice.below(8) as usize) {
+                    restored.extend(take_rows(&mut bridge, some, dice.below(3) == 0));
+                }
+                let (lost, remade) = bridge.seal();
+                assert_eq!(remade.as_ref(), Some(annex), "seed {seed}");
+                lost.into_iter().for_each(|times| recovered.lose_ids(times));
+                if *command == Command::Seal {
+                    assert!(recovered.clone().without_ids() == registry.clone().without_ids(), "seed {seed}");
+                    expired_count += expired.len();
+                    assert!(expired.drain(..).all(|id| recovered.precedent(id).is_some()), "seed {seed}");
+                }
+                for ((_, true_one), (_, restored)) in batch.into_iter().zip(restored) {
+                    if restored != true_one {
+                        let precedent = recovered.precedent(&true_one.unwrap());
+                        let is_barred = matches!(
+                            precedent,
+                            Some(Precedent::Id { .. } | Precedent::OldId { may_be_lost: true })
+                        );
+                        assert!(restored.is_none() && is_barred, "seed {seed}");
+                        lost_id_count += 1;
+                    }
                 }
             }
-            expired_count += expired.len();
-            assert!(expired.drain(..).all(|id| recovered.precedent(id).is_some()), "seed {seed}");
         }
     }
     assert!(lost_id_count > 1_000 && expired_count > 1_000);

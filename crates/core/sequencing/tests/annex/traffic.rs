@@ -50,7 +50,7 @@ pub fn bundle(registry: &Registry, time: u64, requests: Vec<Request>) -> Command
 
 pub fn answer(registry: &mut Registry, time: u64, request: Request) -> Disposition {
     let command = bundle(registry, time, vec![request]);
-    let Admitted::Bundle(dispositions) = admit(registry, &command) else { panic!("the bundle counts") };
+    let Admitted::Bundle(dispositions, _) = admit(registry, &command) else { panic!("the bundle counts") };
     dispositions[0]
 }
 
@@ -84,7 +84,7 @@ impl Traffic {
         let command =
             if self.dice.below(4) == 0 { Command::Seal } else { bundle(registry, self.time, requests) };
         let admitted = admit(registry, &command);
-        if let Admitted::Bundle(dispositions) = &admitted {
+        if let Admitted::Bundle(dispositions, _) = &admitted {
             for (request, disposition) in command.requests().iter().zip(dispositions) {
                 if let (
                     Some((Some(Reference::Stream(stream, number)), _)),

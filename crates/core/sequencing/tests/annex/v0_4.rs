@@ -25,7 +25,7 @@ fn until_the_switch_it_answers_as_0_4_does_and_writes_the_same_checkpoints() {
     for seed in 0..50 {
         let (mut traffic, mut registry) = (Traffic::new(seed), recovered_by_0_4());
         for _ in 0..if seed == 0 { 6_000 } else { 200 } {
-            if let (_, Admitted::Bundle(dispositions)) = traffic.step(&mut registry) {
+            if let (_, Admitted::Bundle(dispositions, _)) = traffic.step(&mut registry) {
                 hasher.update(&postcard::to_stdvec(&dispositions).unwrap());
             }
             registry.clone().into_pages().for_each(|page| _ = hasher.update(&page));

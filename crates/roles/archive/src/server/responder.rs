@@ -86,11 +86,12 @@ impl Responder<'_> {
             if self.files.read_bytes >= began + SLICE_BYTES {
                 return Ok(false);
             }
-            let Some(delta) = self.delta_cache.delta(self.storage, self.files, shard, reached)? else {
+            let next = self.delta_cache.deltas(self.storage, self.files, shard, reached)?;
+            if next.is_empty() {
                 return Ok(!deltas.is_empty());
-            };
-            size_bytes += delta.writes.bytes().len();
-            deltas.push(delta);
+            }
+            size_bytes += next.iter().map(|delta| delta.writes.bytes().len()).sum::<usize>();
+            deltas.extend(next);
         }
         Ok(true)
     }

@@ -1,4 +1,4 @@
-//! Each batch's annex is kept in the record of its seal, so the backup has it too.
+//! Each batch's annex is kept in the record of the entry that ends it, so the backup has it too.
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
@@ -24,14 +24,17 @@ impl Storage {
             return Ok(None);
         }
         if self.recent.front().is_some_and(|oldest| oldest.change.end.seq < seq) {
-            let mut later = self.recent.range(self.recent.partition_point(|it| it.change.end.seq < seq)..);
-            return Ok(later
-                .find(|it| it.change.sealed)
-                .map(|seal| (seal.change.end.seq, seal.annex.clone())));
+            let later = self.recent.range(self.recent.partition_point(|it| it.change.end.seq < seq)..);
+            let end = later.flat_map(|it| &it.batch_ends).find(|(_, last, _)| *last >= seq);
+            return Ok(end.map(|(_, last, annex)| (*last, annex.clone())));
         }
-        let batch = self.first_entry(files, |end| end.seq >= seq)?.end.batch;
-        let seal = self.first_entry(files, |end| end.batch > batch)?;
-        Ok(Some((seal.end.seq, seal.annex)))
+        let end_in = |entry: &HistoryRecord| entry.batch_ends().into_iter().find(|(_, last, _)| *last >= seq);
+        let holder = self.first_entry(files, |end| end.seq >= seq)?;
+        let end = match end_in(&holder) {
+            None => end_in(&self.first_entry(files, |end| end.batch > holder.end.batch)?),
+            within => within,
+        };
+        Ok(end.map(|(_, last, annex)| (last, annex)))
     }
 
     fn first_entry(

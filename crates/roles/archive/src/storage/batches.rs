@@ -15,6 +15,7 @@ use keelhaul_protocol::{
     archive::{ArchiveFile, ShardRoots},
     chain::ChainHash,
     chain::another_history,
+    log::Command,
     settlement::{BatchNumber, Header},
 };
 use serde::{Deserialize, Serialize};
@@ -159,6 +160,10 @@ impl Batches {
 
     /// Takes in the next entry of the log.
     pub fn take(&mut self, entry: &HistoryRecord, sealed: bool, now: Time) {
+        if sealed && entry.command != Command::Seal {
+            let parts = entry.clone().split_at_batch_ends();
+            return parts.iter().for_each(|part| self.take(part, part.command == Command::Seal, now));
+        }
         self.open.add(entry);
         if sealed {
             let batch = self.open.seal(entry.end.seq, &entry.annex);

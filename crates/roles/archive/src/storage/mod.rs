@@ -8,6 +8,7 @@
 //! files, up to the first that is missing or damaged. The rest is fetched like any new block.
 
 pub(crate) mod annexes;
+mod batch_ends;
 pub(crate) mod batches;
 pub(crate) mod checkpoint;
 mod root_votes;
@@ -24,8 +25,9 @@ use keelhaul_protocol::{
     chain::Fork,
     history::ExecutedBundle,
     log::{Command, LogIndex},
+    settlement::BatchNumber,
 };
-use keelhaul_sequencing::{Admitted, AnnexKey, Registry};
+use keelhaul_sequencing::{AnnexKey, Registry};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -64,7 +66,7 @@ pub(crate) struct Recent {
     pub change: WritesRecord,
     /// Its transactions, if it has any.
     pub bundle: Option<ExecutedBundle>,
-    annex: Bytes,
+    batch_ends: Vec<(BatchNumber, Seq, Bytes)>,
 }
 
 impl Recent {
@@ -323,11 +325,6 @@ impl Storage {
         let end = self.position();
         assert_eq!(end.seq.0 - before.seq.0, outcomes.len() as u64, "each transaction has one outcome");
         let sequenced = admitted.are_sequenced().collect();
-        let annex = if let Admitted::Sealed(_, Some(annex)) = admitted {
-            self.annex_key.seal(&annex)
-        } else {
-            Bytes::new()
-        };
         let entry = HistoryRecord {
             end,
             previous: link.previous,
@@ -337,14 +334,14 @@ impl Storage {
             outcomes,
             particulars,
             revocation_count: self.registry.revocation_count(),
-            annex: annex.clone(),
+            annex: HistoryRecord::annex_for(&admitted, &self.annex_key),
         };
         let sealed = end.batch > before.batch;
         let (change, bytes_before) =
             (WritesRecord { end, previous: link.previous, sealed, writes }, self.tail.segment.block_bytes());
         self.tail.push(&entry, &change);
         self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
-        self.remember(Recent { change, bundle: entry.executed(), annex });
+        self.remember(Recent { change, bundle: entry.executed(), batch_ends: entry.batch_ends() });
         self.batches.take(&entry, sealed, now);
         let segment = &self.tail.segment;
         // A snapshot must follow the last batch that has no annex.

@@ -53,7 +53,8 @@ pub struct HistoryRecord {
     pub particulars: Particulars,
     /// How many API keys had been revoked by its end.
     pub revocation_count: u64,
-    /// If it seals a batch that has an annex, that. Without one, the record ends before it, as those of 0.4 do.
+    /// If it seals a batch that has an annex, that, and if batches end within it, a list of theirs. Without any,
+    /// the record ends before it, as those of 0.4 do.
     #[serde(skip_serializing_if = "Bytes::is_empty", deserialize_with = "bytes_or_end")]
     pub annex: Bytes,
 }
@@ -110,7 +111,7 @@ pub(crate) struct WritesRecord {
     pub end: Position,
     /// The log's hash before it.
     pub previous: ChainHash,
-    /// Whether it is the seal of a batch.
+    /// Whether a batch ends with it, or within it.
     pub sealed: bool,
     pub writes: Packed<Write>,
 }

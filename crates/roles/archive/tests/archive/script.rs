@@ -68,7 +68,7 @@ impl Script {
             };
             let link = ChainKey::of("venue").link(registry.position().hash, index, &seed.to_le_bytes());
             let admitted = registry.admit(index, link, &command).unwrap();
-            bundles += u64::from(matches!(admitted, Admitted::Bundle(_)));
+            bundles += u64::from(matches!(admitted, Admitted::Bundle(..)));
             let opening = script.history.is_empty().then_some(&extra);
             let outcomes = script.record(&command, &admitted);
             let writes = if outcomes.is_empty() { Packed::default() } else { writes(opening, &mut rng) };
@@ -76,11 +76,11 @@ impl Script {
                 state.apply(&write);
                 commitment.touch(&write);
             }
-            if let Admitted::Sealed(batch, _) = admitted {
+            if let Admitted::Sealed(_) = admitted {
                 commitment.update(&state, usize::MAX);
                 let (partitions, catalog) = (commitment.partition_roots(), commitment.catalog_root());
                 script.seal(ShardRoots {
-                    batch,
+                    batch: registry.position().batch,
                     log_hash: link.hash,
                     shard: Shard::WHOLE,
                     partitions,

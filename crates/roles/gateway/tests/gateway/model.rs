@@ -104,7 +104,7 @@ impl Model {
 
     pub fn append(&mut self, command: &Command) {
         let index = self.registry.position().index.next();
-        let (Admitted::Bundle(dispositions), Command::Bundle(bundle)) =
+        let (Admitted::Bundle(dispositions, _), Command::Bundle(bundle)) =
             (self.registry.admit(index, Default::default(), command).unwrap(), command)
         else {
             return;

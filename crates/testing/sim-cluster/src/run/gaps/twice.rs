@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use keelhaul_archive::Remains;
+use keelhaul_clearing::{Date, Operation};
 use keelhaul_protocol::{
     file_runs::{FileRun, RunChange},
     keys::{KeyGrant, KeyProof},
@@ -36,7 +37,13 @@ impl Story {
 
     fn pay(&mut self, run: &mut Run, reference: Option<Reference>) {
         let number = (self.applied.len() + self.expired.len()) as u64;
-        let request = Submission { reference, ..run.requests(number..number + 1).remove(0) };
+        let mut request = Submission { reference, ..run.requests(number..number + 1).remove(0) };
+        // Batches end within some requests, before dates of which some are in the past.
+        let mut lines = Vec::from_iter(request.transactions.iter());
+        for place in [&[][..], &[], &[0], &[30, 31, 69]][number as usize % 4] {
+            lines[*place].operation = Operation::SetDate { date: Date(number as u32 + *place as u32 % 7) };
+        }
+        request.transactions = lines.iter().collect();
         match run.send(std::slice::from_ref(&request)).remove(0) {
             Ok(results) => self.applied.push((request, results)),
             Err(Code::Expired) => self.expired.push(request),
