@@ -344,9 +344,12 @@ impl<'a, 'b> Replay<'a, 'b> {
         }
         self.note_bridged(Seq(seq.0 + transactions.len() as u64), true);
         let time = self.gaps.pending.last().map_or(self.registry.time(), |before| before.time);
-        let mut record = HistoryRecord::of_transactions(seq, time, transactions);
-        record.execute(&mut self.serial)?;
-        self.keep(record);
+        // A frame may hold a thousand ranges, whose legs would not fit in one message.
+        for piece in keelhaul_clearing::Demands::pieces_that_fit(&transactions) {
+            let mut record = HistoryRecord::of_transactions(self.last_seq, time, piece);
+            record.execute(&mut self.serial)?;
+            self.keep(record);
+        }
         Ok(())
     }
 
