@@ -38,5 +38,7 @@ That one waits until the batch with `set_feature_level` is published, because an
 
 - The design was about entries, but a poster's *messages* did as much harm: one false finding stopped every gateway, and one false stage let the archives prune what was unpublished. Since archives now read the ledger anyway, they tell the cluster, and a poster's word can only let a gateway start.
 - A venue that waits for a free slot never gets one beside a thief, so it queues at once behind an entry that does not count. At first it did so while *any* such entry was pending, and filled the ledger's queue with its own. The thief in the test could not append, which is how it showed.
+- We took the record of a batch's seal for the annex's one home. But an archive that was refilled past a hole in the backup reads its backlog from the tables, and could then publish nothing. It now reads the annex there too.
+- A referee that stayed unhealthy after its finding kept a halted venue from ever passing its health checks. The independent check's `halt` scenario showed it.
 
 **What stays.** A thief that keeps the queue full, or demands rewrites with the token, stops settlement until it is shut out. Only a ledger that ranks its appenders could prevent that.

@@ -133,8 +133,8 @@ pub enum Lookup {
     /// What the history `through` this transaction says of a stream. It needs the store. There is none if the index
     /// shows a use of the stream that the tables have lost.
     Recall { stream: StreamId, through: Seq },
-    /// The annexes of some sealed batches from this one on. Only the archive's own signer is answered.
-    Annexes(BatchNumber),
+    /// The annexes of some sealed batches from the one that has the transactions `first` to `last` on. Only the archive's own signer is answered.
+    Annexes { from: BatchNumber, first: Seq, last: Seq },
     /// The moves of accounts to other brokers `after` one transaction and `through` another, in order. The answer says up
     /// to which transaction it has them all.
     Moves { after: Seq, through: Seq },

@@ -182,6 +182,8 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
             let is_modest = match lookup {
                 Lookup::Reference { reference: Reference::Stream(stream, _), .. }
                 | Lookup::Recall { stream, .. } => stream.name.len() <= STREAM_NAME_BYTES_MAX,
+                // It never leaves its node.
+                Lookup::Annexes { .. } => false,
                 _ => true,
             };
             link.is(&[Gateway, Archive, Poster], &[Archive]) && is_modest

@@ -43,7 +43,6 @@ pub use backup::{NewBackup, check_snapshots};
 pub use salvage::Remains;
 pub use settings::Settings;
 pub use storage::{
-    annexes::annex_key,
     batches::{Batch, OpenBatch},
     segment::HistoryRecord,
 };

@@ -1,14 +1,48 @@
-//! The annexes that wait to be stored.
+//! The annexes that wait to be stored, and those that are read back.
 //!
 //! A file of transactions keeps the annex of each batch that it has any of, since a recovery may have only that file. So no
 //! file is stored before its last batch is sealed.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
+use keelhaul_sequencing::AnnexKey;
+use keelhaul_store::VenueStore;
 
 use crate::index::Span;
+
+/// It comes from the store's key, which no poster has, and which outlives every other secret.
+pub fn annex_key(store: &VenueStore) -> AnnexKey {
+    AnnexKey(store.prove("the key of the annexes", &[]))
+}
+
+/// The annexes that one file keeps, each with its batch's transactions unless it only stands in for a lost one.
+#[derive(Default)]
+pub struct FileAnnexes(Vec<(Option<RangeInclusive<Seq>>, Bytes)>);
+
+impl FileAnnexes {
+    /// Finds out whose each is.
+    pub fn open(key: &AnnexKey, sealed: Vec<Bytes>) -> Self {
+        Self(sealed.into_iter().map(|sealed| (key.open(&sealed).map(|annex| annex.span()), sealed)).collect())
+    }
+
+    /// That of a batch which ends in the file. It is empty if the batch is from before the switch. If the history now ends
+    /// within a batch, it is the annex of the longer one.
+    pub fn of(&self, batch: &RangeInclusive<Seq>) -> Option<Bytes> {
+        let is_later = |span: &RangeInclusive<Seq>| span.start() > batch.end();
+        if self.0.first().is_none_or(|(span, _)| span.as_ref().is_some_and(is_later)) {
+            return Some(Bytes::new());
+        }
+        let is_own = |span: &RangeInclusive<Seq>| span.start() == batch.start() && span.end() >= batch.end();
+        self.0.iter().find(|(span, _)| span.as_ref().is_some_and(is_own)).map(|(_, it)| it.clone())
+    }
+
+    /// The transactions of each batch.
+    pub fn spans(&self) -> impl Iterator<Item = &RangeInclusive<Seq>> {
+        self.0.iter().filter_map(|(span, _)| span.as_ref())
+    }
+}
 
 /// Those of consecutive batches, each with its batch's last transaction. That of a batch which has none is empty.
 #[derive(Clone, Debug, Default)]

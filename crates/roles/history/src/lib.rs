@@ -35,6 +35,7 @@ mod writer;
 
 use std::{io, ops::Range, time::Duration};
 
+pub use annexes::{FileAnnexes, annex_key};
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{

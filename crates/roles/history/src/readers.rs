@@ -53,7 +53,7 @@ pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
         Lookup::Statement(query) => Some(query.to),
         Lookup::Reference { min_seq, .. } => Some(min_seq),
         Lookup::Recall { through, .. } | Lookup::Moves { through, .. } => Some(through),
-        Lookup::Skip { .. } => Some(Seq(0)),
+        Lookup::Skip { .. } | Lookup::Annexes { .. } => Some(Seq(0)),
         _ => None,
     }
 }
@@ -99,6 +99,10 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
         Lookup::Moves { after, through } => {
             let (moves, end) = view.moves(after, through);
             LookupResult::Moves(moves, end)
+        }
+        Lookup::Annexes { from, first, last } => {
+            let annex = if last <= view.catalog.stored() { view.stored_annex(first, last)? } else { None };
+            LookupResult::Annexes(Vec::from_iter(annex.map(|annex| (from, annex))))
         }
         Lookup::Skip { broker, from } => LookupResult::Skip(view.skip(broker, from)?),
         _ => unreachable!("only a question with a reach is taken in"),

@@ -66,6 +66,12 @@ impl HistoryView {
         transactions::read(&self.file_of(from)?.0, from, limit)
     }
 
+    /// The annex of a batch that is stored.
+    pub fn stored_annex(&self, first: Seq, last: Seq) -> io::Result<Option<bytes::Bytes>> {
+        let sealed = self.file_of(last)?.0.annexes()?;
+        Ok(crate::FileAnnexes::open(&crate::annex_key(&self.files.store), sealed).of(&(first..=last)))
+    }
+
     /// The file that holds a stored transaction, and the span that the index was made from.
     fn file_of(&self, seq: Seq) -> io::Result<(FileReader, Span)> {
         let span = self.catalog.file_span(seq).expect("the transaction is stored");

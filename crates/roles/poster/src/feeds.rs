@@ -240,7 +240,7 @@ impl BodyFeed {
             return Lookup::Headers { from: self.queue.next(), limit: HEADERS_MAX as u32 };
         };
         if self.annex_of(first).is_none() {
-            return Lookup::Annexes(first.number);
+            return Lookup::Annexes { from: first.number, first: first.first, last: first.last };
         }
         let from = self.unfetched;
         let limit = (last.last.0 + 1).saturating_sub(from.0).min(HISTORY_MAX.into()) as u32;

@@ -235,11 +235,10 @@ impl Resolver {
             feature_level: self.pipeline.state.feature_level(),
             hottest: self.validator.hottest.accounts.clone(),
         };
-        let concerns_ledger = progress.halted.is_some() || progress.revocation_count > 0;
         let is_raised = progress.feature_level > FeatureLevel::FIRST;
         io.send_each(self.topology.of(Role::Gateway), ResultMessage::Progress(progress.clone()));
-        // The others need to hear of it only if they may have to stop, or to post a memo.
-        if concerns_ledger || is_raised {
+        // The others need to hear of it only if they may have to stop.
+        if progress.halted.is_some() || is_raised {
             io.send_each(self.topology.of(Role::Poster), ResultMessage::Progress(progress.clone()));
         }
         if is_raised {

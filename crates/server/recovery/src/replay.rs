@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch, annex_key};
+use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
 use keelhaul_clearing::{Amount, Outcome, Seq, Status};
 use keelhaul_protocol::{Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber};
 use keelhaul_sequencing::{Annex, AnnexKey, Registry, Submitter};
@@ -112,7 +112,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
         let (bodies, tabled, gaps) = Default::default();
         Ok(Self {
-            annex_key: annex_key(&survey.store),
+            annex_key: keelhaul_history::annex_key(&survey.store),
             survey,
             output,
             open: OpenBatch::after(sealed.last()),

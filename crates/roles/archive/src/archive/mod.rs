@@ -31,7 +31,7 @@ use crate::{
     scrub::Scrub,
     server::{DeltaCache, Responder, Server},
     settings::Settings,
-    storage::{Storage, annexes::annex_key},
+    storage::Storage,
 };
 
 /// How often it prunes, and tells the sequencers what they may prune.
@@ -88,7 +88,8 @@ impl Archive {
     ) -> io::Result<Self> {
         let disk_watch = DiskWatch::new(&*disk);
         let mut files = Files::new(disk);
-        let mut storage = Storage::open(&mut files, settings, annex_key(&store), Time::ZERO)?;
+        let mut storage =
+            Storage::open(&mut files, settings, keelhaul_history::annex_key(&store), Time::ZERO)?;
         storage.batches.votes.note_sole_voters(topology);
         Ok(Self {
             id,
@@ -336,6 +337,7 @@ impl Archive {
         match *lookup {
             Lookup::Entries { from, .. } => from <= self.storage.floor().seq && !self.historian.lacks(from),
             Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moves { .. } => true,
+            Lookup::Annexes { from, .. } => from <= self.storage.floor().batch,
             Lookup::Skip { .. } => self.historian.can_answer(lookup),
             _ => false,
         }

@@ -132,10 +132,10 @@ impl Responder<'_> {
             {
                 None
             }
-            Lookup::Annexes(from) => {
+            Lookup::Annexes { from, .. } => {
                 let is_kept = self.storage.floor().batch < from && from <= self.storage.position().batch;
                 let read = || reader::annexes(self.storage, files, from).map(LookupResult::Annexes);
-                (is_signer && is_kept).then(read).transpose()?
+                is_kept.then(read).transpose()?
             }
             Lookup::Headers { from, .. } if from > batches.rooted() && self.batch_elsewhere >= from => None,
             Lookup::Headers { from, limit } => {

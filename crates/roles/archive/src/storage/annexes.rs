@@ -3,19 +3,12 @@
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::archive::Position;
-use keelhaul_sequencing::AnnexKey;
-use keelhaul_store::VenueStore;
 
 use super::{
     Storage,
     segment::{HistoryRecord, MARK_SPAN_BYTES},
 };
 use crate::{files::Files, records::ReadError};
-
-/// It comes from the store's key, which no poster has, and which outlives every other secret.
-pub fn annex_key(store: &VenueStore) -> AnnexKey {
-    AnnexKey(store.prove("the key of the annexes", &[]))
-}
 
 impl Storage {
     /// The end and the annex of the batch that holds a transaction which is not pruned, once that batch is sealed.

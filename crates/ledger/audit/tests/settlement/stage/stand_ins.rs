@@ -70,7 +70,7 @@ impl StandIn {
                 };
                 LookupResult::Entries(vec![bundle])
             }
-            Lookup::Annexes(from) => {
+            Lookup::Annexes { from, .. } => {
                 LookupResult::Annexes(vec![(from, self.history.annexes[from.0 as usize - 1].clone())])
             }
             _ => panic!("a poster has no use for {lookup:?}"),

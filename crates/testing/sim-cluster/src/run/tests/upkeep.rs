@@ -156,6 +156,39 @@ fn a_gateway_that_has_never_heard_of_the_ledger_does_not_say_that_nothing_is_fin
     Ok(())
 }
 
+#[test]
+fn a_backlog_that_only_the_tables_hold_is_published_with_its_annexes() -> Result<(), Violation> {
+    let mut run = Run::new(0);
+    (run.cluster.scenario.archive.segment_bytes, run.cluster.scenario.archive.compaction_bytes) =
+        (2 << 10, 4 << 10);
+    let mut run = season(run)?;
+    run.nemesis.keep_down(&run.cluster.of(Role::Poster), &mut run.cluster);
+    run.pass(Duration::from_secs(3))?;
+    let (published, backup) = (settlement(&mut run)?.unwrap().published, run.cluster.venue_store().backup());
+    let old_pieces = backup.list("pieces/").unwrap();
+    // A refill can pass over the hole only to a later snapshot.
+    let newest_snapshot = || backup.list("snapshots/").unwrap().into_iter().map(|it| it.key).max();
+    for _ in 0..2 {
+        let before = newest_snapshot();
+        run.wait(|_| (newest_snapshot() == before).then(|| "no snapshot is stored".to_owned()))?;
+    }
+    run.pass(Duration::from_secs(2))?;
+    ARCHIVES.into_iter().for_each(|id| run.cluster.kill(id));
+    // Nor can it do without a header, so only pieces that add none are lost. A key ends with its last batch.
+    let adds_none =
+        old_pieces.windows(2).filter(|it| it[0].key.rsplit('-').next() == it[1].key.rsplit('-').next());
+    adds_none.for_each(|pair| backup.delete(&pair[1].key).unwrap());
+    ARCHIVES.into_iter().for_each(|id| run.cluster.drive(id).disk.wipe());
+    run.pass(Duration::from_secs(5))?;
+    for id in ARCHIVES {
+        assert!(run.cluster.report(id).metric("pruned_seq") > published.0, "{id} still holds the backlog");
+    }
+    run.nemesis.release();
+    run.await_service()?;
+    run.await_finality()?;
+    run.cluster.check_chain()
+}
+
 /// An archive keeps the whole of the segment that is being posted, so a small disk needs small ones.
 fn venue_for_small_archives() -> Result<Run, Violation> {
     let mut run = Run::new(0);
