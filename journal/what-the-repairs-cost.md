@@ -39,7 +39,7 @@ And one honest broker at one gateway is now served up to about 120,000 calls to 
 
 - **Private formats:** the messages between nodes, the handshake, the log's bundles, the registry, the archives' files, the store's proofs, `plan.json` and the nodes' configuration all changed.
   0.4 refuses the plan, the folders and the nodes of 0.3. The base ledger's entries and the state root are as they were.
-- **Memos:** posters leave [sealed memos](../docs/auditors/settlement.md#memos) with the base ledger, beside its entries. By calculation they take about 23 GB a year on each replica's disk, and `recover` reads them all.
+- **Memos:** posters leave sealed memos with the base ledger, beside its entries. By calculation they take about 23 GB a year on each replica's disk, and `recover` reads them all.
 - **Ledgers:** they take `PUT /generation` from `recover`, and keep each claim as a file `generation.N`.
 - **Links:** every link between nodes is mutual TLS with listed keys, also on loopback. `ca.pem` vouches only for gateways, and auditors need `ledger-ca.pem`.
 - **The API:** a piece of a split request says `take` or `piece_of`, so the clients of 0.3 must be replaced. Errors gained `final`, and a feed's heartbeats `caught_up`.

@@ -5,7 +5,7 @@ That took clocks that were over 15 minutes slow. Any slow clocks would do if the
 
 **Cause.** Only the log's entries said which ids were closed. `recover` [guessed](log-slow-clocks-end-a-gap-too-soon.md) from the time of the last transaction. The guess could not reach far back, since that time may be a false future, and must not stop all ids until then.
 
-**Fix.** The log's own answer now survives. The registry keeps the times that are closed, the resolvers tell the posters, and they put them in a [memo](../../docs/auditors/settlement.md#memos), whether or not a transaction follows.
+**Fix.** The log's own answer now survives. The registry keeps the times that are closed, the resolvers tell the posters, and they put them in a memo, whether or not a transaction follows.
 Unless it has followed the old log to its known end, `recover` hands all such times to the new one, which takes no id of them. No clock is read, and a false future closes only the times of the ids that expired in it. The guess stays, for when a memo is missing.
 
 To have the new sequencers wait for an operator would not have done. `up` confirms the clocks itself, right clocks would wait after a false future, and the last transaction says nothing of what came after it.

@@ -8,7 +8,7 @@ A first fix added guesses: it doubted what the time leapt over soon afterwards, 
 A second put a bound on the ledger, two minutes beyond the newest id. But it doubted a request for other transactions only by the log's times, so slow clocks let a gap's id be used again.
 And one id from a false future put the bound there, so that after any later gap no payment like one of the gap's was taken for a month.
 
-**Fix.** The evidence now survives wherever the transactions do. A poster publishes none until a [memo](../../docs/auditors/settlement.md#memos) on the ledger says when their oldest and their newest id were made.
+**Fix.** The evidence now survives wherever the transactions do. A poster publishes none until a memo on the ledger says when their oldest and their newest id were made.
 A memo is final at once, and is in the replicas' log before the entry. An id of the times that a gap's memos give is in doubt, whatever its transactions and whatever the clocks say.
 An id that expired in the gap is in no memo, but its successor is. So a payment like one of the gap's is not taken under an id that is older than the gap's last, nor any under one that had been too old by then for up to 15 minutes.
 That missed the ids that expired after the gap's last id, while only streams traded, and all that expired in a stretch from the tables. So the same holds for the old log's last time, which the tables give, and a memo to within 10 s.

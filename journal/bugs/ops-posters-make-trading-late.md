@@ -11,6 +11,6 @@ Refusals of 0.5% to 1.1% came in one run at the low priority, three at the usual
 Beside twelve busy loops, `final` still fell no further behind.
 
 **Test.** `compression_yields_unless_it_is_late_…` in [pace.rs](../../crates/roles/poster/src/pace.rs), and `work_at_a_low_priority_…` in [kernel.rs](../../crates/server/node/src/process/kernel.rs). They show which priority is chosen, and starve nothing.
-`a_poster_that_keeps_up_compresses_in_the_background` has [a whole poster](../../crates/ledger/audit/tests/settlement/pace.rs) do so. No test watches a poster's process for it, but the lints fail if nothing uses `at_low_priority`.
+`a_poster_that_keeps_up_compresses_in_the_background` has a whole poster do so. No test watches a poster's process for it, but the lints fail if nothing uses `at_low_priority`.
 
 **Cost.** On full cores settlement lags more than it would at the usual priority. A thread is started for each frame that yields.

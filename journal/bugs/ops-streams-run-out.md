@@ -20,7 +20,7 @@ and [real processes](../../crates/cli/tests/operations/maxima.rs). One seed in s
 
 **Cost.** Nothing changes for a broker until its 65,537th stream. After that, the first request on a new or idle stream goes through the log twice and waits for the store, and is `unavailable` while that cannot be read or a run of its index is being made again.
 On eight shared cores the archives answered about 500 such lookups a second in all. Beside two brokers that asked for more, a third opened its streams in 26 ms and not 10, and other traffic was served in time.
-A stream takes 32 bytes of memory and not 24. Each recovery with a hole can keep up to 65,536 more of a broker's for good. The store's index gains a row for each stream, and the base ledger [8 bytes of a memo](../../docs/auditors/settlement.md#memos), which its replicas [keep on disk](settle-memos-fill-the-notice-board.md).
+A stream takes 32 bytes of memory and not 24. Each recovery with a hole can keep up to 65,536 more of a broker's for good. The store's index gains a row for each stream, and the base ledger 8 bytes of a memo, which its replicas [keep on disk](settle-memos-fill-the-notice-board.md).
 The log, the registry's pages and the messages have new formats.
 
 [The annex](../the-annex.md) has since replaced this mechanism and its tests.

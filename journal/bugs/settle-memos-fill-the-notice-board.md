@@ -1,6 +1,6 @@
 # Memos filled the notice board, and a stolen file could forge one for ever
 
-**How it showed.** [Memos](../../docs/auditors/settlement.md#memos) were notes. A venue whose brokers open streams all day posts one or two in every slot, some millions a year. Each replica of the ledger held them all in memory,
+**How it showed.** Memos were notes. A venue whose brokers open streams all day posts one or two in every slot, some millions a year. Each replica of the ledger held them all in memory,
 a poster or referee that started read them all before it posted anything, and `challenge` read them all each time that it looked for its verdict. `recover` held every stream that was ever opened.
 
 Also, anyone who had once had a poster's file could post a memo as the public, however often the secrets were rotated since. One that claimed 2^64 - 1 revocations made `recover` refuse, and `--accept-lost-revocations` would never have finished.
