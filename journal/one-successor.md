@@ -43,6 +43,8 @@ These were found by reading, before they had run.
 - *The wait can count from the first append.* A rewrite may drop that, the old venue renews, and anyone can append the same signed bytes again. It counts from the first sight of the succession after the last rewrite.
 - *A full store can still confirm, as it still says whose it is.* A recovery cannot see such a confirmation, so it could never count its wait from before it took the store.
 
+A planted bug found one more, in a test. A sequencer that forgot its successor at a restart went unnoticed, since the test left the archives running, and they told it again.
+
 ## What it deleted
 
 The letterbox, the orders and their proofs, the trick that held back TCP's handshake, the claims, and the hook in the HTTP server. The lease and the succession are longer than those were.

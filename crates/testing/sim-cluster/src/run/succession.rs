@@ -39,6 +39,9 @@ impl Venue {
         let record = acknowledged.clone();
         run.cluster.meanwhile.push(Box::new(move |cluster| {
             let now = cluster.world.now();
+            cluster
+                .store
+                .set_time(std::time::UNIX_EPOCH + Duration::from_millis(cluster.world.wall_clock().0));
             record.borrow_mut().extend(cluster.take_replies().iter().filter(|it| it.1.is_ok()).map(|_| now));
             if now >= next {
                 next = now + PAYMENT_PERIOD;
@@ -239,7 +242,11 @@ fn a_venue_that_has_once_heard_of_its_successor_does_not_go_by_its_copy_of_the_s
     let store = venue.copy_store();
     let (_, ended) = venue.recover(&store, true).unwrap();
     venue.cut_from_ledger();
-    venue.run.cluster.of(Role::Sequencer).into_iter().for_each(|id| venue.restart(id));
+    // No node and no message may be left that could tell them again.
+    let holders = [Role::Sequencer, Role::Archive].map(|role| venue.run.cluster.of(role)).concat();
+    holders.iter().for_each(|&id| venue.run.cluster.kill(id));
+    venue.run.cluster.pause(SECOND);
+    holders.iter().for_each(|&id| venue.run.cluster.start(id));
     venue.assert_was_silent_from(ended);
 }
 
