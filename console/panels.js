@@ -65,13 +65,13 @@ export function showStages(status) {
   const hasArchive = count("archive", (node) => node.up) > 0;
   const backlog = `${bytes(status.backlog_bytes)} of ${bytes(status.backlog_budget_bytes)}`;
   write("backlog", hasArchive ? backlog : "unknown");
-  // The gateway works the time out from the ledger's last pace, however long ago that was.
+  // The status does not say why it gives no time.
   const hasLedger = 2 * count("ledger", (node) => node.up) > count("ledger", () => true);
   const isDraining = hasArchive && hasLedger && count("poster", (node) => node.ready) > 0;
   write("drain", isDraining ? timeToDrain(status.backlog_seconds) : "not draining");
   // Both are 0 for as long as the archives cannot say what the store has.
   const heard = (seq) => (seq === "0" && status.executed !== "0" ? "unknown" : whole(seq));
-  write("backed-up", heard(status.backed_up));
+  write("backed-up", hasArchive ? heard(status.backed_up) : "unknown");
   write("stored", heard(status.stored));
   write("rewrites", whole(status.rewrites));
   if (status.batch) {

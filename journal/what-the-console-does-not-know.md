@@ -17,5 +17,7 @@ Most had one cause: a missing answer was shown as a negative one.
 3,334 calls for a million lines. Bisection takes one for each bit of the history's length, and the next refresh starts from the first line shown. Paging backwards in the API would take one call, but needs
 a new question to the archives, which we left for when a client needs it.
 
-**Not done.** The status itself still has `backed_up: 0` and a `backlog_seconds` in these outages. To leave `backed_up` out would break clients that require it, so the console and `keelhaul status` each look at which nodes are up.
-The venue still cannot look up a broker's id through the API.
+**The status itself** had `backed_up: 0` and a `backlog_seconds` of 0 in [three such outages](../crates/cli/tests/operations/status.rs). It now gives no time. To leave `backed_up` out would break clients that require it,
+so it keeps the last figure heard, which is what an operator who has just lost every archive wants to know. A gateway that has never heard an archive still says 0, a bound that is true and useless.
+
+**Not done.** The venue still cannot look up a broker's id through the API.

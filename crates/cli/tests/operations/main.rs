@@ -34,6 +34,7 @@ mod rosters;
 mod rotation;
 mod s3_server;
 mod spoilt_store;
+mod status;
 mod stores;
 mod strangers;
 mod up;

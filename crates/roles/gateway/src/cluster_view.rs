@@ -52,6 +52,7 @@ pub(crate) struct ClusterView {
     keys_versions: BTreeMap<NodeId, u64>,
     /// The furthest that any archive has allowed. Work that was once done is not overdue because its disk was lost.
     limits: Option<Limits>,
+    backed_up: Seq,
     backlog_bytes: u64,
     pub backlog_budget_bytes: u64,
     pub is_backlog_full: bool,
@@ -154,6 +155,7 @@ impl ClusterView {
             by_store: one.by_store.max(other.by_store),
         });
         let fresh = self.archives.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
+        self.backed_up = fresh.clone().map(|(status, _)| status.backed_up).min().unwrap_or_default();
         let furthest = fresh.max_by_key(|(status, heard_at)| (status.stored.seq, *heard_at));
         self.backlog_bytes = furthest.map_or(0, |(status, _)| status.backlog_bytes);
         let percent = if self.is_backlog_full { RELEASE_PERCENT } else { 100 };
@@ -290,8 +292,6 @@ impl ClusterView {
                 if id.role == Role::Sequencer { leader == Some(id) } else { report.leader && is_up };
             NodeView { id, is_up, report, keys_version: self.keys_versions.get(&id).copied() }
         };
-        let running_archives =
-            self.archives.values().filter(|&&(_, heard_at)| now < heard_at + REPORT_TIMEOUT);
         Overview {
             nodes: self.topology.nodes.iter().map(view).collect(),
             has_heard_all_reports: now > REPORT_TIMEOUT,
@@ -302,7 +302,7 @@ impl ClusterView {
             settled: self.settled.clone(),
             rooted: self.archives.values().map(|(status, _)| status.rooted).max().unwrap_or_default(),
             stored: self.archives.values().map(|(status, _)| status.in_store).max().unwrap_or_default(),
-            backed_up: running_archives.map(|(status, _)| status.backed_up).min().unwrap_or_default(),
+            backed_up: self.backed_up,
             backlog_bytes: self.backlog_bytes,
             backlog_budget_bytes: self.backlog_budget_bytes,
         }

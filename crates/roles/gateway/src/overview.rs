@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{FeatureLevel, Seq};
 use keelhaul_protocol::{
-    Formats, NodeId, Report,
+    Formats, NodeId, Report, Role,
     api::{Code, Failure},
     results::Progress,
     settlement::{BatchNumber, SettlementProgress},
@@ -29,7 +29,7 @@ pub struct Overview {
     pub rooted: BatchNumber,
     /// The last transaction that is in the object store.
     pub stored: Seq,
-    /// The last transaction that every running archive has seen in the backup.
+    /// The last transaction that every running archive had seen in the backup, when one was last heard.
     pub backed_up: Seq,
     /// The size of what is not yet published.
     pub backlog_bytes: u64,
@@ -38,6 +38,16 @@ pub struct Overview {
 }
 
 impl Overview {
+    /// How long the base ledger needs for the backlog at its last pace, unless a role that drains it is missing.
+    pub fn backlog_seconds(&self) -> Option<u64> {
+        let of = |role| self.nodes.iter().filter(move |node| node.id.role == role);
+        let is_draining = 2 * of(Role::Ledger).filter(|node| node.is_up).count() > of(Role::Ledger).count()
+            && of(Role::Archive).any(|node| node.is_up)
+            && of(Role::Poster).any(|node| node.report.is_ready());
+        let settled = self.settled.as_ref().filter(|_| is_draining)?;
+        self.backlog_bytes.checked_div(settled.drain_bytes_per_second)
+    }
+
     /// Refuses a feature level that would stop a node which is up. One that is down stops when it returns.
     pub fn ensure_ready_for(&self, level: FeatureLevel) -> Result<(), Failure> {
         // Such a request changes nothing, or is a duplicate, which must get its first answer.

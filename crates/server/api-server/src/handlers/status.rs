@@ -51,6 +51,7 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
     let executed =
         progress.executed.max(anchored.unwrap_or_default()).max(in_store).max(reached.unwrap_or_default());
     let hottest = progress.hottest.iter().filter(|_| broker == BrokerId::VENUE);
+    let backlog_seconds = overview.backlog_seconds();
     Ok(rpc::StatusReply {
         nodes: overview.nodes.into_iter().map(describe_node).collect(),
         sequenced: progress.sequenced.max(executed).0,
@@ -62,7 +63,7 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
         backed_up: overview.backed_up.0,
         backlog_bytes: overview.backlog_bytes,
         backlog_budget_bytes: overview.backlog_budget_bytes,
-        backlog_seconds: settled.and_then(|it| overview.backlog_bytes.checked_div(it.drain_bytes_per_second)),
+        backlog_seconds,
         outage: overview.outage,
         broker: broker.0.into(),
         rewrites: settled.map_or(0, |it| it.rewrites),
