@@ -81,8 +81,12 @@ It takes four faults at once. The sequencers' witnesses are there to catch it, a
 |---|---|---|
 | 3, 2 | nothing of note; suspended; excused; suspended again; counted again | 10.2; 8.9; 15.6; 31.8; 43.9 |
 | 3, 2 | excused, with any number of empty disks | 13.4 |
+| 3, 2 | excused, with two processes of the leader | 59.2 |
 | 4, 1 | a learner; counted | 14.2; 22.0 |
 
-All hold, and each of nine flaws forks. The model has no five replicas, and only the first leader resigns in it.
+All hold, and each of nine flaws forks. Two more checks did not finish in the time that we gave them: a follower with two processes, and a fourth replica that is a learner again. The model has no five replicas, and only the first leader resigns in it.
 
-The real code runs in storms of 60 faults, which go between three and five replicas and excuse after as little as 30 ms. Ten planted bugs, one for each condition above, are each caught by a scripted test.
+The real code runs in storms of 60 faults, which go between three and five replicas and excuse after as little as 30 ms. Seeds 0 to 2,999 pass. Ten planted bugs, one for each condition above, are each caught by a scripted test.
+
+On real processes, a venue that 0.4 had begun was activated, and both logs went from three to five and back three times, twice under a leader that had to leave. Of 2,953 requests sent once each during those changes, none failed, and the longest took 84 ms.
+That was a development build on three cores, at under 300 requests a second. We have not resized at the close's rate.
