@@ -17,6 +17,26 @@ If you read only a few, read these, in this order:
 
 ## All entries
 
+**The decisions of version 0.5**
+
+- [A refusal is not damage](a-refusal-is-not-damage.md)
+- [A recovery keeps a true prefix](a-true-prefix.md)
+- [Asking for a file's name](asking-for-a-files-name.md)
+- [An event remembers paid ranges, not paid holders](entitlements.md)
+- [One kind of keyed row, hashed beside the catalog](keyed-rows.md)
+- [Keys that end with a recovery](keys-that-end-with-a-recovery.md)
+- [Four things that level 2 broke outside `clearing`](level-2-in-the-cluster.md)
+- [One successor](one-successor.md)
+- [One switch for all new formats](one-switch-for-formats.md)
+- [Showing a broker part of an entry](showing-part-of-an-entry.md)
+- [Signing whole entries](signing-whole-entries.md)
+- [The annex: a recovery that does not guess](the-annex.md)
+- [A workload shaped like a country's register](the-national-workload.md)
+- [The roster in the log](the-roster-in-the-log.md)
+- [Telling a stop from a jump by the store's clock](the-stores-clock.md)
+- [Timeouts that follow distance](timeouts-that-follow-distance.md)
+- [What the console does not know](what-the-console-does-not-know.md)
+
 **Executing transactions**
 
 - [The resolver holds the whole state, and executors return traces](whole-state-resolver.md)
