@@ -155,6 +155,10 @@ impl Search {
             }
             (LookupResult::Reference(None), Precedent::OldId { may_be_lost: false }) => Err(Code::Expired
                 .because("this id is too old to be taken, and was never applied: make a new one")),
+            (LookupResult::Reference(None), Precedent::OldId { may_be_lost: true }) => Err(Code::Unavailable.because(
+                "this id may have been applied, in a stretch that was recovered without its ids, and to wait will not help: \
+                 look for the transactions in /v1/log, and send only those that are not there, with a new id",
+            )),
             (LookupResult::Entries(bundles), Precedent::Stream { next }) => {
                 self.compare_numbers(submission, known, &bundles, next)
             }

@@ -48,7 +48,6 @@ impl Desk {
         let mut answer = Value::Null;
         until(path, || {
             answer = self.ask(broker, path, body.clone());
-            println!("{path}: {answer}");
             answer["error"].is_null()
         });
         answer
@@ -70,6 +69,7 @@ impl Desk {
     pub(super) fn assert_unknown(&self, path: &str, body: Option<Value>) {
         until(path, || {
             let answer = self.ask(1, path, body.clone());
+            println!("{path}: {answer}");
             let code = answer["error"]["code"].as_str().unwrap_or_default();
             assert!(
                 ["unavailable", "overloaded", "outcome_unknown"].contains(&code),

@@ -97,7 +97,8 @@ impl Run {
             let rehearsal = keelhaul_recovery::rehearse(sources);
             keelhaul_recovery::recover(sources, rehearsal).ok()
         })?;
-        let mut backup = Remains::of_backup(&store.of_generation(recovered.generation)).unwrap();
+        let mut backup =
+            Remains::of_backup(&store.of_generation(recovered.generation).named(recovered.name.0)).unwrap();
         let (_, registry) = backup.load(recovered.start).unwrap().unwrap();
         assert_eq!(registry.keys(), [(KEY, None)], "the key stays revoked");
         let Standing::Known { next, is_in_doubt: false } = registry.stream(&stream(), None) else {

@@ -247,7 +247,8 @@ fn a_log_that_ended_in_a_false_future_leaves_right_clocks_all_but_the_ids_that_e
     assert_eq!(run.try_one(under_id(&requests[2], RequestId::new(false_time, 0))), Ok(()));
     run.pass(Duration::from_secs(10))?;
     run.lose_all_but(&[], &["backup", "transactions", "index"])?;
-    run.recover_at(run.true_time())?;
+    let (recovered, _) = run.rebuild();
+    run.resume_at(recovered, run.true_time())?;
     let answers = [requests[0].clone(), run.requests(3..4).remove(0)].map(|request| run.try_one(request));
     assert_eq!(answers, [Err(Code::Expired), Ok(())]);
     Ok(())
@@ -278,12 +279,13 @@ fn what_one_broker_has_closed_in_a_false_future_leaves_the_others_their_ids_afte
         assert_eq!(run.try_one(Submission { reference: None, ..requests[1].clone() }), Ok(()));
         run.pass(Duration::from_secs(10))?;
         run.lose_all_but(&[], &["backup", "transactions", "index"])?;
-        run.recover_at(run.true_time())?;
+        let (recovered, _) = run.rebuild();
+        run.resume_at(recovered, run.true_time())?;
         assert_eq!(run.try_one(requests[0].clone()), Err(Code::Expired));
         let text = br#"{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}"#;
         let transactions = [json::parse(text, Some(broker)).unwrap()].into_iter().collect();
         let reference = Some(Reference::Id(broker, RequestId::new(run.true_time(), 0)));
-        let (author, key) = (key, KeyProof::of(&run.cluster.keys.recoveries.renewed("another")));
+        let key = KeyProof::of(&run.cluster.keys.recoveries.renewed("another"));
         run.cluster.call_and_wait(Call::SetKey { key: key.key_id(), grant, author })?;
         let fresh = Submission { key, broker, reference, transactions, wants_legs: false };
         assert_eq!(run.try_one(fresh), Ok(()), "{step} {is_trading}");

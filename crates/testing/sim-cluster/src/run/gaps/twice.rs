@@ -165,6 +165,7 @@ fn ids_aside_two_recoveries_across_any_gaps_under_any_clocks_restore_the_true_re
             }
             let (recovered, report) = run.rebuild();
             run.cluster.generation = recovered.generation;
+            run.cluster.scenario.topology.generation_name = recovered.name;
             let found = run.last_registries().remove(0);
             assert!(truth.contains(&found), "{found:?}\nis not\n{:?}", truth[0]);
             let (kept, time) = (report.kept.unwrap(), story.pick_time(&mut run));
