@@ -66,6 +66,6 @@ The rule now spares a pause that is longer than all that follows it, since only 
 ## What the tests found
 
 [The registry's test](../crates/core/sequencing/tests/annex/main.rs) loses a random log from a random entry on, and requires the annex that is made again to equal the first. It failed at once: the base ledger gives several requests as one,
-and a change that lay between two of them was applied late. [The simulation of two disasters](../crates/testing/sim-cluster/src/run/gaps/twice.rs) found at its 14th seed that a read after a gap did not move the keys' time.
+and a change that lay between two of them was applied late. [The simulation of two disasters](../crates/testing/sim-cluster/src/run/gaps/twice.rs) found at its 14th seed that a read after a gap did not move the keys' time, and later that a lost read did not either.
 
 An annex also has the venue's last time. So sequencers that come back hours slow after a recovery from the ledger now wait for their operator, where they used to start.

@@ -47,6 +47,10 @@ impl<'a> Bridge<'a> {
     pub fn take(&mut self, time: Timestamp, command: &mut Command, sequenced: &mut Vec<bool>) {
         let (has_annex, time_before) = (self.annex.is_some(), self.registry.time);
         self.registry.time = time_before.max(time);
+        // The log's time rises only to a stamp, even if the entry that had that is missing.
+        if !has_annex && time > time_before {
+            self.registry.age_keys(time);
+        }
         let bundle = match command {
             Command::Bundle(bundle) if sequenced.len() == bundle.requests.len() => bundle,
             Command::Halt(batch) if !has_annex => return self.registry.halt(*batch),
