@@ -48,6 +48,11 @@ since the ledger does not show requests. Each annex has a digest of the list tha
 | Changes that no transaction follows | They wait for the next batch | Empty batches would change every reader of the chain. The wait needed a bound, since a broker can begin runs all night. |
 | A file of the tables that ends within a batch | It waits for the seal, and has the whole annex | Each change has its place among the transactions, so a recovery applies only those that came before the file's end. Otherwise a run could count as finished though its last lines were lost. |
 
+## What got worse
+
+A memo told the ledger of an `expired` within a second. An annex does so only with the next transaction. So three of 0.4's tests now fail if the broker resends such an id under its new key, and are kept as expected failures.
+We first added a transaction to them, which hid that. A late copy carries the old key, and is refused.
+
 ## Batches without an annex
 
 Without a clock, nothing bounds the ids of such a batch, and any name may have been opened in it. We had thought that closing "all that it might hold" was a small bluntness. It is a venue that can take no reference at all.

@@ -182,8 +182,18 @@ fn an_id_that_expired_in_a_gap_is_not_taken_by_clocks_that_are_hours_slow() -> R
 }
 
 /// Has a payment called `expired` while nobody trades, and loses the entry that did so. Then sends it again to clocks that
-/// have gone back to its time.
-fn resend_expired_late(mut run: Run, lost: &[&str]) -> Result<Result<(), Code>, Violation> {
+/// have gone back to its time, under the new key. Only if it `is_followed` by a transaction does an annex have the refusal.
+fn resend_expired_late(
+    mut run: Run,
+    lost: &[&str],
+    is_followed: bool,
+) -> Result<Result<(), Code>, Violation> {
+    let (old_key, grant) = (KeyProof::of("old"), Some(KeyGrant::full(BrokerId::VENUE)));
+    run.cluster.call_and_wait(Call::SetKey {
+        key: old_key.key_id(),
+        grant,
+        author: crate::cluster::venue_key(),
+    })?;
     let mut requests = run.requests(1..3);
     assert_eq!(run.try_one(Submission { reference: None, ..requests.remove(0) }), Ok(()));
     run.await_finality()?;
@@ -192,11 +202,14 @@ fn resend_expired_late(mut run: Run, lost: &[&str]) -> Result<Result<(), Code>, 
     run.set_time(made_at + 180_000)?;
     let late = under_id(&requests[0], RequestId::new(made_at, 7));
     assert_eq!(run.try_one(late.clone()), Err(Code::Expired));
-    run.set_time(made_at + HOUR)?;
-    assert_eq!(run.try_one(Submission { reference: None, ..run.requests(3..4).remove(0) }), Ok(()));
+    if is_followed {
+        run.set_time(made_at + HOUR)?;
+        assert_eq!(run.try_one(Submission { reference: None, ..run.requests(3..4).remove(0) }), Ok(()));
+    }
     run.lose_all_but(&spared, &["backup"])?;
     lost.iter().for_each(|folder| run.delete(&run.objects(folder)));
     run.recover_at(made_at)?;
+    assert!(run.try_one(Submission { key: old_key, ..late.clone() }).is_err(), "a late copy was taken");
     Ok(run.try_one(late))
 }
 
@@ -204,7 +217,11 @@ fn resend_expired_late(mut run: Run, lost: &[&str]) -> Result<Result<(), Code>, 
 fn an_id_that_expired_long_before_the_next_transaction_is_not_taken_by_slow_clocks() -> Result<(), Violation>
 {
     for lost in [&[][..], &["backup"], &["backup", "transactions", "index"]] {
-        assert_eq!(resend_expired_late(Run::with_right_clocks()?, lost)?, Err(Code::Expired), "{lost:?}");
+        assert_eq!(
+            resend_expired_late(Run::with_right_clocks()?, lost, true)?,
+            Err(Code::Expired),
+            "{lost:?}"
+        );
     }
     Ok(())
 }
@@ -212,9 +229,40 @@ fn an_id_that_expired_long_before_the_next_transaction_is_not_taken_by_slow_cloc
 #[test]
 fn an_id_that_expired_while_the_logs_time_stood_still_is_not_taken_by_slow_clocks() -> Result<(), Violation> {
     for lost in [&[][..], &["backup", "transactions", "index"]] {
-        assert_eq!(resend_expired_late(Run::after_a_jump()?, lost)?, Err(Code::Expired), "{lost:?}");
+        assert_eq!(resend_expired_late(Run::after_a_jump()?, lost, true)?, Err(Code::Expired), "{lost:?}");
     }
     Ok(())
+}
+
+#[test]
+fn a_late_copy_of_an_id_that_expired_after_the_last_transaction_is_not_taken() -> Result<(), Violation> {
+    for lost in [&[][..], &["backup"], &["backup", "transactions", "index"]] {
+        for run in [Run::with_right_clocks()?, Run::after_a_jump()?] {
+            _ = resend_expired_late(run, lost, false)?;
+        }
+    }
+    Ok(())
+}
+
+/// All that survives is just what a venue that stopped before the refusal would have left.
+#[test]
+#[should_panic(expected = "an expired id was applied")]
+fn known_issue_an_id_that_expired_after_the_last_transaction_is_not_taken_under_the_new_key() {
+    let answer = resend_expired_late(Run::with_right_clocks().unwrap(), &[], false).unwrap();
+    assert!(answer.is_err(), "an expired id was applied");
+}
+
+#[test]
+#[should_panic(expected = "an expired id was applied")]
+fn known_issue_an_id_that_expired_last_while_the_logs_time_stood_still_is_not_taken_under_the_new_key() {
+    let answer = resend_expired_late(Run::after_a_jump().unwrap(), &[], false).unwrap();
+    assert!(answer.is_err(), "an expired id was applied");
+}
+
+#[test]
+#[should_panic(expected = "an expired id was applied")]
+fn known_issue_an_id_that_expired_last_in_a_false_future_is_not_taken_by_right_clocks_under_the_new_key() {
+    close_ids_in_a_false_future(false).unwrap();
 }
 
 #[test]
@@ -258,6 +306,10 @@ fn a_log_that_ended_in_a_false_future_leaves_right_clocks_all_but_the_ids_that_e
 #[test]
 fn what_one_broker_has_closed_in_a_false_future_leaves_the_others_their_ids_after_a_recovery()
 -> Result<(), Violation> {
+    close_ids_in_a_false_future(true)
+}
+
+fn close_ids_in_a_false_future(is_followed: bool) -> Result<(), Violation> {
     for (step, is_trading) in [(HOUR / 5, false), (HOUR, false), (HOUR, true)] {
         let mut run = Run::with_right_clocks()?;
         let (key, broker) = (KeyProof::of("another"), BrokerId(1));
@@ -276,12 +328,14 @@ fn what_one_broker_has_closed_in_a_false_future_leaves_the_others_their_ids_afte
             };
             assert_eq!(run.try_one(under_id(request, RequestId::new(time, 0))), answer);
         }
-        assert_eq!(run.try_one(Submission { reference: None, ..requests[1].clone() }), Ok(()));
+        if is_followed {
+            assert_eq!(run.try_one(Submission { reference: None, ..requests[1].clone() }), Ok(()));
+        }
         run.pass(Duration::from_secs(10))?;
         run.lose_all_but(&[], &["backup", "transactions", "index"])?;
         let (recovered, _) = run.rebuild();
         run.resume_at(recovered, run.true_time())?;
-        assert_eq!(run.try_one(requests[0].clone()), Err(Code::Expired));
+        assert_eq!(run.try_one(requests[0].clone()), Err(Code::Expired), "an expired id was applied");
         let text = br#"{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}"#;
         let transactions = [json::parse(text, Some(broker)).unwrap()].into_iter().collect();
         let reference = Some(Reference::Id(broker, RequestId::new(run.true_time(), 0)));
