@@ -36,6 +36,10 @@ fn submit_again_after_losing(folders: &[&str]) {
     let write =
         |name: &str, places: &[usize]| venue.write(name, &Vec::from_iter(places.iter().map(|&it| ones[it])));
     let stop = |words: &str| venue.refusal(&format!("{words} --results /dev/full"));
+    let assert_is_refused = |words: &str| {
+        let said = venue.refusal(words);
+        assert!(said.contains("did not finish") || said.contains("'s key"), "{words}: {said}");
+    };
     let cluster = venue.start();
     for (name, place) in ["daily", "mended", "plain", "named", "own", "own-named"].into_iter().zip(0..) {
         write(name, &[place]);
@@ -57,13 +61,13 @@ fn submit_again_after_losing(folders: &[&str]) {
     for (name, place) in ["plain", "named", "own", "own-named"].into_iter().zip(2..) {
         for key in ["", " --as 1"] {
             write(name, &[7, place]);
-            venue.refusal(&format!("{name}{key}"));
+            assert_is_refused(&format!("{name}{key}"));
             write("elsewhere", &[place, 7]);
-            venue.refusal(&format!("elsewhere{key}"));
+            assert_is_refused(&format!("elsewhere{key}"));
         }
     }
     for words in ["named --stream monday --as 1", "own-named --stream tuesday"] {
-        venue.refusal(words);
+        assert_is_refused(words);
     }
     await_settlement(&Connection::new(&cluster.manifest()), 7);
 
@@ -76,11 +80,11 @@ fn submit_again_after_losing(folders: &[&str]) {
 }
 
 #[test]
-fn after_recoveries_from_the_tables_no_file_is_paid_again_and_no_new_one_is_refused() {
+fn after_recoveries_from_the_tables_submit_knows_every_run_and_refuses_no_new_file() {
     submit_again_after_losing(&["backup"]);
 }
 
 #[test]
-fn after_recoveries_from_the_ledger_no_file_is_paid_again_and_no_new_one_is_refused() {
+fn after_recoveries_from_the_ledger_submit_knows_every_run_and_refuses_no_new_file() {
     submit_again_after_losing(&["backup", "transactions", "legs"]);
 }
