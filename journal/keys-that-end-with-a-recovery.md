@@ -66,3 +66,7 @@ All 400 such keys then worked. The cost is that a revoked key waits 16 to 31 ms 
 
 These are from the same script, with a development build on three cores of a busy machine, and a store in a folder. Revoking a key took 93 to 101 ms at the median in four runs, against 93 to 98 ms with 0.4, as the
 wait for the backup overlaps that for the other gateways. The longest took 302 ms, against 122. In one run, 3,000 brokers renewed their keys in 11.6 s, 200 at a time. None was refused, and the longest wait was 1.5 s.
+
+**A hole that an outside check found.** "A whole backup has every confirmed revocation" is untrue of 0.4, whose gateways confirm at once. With the store away, 0.4 confirmed a revocation, and then every disk was lost.
+0.4's `recover` refused, on the strength of a memo. Ours said `tail`, and the revoked key was renewed. Reading the memos again would be exact, but would keep their code for one release. Instead, a history that ends before
+the switch of formats, at an end that no logs confirm, now always needs `keys approve` ([test](../crates/cli/tests/operations/kept_venues.rs)).

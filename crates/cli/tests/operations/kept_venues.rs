@@ -99,6 +99,25 @@ fn assert_resumes(dir: &TempDir) -> LocalCluster {
     cluster
 }
 
+/// Loses every disk but the ledgers', and gives the report of the recovery.
+fn recover_from_store(dir: &TempDir) -> serde_json::Value {
+    for node in fs::read_dir(dir.path().join("data")).unwrap().map(Result::unwrap) {
+        if !node.file_name().to_string_lossy().starts_with("ledger") {
+            fs::remove_dir_all(node.path()).unwrap();
+        }
+    }
+    serde_json::from_str(&keelhaul(dir, "recover --dir . --confirm --json")).unwrap()
+}
+
+#[test]
+fn a_whole_backup_of_0_4_may_lack_a_confirmed_revocation_so_its_keys_await_approval() {
+    let dir = unpack(&keelhaul_golden::folder().join("venue-0.4.0.tar.gz"));
+    assert_eq!(recover_from_store(&dir)["may_have_lost"], "revocations");
+    let cluster = start(&dir, Options { slot_ms: Some(120), ..Options::default() });
+    let Connection { client, threads } = &Connection::new(&cluster.manifest());
+    assert!(threads.block_on(client.key_list()).unwrap().awaits_approval);
+}
+
 #[test]
 fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
     let folder = keelhaul_golden::folder();
@@ -120,12 +139,7 @@ fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
         assert_eq!(Connection::new(&cluster.manifest()).metric("", "damaged_files_total"), 0);
         drop(cluster);
 
-        for node in fs::read_dir(ruined.path().join("data")).unwrap().map(Result::unwrap) {
-            if !node.file_name().to_string_lossy().starts_with("ledger") {
-                fs::remove_dir_all(node.path()).unwrap();
-            }
-        }
-        keelhaul(&ruined, "recover --dir . --confirm");
+        recover_from_store(&ruined);
         assert_resumes(&ruined);
     }
 }

@@ -2,13 +2,14 @@
 //!
 //! They stay only if nothing can have been lost. Otherwise a new epoch begins, which voids them all, so that no broker goes on
 //! without noticing. A revocation is confirmed only once the backup holds it. So if the backup is whole, and no entry was skipped,
-//! every confirmed one is known, and brokers may renew their keys without the venue's approval.
+//! every confirmed one is known, and brokers may renew their keys without the venue's approval. That holds only from the switch of
+//! formats on, since a gateway of 0.4 confirms a revocation at once.
 
 use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use keelhaul_protocol::{
-    Hash,
+    Formats, Hash,
     keys::{Epoch, Keyring},
     log::Bundle,
     recoveries::{FirstKey, Loss, Recoveries, Recovery},
@@ -86,14 +87,14 @@ impl OldKeys {
         Ok(())
     }
 
-    /// What may be missing from the registry at the end of a pass.
-    pub fn judge(&mut self, registry: &Registry, &Kept { has_gap, is_end_known, .. }: &Kept) -> Loss {
+    /// What may be missing from the registry at the end of a pass, whose history ended in these `formats`.
+    pub fn judge(&mut self, registry: &Registry, formats: Formats, &Kept { has_gap, is_end_known, .. }: &Kept) -> Loss {
         self.latest_epoch = registry.keys().iter().map(|(id, _)| Epoch::of_id(id)).max().unwrap_or_default();
         let has_secrets = self.plan.recoveries.first_keys() == self.recoveries.first_keys();
         if self.plan.doubts_store
             || self.lacks_recovery
             || has_gap
-            || !(is_end_known || self.has_whole_backup)
+            || !(is_end_known || self.has_whole_backup && !formats.is_old())
         {
             Loss::Revocations
         } else if is_end_known && has_secrets && self.latest_epoch <= self.recoveries.key_epoch() {

@@ -468,11 +468,13 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.survey.ensure_store_ends_by(last)?;
 
         let Self { survey, mut registry, mut serial, sealed, .. } = self;
+        // Finishing the gaps turns the switch on.
+        let formats = registry.formats();
         let closed_through = self.gaps.finish(&mut registry, survey.ids_made_by);
         (self.kept.streams_lost_through, self.kept.are_all_ids_lost) =
             (closed_through.map(|it| it.0), registry.are_all_ids_lost());
         self.kept.has_gap = !self.is_exact;
-        self.kept.may_have_lost = survey.keys.judge(&registry, &self.kept);
+        self.kept.may_have_lost = survey.keys.judge(&registry, formats, &self.kept);
         ensure!(
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"
