@@ -88,7 +88,12 @@ impl OldKeys {
     }
 
     /// What may be missing from the registry at the end of a pass, whose history ended in these `formats`.
-    pub fn judge(&mut self, registry: &Registry, formats: Formats, &Kept { has_gap, is_end_known, .. }: &Kept) -> Loss {
+    pub fn judge(
+        &mut self,
+        registry: &Registry,
+        formats: Formats,
+        &Kept { has_gap, is_end_known, .. }: &Kept,
+    ) -> Loss {
         self.latest_epoch = registry.keys().iter().map(|(id, _)| Epoch::of_id(id)).max().unwrap_or_default();
         let has_secrets = self.plan.recoveries.first_keys() == self.recoveries.first_keys();
         if self.plan.doubts_store
