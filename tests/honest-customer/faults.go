@@ -13,6 +13,10 @@ import (
 // faults harms one node at a time of a venue that `keelhaul up` runs, and waits until it is healthy again.
 // The nodes that it restarts end with it, so it stays until it is killed.
 func faults() {
+	if *kind == "disaster" {
+		loseEveryDisk()
+		return
+	}
 	random, prober := rand.New(rand.NewPCG(*seed, 1)), newCaller("")
 	for turn, start := 0, time.Now(); time.Since(start) < time.Duration(*seconds)*time.Second; turn++ {
 		var victim *node
@@ -92,10 +96,7 @@ func (n *node) restart(deed string, signal syscall.Signal, losesDisk bool) {
 	fmt.Println(deed, n.Name)
 	check(syscall.Kill(n.Pid, signal))
 	time.Sleep(2 * time.Second)
-	// A process that has ended has no command line, even if nobody has waited for it.
-	for line := []byte{0}; len(line) > 0; time.Sleep(10 * time.Millisecond) {
-		line, _ = os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", n.Pid))
-	}
+	n.awaitEnd()
 	if losesDisk {
 		check(os.RemoveAll(n.DataDir))
 	}
@@ -103,6 +104,13 @@ func (n *node) restart(deed string, signal syscall.Signal, losesDisk bool) {
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	check(command.Start())
 	n.Pid = command.Process.Pid
+}
+
+func (n *node) awaitEnd() {
+	// A process that has ended has no command line, even if nobody has waited for it.
+	for line := []byte{0}; len(line) > 0; time.Sleep(10 * time.Millisecond) {
+		line, _ = os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", n.Pid))
+	}
 }
 
 func (n *node) cutOff(isMute, isDeaf bool) {

@@ -59,8 +59,17 @@ func follow() {
 	stopAudit := audit()
 	statuses := make(chan status, 1<<16)
 	go func() {
+		// After a disaster the log is read only when the load is over, and the base ledger says where its batches end.
+		isLate := *kind == "disaster"
+		if isLate {
+			for _, h := range finalHeaders(insist[status](f.venue, cluster.Gateways, 0, "/v1/status", nil).Executed) {
+				var then status
+				then.Batch.Last = h.Last
+				statuses <- then
+			}
+		}
 		for turn := 0; ; turn++ {
-			isOver := len(over) > 0
+			isOver := isLate || len(over) > 0
 			now := insist[status](f.venue, cluster.Gateways, turn, "/v1/status", nil)
 			now.isOver = isOver
 			statuses <- now

@@ -24,8 +24,12 @@ const (
 	covers      = "4: a read covers the reader's writes, or all that was acknowledged"
 	notApplied  = "5: what was refused or expired is not in the log"
 	settled     = "5: a request in doubt ends in results or expired"
+	fresh       = "5: an id of at most 60 s is not called expired"
 	expected    = "5: an error is one that an honest request can get"
 	healed      = "5: afterwards every node is healthy, and all is stored and backed up"
+	backedUp    = "recovery: all that was backed up is kept"
+	noticed     = "recovery: every gateway tells every older key what the report says"
+	redone      = "recovery: a request that was lost is applied anew, or has expired"
 	servedCalm  = "honest: with at most one fault, every request is acknowledged"
 	neverBraked = "honest: with at most one fault, no copy is refused as overloaded"
 )
@@ -67,7 +71,7 @@ func examine(told *Told, kept *Kept) verdict {
 		}
 		for ; logged < len(applied) && applied[logged].ID == id; logged++ {
 		}
-		v.request(copies[:sent], applied[:logged])
+		v.request(copies[:sent], applied[:logged], told.Recovery)
 		copies, applied = copies[sent:], applied[logged:]
 	}
 	for _, read := range told.Reads {
@@ -78,12 +82,18 @@ func examine(told *Told, kept *Kept) verdict {
 	for _, page := range kept.Pages {
 		v.expect(unchanged, page.Before == page.After, func() any { return page })
 	}
+	if r := told.Recovery; r != nil {
+		v.expect(backedUp, r.KeptThrough >= r.BackedUp, func() any { return []any{r.Notice, r.BackedUp} })
+		for _, notice := range r.Notices {
+			v.expect(noticed, notice == r.Notice, func() any { return []Notice{notice, r.Notice} })
+		}
+	}
 	v.ledger(kept)
 	v.expect(healed, len(kept.Unhealthy) == 0, func() any { return kept.Unhealthy })
 	return v
 }
 
-func (v verdict) request(copies []Copy, applied []Applied) {
+func (v verdict) request(copies []Copy, applied []Applied, recovery *Recovery) {
 	evidence := func() any { return []any{copies, applied} }
 	if len(applied) > 0 {
 		v.expect(once, len(applied) == 1 && len(copies) > 0 && applied[0].Txs == copies[0].Txs && applied[0].Count == copies[0].Count, evidence)
@@ -92,12 +102,19 @@ func (v verdict) request(copies []Copy, applied []Applied) {
 		return
 	}
 	var ended [otherError + 1]bool
-	isGentle := func(c Copy) bool { return c.Ended < time.Duration(*gentle)*time.Second }
+	isGentle := func(c Copy) bool {
+		return c.Ended < time.Duration(*gentle)*time.Second || recovery != nil && c.Sent > recovery.Resumed
+	}
 	// The copies are in the order in which they ended.
 	firstAnswer := slices.IndexFunc(copies, func(c Copy) bool { return c.Code == acknowledged })
 	for _, c := range copies {
 		ended[c.Code] = true
-		v.expect(expected, c.Code != otherError, evidence)
+		v.expect(expected, c.Code != otherError && (c.Code != recovered || recovery != nil && !isGentle(c)), evidence)
+		if c.Code == expired {
+			// An id is made just before its first copy is sent.
+			made := slices.MinFunc(copies, func(a, b Copy) int { return cmp.Compare(a.Sent, b.Sent) }).Sent
+			v.expect(fresh, c.Ended-made > time.Minute, evidence)
+		}
 		if isGentle(c) {
 			v.expect(neverBraked, c.Code != overloaded, evidence)
 		}
@@ -108,6 +125,9 @@ func (v verdict) request(copies []Copy, applied []Applied) {
 				v.expect(repeats, c.Replayed == isRepeat, evidence)
 			}
 		}
+	}
+	if ended[lost] {
+		v.expect(redone, ended[expired] || ended[acknowledged] && copies[firstAnswer].First > recovery.KeptThrough, evidence)
 	}
 	inDoubt := ended[noAnswer] || ended[outcomeUnknown]
 	if inDoubt {

@@ -19,10 +19,11 @@ func liesAreFound(trueTold *Told, trueKept *Kept, truth verdict) bool {
 		change(&segment)
 		kept.Segments[0] = &segment
 	}
-	lies := []struct {
+	type lie struct {
 		name, claim string
 		tell        func()
-	}{
+	}
+	lies := []lie{
 		{"a lost request", inLog, func() { kept.Applied = slices.Delete(kept.Applied, logged, logged+1) }},
 		{"another result", inLog, func() { told.Copies[at].Results++ }},
 		{"another number", inLog, func() { told.Copies[at].First++ }},
@@ -41,10 +42,23 @@ func liesAreFound(trueTold *Told, trueKept *Kept, truth verdict) bool {
 		{"a stale read", covers, func() { told.Reads[0].Floor = told.Reads[0].Seq + 1 }},
 		{"a refusal that was applied", notApplied, func() { told.Copies[at].Code = unavailable }},
 		{"a doubt that never ends", settled, func() { told.Copies[at].Code = outcomeUnknown }},
+		{"a fresh id that expired", fresh, func() { told.Copies[at].Code = expired }},
 		{"an error for no reason", expected, func() { told.Copies[at].Code = otherError }},
 		{"a node that stays down", healed, func() { kept.Unhealthy = []string{"archive-0"} }},
 		{"a refusal without a fault", servedCalm, func() { told.Copies[at].Code, told.Copies[at].Ended = unavailable, -1 }},
 		{"an overload without a fault", neverBraked, func() { told.Copies[at].Code, told.Copies[at].Ended = overloaded, -1 }},
+	}
+	if trueTold.Recovery != nil {
+		changeRecovery := func(change func(*Recovery)) {
+			recovery := *told.Recovery
+			change(&recovery)
+			told.Recovery = &recovery
+		}
+		lies = append(lies,
+			lie{"a backup that was not kept", backedUp, func() { changeRecovery(func(r *Recovery) { r.BackedUp = r.KeptThrough + 1 }) }},
+			lie{"a notice unlike the report", noticed, func() { changeRecovery(func(r *Recovery) { r.KeptThrough++ }) }},
+			lie{"a loss that was never made good", redone, func() { told.Copies[at].Code = lost }},
+		)
 	}
 	broken := func(v verdict, claim string) int {
 		if v[claim] == nil {
@@ -54,7 +68,7 @@ func liesAreFound(trueTold *Told, trueKept *Kept, truth verdict) bool {
 	}
 	found := 0
 	for _, lie := range lies {
-		told, kept = Told{slices.Clone(trueTold.Copies), slices.Clone(trueTold.Reads)}, *trueKept
+		told, kept = Told{slices.Clone(trueTold.Copies), slices.Clone(trueTold.Reads), trueTold.Recovery}, *trueKept
 		kept.Applied, kept.Pages = slices.Clone(kept.Applied), slices.Clone(kept.Pages)
 		kept.Segments, kept.Headers = slices.Clone(kept.Segments), slices.Clone(kept.Headers)
 		if lie.tell(); broken(examine(&told, &kept), lie.claim) > broken(truth, lie.claim) {

@@ -30,6 +30,8 @@ func hedgeAfter() time.Duration {
 type brokers struct {
 	callers  map[int]*caller
 	start    time.Time
+	end      time.Time          // Of the present load.
+	kept     map[int][]*request // Each broker's requests of the last moments before a disaster.
 	busy     sync.WaitGroup
 	highest  atomic.Uint64
 	shunned  []atomic.Int64 // For each gateway, until when new requests avoid it.
@@ -42,12 +44,13 @@ type brokers struct {
 type request struct {
 	Copy
 	broker int
+	txs    [][]byte
 	body   []byte
 }
 
 func load() {
 	setUpLines := setUp()
-	b := &brokers{callers: map[int]*caller{}, shunned: make([]atomic.Int64, len(cluster.Gateways)), copies: [][]Copy{nil}}
+	b := &brokers{callers: map[int]*caller{}, kept: map[int][]*request{}, shunned: make([]atomic.Int64, len(cluster.Gateways)), copies: [][]Copy{nil}}
 	for broker := range firstOwnBroker + ownBrokers {
 		key := cluster.Keys[broker]
 		if key == "" {
@@ -55,16 +58,29 @@ func load() {
 		}
 		b.callers[broker] = newCaller(key)
 	}
+	b.trade(setUpLines)
+	var recovery *Recovery
+	if *kind == "disaster" {
+		recovery = b.reconcile()
+		b.trade(setUpLines)
+	}
+	b.mutex.Lock()
+	save("told", Told{slices.Concat(b.copies...), b.reads, recovery})
+	fmt.Println("LOAD HAS ENDED")
+}
+
+// trade offers the whole load once, and waits for its answers.
+func (b *brokers) trade(setUpLines int) {
 	offer(setUpLines, func() time.Time {
-		b.start = time.Now()
-		fmt.Println("LOAD BEGINS", b.start.Unix())
-		go b.report()
-		return b.start
+		now := time.Now()
+		if b.end = now.Add(time.Duration(*seconds) * time.Second); b.start.IsZero() {
+			b.start = now
+			go b.report()
+		}
+		fmt.Println("LOAD BEGINS", now.Unix())
+		return now
 	}, func(broker int, txs [][]byte) { b.busy.Go(func() { b.submit(broker, txs) }) })
 	b.busy.Wait()
-	b.mutex.Lock()
-	save("told", Told{slices.Concat(b.copies...), b.reads})
-	fmt.Println("LOAD HAS ENDED")
 }
 
 // report prints how each second's copies ended.
@@ -91,18 +107,27 @@ func (b *brokers) report() {
 	}
 }
 
-func (b *brokers) submit(broker int, txs [][]byte) {
-	r := &request{broker: broker}
+func (b *brokers) newRequest(broker int, txs [][]byte) *request {
+	r := &request{broker: broker, txs: txs}
 	r.ID, r.Floor = ID{uint64(time.Now().UnixMilli())<<16 | 0x7000 | rand.Uint64N(0x1000), 1<<63 | rand.Uint64N(1<<62)}, b.highest.Load()
 	r.body = fmt.Appendf(nil, `{"id":"%s","txs":[%s]}`, r.ID, bytes.Join(txs, []byte(",")))
 	for _, tx := range txs {
 		r.addTx(model.Fingerprint(tx))
 	}
+	return r
+}
+
+func (b *brokers) submit(broker int, txs [][]byte) {
+	r := b.newRequest(broker, txs)
 	last, fits := b.deliver(r)
 	if last.Code == tooLarge && fits > 0 {
 		for piece := range slices.Chunk(txs, fits) {
 			b.submit(broker, piece)
 		}
+	} else if *kind == "disaster" && time.Until(b.end) < keepRequestsFor {
+		b.mutex.Lock()
+		b.kept[broker] = append(b.kept[broker], r)
+		b.mutex.Unlock()
 	}
 	if last.Code != acknowledged {
 		return
@@ -114,7 +139,7 @@ func (b *brokers) submit(broker int, txs [][]byte) {
 		}
 	}
 	// Some requests are sent again at any later time, as after a broker's crash.
-	if left := time.Duration(*seconds)*time.Second - time.Since(b.start); rand.IntN(500) == 0 && left > 0 {
+	if left := time.Until(b.end); rand.IntN(500) == 0 && left > 0 {
 		time.Sleep(rand.N(left))
 		b.deliver(r)
 	}
@@ -161,7 +186,7 @@ func (b *brokers) deliver(r *request) (last Copy, fits int) {
 			b.shunned[gateway].Store(time.Now().Add(time.Second).UnixNano())
 		case got := <-answers:
 			open, last, inDoubt = open-1, got.Copy, inDoubt || got.Code.leavesDoubt()
-			if got.Code == acknowledged || got.Code == expired || got.Code == tooLarge && !inDoubt && open == 0 {
+			if got.Code == acknowledged || got.Code == expired || got.Code == recovered || got.Code == tooLarge && !inDoubt && open == 0 {
 				return last, got.fits
 			}
 		}

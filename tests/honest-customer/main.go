@@ -28,7 +28,7 @@ var (
 	accounts    = flag.Int("accounts", 3_000_000, "load: the market's accounts")
 	rate        = flag.Float64("rate", 80_000, "load: transactions of the market a second; a twentieth more are the customer's own")
 	seconds     = flag.Int("seconds", 60, "load, faults: for how long")
-	kind        = flag.String("kind", "usual", "load, faults: usual, rough or pools, as README.md describes them")
+	kind        = flag.String("kind", "usual", "usual, rough, pools or disaster, as README.md describes them")
 	segmentSize = flag.Uint64("segment", 2_500_000, "follow: how many transactions are replayed at a time")
 	gentle      = flag.Int("gentle", 0, "judge: the load's first seconds, in which at most one machine was faulty at a time")
 	falsify     = flag.Bool("falsify", false, "judge: also put lies into the record, each of which must be found")

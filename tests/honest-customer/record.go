@@ -34,10 +34,12 @@ const (
 	overloaded
 	tooLarge
 	expired
+	recovered
+	lost // It was acknowledged, beyond what a recovery then kept.
 	otherError
 )
 
-var codeNames = []string{"acknowledged", "no answer", "outcome_unknown", "unreachable", "unavailable", "overloaded", "too_large", "expired", "other"}
+var codeNames = []string{"acknowledged", "no answer", "outcome_unknown", "unreachable", "unavailable", "overloaded", "too_large", "expired", "recovered", "lost", "other"}
 
 func (c Code) leavesDoubt() bool { return c == noAnswer || c == outcomeUnknown }
 
@@ -65,8 +67,23 @@ type Read struct {
 
 // Told is what the brokers sent and got.
 type Told struct {
-	Copies []Copy
-	Reads  []Read
+	Copies   []Copy
+	Reads    []Read
+	Recovery *Recovery // Only after a disaster.
+}
+
+// A Notice is what `recover` reports, and what the error `recovered` must repeat.
+type Notice struct {
+	Generation  string
+	KeptThrough uint64 `json:"kept_through,string"`
+}
+
+// Recovery has the report, what each older key was told at each gateway, and the last `backed_up` before the disaster.
+type Recovery struct {
+	Notice
+	Notices  []Notice
+	BackedUp uint64
+	Resumed  time.Duration // When the second load began.
 }
 
 // Applied is a run of entries with one id.
