@@ -194,6 +194,64 @@ def what_a_broker_sees(venue, brokers, chance):
     judge(venue, brokers)
 
 
+def part_of_a_group(venue, brokers, chance):
+    """The venue's group and range span several brokers. Each is shown its own part, by every way of asking."""
+    begin(venue, brokers, count=100)
+    members = [{"op": "transfer", "from": it, "to": it + 1, "asset": 2, "amount": 5} for it in (110, 120, 130)]
+    txs = [{"op": "list_asset", "asset": 2, "symbol": "CHF", "kind": "cash"},
+           {"op": "open_accounts", "first": 110, "count": 10, "broker": 1},
+           {"op": "open_accounts", "first": 120, "count": 10, "broker": 2},
+           {"op": "open_accounts", "first": 130, "count": 10, "broker": 3},
+           {"op": "issue", "asset": 2, "first": 110, "count": 30, "amount": 50},
+           {"op": "atomic", "txs": members}]
+    seq = int(expect(venue, 0, {"id": new_id(), "txs": txs}, 200)["results"][-2]["seq"])
+
+    def look():
+        require(venue.get(f"/v1/transactions/{seq + 1}", 4)[0] == 404, "a broker saw a group that is not its business")
+        for broker in (1, 2, 3):
+            own = range(100 + 10 * broker, 110 + 10 * broker)
+            pages = [venue.get(f"{path}?from={seq}", broker)[1]["entries"] for path in ("/v1/log", "/v1/feed/next")]
+            pages.append([venue.get(f"/v1/transactions/{it}", broker)[1]["entry"] for it in (seq, seq + 1)])
+            for issue, group in pages:
+                shown = issue["tx"]["first"], issue["tx"]["count"], [tx["from"] for tx in group["tx"]["txs"]]
+                takers = [leg["to"] for leg in issue["legs"] + group["legs"]]
+                is_own = shown == (own[0], 10, [own[0]]) and takers == [*own, own[1]]
+                require(is_own, f"broker {broker} was shown {issue} and {group}")
+
+    look()
+    lose_every_disk(venue, brokers)
+    look()
+    judge(venue, brokers)
+
+
+def file_that_needs_a_name(venue, brokers, chance):
+    """A finished file grows, and then comes again on a later date. `submit` must ask, and do as it is then told."""
+    begin(venue, brokers, count=100)
+    expect(venue, 0, {"id": new_id(), "txs": [{"op": "set_date", "date": "2027-01-04"}]}, 200)
+    file = venue.work / "daily.jsonl"
+    lines = [json.dumps({"op": "transfer", "by": 2, "from": 20, "to": 21, "asset": 9, "amount": n}) for n in (1, 2, 3)]
+
+    def submit(count, is_taken, growth, *flags):
+        file.write_text("\n".join(lines[:count]) + "\n")
+        before = venue.stage("sequenced")
+        done = venue.run("submit", file, "--as", 2, *flags, "--cluster", venue.dir / "cluster.json")
+        found, said = (done.returncode == 0, venue.stage("sequenced") - before), done.stdout + done.stderr
+        require(found == (is_taken, growth), f"{count} lines with {flags} gave {found}: {said}")
+        require(growth or "Confirmed" not in said, f"nothing was paid, yet: {said}")
+        require(is_taken or "--stream" in said, f"it did not ask for a name: {said}")
+
+    submit(2, True, 2)
+    submit(2, True, 0)
+    submit(3, False, 0)
+    expect(venue, 0, {"id": new_id(), "txs": [{"op": "set_date", "date": "2027-01-05"}]}, 200)
+    submit(2, False, 0)
+    lose_every_disk(venue, brokers)
+    submit(2, False, 0)
+    submit(3, False, 0)
+    submit(2, True, 2, "--stream", "daily-2027-01-05")
+    judge(venue, brokers)
+
+
 def answers_never_read(venue, brokers, chance):
     begin(venue, brokers, count=10000)
     brokers.settle(request := brokers.new_request(8000, 1))
@@ -312,5 +370,5 @@ def keys_at_a_gateway_that_is_cut_off(venue, brokers, chance):
 
 SCENARIOS = [
     ids, interrupted_submit, what_a_broker_sees, answers_never_read, feeds_never_read, flood_of_dry_runs,
-    keys_at_a_gateway_that_is_cut_off, file_mended_or_grown,
+    keys_at_a_gateway_that_is_cut_off, file_mended_or_grown, part_of_a_group, file_that_needs_a_name,
 ]

@@ -2,6 +2,7 @@
 
 import copy
 import json
+import re
 import shutil
 
 from brokers import ACCOUNTS, Request, last_seq
@@ -45,6 +46,23 @@ def lose_some(venue, chance):
     return whole, ends
 
 
+def rehearse_past_unreadable_objects(venue):
+    """`recover` may refuse for an object that could change what it keeps. The operator then accepts its loss.
+
+    That is the newest of its folder, a manifest, or a piece or a snapshot that could fill a hole in the backup.
+    """
+    while True:
+        done = venue.operate("recover", "--json")
+        if not (named := re.search(r"(\S+) in the store cannot be read", done.stderr)):
+            return done
+        path = venue.store / named[1]
+        could_matter = path == max(path.parent.iterdir()) or path.parent.name == "manifests"
+        could_fill_a_gap = named[1].startswith(("backup", "snapshots")) and "gap" in done.stderr
+        if not path.is_symlink() or not (could_matter or could_fill_a_gap):
+            return done
+        path.unlink()
+
+
 def recovered_from_any_losses(venue, brokers, chance):
     """The ledger lacks the last transactions. `recover` must keep them, or refuse, if anything still shows them."""
     begin(venue, brokers)
@@ -66,7 +84,7 @@ def recovered_from_any_losses(venue, brokers, chance):
     for _ in range(60):
         venue.rewind("whole")
         whole, ends = lose_some(venue, chance)
-        done = venue.operate("recover", "--json")
+        done = rehearse_past_unreadable_objects(venue)
         report, folders = json.loads(done.stdout or "{}"), [name for name in whole if name in venue.nodes]
         if done.returncode:
             enough = {"backup/0/pieces", *venue.named("archive")} & {*whole} or "transactions" in whole

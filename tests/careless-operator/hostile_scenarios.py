@@ -4,6 +4,7 @@ import base64
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from brokers import Brokers, code_of, new_id
@@ -175,18 +176,23 @@ def final_payloads(venue):
     return [base64.b64decode(entry["payload"]) for entry in entries[:height] if entry["author"] == "venue"]
 
 
-def post_as_the_venue(venue, payloads):
+def append_to_the_ledger(venue, entry_after):
+    """`entry_after` makes the entry from its parent's hash."""
     token = json.loads((venue.dir / "plan.json").read_text())["secrets"]["ledger_token"]
 
-    def append(payload):
+    def append():
         head = ask_the_ledger(venue, "/v1/head")["head"]
         tip = [head["finalized"], *head["recent"], *head["pending"]][-1]
-        signed = signed_anew(payload, bytes.fromhex(tip["hash"]), venue.dir / "plan.json")
-        body = {"height": tip["height"] + 1, "parent": tip["hash"], "payload": base64.b64encode(signed).decode()}
+        entry = entry_after(bytes.fromhex(tip["hash"]))
+        body = {"height": tip["height"] + 1, "parent": tip["hash"], "payload": base64.b64encode(entry).decode()}
         return ask_the_ledger(venue, "/v1/append", token, body)["reply"].get("accepted")
 
+    return wait_for("an append", append)
+
+
+def post_as_the_venue(venue, payloads):
     for payload in payloads:
-        last = wait_for("an append", lambda payload=payload: append(payload))
+        last = append_to_the_ledger(venue, partial(signed_anew, payload, plan=venue.dir / "plan.json"))
     wait_for("the entries to be final", lambda: final_height(venue) >= last["height"])
 
 

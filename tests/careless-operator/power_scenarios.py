@@ -36,7 +36,8 @@ class Disk:
         subprocess.run(["mount", "-o", options, self.image, self.folder], check=True)
 
     def unmount(self):
-        subprocess.run(["umount", self.folder], check=True)
+        # It can stay busy for a moment after its nodes were killed.
+        wait_for("a disk to be free", lambda: subprocess.run(["umount", self.folder]).returncode == 0, 5)
 
     def cut_power(self):
         self.control(SHUT_DOWN, WITHOUT_FLUSHING)
