@@ -1,4 +1,4 @@
-//! `prove --date`, on real processes.
+//! Which moment a proof is of, on real processes.
 
 mod common;
 
@@ -57,5 +57,29 @@ fn a_proof_of_a_dates_close_has_all_of_that_day_and_nothing_of_the_next() {
                 "{date}: {text}"
             );
         }
+    }
+}
+
+#[test]
+fn an_accounts_new_broker_gets_no_proof_from_before_the_move() {
+    use keelhaul_clearing::{AccountId, AssetId};
+    let (dir, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let cluster = LocalCluster::start(Path::new(PROGRAM), dir.path(), Options::default()).unwrap();
+    let _context = runtime.enter();
+    let venue = Client::new(keelhaul_client::Options::of(&cluster.manifest())).unwrap();
+    let submit = |line: &str| {
+        let transaction = json::parse(line.as_bytes(), None).unwrap();
+        runtime.block_on(venue.submit([transaction].iter().collect())).unwrap()[0].0
+    };
+    submit(r#"{"op":"set_feature_level","by":0,"level":2}"#);
+    submit(r#"{"op":"list_asset","by":0,"asset":1,"symbol":"USD","kind":"cash"}"#);
+    submit(r#"{"op":"open_accounts","by":0,"first":7,"broker":1}"#);
+    for broker in 2..5 {
+        let moved = submit(&format!(r#"{{"op":"set_account","by":0,"account":7,"broker":{broker}}}"#));
+        let client = venue.with_key(&cluster.manifest().keys[&broker]);
+        common::until("there is a proof", || {
+            let proof = runtime.block_on(client.proof(AccountId(7), AssetId(1)));
+            proof.map(|proof| assert!(proof.header.unwrap().last >= moved.0)).is_ok()
+        });
     }
 }

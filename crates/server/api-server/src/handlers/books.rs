@@ -57,7 +57,7 @@ pub(super) async fn check_carrier(
 }
 
 /// The stretches in which the caller carried an account, as far as `end` at least.
-async fn tenures(
+pub(super) async fn tenures(
     service: &Service,
     caller: &Caller,
     account: AccountId,

@@ -133,6 +133,13 @@ pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::P
     let path = postcard::from_bytes(&path).expect("executors encode whole paths");
     let proof = BalanceProof::new(path, &roots.partitions, roots.catalog);
     let header = header.ok_or_else(|| Code::Unavailable.because("the batch has no header yet"))?;
+    let tenures =
+        super::books::tenures(service, caller, AccountId(account), header.last.max(executed)).await?;
+    if !tenures.iter().any(|tenure| tenure.contains(&header.last)) {
+        return Err(
+            Code::Unavailable.because("another broker carried the account when the latest batch ended")
+        );
+    }
     let amount = proof
         .verify(&header.root)
         .ok_or_else(|| Code::Unavailable.because("an executor gave a false proof"))?;
