@@ -109,6 +109,12 @@ impl OldKeys {
         }
     }
 
+    /// Whether an earlier recovery asked for the venue's approval, which has not been given.
+    pub fn await_approval(&self, registry: &Registry) -> bool {
+        let epoch = self.recoveries.approval_epoch();
+        epoch > Epoch(0) && !registry.keys().contains(&(epoch.hold(), None))
+    }
+
     /// Adds the recovery that has kept this much.
     pub fn succeed(&self, name: GenerationName, kept: &Kept) -> NewKeys {
         let Recoveries(mut list) = self.recoveries.clone();

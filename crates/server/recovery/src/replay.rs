@@ -475,6 +475,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             (closed_through.map(|it| it.0), registry.are_all_ids_lost());
         self.kept.has_gap = !self.is_exact;
         self.kept.may_have_lost = survey.keys.judge(&registry, formats, &self.kept);
+        self.kept.awaits_earlier_approval = survey.keys.await_approval(&registry);
         ensure!(
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"

@@ -41,6 +41,8 @@ pub struct Kept {
     pub is_end_known: bool,
     /// What may be missing, which decides what becomes of the API keys.
     pub may_have_lost: Loss,
+    /// Whether renewals still wait for the approval that an earlier recovery asked for. Nobody may have seen that one's report.
+    pub awaits_earlier_approval: bool,
     /// Whether any entry of the log was skipped after the last checkpoint that was used.
     #[serde(skip)]
     pub has_gap: bool,
@@ -194,7 +196,9 @@ impl fmt::Display for Kept {
             )?;
         }
         let keys = match self.may_have_lost {
-            Loss::Nothing => "Nothing is lost, so the API keys stay as they are.",
+            Loss::Nothing => {
+                "This recovery loses nothing, and voids no API key. Keys that an earlier one voided stay void, even if that was interrupted."
+            }
             Loss::Tail => {
                 "The recovery voids every API key. cluster.json then has new ones, and brokers can renew their own."
             }
@@ -204,6 +208,13 @@ impl fmt::Display for Kept {
             }
         };
         writeln!(formatter, "{keys}")?;
+        if self.awaits_earlier_approval && self.may_have_lost < Loss::Revocations {
+            writeln!(
+                formatter,
+                "But an earlier recovery may have lost a revocation. Keys from before it can be renewed only once you have \
+                 checked `keelhaul keys list` and run `keelhaul keys approve`."
+            )?;
+        }
         if !self.left_out.is_empty() {
             writeln!(
                 formatter,
