@@ -21,17 +21,17 @@ public class MakeTransfer {
 
         LogEntry entry = api.requestEntries(id).getEntries().get(0);
         check(entry.getSeq().equals(result.getSeq()) && entry.getTx().getAmount().equals("5"), entry);
-        List<LogEntry> log = api.log(1L, 1000L).getEntries();
+        List<LogEntry> log = api.log(1L, 1000L, null).getEntries();
         check(log.get(0).getTx().getOp().equals("open_accounts"), log.get(0));
         QueryReply held = api.query(new QueryRequest().accounts(List.of(11L)).minSeq(result.getSeq()));
-        Statement statement = api.statement(11L, null, Long.valueOf(held.getSeq()), null, null);
+        Statement statement = api.statement(11L, null, Long.valueOf(held.getSeq()), null, null, null);
         check(statement.getClosing().equals(held.getAccounts().get(0).getBalances()), statement);
         check(!api.status().getNodes().isEmpty(), "no nodes");
 
-        LogReply heard = api.feed(1L);
+        LogReply heard = api.feed(1L, null);
         while (heard.getEntries().stream().noneMatch(entry::equals)) {
             check(Long.parseLong(heard.getNext()) <= Long.parseLong(entry.getSeq()), heard);
-            heard = api.feed(Long.valueOf(heard.getNext()));
+            heard = api.feed(Long.valueOf(heard.getNext()), null);
         }
 
         List<LogEntry> later = LogReply.fromJson(Files.readString(Path.of("later-release.json"))).getEntries();

@@ -66,7 +66,9 @@ fn an_accounts_new_broker_gets_no_proof_from_before_the_move() {
     let (dir, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
     let cluster = LocalCluster::start(Path::new(PROGRAM), dir.path(), Options::default()).unwrap();
     let _context = runtime.enter();
-    let venue = Client::new(keelhaul_client::Options::of(&cluster.manifest())).unwrap();
+    let mut options = keelhaul_client::Options::of(&cluster.manifest());
+    options.on_refusal = keelhaul_client::OnRefusal::Retry;
+    let venue = Client::new(options).unwrap();
     let submit = |line: &str| {
         let transaction = json::parse(line.as_bytes(), None).unwrap();
         runtime.block_on(venue.submit([transaction].iter().collect())).unwrap()[0].0

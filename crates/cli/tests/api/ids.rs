@@ -218,7 +218,7 @@ async fn one_id_from_a_fast_clock_shuts_out_no_other() {
 #[tokio::test]
 async fn an_old_id_is_answered_from_the_store_after_a_restart_and_after_a_recovery() {
     let mut venue = Venue::funded().await;
-    let (broker, txs) = (venue.broker(1, 0), json!([transfer(10, 20, 500), transfer(10, 20, 501)]));
+    let (mut broker, txs) = (venue.broker(1, 0), json!([transfer(10, 20, 500), transfer(10, 20, 501)]));
     let (id, unused) = (id_at(-55), id_at(-55));
     let results = broker.submit_with_id(&id, txs.clone()).await.unwrap()["results"].clone();
     let piece = json!({"id": id_at(-55), "take": 1, "txs": txs});
@@ -253,6 +253,11 @@ async fn an_old_id_is_answered_from_the_store_after_a_restart_and_after_a_recove
         };
         venue.cluster.stop_for(recover).unwrap();
         venue.cluster.wait_until_ready(&venue.cluster.nodes()).unwrap();
+        if is_disaster {
+            let refusal = assert_refused(broker.submit_with_id(&id, txs.clone()).await, 409, "recovered");
+            let renewed = broker.post("/v1/keys/renew", json!({"generation": refusal["generation"]})).await;
+            broker.key = renewed.unwrap()["key"].as_str().unwrap().to_owned();
+        }
         assert_eq!(
             broker.submit_with_id(&id, txs.clone()).await.unwrap(),
             replayed(json!({"results": results}))

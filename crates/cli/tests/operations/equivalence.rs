@@ -32,7 +32,9 @@ struct Venue {
 impl Venue {
     fn start(executors: u16, settings: &[&str]) -> Self {
         let dir = TempDir::new().unwrap();
-        let settings = settings.iter().map(|&setting| setting.to_owned()).collect();
+        // Nobody could confirm a lone executor, so by default it would get no work.
+        let unchecked = (executors == 1).then_some(&"resolver.cross_check=false");
+        let settings = unchecked.into_iter().chain(settings).map(|&setting| setting.to_owned()).collect();
         let counts = [(Role::Executor, executors)].into();
         let mut cluster = start(&dir, Options { counts, settings, ..Options::default() });
         cluster.wait_until_ready(&cluster.nodes()).unwrap();
@@ -142,6 +144,14 @@ fn run_conflicts(executors: u16) {
 fn one_executor_equals_replay() {
     run_the_six_workloads(1);
     run_conflicts(1);
+}
+
+#[test]
+fn one_executor_that_nobody_can_confirm_equals_replay() {
+    let (mut venue, workload) = (Venue::start(1, &["resolver.cross_check=true"]), workload("close"));
+    venue.submit(1, &workload.setup().collect::<Vec<_>>());
+    venue.submit(STREAMS, &workload.traffic().take(TRANSACTIONS).collect::<Vec<_>>());
+    venue.assert_equals_replay();
 }
 
 #[test]
