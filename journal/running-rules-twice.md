@@ -45,3 +45,24 @@ The last two measure the pool without the check, and still do. With it, their lo
 With one executor nothing can be confirmed, so it gets no chunks and the resolvers run every rule. Believing a lone executor would let the loss of the others switch the check off.
 
 Checking only while executors are idle would cost nothing. We did not build it, because a check that anyone can switch off by sending more is not a promise.
+
+## A test that had passed by luck
+
+The test of a resolver that hears only half the executors failed again, at 77 ms, after a change to the clocks had shifted its schedule. We ran its scenario with 100 seeds, and 47 waited 50 ms or more.
+A *gap* is a stretch for which no claim has come. It is left to the other resolver for 30 ms, so little time remains, and two executors for each chunk halve the room. Traces showed three causes:
+
+- **A.** A resolver put off hedging its *own* late chunk while the other's claims kept coming, though the other had those traces already. Now only a busy pool puts that off.
+- **B.** It filled gaps with the smallest chunks, four in a round trip, and fell ever further behind. Those of a gap that is due now grow with the load, as a leader's do.
+- **C.** What did not fit went to the other site's executors, whose silence had made the gap. Those now get a gap only if they were heard in the last 30 ms.
+
+| mended | seeds of 100 at 50 ms or more | the longest wait, in ms |
+|---|---|---|
+| none | 47 | 99 |
+| A | 43 | 99 |
+| B | 10 | 78 |
+| C | 31 | 91 |
+| A and B | 3 | 51 |
+| B and C | 1 | 74 |
+| all | 0 | 47 |
+
+From the failing seed's trace we had taken A for the whole cause. All of this is on the simulated clock, and none of it was measured on machines.

@@ -46,7 +46,9 @@ impl Dispatcher {
             let Some(range) = self.open.range().filter(|range| *range.end() > made_elsewhere) else {
                 return wake;
             };
-            let Some(executors) = self.sender.pick(self.open.cost, Urgency::Ordinary, None, now) else {
+            let gap_due = self.gap_due(*range.end());
+            let urgency = if gap_due <= now { Urgency::Late } else { Urgency::Ordinary };
+            let Some(executors) = self.sender.pick(self.open.cost, urgency, None, now) else {
                 self.open.deferred_since = None;
                 // No executor will come free, so the resolver does the work itself.
                 if self.sender.pool.booked() == 0 && range.start().0 == executed.0 + 1 {
@@ -56,10 +58,7 @@ impl Dispatcher {
                 return wake;
             };
             let due = *self.open.deferred_since.get_or_insert(now) + self.lead.deferral();
-            let due = if self.lead.is_held() { due } else { self.put_off(due) };
-            // A gap has been waiting since a later chunk was claimed. Otherwise many gaps would each wait in turn.
-            let later = self.flights.next_covered(*range.end());
-            let due = later.map_or(due, |later| due.min(later.known_since + PATIENCE));
+            let due = if self.lead.is_held() { due } else { self.put_off(due) }.min(gap_due);
             if now < due {
                 return wake.min(due);
             }
@@ -71,15 +70,22 @@ impl Dispatcher {
         }
     }
 
+    /// When the gap at a transaction is no longer left to the other resolver. It has been waiting since a later chunk was
+    /// claimed. Otherwise many gaps would each wait in turn.
+    fn gap_due(&self, seq: Seq) -> Time {
+        self.flights.next_covered(seq).map_or(Time::MAX, |later| later.known_since + PATIENCE)
+    }
+
     /// Small chunks are done soonest, and large ones cost the fewest messages, so they grow as the executors fill up.
-    /// But they stay small while the other resolver may be sending the same ones.
+    /// But they stay small while the other resolver may be sending the same ones, which ends when a gap is due.
     fn chunk_cost(&self, now: Time) -> u64 {
         let (least, most) = (self.settings.chunk_cost_min, self.settings.chunk_cost_max);
         let usable = self.sender.pool.usable().max(1) as u64;
         // Growth begins when half of them are busy, and ends with the last chunk that they have room for.
         let steps = u64::from(CHUNKS_PER_EXECUTOR) * usable - 1 - usable / 2;
         let step = u64::from(self.sender.pool.booked()).saturating_sub(usable / 2).min(steps);
-        if self.lead.is_settled(now) { least + most.saturating_sub(least) * step / steps } else { least }
+        let is_alone = self.lead.is_settled(now) || self.gap_due(Seq(self.cursor.0 + 1)) <= now;
+        if is_alone { least + most.saturating_sub(least) * step / steps } else { least }
     }
 
     /// Adds to the open chunk, and says whether it can take no more.

@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     timing::{self, MovingAverage, Periodic},
 };
 
-use super::flights::Attempt;
+use super::{PATIENCE, flights::Attempt};
 
 /// An executor is left out while it is further behind than the best was this long ago, or twice that.
 const LAG_PERIOD: Duration = Duration::from_secs(1);
@@ -38,6 +38,8 @@ const PROBE_PERIOD: u64 = 16;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Urgency {
     Ordinary,
+    /// A gap for which no claim has come. An executor that was silent all that while may be the reason.
+    Late,
     /// A hedge, which an executor takes even if it has its fill of chunks.
     Urgent,
 }
@@ -209,8 +211,9 @@ impl ExecutorPool {
         let chunks_max = CHUNKS_PER_EXECUTOR + u32::from(urgency == Urgency::Urgent);
         let fit = self.copies.iter().flatten().map(|id| (*id, &self.members[id]));
         let has_local = fit.clone().any(|(_, member)| !member.is_remote && !member.is_suspended);
+        let silence_max = if urgency == Urgency::Late { PATIENCE } else { REMOTE_SILENCE_MAX };
         let may_be_lost =
-            |member: &Member| has_local && member.is_remote && now > member.heard_at + REMOTE_SILENCE_MAX;
+            |member: &Member| has_local && member.is_remote && now > member.heard_at + silence_max;
         let with_room = fit
             .filter(|(_, member)| !may_be_lost(member))
             .filter(|&(id, member)| member.chunks < chunks_max && !member.is_suspended && !is_excluded(id));
@@ -219,7 +222,7 @@ impl ExecutorPool {
             // Every result waits for the slowest chunk before it, so a slow machine is best left idle.
             (0, Urgency::Ordinary) => member.time_for(cost) + member.lateness(),
             // Whatever stopped one executor may have stopped its neighbours, so take one that was just heard.
-            (0, Urgency::Urgent) => now.saturating_sub(member.heard_at),
+            (0, Urgency::Late | Urgency::Urgent) => now.saturating_sub(member.heard_at),
             _ => member.free_at.max(now) + member.time_for(cost) + member.lateness(),
         };
         // Work goes to another site only when this one has no room.

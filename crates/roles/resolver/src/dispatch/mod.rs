@@ -188,12 +188,12 @@ impl Dispatcher {
     /// With no executor idle it would only take other work's place. And while the other resolver's claims keep coming,
     /// it will see to its own chunks.
     fn put_off(&self, due: Time) -> Time {
-        let (pool, latest) = (&self.sender.pool, due + PATIENCE);
-        if pool.booked() as usize >= pool.usable().max(1) {
-            latest
-        } else {
-            self.lead.is_left_until().clamp(due, latest)
-        }
+        let latest = due + PATIENCE;
+        if self.is_pool_busy() { latest } else { self.lead.is_left_until().clamp(due, latest) }
+    }
+
+    fn is_pool_busy(&self) -> bool {
+        self.sender.pool.booked() as usize >= self.sender.pool.usable().max(1)
     }
 
     /// Deals with overdue chunks, and says when the next will be.
@@ -202,9 +202,10 @@ impl Dispatcher {
         let mut flights = std::mem::take(&mut self.flights);
         for flight in flights.iter_mut().filter(|flight| flight.traces.is_none()) {
             // Every later result waits for a late chunk, so its sender puts it off only for work that lacks an executor.
-            let is_urgent = flight.header.resolver == self.id
-                && self.open.seqs.is_empty()
-                && self.sender.pool.usable() >= URGENT_HEDGE_POOL_MIN;
+            // The other resolver's claims are no reason to, as that one may have the traces already.
+            let has_room = !self.is_pool_busy()
+                || self.open.seqs.is_empty() && self.sender.pool.usable() >= URGENT_HEDGE_POOL_MIN;
+            let is_urgent = flight.header.resolver == self.id && has_room;
             let due = if is_urgent { flight.deadline } else { self.put_off(flight.deadline) };
             // No second executor is known to have it, so it waits no longer than a gap between two chunks would.
             let lacks_second = flight.unconfirmed.is_some() && flight.attempts.is_empty();
