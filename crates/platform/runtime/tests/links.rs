@@ -326,13 +326,15 @@ fn a_replaced_node_is_shut_out_and_its_successor_is_heard() {
     for mut network in Network::both() {
         let (old_ann, ben) = (network.start(ANN), network.start(BEN));
         old_ann.reach(BEN, &ben, "hello");
+        assert_eq!(ben.metric("connections_refused_total"), 0);
         network.buy_machine(ANN);
         ben.handle.reconfigure(network.cluster_view()).unwrap();
-        assert_eq!(ben.metric("connections_refused_total"), 0);
+        // Ben answers once he has the new list. A repeat of her greeting may have made Ann dial again by then.
+        let refused = ben.metric("connections_refused_total");
         ben.heard.try_iter().count();
         until(|| {
             old_ann.say(BEN, "I am Ann");
-            ben.metric("connections_refused_total") > 0
+            ben.metric("connections_refused_total") > refused
         });
         assert_eq!(network.start(ANN).reach(BEN, &ben, "no, I am"), []);
     }
