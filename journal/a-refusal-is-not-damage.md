@@ -88,6 +88,10 @@ We had thought of retries as harmless, and a conditional write is the one call f
 We first had *any* unreadable object stop a recovery that met a gap. Of 300 seeds, 49 and 174 then failed: an old snapshot lay on a bad sector, and nothing mends one that a newer has replaced.
 So the rule now passes over what is known not to fill a gap, and still stops at everything else.
 
+The rule was still too blunt where the last files of `transactions/` were deleted. A part of the index on a bad sector was said to "hold later transactions", though its name ended at 23,726 and the backup
+was whole through 60,577. We had compared names with the end of the tables, and not with what is kept. Now an object of the index is bounded by its name, and a file of either table by any later end of a file
+that the legs or the index prove. Legs and the index fill no gap either, as the pass never reads them. A last file whose end nothing proves still stops a recovery, and so does one that cannot be set aside.
+
 ## What stays
 
 - A server that answers a read with status 200 and the same wrong bytes every time has damaged the object, as far as anyone can tell.

@@ -27,7 +27,7 @@ pub enum FileRole {
     Settled,
     /// It describes a run of the index, and nothing can be stored until it is read or taken away.
     Manifest,
-    /// It is named after a later transaction than the last intact file has. It may hold that, and a trim must move it.
+    /// It is named after a later transaction than the last intact file has, so a trim must move it.
     BeyondEnd,
 }
 
@@ -42,6 +42,8 @@ pub struct Tables {
     last: Seq,
     /// The last in any file that is intact.
     last_intact: Seq,
+    /// The last transaction with which `legs/` or the index proves a file to have ended.
+    last_file_end: Seq,
     /// The first transaction of each stretch that is missing or damaged.
     holes: Vec<Seq>,
     /// The last transaction that `legs/` or the index has a sign of, and the object with that sign.
@@ -53,13 +55,15 @@ impl Tables {
     pub fn open(store: &VenueStore) -> io::Result<Self> {
         let files = ParquetFiles::new(store.clone());
         // These are made from the transactions, so beside a live venue they are read first.
-        let last_sign = last_in_legs(&files)?.max(last_in_index(&files)?);
+        let (in_legs, in_index) = (last_in_legs(&files)?, last_in_index(&files)?);
+        let before_last_legs = first_of(&in_legs.1).map_or(0, |first| first.0.saturating_sub(1));
+        let (last_file_end, last_sign) = (in_index.0.max(Seq(before_last_legs)), in_legs.max(in_index));
         let objects = store.list("transactions")?;
         let firsts =
             objects.iter().filter_map(|object| first_of(&object.key)).filter(|first| first.0 > 0).collect();
         let (last, last_intact, holes) = Default::default();
         let strict = ParquetFiles::new(store.for_reading(store.generation()));
-        let mut tables = Self { files, strict, firsts, last, last_intact, holes, last_sign };
+        let mut tables = Self { files, strict, firsts, last, last_intact, last_file_end, holes, last_sign };
         for &first in tables.firsts.iter().rev() {
             let Some(file) = if_intact(transactions::open(&tables.files, first))? else { continue };
             let last = Seq(first.0 + file.row_count() - 1);
@@ -90,6 +94,20 @@ impl Tables {
             _ if key.starts_with(MANIFESTS) => FileRole::Manifest,
             _ => FileRole::Settled,
         })
+    }
+
+    /// Whether one of their objects is known, without reading it, to have no sign of a transaction after this one.
+    /// Those of the index are named after their ends. The files of both tables end together, and a run ends with a file.
+    pub fn ends_by(&self, key: &str, last: Seq) -> bool {
+        match first_of(key) {
+            Some(first) => first <= self.last_file_end && self.last_file_end <= last,
+            None => named_for(key).is_some_and(|end| end <= last),
+        }
+    }
+
+    /// Whether an object is of `legs/` or the index, from which no transaction can be had.
+    pub fn is_derived(key: &str) -> bool {
+        named_for(key).is_some_and(|seq| key != transactions::key(seq))
     }
 
     /// The last transaction in any file that is intact, which is where a [trim](Self::trim) leaves them.

@@ -3,7 +3,8 @@
 //! Each may be intact, and may be readable again in an hour. So it goes on only if it would keep the very same with them.
 
 use anyhow::anyhow;
-use keelhaul_history::FileRole;
+use keelhaul_clearing::Seq;
+use keelhaul_history::{FileRole, Tables};
 use keelhaul_store::{Unread, VenueStore};
 
 use crate::{
@@ -38,9 +39,11 @@ impl Survey<'_> {
     fn need_of(&self, Unread { key, is_movable, .. }: &Unread, kept: &Kept) -> Option<&'static str> {
         let role = self.tables.role_of(key);
         let is_beyond_end = role == Some(FileRole::BeyondEnd)
+            && !self.tables.ends_by(key, Seq(kept.kept_through))
             || self.archives[0].1.beyond_end.iter().any(|inner| key.ends_with(inner));
         let may_fill_gap = role != Some(FileRole::Manifest)
-            && self.archives[0].1.may_fill_gap(key, keelhaul_clearing::Seq(kept.executed_after));
+            && !Tables::is_derived(key)
+            && self.archives[0].1.may_fill_gap(key, Seq(kept.executed_after));
         match role {
             // The pass would have failed if it had asked for its rows.
             Some(FileRole::Settled) => None,

@@ -137,6 +137,44 @@ fn whichever_call_fails_a_recovery_destroys_nothing_and_keeps_as_much_or_stops()
 }
 
 #[test]
+fn a_bad_sector_beyond_the_tables_end_stops_a_recovery_only_if_it_may_hide_more() -> Result<(), Violation> {
+    let mut run = Run::pruned()?;
+    run.stop_roles(|role| role != Role::Ledger)?;
+    let keys_in = |run: &Run, folder| {
+        Vec::from_iter(run.cluster.store.list(folder).unwrap().into_iter().map(|object| object.key))
+    };
+    let spoil = |run: &Run, bad: String| {
+        let fault = move |call, key: &str| (call == Call::Read && key == bad).then_some(Fault::BadSector);
+        run.cluster.store.fail_when(fault);
+    };
+    let [transactions, legs, index] = ["transactions", "legs", "index"].map(|it| keys_in(&run, it));
+    let whole = run.stock();
+    // Without the oldest files there is a gap too, which the base ledger fills.
+    for lost in [&transactions[transactions.len() - 2..], &transactions[..]] {
+        run.restock(&whole);
+        lost.iter().for_each(|key| run.cluster.store.delete(key).unwrap());
+        let (objects, expected) = (run.stock(), run.rehearse(&[]).kept.unwrap());
+        assert!(!expected.is_end_known && (lost.len() == 2 || !expected.bridged.is_empty()));
+        let (last_legs, earlier_legs) = legs.split_last().unwrap();
+        for key in index.iter().chain(earlier_legs) {
+            spoil(&run, key.clone());
+            let (_, kept) = run.try_recovery(&[]).unwrap_or_else(|error| panic!("{error}"));
+            assert_eq!(essence(&kept), essence(&expected), "{key}");
+            assert_none_destroyed(&objects, &run.cluster.store, key);
+            run.store_faults.end(&run.cluster.store);
+            run.restock(&objects);
+        }
+        // Now nothing says where the last file ends.
+        index.iter().for_each(|key| run.cluster.store.delete(key).unwrap());
+        spoil(&run, last_legs.clone());
+        let refusal = run.rehearse(&[]).refusal.unwrap();
+        assert!(refusal.contains("may hold later transactions") && refusal.contains(last_legs), "{refusal}");
+        run.store_faults.end(&run.cluster.store);
+    }
+    Ok(())
+}
+
+#[test]
 fn whichever_folder_is_refused_a_recovery_names_it_or_does_as_well_without() -> Result<(), Violation> {
     let mut recovered_cases = Vec::new();
     for (folder, call, has_logs) in REFUSED_FOLDERS.into_iter().flat_map(|folder| {
