@@ -120,7 +120,7 @@ impl Recorder {
         }
         let (gateways, reads) = self.reads.drain(..).unzip();
         (
-            Record { submits, reads, incidents: Vec::new(), results_kept: RESULTS_KEPT, epoch: self.epoch },
+            Record { submits, reads, results_kept: RESULTS_KEPT, epoch: self.epoch, ..Record::default() },
             gateways,
         )
     }

@@ -3,7 +3,7 @@
 
 use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::{Packed, Seq};
-use keelhaul_ledger_format::{ChainState, Claim, Ruling};
+use keelhaul_ledger_format::{ChainState, Claim, Kind, Ruling, Signed};
 use keelhaul_protocol::{
     ledger::{Height, PAGE_ENTRIES_MAX},
     settlement::Header,
@@ -11,11 +11,15 @@ use keelhaul_protocol::{
 use keelhaul_state::genesis_root;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Check, Log, Violation, violation::require};
+use crate::{Check, Log, Record, Violation, violation::require};
 
 /// The headers in the ledger's final entries. All is checked but their roots, which takes execution.
-pub(crate) fn check(log: &Log, ledger: &mut dyn LedgerSource) -> Result<Vec<Header>, Violation> {
-    let headers = read(ledger)?;
+pub(crate) fn check(
+    record: &Record,
+    log: &Log,
+    ledger: &mut dyn LedgerSource,
+) -> Result<Vec<Header>, Violation> {
+    let headers = read(record, ledger)?;
     let (mut parent, mut root, mut last) = ([0; 32], genesis_root(), 0);
     for (number, header) in (1..).zip(&headers) {
         let place = (header.number.0, header.first.0, header.parent, header.previous_root);
@@ -31,10 +35,12 @@ pub(crate) fn check(log: &Log, ledger: &mut dyn LedgerSource) -> Result<Vec<Head
     Ok(headers)
 }
 
-fn read(ledger: &mut dyn LedgerSource) -> Result<Vec<Header>, Violation> {
+/// An audit passes over entries that do not count. Here each must be a known forgery, or of a superseded generation.
+pub(crate) fn read(record: &Record, ledger: &mut dyn LedgerSource) -> Result<Vec<Header>, Violation> {
     let top = ledger.head().map_err(|error| Check::Chain.fails(error))?.finalized.height;
     let key = ledger.published_key().map_err(|error| Check::Chain.fails(error))?;
     let (mut headers, mut next, mut state) = (Vec::new(), Height(1), ChainState::default());
+    let mut generations = vec![state.generation];
     while next <= top {
         let (_, entries) =
             ledger.entries(next, PAGE_ENTRIES_MAX).map_err(|error| Check::Chain.fails(error))?;
@@ -44,8 +50,20 @@ fn read(ledger: &mut dyn LedgerSource) -> Result<Vec<Header>, Violation> {
             let claim = Claim::of(entry, key.as_ref());
             match state.step(&claim) {
                 Ruling::Counts => headers.extend(claim.into_payload().into_iter().flat_map(|it| it.headers)),
-                Ruling::Skipped => {}
+                Ruling::Skipped => {
+                    let is_excused = match &claim {
+                        Claim::Signed(Signed { kind: Kind::Succession { previous, .. }, .. }) => {
+                            generations.contains(previous)
+                        }
+                        Claim::Signed(signed) => generations.contains(&signed.generation),
+                        other => *other == Claim::Filler,
+                    } || record.forgeries.iter().any(|forgery| *forgery == entry.payload);
+                    require!(is_excused, Chain, "the venue's own entry {} does not count", entry.height.0);
+                }
                 Ruling::Unreadable(error) => return Err(Check::Chain.fails(error)),
+            }
+            if generations.last() != Some(&state.generation) {
+                generations.push(state.generation);
             }
         }
     }
@@ -64,7 +82,7 @@ mod tests {
     use keelhaul_state::Serial;
 
     use super::*;
-    use crate::{Record, replay};
+    use crate::replay;
 
     /// Anchors a log as two batches, with no bodies, after `tamper` has had its way with their headers.
     fn check_after(tamper: impl FnOnce(&mut Vec<Header>)) -> Result<(), Check> {
@@ -97,8 +115,8 @@ mod tests {
                 .unwrap();
             (0..4).for_each(|_| chain.tick());
         }
-        let checked =
-            check(&log, &mut chain).and_then(|headers| replay::check(&Record::default(), &log, &headers));
+        let checked = check(&Record::default(), &log, &mut chain)
+            .and_then(|headers| replay::check(&Record::default(), &log, &headers));
         checked.map_err(|violation| violation.check)
     }
 

@@ -50,6 +50,7 @@ pub struct Summary {
 ///
 /// Export `log` after the last submit has ended, and call this once all of it is final.
 pub fn check(record: &Record, log: &Log, ledger: &mut dyn LedgerSource) -> Result<Summary, Violation> {
+    anchors::read(record, ledger)?;
     check_answers(record, log)?;
     let batch_ends = settlement::audit(log, ledger)?;
     let (finalized, end) = (batch_ends.last().copied().unwrap_or_default(), log.len() as u64);
@@ -65,7 +66,7 @@ pub fn check_backlogged(
     log: &Log,
     ledger: &mut dyn LedgerSource,
 ) -> Result<Summary, Violation> {
-    let headers = anchors::check(log, ledger)?;
+    let headers = anchors::check(record, log, ledger)?;
     check_with_roots(record, log, &headers)?;
     let final_ends = settlement::audit(log, ledger)?;
     let batch_ends = headers.iter().map(|header| header.last).collect();

@@ -26,6 +26,8 @@ pub struct Record {
     pub results_kept: Time,
     /// What the venue's clock showed when this record's showed 0.
     pub epoch: Timestamp,
+    /// What a thief offered to the base ledger in the venue's name.
+    pub forgeries: Vec<Vec<u8>>,
 }
 
 /// One request to one gateway, and what came of it.

@@ -36,6 +36,7 @@ impl Run {
         }
         self.cluster.world.run_for(Duration::from_millis(50));
         let tip = self.cluster.head().unwrap().tip();
+        self.clients.record.forgeries.push(payload.clone());
         let append = Append { height: tip.height.next(), parent: tip.hash, payload: payload.into() };
         self.cluster.ask_ledger(replica, ledger::Author::Venue, ledger::Request::Append(append));
         self.cluster.world.run_for(Duration::from_millis(50));

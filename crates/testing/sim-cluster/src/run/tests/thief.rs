@@ -31,6 +31,7 @@ fn append_a_forgery(run: &mut Run, thief: NodeId, round: u32) {
         _ => Signed { generation: standing.tip.generation, kind: Kind::Batches, payload }
             .sign(&SigningKey::derive(&[6; 32]), tip),
     };
+    run.clients.record.forgeries.push(append.payload.to_vec());
     let ledger = run.cluster.of(Role::Ledger)[0];
     run.cluster.world.send(
         thief,
@@ -83,4 +84,20 @@ fn a_hostile_poster_neither_stops_the_venue_nor_misleads_its_recovery() -> Resul
     run.suffer_disaster()?;
     run.heal()?;
     run.check()
+}
+
+#[test]
+fn an_entry_that_does_not_count_fails_a_run_that_had_no_thief() -> Result<(), Violation> {
+    for round in 0..3 {
+        let mut run = seasoned_venue()?;
+        run.heal()?;
+        run.await_finality()?;
+        let poster = run.cluster.of(Role::Poster)[0];
+        append_a_forgery(&mut run, poster, round);
+        run.clients.record.forgeries.clear();
+        run.pass(Duration::from_secs(10))?;
+        let violation = run.check().unwrap_err().to_string();
+        assert!(violation.contains("does not count"), "{violation}");
+    }
+    Ok(())
 }
