@@ -5,9 +5,10 @@ import shutil
 import time
 import urllib.request
 
+import runbook_scenarios as runbook
 from brokers import code_of, new_id
 from hostile_scenarios import append_to_the_ledger, final_payloads
-from operator_steps import answer_to_key, begin, contents, lose_every_disk, must_stay_revoked, recover
+from operator_steps import answer_to_key, begin, contents, lose_every_disk, must_stay_revoked, recover, rehearse
 from recovery_scenarios import move_to, spare_folder, take_over
 from signing import EMPTY_ENTRY
 from venue import require
@@ -85,6 +86,55 @@ def keys_and_feeds_after_lost_tails(venue, brokers, chance):
             require(status == 200, f"{path} gave {answer} for a position that was kept")
         query = {"accounts": [10], "min_seq": last + 1, "generation": name}
         must_be_told(venue, venue.keys["1"], (third, last), "/v1/query", query)
+    judge(venue, brokers)
+
+
+def leave_one_log_that_lags(venue, brokers):
+    venue.wait_settled()
+    venue.kill("sequencer-2", *venue.named("archive"))
+    brokers.trade(300)
+    venue.kill(*(name for name in venue.nodes if name not in venue.named("ledger")))
+    venue.empty("sequencer-0", "sequencer-1")
+
+
+def must_own_up_to_a_loss(venue, brokers):
+    report, acknowledged = rehearse(venue), brokers.highest()
+    require(int(report["kept_through"]) < acknowledged, "nothing was lost, so this shows nothing")
+    is_honest = report["may_have_lost"] != "nothing" and not report["is_end_known"]
+    require(is_honest, f"recover keeps {report['kept_through']} of {acknowledged}, and says that nothing is lost")
+
+
+def old_copies_beside_a_log_that_lags(venue, brokers, chance):
+    """Two sequencers are lost, and the operator brings old copies of their folders, as the guide asks."""
+    begin(venue, brokers)
+    venue.stop()
+    venue.copy("old")
+    venue.up()
+    brokers.trade()
+    leave_one_log_that_lags(venue, brokers)
+    venue.stop()
+    venue.put_back("old", "sequencer-0", "sequencer-1")
+    must_own_up_to_a_loss(venue, brokers)
+    recover(venue, brokers, 4000)
+    judge(venue, brokers)
+
+
+def second_disaster_on_other_machines(venue, brokers, chance):
+    """The nodes' folders are elsewhere, so whatever the first recovery made is still in the operator's folder."""
+    runbook.begin(venue, brokers)
+    brokers.stop()
+    backed_up = venue.wait_settled()
+    venue.kill(*(holders := venue.named("sequencer", "archive")))
+    venue.empty(*holders)
+    for name in holders:
+        folder = venue.nodes[name]["data_dir"] = venue.work / "machines" / name
+        venue.nodes[name]["command"] = [venue.program, "node", "--config", venue.config(name), "--data-dir", folder]
+    runbook.recover(venue, brokers, backed_up)
+    brokers.trade()
+    leave_one_log_that_lags(venue, brokers)
+    shutil.copytree(venue.data("sequencer-2"), venue.dir / "rescued")
+    must_own_up_to_a_loss(venue, brokers)
+    runbook.recover(venue, brokers, backed_up + 2000)
     judge(venue, brokers)
 
 
@@ -195,5 +245,5 @@ def objects_refused(venue, brokers, chance):
 
 SCENARIOS = [
     keys_and_feeds_after_lost_tails, store_or_ledger_away, recovered_beside_a_venue_that_hears_nothing,
-    thief_with_the_ledger_token, objects_refused,
+    thief_with_the_ledger_token, objects_refused, old_copies_beside_a_log_that_lags, second_disaster_on_other_machines,
 ]
