@@ -46,18 +46,20 @@ def lose_some(venue, chance):
     return whole, ends
 
 
-def rehearse_past_unreadable_objects(venue):
+def rehearse_past_unreadable_objects(venue, whole):
     """`recover` may refuse for an object that could change what it keeps. The operator then accepts its loss.
 
-    That is the newest of its folder, a manifest, or a piece or a snapshot that could fill a hole in the backup.
+    That is the newest of its folder, a manifest of the index, or what could fill a hole that no archive covers.
     """
+    has_a_hole = not {"backup/0/pieces", *venue.named("archive")} & {*whole}
+    is_end_known = len({*venue.named("sequencer")} & {*whole}) > 1
     while True:
         done = venue.operate("recover", "--json")
-        if not (named := re.search(r"(\S+) in the store cannot be read", done.stderr)):
+        if is_end_known or not (named := re.search(r"(\S+) in the store cannot be read", done.stderr)):
             return done
         path = venue.store / named[1]
-        could_matter = path == max(path.parent.iterdir()) or path.parent.name == "manifests"
-        could_fill_a_gap = named[1].startswith(("backup", "snapshots")) and "gap" in done.stderr
+        could_matter = path == max(path.parent.iterdir()) or named[1].startswith("index/manifests")
+        could_fill_a_gap = has_a_hole and named[1].startswith(("backup", "snapshots"))
         if not path.is_symlink() or not (could_matter or could_fill_a_gap):
             return done
         path.unlink()
@@ -84,7 +86,7 @@ def recovered_from_any_losses(venue, brokers, chance):
     for _ in range(60):
         venue.rewind("whole")
         whole, ends = lose_some(venue, chance)
-        done = rehearse_past_unreadable_objects(venue)
+        done = rehearse_past_unreadable_objects(venue, whole)
         report, folders = json.loads(done.stdout or "{}"), [name for name in whole if name in venue.nodes]
         if done.returncode:
             enough = {"backup/0/pieces", *venue.named("archive")} & {*whole} or "transactions" in whole
