@@ -28,6 +28,7 @@ const (
 	expected    = "5: an error is one that an honest request can get"
 	healed      = "5: afterwards every node is healthy, and all is stored and backed up"
 	backedUp    = "recovery: all that was backed up is kept"
+	recent      = "recovery: only the last 4 s of acknowledgements are lost"
 	noticed     = "recovery: every gateway tells every older key what the report says"
 	redone      = "recovery: a request that was lost is applied anew, or has expired"
 	servedCalm  = "honest: with at most one fault, every request is acknowledged"
@@ -110,6 +111,10 @@ func (v verdict) request(copies []Copy, applied []Applied, recovery *Recovery) {
 	for _, c := range copies {
 		ended[c.Code] = true
 		v.expect(expected, c.Code != otherError && (c.Code != recovered || recovery != nil && !isGentle(c)), evidence)
+		if c.Code == lost {
+			// The disaster strikes as the gentle time ends.
+			v.expect(recent, c.Ended > time.Duration(*gentle-4)*time.Second, evidence)
+		}
 		if c.Code == expired {
 			// An id is made just before its first copy is sent.
 			made := slices.MinFunc(copies, func(a, b Copy) int { return cmp.Compare(a.Sent, b.Sent) }).Sent
@@ -137,7 +142,7 @@ func (v verdict) request(copies []Copy, applied []Applied, recovery *Recovery) {
 		v.expect(notApplied, len(applied) == 0, evidence)
 	}
 	if isGentle(copies[0]) && !ended[tooLarge] {
-		v.expect(servedCalm, ended[acknowledged], evidence)
+		v.expect(servedCalm, ended[acknowledged] || ended[lost], evidence)
 	}
 }
 

@@ -56,6 +56,7 @@ func liesAreFound(trueTold *Told, trueKept *Kept, truth verdict) bool {
 		}
 		lies = append(lies,
 			lie{"a backup that was not kept", backedUp, func() { changeRecovery(func(r *Recovery) { r.BackedUp = r.KeptThrough + 1 }) }},
+			lie{"a loss of long ago", recent, func() { told.Copies[at].Code, told.Copies[at].Ended = lost, 0 }},
 			lie{"a notice unlike the report", noticed, func() { changeRecovery(func(r *Recovery) { r.KeptThrough++ }) }},
 			lie{"a loss that was never made good", redone, func() { told.Copies[at].Code = lost }},
 		)
