@@ -35,3 +35,12 @@ The first version of [the test](../crates/testing/sim-cluster/src/run/prefix.rs)
 ## What stays
 
 A disk that was put back to an old copy counts towards the majority. Together with a deposed leader's disk and a store that is as old, it makes an overruled end look known. Only the base ledger can show otherwise, and only for what was anchored.
+
+## Old copies are no witnesses
+
+An outside check lost two sequencers while the third lagged. `recover` kept 4,405 of 4,931 acknowledged transactions, and said that nothing was lost. Its majority was the survivor and two old copies.
+It needed no mistake either: the folders that an earlier recovery had written were still in the operator's folder.
+
+Such a *seed* has seen no election, so it is known for what it is, and counts as lost. An old copy cannot be told from a sequencer that lagged. To leave the best log's end out would drop acknowledged entries
+if it did lag, so that end is kept. But the end is called known only if most logs reach what the best knows to be committed. So losing one disk of three while another lags now voids the keys, though nothing is lost.
+Two things stay: beside old copies the kept end may have been overruled, and copies that are all of one moment pass for the present unless another source shows more.

@@ -91,6 +91,11 @@ impl StoppedLog {
         replicas.into_iter().map(peer_of).collect::<Peers>().are_most_of(voters)
     }
 
+    /// Whether a log that was [made anew](Self::create) has seen no election since.
+    pub fn is_as_created(&self) -> bool {
+        self.term() <= FIRST_TERM
+    }
+
     /// The last term that it has seen.
     pub fn term(&self) -> u64 {
         self.0.hard_state().0

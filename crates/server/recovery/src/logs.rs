@@ -47,6 +47,8 @@ pub(crate) struct Log {
     pub stopped: StoppedLog,
     /// Whether it was read through, and no damage was found.
     pub is_intact: bool,
+    /// Whether it is as a recovery wrote it. Its sequencer may have run on a copy, so it proves nothing by what it lacks.
+    is_seed: bool,
     /// The last entry before it left the history that is kept.
     left_after: Option<LogIndex>,
 }
@@ -54,7 +56,15 @@ pub(crate) struct Log {
 impl Log {
     pub fn open(folder: &Folder) -> io::Result<Self> {
         let stopped = StoppedLog::open(folder.disk.share())?;
-        Ok(Self { name: folder.name.clone(), node: folder.node, stopped, is_intact: false, left_after: None })
+        let is_seed = folder.generation > Some(0) && stopped.is_as_created();
+        Ok(Self {
+            name: folder.name.clone(),
+            node: folder.node,
+            stopped,
+            is_intact: false,
+            is_seed,
+            left_after: None,
+        })
     }
 
     /// An entry, unless it is pruned, damaged or beyond the end.
@@ -176,12 +186,24 @@ impl Logs {
 
     /// The log that holds all that was ever committed: the most up-to-date one, if most of them survive.
     fn elected(&self) -> Option<&Log> {
-        let sound = self.logs.iter().filter(|log| log.is_intact && log.stopped.is_whole());
-        let is_elected = |best: &&Log| best.stopped.is_majority(sound.map(|log| log.node), &self.founders);
+        let is_elected =
+            |best: &&Log| best.stopped.is_majority(self.witnesses().map(|log| log.node), &self.founders);
         self.logs.first().filter(is_elected).filter(|best| best.left_after.is_none())
     }
 
-    /// Whether nothing can have been acknowledged after an entry.
+    fn witnesses(&self) -> impl Iterator<Item = &Log> {
+        self.logs.iter().filter(|log| log.is_intact && !log.is_seed && log.stopped.is_whole())
+    }
+
+    /// Whether they make a majority only with a log that lacks committed entries. Nothing tells that from an old copy.
+    pub fn may_be_old(&self) -> bool {
+        self.elected().is_some_and(|best| {
+            let current = self.witnesses().filter(|log| log.stopped.last().1 >= best.stopped.committed());
+            !best.stopped.is_majority(current.map(|log| log.node), &self.founders)
+        })
+    }
+
+    /// Whether nothing can have been acknowledged after an entry, unless they [are old](Self::may_be_old).
     pub fn end_at(&self, last: LogIndex) -> bool {
         self.elected().is_some_and(|log| log.stopped.last().1 == last)
     }
@@ -240,7 +262,7 @@ fn the_end_of_the_log_is_known_only_from_a_majority_of_its_last_voters() {
             )
             .unwrap();
             let stopped = StoppedLog::open(disk.share()).unwrap();
-            Log { name: String::new(), node, stopped, is_intact: true, left_after: None }
+            Log { name: String::new(), node, stopped, is_intact: true, is_seed: false, left_after: None }
         };
         let logs = Logs::new(sequencers(5)[surviving].iter().map(open).collect(), topology.founders.clone());
         assert_eq!(logs.end_at(LogIndex(1)), is_known, "{founders} founders, and now {voters}");

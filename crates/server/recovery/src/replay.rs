@@ -463,7 +463,10 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.seal_executed(None)?;
         let last = self.last_seq;
         assert!(last >= self.survey.last_shown().1, "the pass ends only when no source shows more");
-        self.kept.is_end_known = self.survey.logs.end_at(self.reached.index);
+        if self.survey.logs.end_at(self.reached.index) {
+            self.kept.has_old_witness = self.survey.logs.may_be_old();
+            self.kept.is_end_known = !self.kept.has_old_witness;
+        }
         self.kept.left_out = self.survey.logs.left_out_after(self.reached.index)?;
         self.survey.ensure_store_ends_by(last)?;
 

@@ -39,6 +39,9 @@ pub struct Kept {
     pub certain_through: u64,
     /// Whether most sequencers' logs end there too. If not, later transactions may have been acknowledged.
     pub is_end_known: bool,
+    /// Whether it is unknown only because a log had fallen behind, and so may be an old copy. The best is kept to its end.
+    #[serde(skip)]
+    pub has_old_witness: bool,
     /// What may be missing, which decides what becomes of the API keys.
     pub may_have_lost: Loss,
     /// Whether renewals still wait for the approval that an earlier recovery asked for. Nobody may have seen that one's report.
@@ -189,10 +192,15 @@ impl fmt::Display for Kept {
             "It was executed again after transaction {executed_after}, and agrees with the base ledger, whose headers \
              reach {anchored_through}."
         )?;
-        if !self.is_end_known {
+        if !self.is_end_known && !self.has_old_witness {
             writeln!(
                 formatter,
                 "Without most sequencers' logs, nothing shows where it ended. Later transactions may have been acknowledged."
+            )?;
+        } else if self.has_old_witness {
+            writeln!(
+                formatter,
+                "Too few sequencers' logs are up to date. If the others are old copies, later transactions may have been acknowledged."
             )?;
         }
         let keys = match self.may_have_lost {

@@ -46,9 +46,11 @@ fn a_recovery_from_any_set_of_logs_keeps_a_true_prefix_and_lists_the_rest() -> R
             .take(kept.kept_through as usize)
             .for_each(|(transaction, _)| _ = serial.execute(transaction));
         assert_eq!(kept.root, serial.root().map(|byte| format!("{byte:02x}")).concat(), "{logs:?}");
-        assert_eq!(kept.is_end_known, 2 * logs.len() > sequencers.len(), "{logs:?}");
-        assert!(kept.kept_through >= if kept.is_end_known { acknowledged } else { common }, "{logs:?}");
-        assert!(kept.is_end_known || kept.certain_through == kept.kept_through, "{logs:?}");
+        let is_followed = kept.is_end_known || kept.has_old_witness;
+        assert!(kept.is_end_known || logs.len() < sequencers.len());
+        assert_eq!(is_followed, 2 * logs.len() > sequencers.len(), "{logs:?}");
+        assert!(kept.kept_through >= if is_followed { acknowledged } else { common }, "{logs:?}");
+        assert!(is_followed || kept.certain_through == kept.kept_through, "{logs:?}");
         left_out_count += kept.left_out.len();
     }
     assert!(left_out_count > 0, "the old leader alone holds some requests");
