@@ -218,7 +218,8 @@ impl Clocks {
 
     pub fn hear(&mut self, from: NodeId, asked_at: Time, reading: ClockReading, io: &dyn Io) {
         let oldest = self.answers.get(&from).map_or(self.step.0, |known| known.asked_at);
-        if oldest <= asked_at && Some(asked_at) <= self.asked_at {
+        // A late answer of a sequencer that has left would make two majorities possible.
+        if self.peers.contains(&from) && oldest <= asked_at && Some(asked_at) <= self.asked_at {
             self.answers.insert(from, Answer { reading, asked_at, heard_at: io.uptime() });
         }
     }
