@@ -110,13 +110,24 @@ fn wreck() -> Result<(Run, Objects), Violation> {
 
 #[test]
 fn whichever_call_fails_a_recovery_destroys_nothing_and_keeps_as_much_or_stops() -> Result<(), Violation> {
+    std::thread::scope(|scope| {
+        let sweeps =
+            Vec::from_iter((0..SWEEPS).map(|first| scope.spawn(move || fail_calls_in_turn(first as u64))));
+        sweeps.into_iter().try_for_each(|sweep| sweep.join().unwrap())
+    })
+}
+
+/// So many threads share the calls between them.
+const SWEEPS: usize = 8;
+
+fn fail_calls_in_turn(first: u64) -> Result<(), Violation> {
     let (mut run, objects) = wreck()?;
     let count = fail_calls(&run.cluster.store, 0..0, Fault::Passing);
     // The recovery itself repeats every kind of call that its rehearsal makes.
     let expected = essence(&run.try_recovery_with(&[], || count.store(0, Ordering::Relaxed)).unwrap().1);
     let call_count = count.load(Ordering::Relaxed);
     assert!(!run.cluster.store.list("set-aside/1/transactions").unwrap().is_empty());
-    for number in 0..call_count {
+    for number in (first..call_count).step_by(SWEEPS) {
         for (fault, length) in [(Fault::Refused, 1), (Fault::BadSector, 2), (Fault::Passing, 10)] {
             let case = format!("{fault:?} at call {number} of {call_count}");
             run.restock(&objects);
