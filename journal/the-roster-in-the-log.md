@@ -90,3 +90,8 @@ The real code runs in storms of 60 faults, which go between three and five repli
 
 On real processes, a venue that 0.4 had begun was activated, and both logs went from three to five and back three times, twice under a leader that had to leave. Of 2,953 requests sent once each during those changes, none failed, and the longest took 84 ms.
 That was a development build on three cores, at under 300 requests a second. We have not resized at the close's rate.
+
+## A late clock
+
+With the lease and the store's clock merged, the scripted resize aborted a sequencer. It had dropped two peers from its list, and then took their late answers about the time.
+Five answers against a quorum of two made two majorities, and so a span that ended before it began. Answers now count only from listed peers. The same six seeds show it.
