@@ -66,3 +66,29 @@ A *gap* is a stretch for which no claim has come. It is left to the other resolv
 | all | 0 | 47 |
 
 From the failing seed's trace we had taken A for the whole cause. All of this is on the simulated clock, and none of it was measured on machines.
+
+## What the default costs
+
+We offered `market` at 80,000 a second for 24 s to 0.4 (`48b8ed49`) and to 0.5 (`d633df9b`), with the check off and on. They took turns in three rounds, each with a new seed and another order.
+Each had `up`'s four executors, on one machine of 32 cores. [The commands](../docs/performance.md#version-05-on-one-machine) and [the raw lines](../benchmarks/results/release-0.5/market.txt) are kept.
+Nothing was refused or unknown. Once for each column, the log's results and the root were checked against serial execution, and agreed. The host was busiest in the second round.
+
+| | 0.4 | 0.5, check off | 0.5, check on |
+|---|---|---|---|
+| the median, in ms | 5.2, 6.1, 5.0 | 5.3, 6.9, 5.3 | 8.4, **68**, 10.6 |
+| the p99 | 14.0, 17.0, 15.8 | 15.8, 19.6, 15.3 | 38, **207**, 90 |
+| the longest wait | 29, 31, 38 | 32, 33, 26 | 57, **231**, 113 |
+| processor time for a transaction, in µs: gateways | 21.8, 24.2, 22.0 | 22.2, 25.1, 22.7 | 22.2, 21.5, 23.5 |
+| sequencers | 11.7, 12.1, 11.4 | 11.9, 12.3, 11.8 | 11.8, 12.1, 12.1 |
+| resolvers | 12.2, 12.8, 12.0 | 12.3, 13.1, 12.5 | 11.9, 11.7, 12.7 |
+| executors | 28.6, 30.2, 27.3 | 28.3, 31.1, 27.5 | 48.2, 52.7, 48.3 |
+| archives | 14.8, 13.9, 14.2 | 19.8, 19.3, 17.9 | 18.8, 19.1, 17.5 |
+| posters and ledgers | 4.0, 3.5, 2.7 | 0.6, 0.6, 0.6 | 0.6, 0.7, 0.6 |
+| **all nodes** | 93.1, 96.7, 89.6 | 95.1, 101.5, 93.0 | 113.5, 117.8, 114.7 |
+
+**The check costs the executors 20 to 22 µs a transaction,** and the whole venue 16 to 23%. The waits grow far more. An executor runs rules on one thread, and the four now take 3.8 to 4.2 cores
+between them, against 2.2 to 2.5. So they are most likely full, and the worst run broke the promise of 200 ms. Eight should restore the slack, but we have not measured that.
+
+**All else in 0.5 costs 2 to 5%,** round by round, and 0.1 to 0.8 ms of the median. Archives, which now compress and sign, take 3.7 to 5.4 µs more, and posters 2.3 to 3.5 less.
+Feature level 2 was to slow level 1's operations by at most 3%. Resolvers and executors together changed by -0.5, 2.8 and 1.8%, and resolvers alone by 0.8, 2.3 and 4.2%.
+The medians are within that bound, but three rounds do not prove it. None of these changes was timed alone.
