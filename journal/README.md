@@ -22,6 +22,7 @@ If you read only a few, read these, in this order:
 - [A refusal is not damage](a-refusal-is-not-damage.md)
 - [A recovery keeps a true prefix](a-true-prefix.md)
 - [Asking for a file's name](asking-for-a-files-name.md)
+- [A batch ends before each `set_date`](batches-end-at-dates.md)
 - [An event remembers paid ranges, not paid holders](entitlements.md)
 - [One kind of keyed row, hashed beside the catalog](keyed-rows.md)
 - [Keys that end with a recovery](keys-that-end-with-a-recovery.md)
@@ -35,6 +36,7 @@ If you read only a few, read these, in this order:
 - [The roster in the log](the-roster-in-the-log.md)
 - [Telling a stop from a jump by the store's clock](the-stores-clock.md)
 - [Timeouts that follow distance](timeouts-that-follow-distance.md)
+- [What 0.4 does on a real book](what-0.4-does-on-a-real-book.md)
 - [What the console does not know](what-the-console-does-not-know.md)
 
 **Executing transactions**
