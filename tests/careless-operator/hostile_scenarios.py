@@ -185,7 +185,9 @@ def append_to_the_ledger(venue, entry_after):
         tip = [head["finalized"], *head["recent"], *head["pending"]][-1]
         entry = entry_after(bytes.fromhex(tip["hash"]))
         body = {"height": tip["height"] + 1, "parent": tip["hash"], "payload": base64.b64encode(entry).decode()}
-        return ask_the_ledger(venue, "/v1/append", token, body)["reply"].get("accepted")
+        # If a poster was quicker, this one is stale for ever, and must be made anew.
+        answers = (call(url, "/v1/append", token, body) for url in venue.ledgers)
+        return next((answer["reply"].get("accepted") for status, answer in answers if status == 200), None)
 
     return wait_for("an append", append)
 
