@@ -24,6 +24,8 @@ If you read only a few, read these, in this order:
 - [Asking for a file's name](asking-for-a-files-name.md)
 - [A batch ends before each `set_date`](batches-end-at-dates.md)
 - [An event remembers paid ranges, not paid holders](entitlements.md)
+- [The independent check of version 0.4](independent-check-of-0.4.md)
+- [The independent check of 0.5's recovery](independent-check-of-0.5.md)
 - [One kind of keyed row, hashed beside the catalog](keyed-rows.md)
 - [Keys that end with a recovery](keys-that-end-with-a-recovery.md)
 - [Four things that level 2 broke outside `clearing`](level-2-in-the-cluster.md)

@@ -167,7 +167,13 @@ fn conflicting_traffic_reaches_every_status_and_goes_on_succeeding() {
         assert!((200..800).contains(&late_successes), "seed {seed}: {late_successes}");
         seen.extend(statuses);
     }
-    assert_eq!(seen, <Status as strum::VariantArray>::VARIANTS.iter().copied().collect());
+    let all = <Status as strum::VariantArray>::VARIANTS.iter().copied();
+    assert_eq!(seen, all.clone().take_while(|&status| status != Status::Suspended).collect());
+    for seed in 0..10 {
+        let mut venue = Serial::new();
+        seen.extend(conflict::level_2(seed, 20_000).iter().map(|each| execute(&mut venue, each).status));
+    }
+    assert_eq!(seen, all.collect());
 }
 
 #[test]
