@@ -39,3 +39,8 @@ With slots of 12 s, by the time the brokers resend, the ids of their lost reques
 - The judge of `disaster` took a request that was acknowledged and then lost for one that was refused, so the first run printed `BROKEN`. We mended the judge, added a bound of 4 s on the loss, and judged the same record again.
 - The thief's scenario sent a stale append again and again, and the operator's judge did not expect `reserved` at level 2.
 - `recovered_from_any_losses` must now allow a refusal for an unreadable object. Our first version took `recover`'s own word that there was a gap, which a review found weaker than before.
+
+## The main job again, with more cores
+
+On 12 cores beside other work, `c2baae50` had refused copies at 80,000 a second. On 18 cores of its own, with 60 s of load on each side of the disaster, it refused none.
+The log had 10,101,400 transactions, and the judge found nothing broken in any of its 22 claims. A time limit of 7 minutes then ended the run before the judge had tried its falsified records and given its last verdict.
