@@ -70,7 +70,7 @@ A power cut from which a machine never returns needs `resume`, once. Nobody was 
 The same holds for a restart within the 1 s or 60 s before an excuse.
 
 **A replaced machine that still runs is an old disk.** We thought that [lives](bugs/log-replaced-sequencer-returns.md) were untouched, and the model forked in some 40 steps. C is excused and silent. A is replaced while it is cut off, and its successor commits with B.
-B's disk is then put back, and B hears only the old A. In 0.4, C would have told B of the newer life. But B sees just what it would see after an ordinary restart beside A, so whatever lets it rejoin then has this case.
+B's disk is then put back, and B hears only the old A. In 0.4, C would have told B of the newer life. But B sees just what it would see after an ordinary restart beside A, so whatever lets it rejoin then [has this case](a-fork-that-no-roster-avoids.md).
 It takes four faults at once. The sequencers' witnesses are there to catch it, and the ledgers have none.
 
 ## Checks

@@ -231,6 +231,24 @@ fn a_majority_that_is_older_than_the_archives_does_not_resume() {
 }
 
 #[test]
+fn resume_asks_for_the_silent_sequencer_whose_disk_may_be_the_only_true_one() {
+    let (dir, mut cluster, mut broker) = venue_with_a_copy();
+    let advice = "start sequencer-0, where the true log may be. Only if that is impossible";
+    let others = [node("sequencer-1"), node("sequencer-2")];
+    cluster.kill(node("sequencer-0")).unwrap();
+    cluster.wipe(others[0]).unwrap();
+    others.into_iter().for_each(|id| cluster.restart(id).unwrap());
+    assert!(fails(&dir, "resume --dir . --confirm").contains(advice));
+    put_back(&dir, &mut cluster, &others);
+    let refusal = fails(&dir, "resume --dir . --confirm");
+    assert!(refusal.contains(advice), "{refusal}");
+
+    cluster.restart(node("sequencer-0")).unwrap();
+    cluster.wait_until_ready(&SEQUENCERS.map(node)).unwrap();
+    broker.trade_during(|_| {});
+}
+
+#[test]
 fn machines_begin_only_at_the_operators_word_and_only_once() {
     let counts = Role::ALL.map(|role| (role, if matches!(role, Role::Sequencer) { 3 } else { 1 }));
     let mut operator = Operator::before_bootstrap(counts, &format!("--slot-ms {SLOT_MS}"));

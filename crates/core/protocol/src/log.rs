@@ -289,8 +289,6 @@ pub struct Outage {
     pub waiting_for: Vec<NodeId>,
 }
 
-const RECOVER: &str = "stop the venue, and run `keelhaul recover`";
-
 /// What a replica lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display)]
 #[expect(missing_docs, reason = "`theirs` is how far the witness has come, and the rest describes the log")]
@@ -302,22 +300,20 @@ pub enum OutageKind {
     #[display("is in touch with no leader")]
     NoLeader,
     /// So many disks are empty that the whole ones are no majority.
-    #[display(
-        "finds too many empty disks for a majority: if the venue is new, run `keelhaul bootstrap`; if not, {RECOVER}"
-    )]
+    #[display("finds too many empty disks for a majority")]
     EmptyDisks,
     /// The log is starting cold, and has yet to hear how far the archives and the store have come.
     #[display("must hear how far the archives and the store have come before the log starts")]
     Unwitnessed,
     /// The log is starting cold, and ends before what was made from it.
     #[display(
-        "has a log that ends at entry {}, but {witness} holds entry {} and transaction {}: {RECOVER}",
+        "has a log that ends at entry {}, but {witness} holds entry {} and transaction {}",
         last.0, theirs.index.0, theirs.seq
     )]
     Shorter { witness: Witness, theirs: Position, last: LogIndex },
     /// The log is starting cold, and is not the one that a witness was made from.
     #[display(
-        "has another history than {witness}, with the hash {ours} and not {} up to entry {}: {RECOVER}",
+        "has another history than {witness}, with the hash {ours} and not {} up to entry {}",
         theirs.hash, theirs.index.0
     )]
     Forked { witness: Witness, theirs: Position, ours: ChainHash },
@@ -359,14 +355,41 @@ pub enum Witness {
     Node(NodeId),
 }
 
+impl Outage {
+    /// What to do if no replica that answers has the true log. A recovery would give up what only the silent hold.
+    pub fn remedy(&self) -> String {
+        let recover = "stop the venue, and run `keelhaul recover`";
+        if self.waiting_for.is_empty() {
+            return recover.into();
+        }
+        format!(
+            "start {}, where the true log may be. Only if that is impossible, {recover}",
+            self.silent_names()
+        )
+    }
+
+    fn silent_names(&self) -> String {
+        self.waiting_for.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
+    }
+}
+
 impl fmt::Display for Outage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.kind.fmt(formatter)?;
-        if !self.waiting_for.is_empty() {
-            let names: Vec<String> = self.waiting_for.iter().map(NodeId::to_string).collect();
-            write!(formatter, ", and waits for {}", names.join(", "))?;
+        match self.kind {
+            OutageKind::EmptyDisks => {
+                write!(
+                    formatter,
+                    ": if the venue is new, run `keelhaul bootstrap`; if not, {}",
+                    self.remedy()
+                )
+            }
+            OutageKind::Shorter { .. } | OutageKind::Forked { .. } => {
+                write!(formatter, ": {}", self.remedy())
+            }
+            _ if self.waiting_for.is_empty() => Ok(()),
+            _ => write!(formatter, ", and waits for {}", self.silent_names()),
         }
-        Ok(())
     }
 }
 

@@ -95,7 +95,7 @@ pub fn bootstrap(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
         return Err(Refusal::Never(format!("{id} holds history, so this venue has begun already")));
     }
     // Evidence from any replica is shown before another's silence.
-    let objections = answers(surveys).filter_map(|(id, survey)| objection(id, survey));
+    let objections = answers(surveys).filter_map(|(id, survey)| objection(id, survey, surveys));
     if let Some(refusal) = objections.max_by_key(|refusal| matches!(refusal, Refusal::Never(_))) {
         return Err(refusal);
     }
@@ -117,12 +117,14 @@ pub fn resume(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
     let whole_count =
         answers(surveys).filter(|(id, survey)| survey.is_whole() && voters.contains(id)).count();
     let Some((id, best)) = best.filter(|_| 2 * whole_count > voters.len()) else {
+        let outage = Outage { kind: OutageKind::EmptyDisks, waiting_for: silent(surveys) };
         return Err(Refusal::NotYet(format!(
-            "{whole_count} of {} run on a whole disk, which is no majority: start more of them, or else run `keelhaul recover`",
-            voters.len()
+            "{whole_count} of {} run on a whole disk, which is no majority: {}",
+            voters.len(),
+            outage.remedy()
         )));
     };
-    objection(id, best).map_or(Ok(()), Err)?;
+    objection(id, best, surveys).map_or(Ok(()), Err)?;
     let unlisted = best.awaited.as_ref().unwrap_or(&voters).iter().filter(|id| !surveys.contains_key(id));
     let decision = Decision::GoOnWithout(silent(surveys).into_iter().chain(unlisted.copied()).collect());
     Ok(answers(surveys).map(|(id, survey)| (id, survey.order(decision.clone()))).collect())
@@ -165,8 +167,10 @@ fn silent(surveys: &Surveys) -> Vec<NodeId> {
     surveys.iter().filter(|(_, survey)| survey.is_none()).map(|(&id, _)| id).collect()
 }
 
-fn objection(id: NodeId, survey: &Survey) -> Option<Refusal> {
+fn objection(id: NodeId, survey: &Survey, surveys: &Surveys) -> Option<Refusal> {
     let outage = survey.objection.as_ref()?;
-    let refusal = if outage.kind == OutageKind::Unwitnessed { Refusal::NotYet } else { Refusal::Never };
-    Some(refusal(format!("{id} {outage}")))
+    Some(match outage.kind {
+        OutageKind::Unwitnessed => Refusal::NotYet(format!("{id} {outage}")),
+        kind => Refusal::Never(format!("{id} {}", Outage { kind, waiting_for: silent(surveys) })),
+    })
 }

@@ -81,12 +81,14 @@ impl Replica {
             Some(recovery) if let Some((peer, index)) = recovery.stranger(&self.member) => {
                 Some(OutageKind::Estranged { peer: self.member.node_of(peer), index: LogIndex(index) }.into())
             }
-            Some(recovery) if recovery.lacks_whole_disks(&self.member) => Some(OutageKind::EmptyDisks.into()),
+            Some(recovery) if recovery.lacks_whole_disks(&self.member) => {
+                Some(self.beside_the_silent(OutageKind::EmptyDisks.into()))
+            }
             Some(recovery)
                 if recovery.may_start_cold(&self.member)
                     && let Some(objection) = self.objection() =>
             {
-                Some(objection)
+                Some(self.beside_the_silent(objection))
             }
             Some(_) => Some(self.lack(OutageKind::Recovering)),
             None => (self.member.now() >= self.had_leader_at + FAILOVER_MAX / 2)
@@ -94,8 +96,20 @@ impl Replica {
         }
     }
 
+    fn silent(&self) -> Peers {
+        self.member.peers().iter().filter(|&peer| !self.has_answered(peer)).collect()
+    }
+
+    /// Any silent peer may hold what this log lacks, even one that it has excused, since the excuse may be old too.
+    fn beside_the_silent(&self, mut outage: Outage) -> Outage {
+        if outage.kind.is_lasting() {
+            outage.waiting_for = self.member.nodes_of(self.silent());
+        }
+        outage
+    }
+
     fn lack(&self, kind: OutageKind) -> Outage {
-        let silent: Peers = self.member.peers().iter().filter(|&peer| !self.has_answered(peer)).collect();
+        let silent = self.silent();
         let roster = self.recovery.as_ref().map_or(self.member.roster, |it| it.roster(&self.member));
         let needed = Some(silent & roster.awaited).filter(|needed| !needed.is_empty());
         Outage { kind, waiting_for: self.member.nodes_of(needed.unwrap_or(silent)) }
