@@ -1,10 +1,10 @@
 //! The part of the state that belongs to no account.
 
-use std::collections::BTreeMap;
-
+use indexmap::IndexMap;
+use itertools::Itertools;
 use keelhaul_clearing::{Asset, AssetId, Date, FeatureLevel, RuleId, Write};
 use keelhaul_rules::Module;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// The date, the feature level, the assets and the rules. Every shard holds all of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -14,7 +14,7 @@ pub struct Catalog {
     feature_level: FeatureLevel,
     /// Only the venue chooses these keys, so an unkeyed hash cannot be flooded.
     assets: FxHashMap<AssetId, Asset>,
-    rules: BTreeMap<RuleId, Module>,
+    rules: IndexMap<RuleId, Module, FxBuildHasher>,
     rules_digest: u64,
 }
 
@@ -59,9 +59,29 @@ impl Catalog {
         assets.into_iter()
     }
 
+    /// The same, from an id on.
+    pub fn assets_from(&self, first: AssetId) -> impl Iterator<Item = (AssetId, &Asset)> {
+        self.assets().skip_while(move |&(asset, _)| asset < first)
+    }
+
+    /// How many assets are listed.
+    pub fn asset_count(&self) -> usize {
+        self.assets.len()
+    }
+
+    /// About how many bytes of memory so many assets take.
+    pub fn memory_for(assets: u64) -> u64 {
+        assets * 250
+    }
+
     /// Every rule, in order of id.
     pub fn rules(&self) -> impl Iterator<Item = (RuleId, &Module)> {
-        self.rules.iter().map(|(&rule, module)| (rule, module))
+        self.rules_from(0).sorted_unstable_by_key(|&(rule, _)| rule)
+    }
+
+    /// The rules after the first `known`, in the order in which this catalog got them.
+    pub fn rules_from(&self, known: usize) -> impl Iterator<Item = (RuleId, &Module)> {
+        self.rules.iter().skip(known).map(|(&rule, module)| (rule, module))
     }
 
     /// A digest of every asset's rule and `cost_max`, which does not depend on the order in which they were set.

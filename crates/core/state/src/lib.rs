@@ -24,4 +24,5 @@ pub use page_table::PREFETCH_BATCH;
 pub use prefetch::prefetch;
 pub use recording::Recording;
 pub use serial::Serial;
+pub use slot::Holder;
 pub use state::State;

@@ -108,6 +108,12 @@ impl PageTable {
         &mut directory[path.page].get_or_insert_default()[path.slot]
     }
 
+    /// Forgets the accounts of one partition.
+    pub fn clear(&mut self, partition: u16) {
+        let directories = self.regions.iter_mut().flatten().flat_map(|region| region.iter_mut().flatten());
+        directories.for_each(|directory| directory[usize::from(partition)] = None);
+    }
+
     /// The open accounts of some partitions, in order of id.
     pub fn open(&self, partitions: std::ops::Range<u16>) -> impl Iterator<Item = (AccountId, &Slot)> {
         let directories = entries(&self.regions, 0)

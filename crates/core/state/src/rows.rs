@@ -66,6 +66,11 @@ impl Rows {
             .map(move |(&place, value)| (RowKey::at(table, place), &**value))
     }
 
+    /// Forgets the rows of one partition.
+    pub fn clear(&mut self, partition: u16) {
+        self.tables.iter_mut().flatten().for_each(|maps| maps[usize::from(partition)].clear());
+    }
+
     pub fn apply(&mut self, Row { key, value }: &Row) {
         let maps =
             self.tables[key.table as usize].get_or_insert_with(|| Box::new([const { RowMap::new() }; _]));

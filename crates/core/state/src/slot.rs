@@ -108,6 +108,44 @@ impl Slot {
     }
 }
 
+/// An open account.
+#[derive(Clone, Copy)]
+pub struct Holder<'a>(pub(crate) &'a Slot);
+
+impl<'a> Holder<'a> {
+    /// Its record.
+    pub fn record(self) -> Account {
+        self.0.record.expect("it is open")
+    }
+
+    /// Whether it has given any authority.
+    pub fn has_authorities(self) -> bool {
+        self.0.has_authorities
+    }
+
+    /// How many balances above 0 it has.
+    pub fn width(self) -> usize {
+        self.0.amounts.iter().filter(|amount| amount.0 > 0).count() + self.0.spill.iter().count()
+    }
+
+    /// Its balances above 0, in order of asset.
+    pub fn balances(self) -> impl Iterator<Item = (AssetId, Amount)> + Clone + use<'a> {
+        self.balances_from(AssetId(0))
+    }
+
+    /// The same, from an asset on.
+    pub fn balances_from(self, first: AssetId) -> impl Iterator<Item = (AssetId, Amount)> + Clone + use<'a> {
+        let mut balances = Vec::new();
+        self.0.list_balances(&mut balances);
+        balances.into_iter().skip_while(move |&(asset, _)| asset < first)
+    }
+
+    /// The highest asset that it holds, up to and including `last`.
+    pub fn last_asset_through(self, last: AssetId) -> Option<AssetId> {
+        self.balances().map(|(asset, _)| asset).take_while(|&asset| asset <= last).last()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;

@@ -1,6 +1,6 @@
 //! One shard of the state, at one point in the sequence.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, PARTITIONS,
@@ -13,7 +13,7 @@ use crate::{
     page_table::{PREFETCH_BATCH, PageTable},
     prefetch::prefetch,
     rows::Rows,
-    slot::Slot,
+    slot::{Holder, Slot},
 };
 
 /// A shard's accounts and rows, and the catalog. To a transaction, accounts outside the shard do not exist.
@@ -106,10 +106,75 @@ impl State {
     }
 
     /// Starts loading a batch of accounts that are about to be read whole.
-    pub(crate) fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
+    pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
         let slots = accounts.filter_map(|account| self.slot(account));
         slots.clone().for_each(|slot| prefetch(slot));
         slots.for_each(|slot| slot.spill().prefetch_size());
+    }
+
+    /// Starts loading the records of about [`PREFETCH_BATCH`] assets.
+    pub fn prefetch_assets(&self, assets: impl Iterator<Item = AssetId>) {
+        assets.filter_map(|asset| self.asset(asset)).for_each(|record| prefetch(record));
+    }
+
+    /// About how many bytes of memory so many accounts and balances take.
+    pub fn memory_for(accounts: u64, balances: u64) -> u64 {
+        accounts * 64 + balances * 10
+    }
+
+    /// Opens an account with balances, which must be above 0 and in order of asset.
+    pub fn load_account(&mut self, account: AccountId, record: Account, balances: &[(AssetId, Amount)]) {
+        self.apply(&Write::Accounts { first: account, count: 1, record });
+        balances.iter().for_each(|&(asset, amount)| self.apply(&Write::Balance { account, asset, amount }));
+    }
+
+    /// Moves one partition into a state of its own, with an empty catalog, so that another thread can write to it.
+    pub fn take_partition(&mut self, partition: u16) -> Self {
+        let mut taken = Self::genesis(Shard { index: partition, count: PARTITIONS });
+        taken.apply_all(self.partition_writes(partition));
+        self.clear(partition);
+        taken
+    }
+
+    /// Replaces the partitions of `other`'s shard with `other`'s. Its catalog is ignored.
+    pub fn adopt(&mut self, other: Self) {
+        for partition in other.shard.partitions() {
+            self.clear(partition);
+            self.apply_all(other.partition_writes(partition));
+        }
+    }
+
+    fn clear(&mut self, partition: u16) {
+        self.accounts.clear(partition);
+        self.authorities.retain(|(account, _), _| account.partition() != partition);
+        self.rows.clear(partition);
+    }
+
+    /// An account, if it is open.
+    pub fn holder(&self, account: AccountId) -> Option<Holder<'_>> {
+        self.slot(account).filter(|slot| slot.record.is_some()).map(Holder)
+    }
+
+    /// A partition's open accounts in order, from an id on, which may be one of any partition.
+    pub fn partition_accounts(
+        &self,
+        partition: u16,
+        from: AccountId,
+    ) -> impl Iterator<Item = (AccountId, Holder<'_>)> {
+        let accounts =
+            self.accounts.open(partition..partition + 1).skip_while(move |&(account, _)| account < from);
+        accounts.map(|(account, slot)| (account, Holder(slot)))
+    }
+
+    /// A partition's rows of one table at these [places](RowKey::place), in order.
+    pub fn partition_rows(
+        &self,
+        partition: u16,
+        table: Table,
+        places: RangeInclusive<u128>,
+    ) -> impl Iterator<Item = (RowKey, &[u8])> {
+        let rows = self.rows.map(table, partition).map(|map| map.range(places));
+        rows.into_iter().flatten().map(move |(&place, value)| (RowKey::at(table, place), &**value))
     }
 
     /// An open account's record, and its balances above 0 in order of asset.
@@ -194,12 +259,8 @@ impl State {
     }
 
     #[inline]
-    pub(crate) fn slot(&self, account: AccountId) -> Option<&Slot> {
+    fn slot(&self, account: AccountId) -> Option<&Slot> {
         self.accounts.slot(account)
-    }
-
-    pub(crate) fn rows(&self) -> &Rows {
-        &self.rows
     }
 
     /// Applies a leg if the payer holds enough, and returns the two balances as it left each.

@@ -10,7 +10,7 @@ use super::{
     list::{self, ListTree, PathStep},
     quad::EMPTY,
 };
-use crate::{State, slot::Slot};
+use crate::{Holder, State};
 
 /// What comes before the balances.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,11 +20,11 @@ struct LeafHeader {
 }
 
 impl LeafHeader {
-    fn of(state: &State, account: AccountId, slot: &Slot) -> Option<Self> {
-        Some(Self {
-            record: slot.record?,
-            authorities: slot.has_authorities.then(|| hash_authorities(state.authorities(account))),
-        })
+    fn of(state: &State, account: AccountId, holder: Holder<'_>) -> Self {
+        Self {
+            record: holder.record(),
+            authorities: holder.has_authorities().then(|| hash_authorities(state.authorities(account))),
+        }
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
@@ -66,9 +66,10 @@ impl LeafHasher {
         account: AccountId,
         tree: impl FnOnce() -> &'a mut ListTree,
     ) -> Hash {
-        let Some(slot) = state.slot(account) else { return EMPTY };
-        let Some(header) = LeafHeader::of(state, account, slot) else { return EMPTY };
-        slot.list_balances(&mut self.balances);
+        let Some(holder) = state.holder(account) else { return EMPTY };
+        let header = LeafHeader::of(state, account, holder);
+        self.balances.clear();
+        self.balances.extend(holder.balances());
         let tree =
             if self.balances.len() > list::BUCKET_ENTRIES_MAX { tree() } else { &mut ListTree::default() };
         self.bytes.clear();
@@ -89,7 +90,7 @@ pub(super) struct LeafProof {
 impl LeafProof {
     /// `None` if the account is not open. `tree` is what is kept for its balances.
     pub fn of(state: &State, account: AccountId, asset: AssetId, tree: Option<&ListTree>) -> Option<Self> {
-        let header = LeafHeader::of(state, account, state.slot(account)?)?;
+        let header = LeafHeader::of(state, account, state.holder(account)?);
         let (_, balances) = state.holdings(account)?;
         let tree = tree.filter(|_| balances.len() > list::BUCKET_ENTRIES_MAX);
         let (bucket, steps) = tree.map_or((&balances[..], Vec::new()), |tree| tree.path(&balances, asset.0));

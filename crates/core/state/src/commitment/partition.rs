@@ -75,7 +75,7 @@ impl PartitionTree {
 
     /// Rehashes while the budget lasts, and says whether nothing is left.
     pub fn update(&mut self, state: &State, budget: &mut usize) -> bool {
-        self.update_groups(state, budget) && self.rows.update(state.rows(), self.number, budget)
+        self.update_groups(state, budget) && self.rows.update(state, self.number, budget)
     }
 
     fn update_groups(&mut self, state: &State, budget: &mut usize) -> bool {

@@ -14,7 +14,7 @@ use super::{
     list::{BUCKET_TAG, SPLIT_TAG},
     quad::EMPTY,
 };
-use crate::rows::{RowMap, Rows};
+use crate::State;
 
 /// The most rows that are hashed whole.
 const BUCKET_ROWS_MAX: usize = 16;
@@ -30,11 +30,16 @@ impl RowTrees {
     }
 
     /// Rehashes buckets while the budget lasts, and says whether none is left.
-    pub fn update(&mut self, rows: &Rows, partition: u16, budget: &mut usize) -> bool {
+    pub fn update(&mut self, state: &State, partition: u16, budget: &mut usize) -> bool {
         Table::ALL.iter().zip(&mut self.tables).all(|(&table, node)| {
             node.is_fresh() || {
-                let map = rows.map(table, partition).expect("what was touched was also written");
-                node.update(map, 0..=u128::MAX, budget, &mut Vec::new())
+                let rows = |places| {
+                    state
+                        .partition_rows(partition, table, places)
+                        .map(|(key, value)| (key.place(), value))
+                        .collect()
+                };
+                node.update(&rows, 0..=u128::MAX, budget, &mut Vec::new())
             }
         })
     }
@@ -104,9 +109,9 @@ impl Node {
     }
 
     /// Brings it up to the rows with these keys, unless the budget of buckets runs out first.
-    fn update(
+    fn update<'a>(
         &mut self,
-        map: &RowMap,
+        rows: &impl Fn(RangeInclusive<u128>) -> Vec<(u128, &'a [u8])>,
         keys: RangeInclusive<u128>,
         budget: &mut usize,
         scratch: &mut Vec<u8>,
@@ -118,7 +123,7 @@ impl Node {
             if !halves
                 .iter_mut()
                 .zip(spans(*pivot))
-                .all(|(half, keys)| half.update(map, keys, budget, scratch))
+                .all(|(half, keys)| half.update(rows, keys, budget, scratch))
             {
                 return false;
             }
@@ -135,7 +140,7 @@ impl Node {
         } else {
             return false;
         }
-        *self = Self::of(&Vec::from_iter(map.range(keys).map(|(&key, value)| (key, &**value))), scratch);
+        *self = Self::of(&rows(keys), scratch);
         true
     }
 
@@ -173,13 +178,19 @@ mod tests {
 
     use super::*;
 
+    type RowMap = std::collections::BTreeMap<u128, Vec<u8>>;
+
+    fn within(map: &RowMap, keys: RangeInclusive<u128>) -> Vec<(u128, &[u8])> {
+        map.range(keys).map(|(&key, value)| (key, &**value)).collect()
+    }
+
     fn from_nothing(map: &RowMap) -> Node {
         Node::of(&Vec::from_iter(map.iter().map(|(&key, value)| (key, &**value))), &mut Vec::new())
     }
 
     fn buckets_rehashed(tree: &mut Node, map: &RowMap) -> usize {
         let mut budget = usize::MAX;
-        assert!(tree.update(map, 0..=u128::MAX, &mut budget, &mut Vec::new()));
+        assert!(tree.update(&|keys| within(map, keys), 0..=u128::MAX, &mut budget, &mut Vec::new()));
         usize::MAX - budget
     }
 
@@ -198,7 +209,7 @@ mod tests {
                 if budget == 3 {
                     buckets_rehashed(&mut tree, &map);
                 }
-                if tree.update(&map, 0..=u128::MAX, &mut budget, &mut Vec::new()) {
+                if tree.update(&|keys| within(&map, keys), 0..=u128::MAX, &mut budget, &mut Vec::new()) {
                     prop_assert_eq!(tree.count, from_nothing(&map).count);
                     prop_assert!(map.is_empty() || tree.hash == from_nothing(&map).hash);
                 }

@@ -3,5 +3,6 @@
 mod commitment;
 mod corners;
 mod level_2;
+mod model;
 mod properties;
 mod vectors;

@@ -1,0 +1,161 @@
+//! What a book costs the engine alone, on one thread: memory, loading, executing, packing, and applying writes.
+//!
+//!     cargo run --release -p keelhaul-engine --example book_costs -- --workload national --accounts 30000000
+//!
+//! It takes any workload's flags. Rules are traced beforehand on a second copy of the state, so the engine only validates
+//! traces, as in a cluster. That doubles the memory needed, unless `--ruled-percent 0` leaves the rules out.
+
+use std::{
+    num::NonZero,
+    time::{Duration, Instant},
+};
+
+use clap::Parser;
+use keelhaul_clearing::{Packed, RuleId, Rules, Seq, Shard, Transaction, View, Write, answer, execute};
+use keelhaul_engine::{Engine, Workers};
+use keelhaul_protocol::speculation::{ReadSet, Trace};
+use keelhaul_rule_engine::Runner;
+use keelhaul_rules::{Arguments, Verdict};
+use keelhaul_state::State;
+use keelhaul_workload::{Params, Workload};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A transaction of the set-up names up to 1,000 accounts, so its steps are short, to let any stall stand out.
+const SETUP_STEP: usize = 32;
+
+#[derive(Parser)]
+struct Flags {
+    #[command(flatten)]
+    params: Params,
+    /// How many transactions follow the set-up
+    #[arg(long, default_value_t = 3_000_000)]
+    txs: usize,
+    /// How many of them make a step and a block
+    #[arg(long, default_value_t = 256)]
+    step: usize,
+}
+
+/// Stands in for the executors.
+struct Tracer {
+    runner: Runner,
+    seq: Seq,
+    traces: Vec<Trace>,
+}
+
+impl<V: View> Rules<V> for Tracer {
+    fn verdict(&mut self, rule: RuleId, &arguments: &Arguments, view: &V) -> Verdict {
+        let (module, mut read_set) = (view.rule(rule).expect("it is installed"), ReadSet::new());
+        let run = self.runner.run(rule.0, module, &arguments, &mut |question| {
+            let answer = answer(view, question);
+            read_set.push((question, answer));
+            Some(answer)
+        });
+        let (seq, module, verdict, cost) = (self.seq, module.hash(), run.verdict, run.cost);
+        self.traces.push(Trace { seq, rule, module, arguments, read_set, verdict, cost });
+        verdict
+    }
+}
+
+struct Rig {
+    engine: Engine,
+    state: State,
+    executed: u64,
+}
+
+#[derive(Default)]
+struct Times {
+    steps: Vec<Duration>,
+    packing: Duration,
+}
+
+impl Rig {
+    fn run(&mut self, transactions: &[Transaction], times: &mut Times) -> Packed<Write> {
+        let mut rest = transactions;
+        while !rest.is_empty() {
+            let began = Instant::now();
+            let done =
+                self.engine.step(&mut self.state, Seq(self.executed + 1), rest, &[], Vec::new()).executed;
+            times.steps.push(began.elapsed());
+            (rest, self.executed) = (&rest[done..], self.executed + done as u64);
+        }
+        let began = Instant::now();
+        let mut step =
+            self.engine.step(&mut self.state, Seq(self.executed + 1), &[], &[transactions.len()], Vec::new());
+        times.packing += began.elapsed();
+        step.packed.pop().expect("one run was asked for").writes
+    }
+
+    fn trace(&mut self, transactions: &[Transaction]) {
+        let mut state = self.state.clone();
+        let mut tracer = Tracer { runner: Runner::new(), seq: Seq(self.executed), traces: Vec::new() };
+        for chunk in transactions.chunks(1000) {
+            for transaction in chunk {
+                tracer.seq.0 += 1;
+                execute(transaction, &mut state, &mut tracer);
+            }
+            self.engine.traces.admit(&tracer.traces.drain(..).collect());
+        }
+    }
+}
+
+impl Times {
+    fn report(mut self, name: &str, transactions: u64) {
+        self.steps.sort_unstable();
+        let executing: Duration = self.steps.iter().sum();
+        let [each, packing] =
+            [executing, self.packing].map(|time| time.as_nanos() / u128::from(transactions));
+        println!(
+            "{name}: {transactions} transactions in {executing:.1?}, {each} ns to execute and {packing} to pack; \
+             the median step {:.0?}, the longest {:.1?}, and {} over 2 ms",
+            self.steps[self.steps.len() / 2],
+            self.steps[self.steps.len() - 1],
+            self.steps.iter().filter(|step| step.as_millis() >= 2).count(),
+        );
+    }
+}
+
+fn mebibytes(field: &str) -> u64 {
+    let totals = std::fs::read_to_string("/proc/self/smaps_rollup").unwrap_or_default();
+    let kibibytes = totals.split_whitespace().skip_while(|&word| word != field).nth(1);
+    kibibytes.and_then(|number| number.parse::<u64>().ok()).unwrap_or(0) >> 10
+}
+
+fn main() {
+    let Flags { params, txs, step } = Flags::parse();
+    // What a rule computes makes no difference to the validation of its trace.
+    let workload = Workload::new(Params { param: params.param.or(Some(1)), ..params });
+    let engine = Engine::new(Workers::threads(NonZero::<usize>::MIN).expect("no thread is started"));
+    let (mut rig, before) =
+        (Rig { engine, state: State::genesis(Shard::WHOLE), executed: 0 }, mebibytes("Rss:"));
+
+    let (mut setup, mut times) = (workload.setup().peekable(), Times::default());
+    while setup.peek().is_some() {
+        rig.run(&Vec::from_iter(setup.by_ref().take(SETUP_STEP)), &mut times);
+    }
+    times.report("set-up", rig.executed);
+    println!(
+        "memory: {} MiB, and {} MiB of huge pages",
+        mebibytes("Rss:") - before,
+        mebibytes("AnonHugePages:")
+    );
+
+    let traffic = Vec::from_iter(workload.traffic().take(txs));
+    if rig.state.catalog().rules_digest() != 0 {
+        rig.trace(&traffic);
+    }
+    let mut times = Times::default();
+    let blocks = Vec::from_iter(traffic.chunks(step).map(|transactions| rig.run(transactions, &mut times)));
+    times.report("traffic", txs as u64);
+
+    let began = Instant::now();
+    blocks.iter().for_each(|writes| rig.state.apply_all(writes.iter()));
+    let (applying, writes) = (began.elapsed(), blocks.iter().map(Packed::len).sum::<usize>());
+    // Any two versions that execute rightly print the same checksum.
+    let checksum = crc32fast::hash(Packed::concat(blocks.iter()).bytes());
+    println!(
+        "writes: {writes} with the checksum {checksum:08x}, {:?} to decode and apply again",
+        applying / writes as u32
+    );
+}
