@@ -590,6 +590,148 @@ func (x *PackedResults) GetReasons() map[uint64]string {
 	return nil
 }
 
+type SubmitEachRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*SubmitRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitEachRequest) Reset() {
+	*x = SubmitEachRequest{}
+	mi := &file_keelhaul_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitEachRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitEachRequest) ProtoMessage() {}
+
+func (x *SubmitEachRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitEachRequest.ProtoReflect.Descriptor instead.
+func (*SubmitEachRequest) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SubmitEachRequest) GetRequests() []*SubmitRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type SubmitEachReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the requests.
+	Answers       []*SubmitOutcome `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitEachReply) Reset() {
+	*x = SubmitEachReply{}
+	mi := &file_keelhaul_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitEachReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitEachReply) ProtoMessage() {}
+
+func (x *SubmitEachReply) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitEachReply.ProtoReflect.Descriptor instead.
+func (*SubmitEachReply) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SubmitEachReply) GetAnswers() []*SubmitOutcome {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// It has exactly one of these.
+type SubmitOutcome struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reply         *SubmitReply           `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitOutcome) Reset() {
+	*x = SubmitOutcome{}
+	mi := &file_keelhaul_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitOutcome) ProtoMessage() {}
+
+func (x *SubmitOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitOutcome.ProtoReflect.Descriptor instead.
+func (*SubmitOutcome) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SubmitOutcome) GetReply() *SubmitReply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *SubmitOutcome) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 type Submissions struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Submissions []*Submission          `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"`
@@ -603,7 +745,7 @@ type Submissions struct {
 
 func (x *Submissions) Reset() {
 	*x = Submissions{}
-	mi := &file_keelhaul_proto_msgTypes[6]
+	mi := &file_keelhaul_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +757,7 @@ func (x *Submissions) String() string {
 func (*Submissions) ProtoMessage() {}
 
 func (x *Submissions) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[6]
+	mi := &file_keelhaul_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +770,7 @@ func (x *Submissions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submissions.ProtoReflect.Descriptor instead.
 func (*Submissions) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{6}
+	return file_keelhaul_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Submissions) GetSubmissions() []*Submission {
@@ -665,7 +807,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_keelhaul_proto_msgTypes[7]
+	mi := &file_keelhaul_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +819,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[7]
+	mi := &file_keelhaul_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +832,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{7}
+	return file_keelhaul_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Submission) GetId() uint64 {
@@ -731,7 +873,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_keelhaul_proto_msgTypes[8]
+	mi := &file_keelhaul_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +885,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[8]
+	mi := &file_keelhaul_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +898,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{8}
+	return file_keelhaul_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Answers) GetAnswers() []*Answer {
@@ -808,7 +950,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_keelhaul_proto_msgTypes[9]
+	mi := &file_keelhaul_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +962,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[9]
+	mi := &file_keelhaul_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +975,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{9}
+	return file_keelhaul_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -898,7 +1040,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_keelhaul_proto_msgTypes[10]
+	mi := &file_keelhaul_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1052,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[10]
+	mi := &file_keelhaul_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1065,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{10}
+	return file_keelhaul_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *QueryRequest) GetAccounts() []uint32 {
@@ -958,7 +1100,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_keelhaul_proto_msgTypes[11]
+	mi := &file_keelhaul_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1112,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[11]
+	mi := &file_keelhaul_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1125,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{11}
+	return file_keelhaul_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QueryReply) GetSeq() uint64 {
@@ -1013,7 +1155,7 @@ type AccountBalances struct {
 
 func (x *AccountBalances) Reset() {
 	*x = AccountBalances{}
-	mi := &file_keelhaul_proto_msgTypes[12]
+	mi := &file_keelhaul_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1167,7 @@ func (x *AccountBalances) String() string {
 func (*AccountBalances) ProtoMessage() {}
 
 func (x *AccountBalances) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[12]
+	mi := &file_keelhaul_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1180,7 @@ func (x *AccountBalances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountBalances.ProtoReflect.Descriptor instead.
 func (*AccountBalances) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{12}
+	return file_keelhaul_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccountBalances) GetAccount() uint32 {
@@ -1072,7 +1214,7 @@ type Amounts struct {
 
 func (x *Amounts) Reset() {
 	*x = Amounts{}
-	mi := &file_keelhaul_proto_msgTypes[13]
+	mi := &file_keelhaul_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1226,7 @@ func (x *Amounts) String() string {
 func (*Amounts) ProtoMessage() {}
 
 func (x *Amounts) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[13]
+	mi := &file_keelhaul_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1239,7 @@ func (x *Amounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amounts.ProtoReflect.Descriptor instead.
 func (*Amounts) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{13}
+	return file_keelhaul_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Amounts) GetAmounts() map[uint32]uint64 {
@@ -1116,7 +1258,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_keelhaul_proto_msgTypes[14]
+	mi := &file_keelhaul_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1270,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[14]
+	mi := &file_keelhaul_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1283,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{14}
+	return file_keelhaul_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamRequest) GetName() string {
@@ -1160,7 +1302,7 @@ type StreamReply struct {
 
 func (x *StreamReply) Reset() {
 	*x = StreamReply{}
-	mi := &file_keelhaul_proto_msgTypes[15]
+	mi := &file_keelhaul_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1314,7 @@ func (x *StreamReply) String() string {
 func (*StreamReply) ProtoMessage() {}
 
 func (x *StreamReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[15]
+	mi := &file_keelhaul_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1327,7 @@ func (x *StreamReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReply.ProtoReflect.Descriptor instead.
 func (*StreamReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{15}
+	return file_keelhaul_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamReply) GetNext() uint64 {
@@ -1205,7 +1347,7 @@ type ReferenceRequest struct {
 
 func (x *ReferenceRequest) Reset() {
 	*x = ReferenceRequest{}
-	mi := &file_keelhaul_proto_msgTypes[16]
+	mi := &file_keelhaul_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1359,7 @@ func (x *ReferenceRequest) String() string {
 func (*ReferenceRequest) ProtoMessage() {}
 
 func (x *ReferenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[16]
+	mi := &file_keelhaul_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1372,7 @@ func (x *ReferenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceRequest.ProtoReflect.Descriptor instead.
 func (*ReferenceRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{16}
+	return file_keelhaul_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReferenceRequest) GetStream() string {
@@ -1256,7 +1398,7 @@ type RequestLookup struct {
 
 func (x *RequestLookup) Reset() {
 	*x = RequestLookup{}
-	mi := &file_keelhaul_proto_msgTypes[17]
+	mi := &file_keelhaul_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1410,7 @@ func (x *RequestLookup) String() string {
 func (*RequestLookup) ProtoMessage() {}
 
 func (x *RequestLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[17]
+	mi := &file_keelhaul_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1423,7 @@ func (x *RequestLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLookup.ProtoReflect.Descriptor instead.
 func (*RequestLookup) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{17}
+	return file_keelhaul_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RequestLookup) GetId() string {
@@ -1300,7 +1442,7 @@ type RequestEntries struct {
 
 func (x *RequestEntries) Reset() {
 	*x = RequestEntries{}
-	mi := &file_keelhaul_proto_msgTypes[18]
+	mi := &file_keelhaul_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1454,7 @@ func (x *RequestEntries) String() string {
 func (*RequestEntries) ProtoMessage() {}
 
 func (x *RequestEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[18]
+	mi := &file_keelhaul_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1467,7 @@ func (x *RequestEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestEntries.ProtoReflect.Descriptor instead.
 func (*RequestEntries) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{18}
+	return file_keelhaul_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RequestEntries) GetEntries() []*LogEntry {
@@ -1352,7 +1494,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_keelhaul_proto_msgTypes[19]
+	mi := &file_keelhaul_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1506,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[19]
+	mi := &file_keelhaul_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1519,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{19}
+	return file_keelhaul_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -1429,7 +1571,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_keelhaul_proto_msgTypes[20]
+	mi := &file_keelhaul_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1583,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[20]
+	mi := &file_keelhaul_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1596,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{20}
+	return file_keelhaul_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FeedRequest) GetFrom() uint64 {
@@ -1491,7 +1633,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_keelhaul_proto_msgTypes[21]
+	mi := &file_keelhaul_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1645,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[21]
+	mi := &file_keelhaul_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1658,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{21}
+	return file_keelhaul_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogReply) GetEntries() []*LogEntry {
@@ -1571,7 +1713,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_keelhaul_proto_msgTypes[22]
+	mi := &file_keelhaul_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1725,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[22]
+	mi := &file_keelhaul_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1738,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{22}
+	return file_keelhaul_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogEntry) GetSeq() uint64 {
@@ -1705,7 +1847,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_keelhaul_proto_msgTypes[23]
+	mi := &file_keelhaul_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1859,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[23]
+	mi := &file_keelhaul_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1872,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{23}
+	return file_keelhaul_proto_rawDescGZIP(), []int{26}
 }
 
 type StatusReply struct {
@@ -1779,7 +1921,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_keelhaul_proto_msgTypes[24]
+	mi := &file_keelhaul_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1933,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[24]
+	mi := &file_keelhaul_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1946,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{24}
+	return file_keelhaul_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StatusReply) GetNodes() []*NodeStatus {
@@ -1962,7 +2104,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_keelhaul_proto_msgTypes[25]
+	mi := &file_keelhaul_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2116,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[25]
+	mi := &file_keelhaul_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2129,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{25}
+	return file_keelhaul_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2064,7 +2206,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_keelhaul_proto_msgTypes[26]
+	mi := &file_keelhaul_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2218,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[26]
+	mi := &file_keelhaul_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2231,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{26}
+	return file_keelhaul_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HotAccount) GetAccount() uint32 {
@@ -2115,7 +2257,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_keelhaul_proto_msgTypes[27]
+	mi := &file_keelhaul_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2269,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[27]
+	mi := &file_keelhaul_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2282,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{27}
+	return file_keelhaul_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransactionRequest) GetSeq() uint64 {
@@ -2163,7 +2305,7 @@ type TransactionReply struct {
 
 func (x *TransactionReply) Reset() {
 	*x = TransactionReply{}
-	mi := &file_keelhaul_proto_msgTypes[28]
+	mi := &file_keelhaul_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2317,7 @@ func (x *TransactionReply) String() string {
 func (*TransactionReply) ProtoMessage() {}
 
 func (x *TransactionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[28]
+	mi := &file_keelhaul_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2330,7 @@ func (x *TransactionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionReply.ProtoReflect.Descriptor instead.
 func (*TransactionReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{28}
+	return file_keelhaul_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TransactionReply) GetEntry() *LogEntry {
@@ -2221,7 +2363,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_keelhaul_proto_msgTypes[29]
+	mi := &file_keelhaul_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2375,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[29]
+	mi := &file_keelhaul_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2388,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{29}
+	return file_keelhaul_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BatchRequest) GetNumber() uint64 {
@@ -2276,7 +2418,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_keelhaul_proto_msgTypes[30]
+	mi := &file_keelhaul_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2430,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[30]
+	mi := &file_keelhaul_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2443,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{30}
+	return file_keelhaul_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -2384,7 +2526,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_keelhaul_proto_msgTypes[31]
+	mi := &file_keelhaul_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2538,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[31]
+	mi := &file_keelhaul_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2551,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{31}
+	return file_keelhaul_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ProofRequest) GetAccount() uint32 {
@@ -2443,7 +2585,7 @@ type ProofReply struct {
 
 func (x *ProofReply) Reset() {
 	*x = ProofReply{}
-	mi := &file_keelhaul_proto_msgTypes[32]
+	mi := &file_keelhaul_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2597,7 @@ func (x *ProofReply) String() string {
 func (*ProofReply) ProtoMessage() {}
 
 func (x *ProofReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[32]
+	mi := &file_keelhaul_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2610,7 @@ func (x *ProofReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofReply.ProtoReflect.Descriptor instead.
 func (*ProofReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{32}
+	return file_keelhaul_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProofReply) GetAccount() uint32 {
@@ -2523,7 +2665,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_keelhaul_proto_msgTypes[33]
+	mi := &file_keelhaul_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2677,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[33]
+	mi := &file_keelhaul_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2690,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{33}
+	return file_keelhaul_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StateRequest) GetCursor() []byte {
@@ -2574,7 +2716,7 @@ type StateReply struct {
 
 func (x *StateReply) Reset() {
 	*x = StateReply{}
-	mi := &file_keelhaul_proto_msgTypes[34]
+	mi := &file_keelhaul_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2728,7 @@ func (x *StateReply) String() string {
 func (*StateReply) ProtoMessage() {}
 
 func (x *StateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[34]
+	mi := &file_keelhaul_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2741,7 @@ func (x *StateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateReply.ProtoReflect.Descriptor instead.
 func (*StateReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{34}
+	return file_keelhaul_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StateReply) GetRestart() bool {
@@ -2653,7 +2795,7 @@ type FileRun struct {
 
 func (x *FileRun) Reset() {
 	*x = FileRun{}
-	mi := &file_keelhaul_proto_msgTypes[35]
+	mi := &file_keelhaul_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2807,7 @@ func (x *FileRun) String() string {
 func (*FileRun) ProtoMessage() {}
 
 func (x *FileRun) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[35]
+	mi := &file_keelhaul_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2820,7 @@ func (x *FileRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRun.ProtoReflect.Descriptor instead.
 func (*FileRun) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{35}
+	return file_keelhaul_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FileRun) GetStream() string {
@@ -2730,7 +2872,7 @@ type FileRunChange struct {
 
 func (x *FileRunChange) Reset() {
 	*x = FileRunChange{}
-	mi := &file_keelhaul_proto_msgTypes[36]
+	mi := &file_keelhaul_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2884,7 @@ func (x *FileRunChange) String() string {
 func (*FileRunChange) ProtoMessage() {}
 
 func (x *FileRunChange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[36]
+	mi := &file_keelhaul_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2897,7 @@ func (x *FileRunChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRunChange.ProtoReflect.Descriptor instead.
 func (*FileRunChange) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{36}
+	return file_keelhaul_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FileRunChange) GetChange() isFileRunChange_Change {
@@ -2824,7 +2966,7 @@ type FileRunRecorded struct {
 
 func (x *FileRunRecorded) Reset() {
 	*x = FileRunRecorded{}
-	mi := &file_keelhaul_proto_msgTypes[37]
+	mi := &file_keelhaul_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2978,7 @@ func (x *FileRunRecorded) String() string {
 func (*FileRunRecorded) ProtoMessage() {}
 
 func (x *FileRunRecorded) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[37]
+	mi := &file_keelhaul_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2991,7 @@ func (x *FileRunRecorded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRunRecorded.ProtoReflect.Descriptor instead.
 func (*FileRunRecorded) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{37}
+	return file_keelhaul_proto_rawDescGZIP(), []int{40}
 }
 
 // A run of the same file, an unfinished one with its path or its first transaction, or a finished one with its first
@@ -2868,7 +3010,7 @@ type EarlierRun struct {
 
 func (x *EarlierRun) Reset() {
 	*x = EarlierRun{}
-	mi := &file_keelhaul_proto_msgTypes[38]
+	mi := &file_keelhaul_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +3022,7 @@ func (x *EarlierRun) String() string {
 func (*EarlierRun) ProtoMessage() {}
 
 func (x *EarlierRun) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[38]
+	mi := &file_keelhaul_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +3035,7 @@ func (x *EarlierRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRun.ProtoReflect.Descriptor instead.
 func (*EarlierRun) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{38}
+	return file_keelhaul_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EarlierRun) GetBroker() uint32 {
@@ -2933,7 +3075,7 @@ type EarlierRuns struct {
 
 func (x *EarlierRuns) Reset() {
 	*x = EarlierRuns{}
-	mi := &file_keelhaul_proto_msgTypes[39]
+	mi := &file_keelhaul_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3087,7 @@ func (x *EarlierRuns) String() string {
 func (*EarlierRuns) ProtoMessage() {}
 
 func (x *EarlierRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[39]
+	mi := &file_keelhaul_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3100,7 @@ func (x *EarlierRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRuns.ProtoReflect.Descriptor instead.
 func (*EarlierRuns) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{39}
+	return file_keelhaul_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EarlierRuns) GetRuns() []*EarlierRun {
@@ -2979,7 +3121,7 @@ type FileVersion struct {
 
 func (x *FileVersion) Reset() {
 	*x = FileVersion{}
-	mi := &file_keelhaul_proto_msgTypes[40]
+	mi := &file_keelhaul_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3133,7 @@ func (x *FileVersion) String() string {
 func (*FileVersion) ProtoMessage() {}
 
 func (x *FileVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[40]
+	mi := &file_keelhaul_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3146,7 @@ func (x *FileVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileVersion.ProtoReflect.Descriptor instead.
 func (*FileVersion) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{40}
+	return file_keelhaul_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FileVersion) GetName() string {
@@ -3033,7 +3175,7 @@ type AppliedFilesRequest struct {
 
 func (x *AppliedFilesRequest) Reset() {
 	*x = AppliedFilesRequest{}
-	mi := &file_keelhaul_proto_msgTypes[41]
+	mi := &file_keelhaul_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3187,7 @@ func (x *AppliedFilesRequest) String() string {
 func (*AppliedFilesRequest) ProtoMessage() {}
 
 func (x *AppliedFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[41]
+	mi := &file_keelhaul_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3200,7 @@ func (x *AppliedFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedFilesRequest.ProtoReflect.Descriptor instead.
 func (*AppliedFilesRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{41}
+	return file_keelhaul_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AppliedFilesRequest) GetFirstBy() uint32 {
@@ -3091,7 +3233,7 @@ type AppliedFile struct {
 
 func (x *AppliedFile) Reset() {
 	*x = AppliedFile{}
-	mi := &file_keelhaul_proto_msgTypes[42]
+	mi := &file_keelhaul_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3245,7 @@ func (x *AppliedFile) String() string {
 func (*AppliedFile) ProtoMessage() {}
 
 func (x *AppliedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[42]
+	mi := &file_keelhaul_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3258,7 @@ func (x *AppliedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedFile.ProtoReflect.Descriptor instead.
 func (*AppliedFile) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{42}
+	return file_keelhaul_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AppliedFile) GetBroker() uint32 {
@@ -3160,7 +3302,7 @@ type AppliedFiles struct {
 
 func (x *AppliedFiles) Reset() {
 	*x = AppliedFiles{}
-	mi := &file_keelhaul_proto_msgTypes[43]
+	mi := &file_keelhaul_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3314,7 @@ func (x *AppliedFiles) String() string {
 func (*AppliedFiles) ProtoMessage() {}
 
 func (x *AppliedFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[43]
+	mi := &file_keelhaul_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3327,7 @@ func (x *AppliedFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedFiles.ProtoReflect.Descriptor instead.
 func (*AppliedFiles) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{43}
+	return file_keelhaul_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AppliedFiles) GetFiles() []*AppliedFile {
@@ -3224,7 +3366,7 @@ type AddKeyRequest struct {
 
 func (x *AddKeyRequest) Reset() {
 	*x = AddKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[44]
+	mi := &file_keelhaul_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3378,7 @@ func (x *AddKeyRequest) String() string {
 func (*AddKeyRequest) ProtoMessage() {}
 
 func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[44]
+	mi := &file_keelhaul_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3391,7 @@ func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddKeyRequest.ProtoReflect.Descriptor instead.
 func (*AddKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{44}
+	return file_keelhaul_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AddKeyRequest) GetBroker() uint32 {
@@ -3289,7 +3431,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[45]
+	mi := &file_keelhaul_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3443,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[45]
+	mi := &file_keelhaul_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3456,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{45}
+	return file_keelhaul_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RevokeKeyRequest) GetId() string {
@@ -3332,7 +3474,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_keelhaul_proto_msgTypes[46]
+	mi := &file_keelhaul_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3486,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[46]
+	mi := &file_keelhaul_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3499,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{46}
+	return file_keelhaul_proto_rawDescGZIP(), []int{49}
 }
 
 type ListKeysReply struct {
@@ -3374,7 +3516,7 @@ type ListKeysReply struct {
 
 func (x *ListKeysReply) Reset() {
 	*x = ListKeysReply{}
-	mi := &file_keelhaul_proto_msgTypes[47]
+	mi := &file_keelhaul_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3528,7 @@ func (x *ListKeysReply) String() string {
 func (*ListKeysReply) ProtoMessage() {}
 
 func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[47]
+	mi := &file_keelhaul_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3541,7 @@ func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysReply.ProtoReflect.Descriptor instead.
 func (*ListKeysReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{47}
+	return file_keelhaul_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListKeysReply) GetKeys() []*Key {
@@ -3433,7 +3575,7 @@ type RenewKeyRequest struct {
 
 func (x *RenewKeyRequest) Reset() {
 	*x = RenewKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[48]
+	mi := &file_keelhaul_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3587,7 @@ func (x *RenewKeyRequest) String() string {
 func (*RenewKeyRequest) ProtoMessage() {}
 
 func (x *RenewKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[48]
+	mi := &file_keelhaul_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3600,7 @@ func (x *RenewKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewKeyRequest.ProtoReflect.Descriptor instead.
 func (*RenewKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{48}
+	return file_keelhaul_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RenewKeyRequest) GetGeneration() string {
@@ -3478,7 +3620,7 @@ type ApproveKeysRequest struct {
 
 func (x *ApproveKeysRequest) Reset() {
 	*x = ApproveKeysRequest{}
-	mi := &file_keelhaul_proto_msgTypes[49]
+	mi := &file_keelhaul_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +3632,7 @@ func (x *ApproveKeysRequest) String() string {
 func (*ApproveKeysRequest) ProtoMessage() {}
 
 func (x *ApproveKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[49]
+	mi := &file_keelhaul_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +3645,7 @@ func (x *ApproveKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveKeysRequest.ProtoReflect.Descriptor instead.
 func (*ApproveKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{49}
+	return file_keelhaul_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ApproveKeysRequest) GetGeneration() string {
@@ -3529,7 +3671,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_keelhaul_proto_msgTypes[50]
+	mi := &file_keelhaul_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3683,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[50]
+	mi := &file_keelhaul_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3696,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{50}
+	return file_keelhaul_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Key) GetId() string {
@@ -3667,7 +3809,14 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\areasons\x18\x04 \x03(\v2'.keelhaul.v1.PackedResults.ReasonsEntryR\areasons\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"u\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +
+	"\x11SubmitEachRequest\x126\n" +
+	"\brequests\x18\x01 \x03(\v2\x1a.keelhaul.v1.SubmitRequestR\brequests\"G\n" +
+	"\x0fSubmitEachReply\x124\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1a.keelhaul.v1.SubmitOutcomeR\aanswers\"i\n" +
+	"\rSubmitOutcome\x12.\n" +
+	"\x05reply\x18\x01 \x01(\v2\x18.keelhaul.v1.SubmitReplyR\x05reply\x12(\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.keelhaul.v1.ErrorR\x05error\"u\n" +
 	"\vSubmissions\x129\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x17.keelhaul.v1.SubmissionR\vsubmissions\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x17\n" +
@@ -3934,9 +4083,11 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\aexpires\x18\x05 \x01(\tH\x01R\aexpires\x88\x01\x01B\x06\n" +
 	"\x04_keyB\n" +
 	"\n" +
-	"\b_expires2\xd9\x0f\n" +
+	"\b_expires2\xa5\x10\n" +
 	"\bKeelhaul\x12>\n" +
-	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12=\n" +
+	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12J\n" +
+	"\n" +
+	"SubmitEach\x12\x1e.keelhaul.v1.SubmitEachRequest\x1a\x1c.keelhaul.v1.SubmitEachReply\x12=\n" +
 	"\aSession\x12\x18.keelhaul.v1.Submissions\x1a\x14.keelhaul.v1.Answers(\x010\x01\x12;\n" +
 	"\x05Query\x12\x19.keelhaul.v1.QueryRequest\x1a\x17.keelhaul.v1.QueryReply\x12A\n" +
 	"\tGetStream\x12\x1a.keelhaul.v1.StreamRequest\x1a\x18.keelhaul.v1.StreamReply\x128\n" +
@@ -3982,7 +4133,7 @@ func file_keelhaul_proto_rawDescGZIP() []byte {
 	return file_keelhaul_proto_rawDescData
 }
 
-var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_keelhaul_proto_goTypes = []any{
 	(*Error)(nil),               // 0: keelhaul.v1.Error
 	(*SubmitRequest)(nil),       // 1: keelhaul.v1.SubmitRequest
@@ -3990,170 +4141,179 @@ var file_keelhaul_proto_goTypes = []any{
 	(*RequestTiming)(nil),       // 3: keelhaul.v1.RequestTiming
 	(*TransactionResult)(nil),   // 4: keelhaul.v1.TransactionResult
 	(*PackedResults)(nil),       // 5: keelhaul.v1.PackedResults
-	(*Submissions)(nil),         // 6: keelhaul.v1.Submissions
-	(*Submission)(nil),          // 7: keelhaul.v1.Submission
-	(*Answers)(nil),             // 8: keelhaul.v1.Answers
-	(*Answer)(nil),              // 9: keelhaul.v1.Answer
-	(*QueryRequest)(nil),        // 10: keelhaul.v1.QueryRequest
-	(*QueryReply)(nil),          // 11: keelhaul.v1.QueryReply
-	(*AccountBalances)(nil),     // 12: keelhaul.v1.AccountBalances
-	(*Amounts)(nil),             // 13: keelhaul.v1.Amounts
-	(*StreamRequest)(nil),       // 14: keelhaul.v1.StreamRequest
-	(*StreamReply)(nil),         // 15: keelhaul.v1.StreamReply
-	(*ReferenceRequest)(nil),    // 16: keelhaul.v1.ReferenceRequest
-	(*RequestLookup)(nil),       // 17: keelhaul.v1.RequestLookup
-	(*RequestEntries)(nil),      // 18: keelhaul.v1.RequestEntries
-	(*LogRequest)(nil),          // 19: keelhaul.v1.LogRequest
-	(*FeedRequest)(nil),         // 20: keelhaul.v1.FeedRequest
-	(*LogReply)(nil),            // 21: keelhaul.v1.LogReply
-	(*LogEntry)(nil),            // 22: keelhaul.v1.LogEntry
-	(*StatusRequest)(nil),       // 23: keelhaul.v1.StatusRequest
-	(*StatusReply)(nil),         // 24: keelhaul.v1.StatusReply
-	(*NodeStatus)(nil),          // 25: keelhaul.v1.NodeStatus
-	(*HotAccount)(nil),          // 26: keelhaul.v1.HotAccount
-	(*TransactionRequest)(nil),  // 27: keelhaul.v1.TransactionRequest
-	(*TransactionReply)(nil),    // 28: keelhaul.v1.TransactionReply
-	(*BatchRequest)(nil),        // 29: keelhaul.v1.BatchRequest
-	(*Batch)(nil),               // 30: keelhaul.v1.Batch
-	(*ProofRequest)(nil),        // 31: keelhaul.v1.ProofRequest
-	(*ProofReply)(nil),          // 32: keelhaul.v1.ProofReply
-	(*StateRequest)(nil),        // 33: keelhaul.v1.StateRequest
-	(*StateReply)(nil),          // 34: keelhaul.v1.StateReply
-	(*FileRun)(nil),             // 35: keelhaul.v1.FileRun
-	(*FileRunChange)(nil),       // 36: keelhaul.v1.FileRunChange
-	(*FileRunRecorded)(nil),     // 37: keelhaul.v1.FileRunRecorded
-	(*EarlierRun)(nil),          // 38: keelhaul.v1.EarlierRun
-	(*EarlierRuns)(nil),         // 39: keelhaul.v1.EarlierRuns
-	(*FileVersion)(nil),         // 40: keelhaul.v1.FileVersion
-	(*AppliedFilesRequest)(nil), // 41: keelhaul.v1.AppliedFilesRequest
-	(*AppliedFile)(nil),         // 42: keelhaul.v1.AppliedFile
-	(*AppliedFiles)(nil),        // 43: keelhaul.v1.AppliedFiles
-	(*AddKeyRequest)(nil),       // 44: keelhaul.v1.AddKeyRequest
-	(*RevokeKeyRequest)(nil),    // 45: keelhaul.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),     // 46: keelhaul.v1.ListKeysRequest
-	(*ListKeysReply)(nil),       // 47: keelhaul.v1.ListKeysReply
-	(*RenewKeyRequest)(nil),     // 48: keelhaul.v1.RenewKeyRequest
-	(*ApproveKeysRequest)(nil),  // 49: keelhaul.v1.ApproveKeysRequest
-	(*Key)(nil),                 // 50: keelhaul.v1.Key
-	nil,                         // 51: keelhaul.v1.PackedResults.ReasonsEntry
-	nil,                         // 52: keelhaul.v1.AccountBalances.BalancesEntry
-	nil,                         // 53: keelhaul.v1.Amounts.AmountsEntry
-	nil,                         // 54: keelhaul.v1.NodeStatus.MetricsEntry
-	(*Transaction)(nil),         // 55: keelhaul.v1.Transaction
-	(*Legs)(nil),                // 56: keelhaul.v1.Legs
-	(*Leg)(nil),                 // 57: keelhaul.v1.Leg
-	(*StatementRequest)(nil),    // 58: keelhaul.v1.StatementRequest
-	(*AccountRequest)(nil),      // 59: keelhaul.v1.AccountRequest
-	(*AssetRequest)(nil),        // 60: keelhaul.v1.AssetRequest
-	(*AssetsRequest)(nil),       // 61: keelhaul.v1.AssetsRequest
-	(*InstructionsRequest)(nil), // 62: keelhaul.v1.InstructionsRequest
-	(*InstructionRequest)(nil),  // 63: keelhaul.v1.InstructionRequest
-	(*AccountItemsRequest)(nil), // 64: keelhaul.v1.AccountItemsRequest
-	(*Statement)(nil),           // 65: keelhaul.v1.Statement
-	(*AccountRecord)(nil),       // 66: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),         // 67: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),         // 68: keelhaul.v1.AssetsReply
-	(*InstructionsReply)(nil),   // 69: keelhaul.v1.InstructionsReply
-	(*InstructionRecord)(nil),   // 70: keelhaul.v1.InstructionRecord
-	(*ReservationsReply)(nil),   // 71: keelhaul.v1.ReservationsReply
-	(*OrdersReply)(nil),         // 72: keelhaul.v1.OrdersReply
+	(*SubmitEachRequest)(nil),   // 6: keelhaul.v1.SubmitEachRequest
+	(*SubmitEachReply)(nil),     // 7: keelhaul.v1.SubmitEachReply
+	(*SubmitOutcome)(nil),       // 8: keelhaul.v1.SubmitOutcome
+	(*Submissions)(nil),         // 9: keelhaul.v1.Submissions
+	(*Submission)(nil),          // 10: keelhaul.v1.Submission
+	(*Answers)(nil),             // 11: keelhaul.v1.Answers
+	(*Answer)(nil),              // 12: keelhaul.v1.Answer
+	(*QueryRequest)(nil),        // 13: keelhaul.v1.QueryRequest
+	(*QueryReply)(nil),          // 14: keelhaul.v1.QueryReply
+	(*AccountBalances)(nil),     // 15: keelhaul.v1.AccountBalances
+	(*Amounts)(nil),             // 16: keelhaul.v1.Amounts
+	(*StreamRequest)(nil),       // 17: keelhaul.v1.StreamRequest
+	(*StreamReply)(nil),         // 18: keelhaul.v1.StreamReply
+	(*ReferenceRequest)(nil),    // 19: keelhaul.v1.ReferenceRequest
+	(*RequestLookup)(nil),       // 20: keelhaul.v1.RequestLookup
+	(*RequestEntries)(nil),      // 21: keelhaul.v1.RequestEntries
+	(*LogRequest)(nil),          // 22: keelhaul.v1.LogRequest
+	(*FeedRequest)(nil),         // 23: keelhaul.v1.FeedRequest
+	(*LogReply)(nil),            // 24: keelhaul.v1.LogReply
+	(*LogEntry)(nil),            // 25: keelhaul.v1.LogEntry
+	(*StatusRequest)(nil),       // 26: keelhaul.v1.StatusRequest
+	(*StatusReply)(nil),         // 27: keelhaul.v1.StatusReply
+	(*NodeStatus)(nil),          // 28: keelhaul.v1.NodeStatus
+	(*HotAccount)(nil),          // 29: keelhaul.v1.HotAccount
+	(*TransactionRequest)(nil),  // 30: keelhaul.v1.TransactionRequest
+	(*TransactionReply)(nil),    // 31: keelhaul.v1.TransactionReply
+	(*BatchRequest)(nil),        // 32: keelhaul.v1.BatchRequest
+	(*Batch)(nil),               // 33: keelhaul.v1.Batch
+	(*ProofRequest)(nil),        // 34: keelhaul.v1.ProofRequest
+	(*ProofReply)(nil),          // 35: keelhaul.v1.ProofReply
+	(*StateRequest)(nil),        // 36: keelhaul.v1.StateRequest
+	(*StateReply)(nil),          // 37: keelhaul.v1.StateReply
+	(*FileRun)(nil),             // 38: keelhaul.v1.FileRun
+	(*FileRunChange)(nil),       // 39: keelhaul.v1.FileRunChange
+	(*FileRunRecorded)(nil),     // 40: keelhaul.v1.FileRunRecorded
+	(*EarlierRun)(nil),          // 41: keelhaul.v1.EarlierRun
+	(*EarlierRuns)(nil),         // 42: keelhaul.v1.EarlierRuns
+	(*FileVersion)(nil),         // 43: keelhaul.v1.FileVersion
+	(*AppliedFilesRequest)(nil), // 44: keelhaul.v1.AppliedFilesRequest
+	(*AppliedFile)(nil),         // 45: keelhaul.v1.AppliedFile
+	(*AppliedFiles)(nil),        // 46: keelhaul.v1.AppliedFiles
+	(*AddKeyRequest)(nil),       // 47: keelhaul.v1.AddKeyRequest
+	(*RevokeKeyRequest)(nil),    // 48: keelhaul.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),     // 49: keelhaul.v1.ListKeysRequest
+	(*ListKeysReply)(nil),       // 50: keelhaul.v1.ListKeysReply
+	(*RenewKeyRequest)(nil),     // 51: keelhaul.v1.RenewKeyRequest
+	(*ApproveKeysRequest)(nil),  // 52: keelhaul.v1.ApproveKeysRequest
+	(*Key)(nil),                 // 53: keelhaul.v1.Key
+	nil,                         // 54: keelhaul.v1.PackedResults.ReasonsEntry
+	nil,                         // 55: keelhaul.v1.AccountBalances.BalancesEntry
+	nil,                         // 56: keelhaul.v1.Amounts.AmountsEntry
+	nil,                         // 57: keelhaul.v1.NodeStatus.MetricsEntry
+	(*Transaction)(nil),         // 58: keelhaul.v1.Transaction
+	(*Legs)(nil),                // 59: keelhaul.v1.Legs
+	(*Leg)(nil),                 // 60: keelhaul.v1.Leg
+	(*StatementRequest)(nil),    // 61: keelhaul.v1.StatementRequest
+	(*AccountRequest)(nil),      // 62: keelhaul.v1.AccountRequest
+	(*AssetRequest)(nil),        // 63: keelhaul.v1.AssetRequest
+	(*AssetsRequest)(nil),       // 64: keelhaul.v1.AssetsRequest
+	(*InstructionsRequest)(nil), // 65: keelhaul.v1.InstructionsRequest
+	(*InstructionRequest)(nil),  // 66: keelhaul.v1.InstructionRequest
+	(*AccountItemsRequest)(nil), // 67: keelhaul.v1.AccountItemsRequest
+	(*Statement)(nil),           // 68: keelhaul.v1.Statement
+	(*AccountRecord)(nil),       // 69: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),         // 70: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),         // 71: keelhaul.v1.AssetsReply
+	(*InstructionsReply)(nil),   // 72: keelhaul.v1.InstructionsReply
+	(*InstructionRecord)(nil),   // 73: keelhaul.v1.InstructionRecord
+	(*ReservationsReply)(nil),   // 74: keelhaul.v1.ReservationsReply
+	(*OrdersReply)(nil),         // 75: keelhaul.v1.OrdersReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
-	55, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
+	58, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
 	4,  // 1: keelhaul.v1.SubmitReply.results:type_name -> keelhaul.v1.TransactionResult
 	5,  // 2: keelhaul.v1.SubmitReply.packed:type_name -> keelhaul.v1.PackedResults
 	3,  // 3: keelhaul.v1.SubmitReply.timing:type_name -> keelhaul.v1.RequestTiming
-	56, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
-	51, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
-	7,  // 6: keelhaul.v1.Submissions.submissions:type_name -> keelhaul.v1.Submission
-	1,  // 7: keelhaul.v1.Submission.request:type_name -> keelhaul.v1.SubmitRequest
-	9,  // 8: keelhaul.v1.Answers.answers:type_name -> keelhaul.v1.Answer
-	2,  // 9: keelhaul.v1.Answer.reply:type_name -> keelhaul.v1.SubmitReply
-	0,  // 10: keelhaul.v1.Answer.error:type_name -> keelhaul.v1.Error
-	12, // 11: keelhaul.v1.QueryReply.accounts:type_name -> keelhaul.v1.AccountBalances
-	52, // 12: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
-	13, // 13: keelhaul.v1.AccountBalances.reserved:type_name -> keelhaul.v1.Amounts
-	53, // 14: keelhaul.v1.Amounts.amounts:type_name -> keelhaul.v1.Amounts.AmountsEntry
-	22, // 15: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
-	22, // 16: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
-	55, // 17: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
-	57, // 18: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
-	25, // 19: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
-	30, // 20: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
-	26, // 21: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
-	54, // 22: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
-	22, // 23: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
-	30, // 24: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
-	35, // 25: keelhaul.v1.FileRunChange.begin:type_name -> keelhaul.v1.FileRun
-	35, // 26: keelhaul.v1.FileRunChange.finish:type_name -> keelhaul.v1.FileRun
-	38, // 27: keelhaul.v1.EarlierRuns.runs:type_name -> keelhaul.v1.EarlierRun
-	40, // 28: keelhaul.v1.AppliedFilesRequest.files:type_name -> keelhaul.v1.FileVersion
-	42, // 29: keelhaul.v1.AppliedFiles.files:type_name -> keelhaul.v1.AppliedFile
-	50, // 30: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
-	50, // 31: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
-	1,  // 32: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
-	6,  // 33: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
-	10, // 34: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
-	14, // 35: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
-	19, // 36: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
-	16, // 37: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
-	17, // 38: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
-	20, // 39: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
-	58, // 40: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
-	59, // 41: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
-	60, // 42: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
-	61, // 43: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
-	62, // 44: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
-	63, // 45: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
-	64, // 46: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
-	64, // 47: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
-	23, // 48: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	27, // 49: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	29, // 50: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	31, // 51: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	33, // 52: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	35, // 53: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
-	36, // 54: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
-	41, // 55: keelhaul.v1.Keelhaul.FindAppliedFiles:input_type -> keelhaul.v1.AppliedFilesRequest
-	44, // 56: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	45, // 57: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	46, // 58: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	48, // 59: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
-	49, // 60: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
-	2,  // 61: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	8,  // 62: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	11, // 63: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	15, // 64: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	21, // 65: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	22, // 66: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	18, // 67: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	21, // 68: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	65, // 69: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	66, // 70: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	67, // 71: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	68, // 72: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	69, // 73: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
-	70, // 74: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
-	71, // 75: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
-	72, // 76: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
-	24, // 77: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	28, // 78: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	30, // 79: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	32, // 80: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	34, // 81: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	39, // 82: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
-	37, // 83: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
-	43, // 84: keelhaul.v1.Keelhaul.FindAppliedFiles:output_type -> keelhaul.v1.AppliedFiles
-	50, // 85: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	50, // 86: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	47, // 87: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	50, // 88: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
-	47, // 89: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
-	61, // [61:90] is the sub-list for method output_type
-	32, // [32:61] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	59, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
+	54, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
+	1,  // 6: keelhaul.v1.SubmitEachRequest.requests:type_name -> keelhaul.v1.SubmitRequest
+	8,  // 7: keelhaul.v1.SubmitEachReply.answers:type_name -> keelhaul.v1.SubmitOutcome
+	2,  // 8: keelhaul.v1.SubmitOutcome.reply:type_name -> keelhaul.v1.SubmitReply
+	0,  // 9: keelhaul.v1.SubmitOutcome.error:type_name -> keelhaul.v1.Error
+	10, // 10: keelhaul.v1.Submissions.submissions:type_name -> keelhaul.v1.Submission
+	1,  // 11: keelhaul.v1.Submission.request:type_name -> keelhaul.v1.SubmitRequest
+	12, // 12: keelhaul.v1.Answers.answers:type_name -> keelhaul.v1.Answer
+	2,  // 13: keelhaul.v1.Answer.reply:type_name -> keelhaul.v1.SubmitReply
+	0,  // 14: keelhaul.v1.Answer.error:type_name -> keelhaul.v1.Error
+	15, // 15: keelhaul.v1.QueryReply.accounts:type_name -> keelhaul.v1.AccountBalances
+	55, // 16: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
+	16, // 17: keelhaul.v1.AccountBalances.reserved:type_name -> keelhaul.v1.Amounts
+	56, // 18: keelhaul.v1.Amounts.amounts:type_name -> keelhaul.v1.Amounts.AmountsEntry
+	25, // 19: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
+	25, // 20: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
+	58, // 21: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
+	60, // 22: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
+	28, // 23: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
+	33, // 24: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
+	29, // 25: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
+	57, // 26: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
+	25, // 27: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
+	33, // 28: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
+	38, // 29: keelhaul.v1.FileRunChange.begin:type_name -> keelhaul.v1.FileRun
+	38, // 30: keelhaul.v1.FileRunChange.finish:type_name -> keelhaul.v1.FileRun
+	41, // 31: keelhaul.v1.EarlierRuns.runs:type_name -> keelhaul.v1.EarlierRun
+	43, // 32: keelhaul.v1.AppliedFilesRequest.files:type_name -> keelhaul.v1.FileVersion
+	45, // 33: keelhaul.v1.AppliedFiles.files:type_name -> keelhaul.v1.AppliedFile
+	53, // 34: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
+	53, // 35: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
+	1,  // 36: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
+	6,  // 37: keelhaul.v1.Keelhaul.SubmitEach:input_type -> keelhaul.v1.SubmitEachRequest
+	9,  // 38: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
+	13, // 39: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
+	17, // 40: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
+	22, // 41: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
+	19, // 42: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
+	20, // 43: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
+	23, // 44: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
+	61, // 45: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
+	62, // 46: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
+	63, // 47: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
+	64, // 48: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
+	65, // 49: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
+	66, // 50: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
+	67, // 51: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
+	67, // 52: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
+	26, // 53: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	30, // 54: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	32, // 55: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	34, // 56: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	36, // 57: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	38, // 58: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
+	39, // 59: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
+	44, // 60: keelhaul.v1.Keelhaul.FindAppliedFiles:input_type -> keelhaul.v1.AppliedFilesRequest
+	47, // 61: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	48, // 62: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	49, // 63: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	51, // 64: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
+	52, // 65: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
+	2,  // 66: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	7,  // 67: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
+	11, // 68: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	14, // 69: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	18, // 70: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	24, // 71: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	25, // 72: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	21, // 73: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	24, // 74: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	68, // 75: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	69, // 76: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	70, // 77: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	71, // 78: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	72, // 79: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
+	73, // 80: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
+	74, // 81: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
+	75, // 82: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
+	27, // 83: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	31, // 84: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	33, // 85: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	35, // 86: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	37, // 87: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	42, // 88: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
+	40, // 89: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
+	46, // 90: keelhaul.v1.Keelhaul.FindAppliedFiles:output_type -> keelhaul.v1.AppliedFiles
+	53, // 91: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	53, // 92: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	50, // 93: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	53, // 94: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
+	50, // 95: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
+	66, // [66:96] is the sub-list for method output_type
+	36, // [36:66] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_proto_init() }
@@ -4168,35 +4328,35 @@ func file_keelhaul_proto_init() {
 	file_keelhaul_proto_msgTypes[1].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[2].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[4].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[8].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[9].OneofWrappers = []any{
+	file_keelhaul_proto_msgTypes[11].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[12].OneofWrappers = []any{
 		(*Answer_Reply)(nil),
 		(*Answer_Error)(nil),
 	}
-	file_keelhaul_proto_msgTypes[10].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[12].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[19].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[20].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[21].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[13].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[15].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[22].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[23].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[24].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[25].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[27].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[28].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[34].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[36].OneofWrappers = []any{
+	file_keelhaul_proto_msgTypes[31].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[37].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[39].OneofWrappers = []any{
 		(*FileRunChange_Begin)(nil),
 		(*FileRunChange_Finish)(nil),
 		(*FileRunChange_Abandon)(nil),
 	}
-	file_keelhaul_proto_msgTypes[44].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[50].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[47].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_proto_rawDesc), len(file_keelhaul_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Keelhaul_Submit_FullMethodName           = "/keelhaul.v1.Keelhaul/Submit"
+	Keelhaul_SubmitEach_FullMethodName       = "/keelhaul.v1.Keelhaul/SubmitEach"
 	Keelhaul_Session_FullMethodName          = "/keelhaul.v1.Keelhaul/Session"
 	Keelhaul_Query_FullMethodName            = "/keelhaul.v1.Keelhaul/Query"
 	Keelhaul_GetStream_FullMethodName        = "/keelhaul.v1.Keelhaul/GetStream"
@@ -61,6 +62,9 @@ const (
 type KeelhaulClient interface {
 	// Sequences transactions, all or none, and answers with their durable results.
 	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitReply, error)
+	// Up to 1,000 independent requests. Each is checked, admitted and answered as if it were a call of its own. If the
+	// call itself is refused, none of them was taken.
+	SubmitEach(ctx context.Context, in *SubmitEachRequest, opts ...grpc.CallOption) (*SubmitEachReply, error)
 	// Many submissions on one stream. They are admitted in the order sent, and answered as they finish.
 	Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Submissions, Answers], error)
 	// The balances of some accounts, all at one point of the sequence.
@@ -132,6 +136,16 @@ func (c *keelhaulClient) Submit(ctx context.Context, in *SubmitRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SubmitReply)
 	err := c.cc.Invoke(ctx, Keelhaul_Submit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keelhaulClient) SubmitEach(ctx context.Context, in *SubmitEachRequest, opts ...grpc.CallOption) (*SubmitEachReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SubmitEachReply)
+	err := c.cc.Invoke(ctx, Keelhaul_SubmitEach_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -440,6 +454,9 @@ func (c *keelhaulClient) ApproveKeys(ctx context.Context, in *ApproveKeysRequest
 type KeelhaulServer interface {
 	// Sequences transactions, all or none, and answers with their durable results.
 	Submit(context.Context, *SubmitRequest) (*SubmitReply, error)
+	// Up to 1,000 independent requests. Each is checked, admitted and answered as if it were a call of its own. If the
+	// call itself is refused, none of them was taken.
+	SubmitEach(context.Context, *SubmitEachRequest) (*SubmitEachReply, error)
 	// Many submissions on one stream. They are admitted in the order sent, and answered as they finish.
 	Session(grpc.BidiStreamingServer[Submissions, Answers]) error
 	// The balances of some accounts, all at one point of the sequence.
@@ -509,6 +526,9 @@ type UnimplementedKeelhaulServer struct{}
 
 func (UnimplementedKeelhaulServer) Submit(context.Context, *SubmitRequest) (*SubmitReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Submit not implemented")
+}
+func (UnimplementedKeelhaulServer) SubmitEach(context.Context, *SubmitEachRequest) (*SubmitEachReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method SubmitEach not implemented")
 }
 func (UnimplementedKeelhaulServer) Session(grpc.BidiStreamingServer[Submissions, Answers]) error {
 	return status.Error(codes.Unimplemented, "method Session not implemented")
@@ -629,6 +649,24 @@ func _Keelhaul_Submit_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KeelhaulServer).Submit(ctx, req.(*SubmitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_SubmitEach_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SubmitEachRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).SubmitEach(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_SubmitEach_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).SubmitEach(ctx, req.(*SubmitEachRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1129,6 +1167,10 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Submit",
 			Handler:    _Keelhaul_Submit_Handler,
+		},
+		{
+			MethodName: "SubmitEach",
+			Handler:    _Keelhaul_SubmitEach_Handler,
 		},
 		{
 			MethodName: "Query",

@@ -41,10 +41,11 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     AssetRecord.cycle InstructionsReply.next InstructionRecord.waiting_for ReservationsReply.next
     ReservationRecord.until OrdersReply.next
     TransactionResult.reason LogEntry.reason SubmitReply.warning LogReply.caught_up Error.final
-    LogEntry.id Error.generation
+    LogEntry.id Error.generation SubmitOutcome.reply SubmitOutcome.error
     Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
 
-const FIELDS: [(&str, &str); 11] = [
+const FIELDS: [(&str, &str); 12] = [
+    ("SubmitOutcome.reply SubmitOutcome.error", "#[schema(nullable = false)]"),
     (
         OPTIONAL_DECIMALS,
         r#"#[serde(serialize_with = "crate::json::optional_decimal", skip_serializing_if = "Option::is_none")]

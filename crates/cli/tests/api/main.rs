@@ -21,6 +21,7 @@ mod refusals;
 mod rules;
 mod stopping;
 mod submit;
+mod submit_each;
 
 use std::{
     path::Path,

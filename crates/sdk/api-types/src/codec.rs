@@ -11,7 +11,7 @@ use prost::{
     encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
 };
 
-use crate::{Submission, Submissions, SubmitRequest, Transaction};
+use crate::{Submission, Submissions, SubmitEachRequest, SubmitRequest, Transaction};
 
 /// The largest request has for each transaction a group and its 16 members. This leaves a little over.
 const PARTS_MAX: usize = 20 * REQUEST_TRANSACTIONS_MAX;
@@ -27,6 +27,7 @@ pub fn decode<In: Message + Default + 'static>(
     let nesting = match TypeId::of::<In>() {
         kind if kind == TypeId::of::<Submissions>() => &NESTING[..],
         kind if kind == TypeId::of::<SubmitRequest>() => &NESTING[2..],
+        kind if kind == TypeId::of::<SubmitEachRequest>() => &[&[1], NESTING[2], NESTING[3], NESTING[4]],
         _ => &[],
     };
     let count = parts(&bytes, nesting).map_err(|error| Code::Malformed.because(error))?;

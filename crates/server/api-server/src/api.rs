@@ -151,6 +151,7 @@ impl Api {
             memory,
             shed,
             generation,
+            arrived_at: deadline.arrived_at,
         })
     }
 
@@ -197,7 +198,13 @@ impl Routes for Api {
                 Form::Typed,
                 matches!(
                     method,
-                    "Submit" | "RecordFileRun" | "AddKey" | "RevokeKey" | "RenewKey" | "ApproveKeys"
+                    "Submit"
+                        | "SubmitEach"
+                        | "RecordFileRun"
+                        | "AddKey"
+                        | "RevokeKey"
+                        | "RenewKey"
+                        | "ApproveKeys"
                 ),
             )
         } else if path.starts_with("/v1/") && !path.starts_with("/v1/snapshots") {

@@ -55,6 +55,8 @@ pub struct Caller {
     pub memory: Reservation,
     /// The refusal of a call of the venue's that the port has shed. It gets that once it turns out not to be urgent.
     pub shed: Option<Failure>,
+    /// When it reached the socket.
+    pub arrived_at: Instant,
     /// The generation that its header names.
     pub generation: Option<String>,
 }

@@ -19,6 +19,7 @@ const _: () = assert!(WRITE_TIME.as_nanos() > GATEWAY_CALL_TIMEOUT.as_nanos());
 
 #[derive(Clone, Copy)]
 pub struct Deadline {
+    pub arrived_at: Instant,
     at: Instant,
     /// What is said of a call that is given up.
     code: Code,
@@ -26,11 +27,11 @@ pub struct Deadline {
 
 impl Deadline {
     pub fn of_read(arrived_at: Instant) -> Self {
-        Self { at: arrived_at + READ_TIME, code: Code::Unavailable }
+        Self { arrived_at, at: arrived_at + READ_TIME, code: Code::Unavailable }
     }
 
     pub fn of_write(arrived_at: Instant) -> Self {
-        Self { at: arrived_at + WRITE_TIME, code: Code::OutcomeUnknown }
+        Self { arrived_at, at: arrived_at + WRITE_TIME, code: Code::OutcomeUnknown }
     }
 
     /// If so, a call that has not begun is better refused, which leaves no doubt of its outcome.

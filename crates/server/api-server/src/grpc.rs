@@ -96,6 +96,7 @@ pub async fn call(
             drop(head);
             encode(&handlers::submit::submit_message(caller, request).boxed().await?, memory)
         }
+        "SubmitEach" => one!(submit_each::submit_message),
         "Query" => one!(reads::query),
         "GetStream" => one!(reads::stream),
         "GetProof" => one!(reads::proof),

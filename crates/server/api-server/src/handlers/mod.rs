@@ -11,3 +11,4 @@ pub mod open_items;
 pub mod reads;
 pub mod status;
 pub mod submit;
+pub mod submit_each;

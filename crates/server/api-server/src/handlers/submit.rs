@@ -200,7 +200,7 @@ fn check_and_pack(
     Ok(CheckedRequest { submission, level, demands, warning, is_dry_run, packed })
 }
 
-fn pack_message(access: WriteAccess, mut request: SubmitRequest) -> Result<CheckedRequest, Failure> {
+pub fn pack_message(access: WriteAccess, mut request: SubmitRequest) -> Result<CheckedRequest, Failure> {
     let (txs, packed) = (std::mem::take(&mut request.txs), request.packed.clone());
     match (txs.is_empty(), packed.is_empty()) {
         (true, _) => pack(access, request, unpack(&packed)),
@@ -300,13 +300,17 @@ pub async fn check_message(
     access: WriteAccess,
     request: SubmitRequest,
 ) -> Result<CheckedRequest, Failure> {
-    let checked =
-        if typed_parts(&request) <= QUICK_TYPED_PARTS_MAX && request.packed.len() <= QUICK_PACKED_BYTES_MAX {
-            pack_message(access, request)
-        } else {
-            service.quota(access.broker).compute(move || pack_message(access, request)).await
-        };
+    let checked = if are_quick_to_check(std::slice::from_ref(&request)) {
+        pack_message(access, request)
+    } else {
+        service.quota(access.broker).compute(move || pack_message(access, request)).await
+    };
     checked?.ensure_ready(service).await
+}
+
+pub fn are_quick_to_check(requests: &[SubmitRequest]) -> bool {
+    requests.iter().map(typed_parts).sum::<usize>() <= QUICK_TYPED_PARTS_MAX
+        && requests.iter().map(|request| request.packed.len()).sum::<usize>() <= QUICK_PACKED_BYTES_MAX
 }
 
 /// How many typed transactions and members of groups a request holds.

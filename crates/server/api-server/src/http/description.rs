@@ -146,6 +146,7 @@ fn describe_requests(schemas: &mut Map<String, Value>) {
         ("SubmitRequest", "piece_of", json!({"minimum": 2, "maximum": REQUEST_TRANSACTIONS_MAX})),
         ("SubmitRequest", "stream", json!({"minLength": 1, "maxLength": 128})),
         ("SubmitRequest", "first", json!({"minimum": 1})),
+        ("SubmitEachRequest", "requests", json!({"maxItems": crate::handlers::submit_each::REQUESTS_MAX})),
         ("AddKeyRequest", "broker", limits("AddKeyRequest", "broker")),
         // So that the `seq` of one answer can be the `min_seq` of the next request.
         (

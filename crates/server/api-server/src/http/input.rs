@@ -24,7 +24,7 @@ pub struct Parameters<T>(pub T);
 /// The parts of the path that vary.
 pub struct Name<T>(pub T);
 
-fn malformed(problem: impl fmt::Display) -> ErrorResponse {
+pub fn malformed(problem: impl fmt::Display) -> ErrorResponse {
     ErrorResponse(Code::Malformed.because(problem))
 }
 
@@ -49,7 +49,7 @@ pub async fn body<T: DeserializeOwned + Send + 'static>(
     Ok((caller, body.map_err(Failure::for_good)?))
 }
 
-fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
+pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
     let text = str::from_utf8(bytes)
         .map_err(|error| Code::Malformed.because(format_args!("the body is not UTF-8: {error}")))?;
     // Serde would also take the fields as an array.

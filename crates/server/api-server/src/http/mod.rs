@@ -4,6 +4,7 @@ mod description;
 mod feed;
 mod input;
 pub mod snapshots;
+mod submit;
 mod table;
 
 use axum::{
@@ -11,7 +12,6 @@ use axum::{
     body::Bytes,
     extract::{Request, State},
     http::{StatusCode, header::CONTENT_TYPE},
-    response::IntoResponse,
     routing::{get, post},
 };
 use keelhaul_api_types as rpc;
@@ -23,18 +23,19 @@ use utoipa::OpenApi;
 use crate::{
     api::bearer,
     error_response::{ErrorBody, ErrorResponse},
-    handlers::{self, submit},
+    handlers,
     metrics::{PrometheusPage, prometheus_page},
     service::Service,
 };
-use input::{Drafts, Whole};
+use input::Whole;
 
 /// Those under `/v1` find their caller among the request's extensions.
 pub fn routes(service: Service) -> Router {
     let description = Description::openapi().merge_from(table::Description::openapi());
     let description = Bytes::from(description::refine(&description).to_string());
     table::routes()
-        .route("/v1/transactions", post(submit))
+        .route("/v1/transactions", post(submit::submit))
+        .route("/v1/submissions", post(submit::submit_each))
         .route("/v1/query", post(query))
         .route("/v1/keys", post(add_key))
         .route("/v1/keys/renew", post(renew_key))
@@ -51,45 +52,6 @@ pub fn routes(service: Service) -> Router {
 
 type SharedMetrics = Coalesced<Result<PrometheusPage, Failure>>;
 type Answer<T> = Result<Json<T>, ErrorResponse>;
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct SubmitBody {
-    id: Option<String>,
-    take: Option<Whole<u32>>,
-    piece_of: Option<Whole<u32>>,
-    stream: Option<String>,
-    first: Option<Whole<u64>>,
-    txs: Drafts,
-    legs: Option<bool>,
-    dry_run: Option<bool>,
-}
-
-/// Sequences up to 8,000 transactions, all or none. The answer is durable, and never changes.
-#[utoipa::path(post, path = "/v1/transactions", request_body = rpc::SubmitRequest,
-    params(("Idempotency-Key" = Option<String>, Header, format = "uuid", description = "In place of `id` in the body.")),
-    responses((status = OK, body = rpc::SubmitReply)))]
-async fn submit(mut request: Request) -> Result<impl IntoResponse, ErrorResponse> {
-    let (caller, body) = input::body::<SubmitBody>(&mut request).await?;
-    let envelope = rpc::SubmitRequest {
-        id: submit::id_of(body.id, request.headers())?,
-        take: body.take.map(|take| take.0),
-        piece_of: body.piece_of.map(|whole| whole.0),
-        stream: body.stream,
-        first: body.first.map(|first| first.0),
-        legs: body.legs,
-        dry_run: body.dry_run,
-        ..Default::default()
-    };
-    drop(request);
-    let mut transactions =
-        body.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker))).peekable();
-    caller.ensure_time(|| submit::is_urgent_opening(transactions.peek()))?;
-    let checked =
-        submit::pack(caller.write_access()?, envelope, transactions)?.ensure_ready(&caller.service).await?;
-    let (reply, timing) = submit::answer(&caller.service, &caller.memory, checked).await?;
-    Ok((timing.map(submit::timing_headers), Json(reply)))
-}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -172,7 +134,8 @@ async fn metrics(
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Keelhaul", description = "A fault-tolerant clearing engine. Any gateway serves any request."),
-    paths(submit, query, add_key, renew_key, approve_keys, feed::feed_events, snapshots::manifest, snapshots::part),
+    paths(submit::submit, submit::submit_each, query, add_key, renew_key, approve_keys,
+        feed::feed_events, snapshots::manifest, snapshots::part),
     components(schemas(ErrorBody)),
     security(("key" = []))
 )]

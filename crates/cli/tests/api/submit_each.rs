@@ -1,0 +1,58 @@
+//! Independent requests that share a call.
+
+use keelhaul_client::rpc::{
+    SubmitEachRequest, SubmitRequest, Transaction, Transfer, keelhaul_client::KeelhaulClient,
+    transaction::Operation,
+};
+use serde_json::json;
+
+use crate::{Venue, assert_refused, transfer, until};
+
+#[tokio::test]
+async fn each_request_of_a_call_has_its_own_outcome_over_http_and_grpc() {
+    let venue = Venue::funded().await;
+    let (broker, ids) = (venue.broker(1, 0), [(); 2].map(|()| keelhaul_client::new_id().to_string()));
+    let requests = json!([
+        {"id": ids[0], "txs": [transfer(10, 11, 1)]},
+        {"txs": [transfer(10, 11, 1)], "unknown": 1},
+        7,
+        {"txs": [{"op": "set_frozen", "account": 10, "frozen": true}]},
+        {"id": ids[1], "txs": [transfer(10, 11, 2)]},
+    ]);
+    let answers = until(async || {
+        let answers =
+            broker.post("/v1/submissions", json!({"requests": requests})).await.unwrap()["answers"].take();
+        [0, 4].iter().all(|&place| answers[place].get("error").is_none()).then_some(answers)
+    })
+    .await;
+    assert_eq!([0, 4].map(|place| &answers[place]["reply"]["results"][0]["amount"]), ["1", "2"]);
+    assert_eq!(
+        [1, 2, 3].map(|place| &answers[place]["error"]["code"]),
+        ["malformed", "malformed", "forbidden"]
+    );
+
+    let typed = |id: &String, amount| {
+        let operation = Some(Operation::Transfer(Transfer { from: 10, to: 11, asset: 1, amount }));
+        SubmitRequest {
+            id: Some(id.clone()),
+            txs: vec![Transaction { by: None, operation }],
+            ..Default::default()
+        }
+    };
+    let requests = vec![typed(&ids[0], 0), typed(&ids[1], 2)];
+    let mut client = KeelhaulClient::connect(broker.url.clone()).await.unwrap();
+    let (malformed, repeat) = until(async || {
+        let call = broker.grpc(SubmitEachRequest { requests: requests.clone() });
+        let mut answers = client.submit_each(call).await.ok()?.into_inner().answers;
+        Some((answers[0].error.take().unwrap(), answers[1].reply.take()?))
+    })
+    .await;
+    assert_eq!(malformed.code, "malformed");
+    assert!(repeat.replayed);
+    assert_eq!(answers[4]["reply"]["results"][0]["seq"], repeat.results[0].seq.to_string());
+
+    let too_many = json!({"requests": vec![json!({"txs": [transfer(10, 11, 1)]}); 1_001]});
+    assert_refused(broker.post("/v1/submissions", too_many).await, 413, "too_large");
+    let read = broker.post("/v1/query", json!({"accounts": [10]})).await.unwrap();
+    assert_eq!(read["accounts"][0]["balances"]["1"], "997");
+}

@@ -1,0 +1,117 @@
+//! Submissions in JSON.
+
+use std::fmt;
+
+use axum::{Json, extract::Request, response::IntoResponse};
+use keelhaul_api_types as rpc;
+use keelhaul_protocol::api::Failure;
+use serde::{
+    Deserialize, Deserializer,
+    de::{IgnoredAny, SeqAccess, Visitor},
+};
+use serde_json::value::RawValue;
+
+use super::{
+    Answer,
+    input::{self, Drafts, Whole},
+};
+use crate::{
+    caller::Caller,
+    error_response::ErrorResponse,
+    handlers::{
+        submit::{self, CheckedRequest},
+        submit_each::{REQUESTS_MAX, answer_each},
+    },
+};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SubmitBody {
+    id: Option<String>,
+    take: Option<Whole<u32>>,
+    piece_of: Option<Whole<u32>>,
+    stream: Option<String>,
+    first: Option<Whole<u64>>,
+    txs: Drafts,
+    legs: Option<bool>,
+    dry_run: Option<bool>,
+}
+
+impl SubmitBody {
+    fn check(self, caller: &Caller) -> Result<CheckedRequest, Failure> {
+        let envelope = rpc::SubmitRequest {
+            id: self.id,
+            take: self.take.map(|take| take.0),
+            piece_of: self.piece_of.map(|whole| whole.0),
+            stream: self.stream,
+            first: self.first.map(|first| first.0),
+            legs: self.legs,
+            dry_run: self.dry_run,
+            ..Default::default()
+        };
+        let mut transactions =
+            self.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker))).peekable();
+        caller.ensure_time(|| submit::is_urgent_opening(transactions.peek()))?;
+        submit::pack(caller.write_access()?, envelope, transactions)
+    }
+}
+
+/// Sequences up to 8,000 transactions, all or none. The answer is durable, and never changes.
+#[utoipa::path(post, path = "/v1/transactions", request_body = rpc::SubmitRequest,
+    params(("Idempotency-Key" = Option<String>, Header, format = "uuid", description = "In place of `id` in the body.")),
+    responses((status = OK, body = rpc::SubmitReply)))]
+pub async fn submit(mut request: Request) -> Result<impl IntoResponse, ErrorResponse> {
+    let (caller, mut body) = input::body::<SubmitBody>(&mut request).await?;
+    body.id = submit::id_of(body.id, request.headers())?;
+    drop(request);
+    let checked = body.check(&caller)?.ensure_ready(&caller.service).await?;
+    let (reply, timing) = submit::answer(&caller.service, &caller.memory, checked).await?;
+    Ok((timing.map(submit::timing_headers), Json(reply)))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SubmitEachBody {
+    requests: Bodies,
+}
+
+/// Takes up to 1,000 independent requests, and answers each as `/v1/transactions` would.
+///
+/// If the call itself is refused, none of them was taken.
+#[utoipa::path(post, path = "/v1/submissions", request_body = rpc::SubmitEachRequest,
+    responses((status = OK, body = rpc::SubmitEachReply)))]
+pub async fn submit_each(mut request: Request) -> Answer<rpc::SubmitEachReply> {
+    let (caller, SubmitEachBody { requests }) = input::body(&mut request).await?;
+    if submit::id_of(None, request.headers())?.is_some() {
+        return Err(input::malformed("this call takes no `Idempotency-Key`: give each request an `id`"));
+    }
+    drop(request);
+    caller.write_access()?;
+    let checked = requests.0.into_iter().map(|body| body?.check(&caller)).collect();
+    Ok(Json(answer_each(&caller, checked).await?))
+}
+
+/// Each is parsed by itself, so that a malformed one harms no other. Only one more is kept than a call may hold.
+struct Bodies(Vec<Result<SubmitBody, Failure>>);
+
+impl<'de> Deserialize<'de> for Bodies {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        json.deserialize_seq(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Bodies {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("field `requests` to be a list")
+    }
+
+    fn visit_seq<List: SeqAccess<'de>>(mut self, mut list: List) -> Result<Self, List::Error> {
+        while self.0.len() <= REQUESTS_MAX {
+            let Some(text) = list.next_element::<&RawValue>()? else { return Ok(self) };
+            self.0.push(input::parse(text.get().as_bytes()).map_err(Failure::for_good));
+        }
+        IgnoredAny.visit_seq(list).map(|_| self)
+    }
+}
