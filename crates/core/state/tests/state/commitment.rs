@@ -8,6 +8,9 @@ use keelhaul_clearing::{
 use keelhaul_rules::Module;
 use keelhaul_state::{BalanceProof, Commitment, Hash, Serial, State, state_root};
 use proptest::{prelude::*, sample::Index};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::definition;
 
 /// Neighbours in one family, one page, one partition and one shard, and ids far apart.
 const ACCOUNTS: [u32; 10] = [0, 1, 2, 5, 16, 48, 4097, 1 << 22, 1 << 31, u32::MAX];
@@ -215,5 +218,57 @@ fn every_kind_of_write_changes_the_root() {
     for write in writes {
         whole.apply(std::slice::from_ref(&write));
         assert!(seen.insert(whole.root(1)), "{write:?}");
+    }
+}
+
+/// Accounts are opened among those that are hashed already, and lists grow and shrink across the size of a bucket.
+/// The largest batches are shared among threads.
+#[test]
+fn the_roots_of_a_scattered_book_equal_their_definition_after_every_batch() {
+    let (mut whole, mut random) = (Shards::new(1), StdRng::seed_from_u64(1));
+    let mut opened = ACCOUNTS.map(AccountId).to_vec();
+    for (batch, size) in [30, 1, 3000, 0, 100, 1, 3000, 3000, 10].into_iter().enumerate() {
+        for _ in 0..size {
+            let first = AccountId(random.random_range(0..u32::MAX - 40) >> random.random_range(0..12));
+            // Half of them crowd into one partition.
+            let first = if random.random() { AccountId(first.0 & !0xff0) } else { first };
+            let count = if random.random() { 1 } else { random.random_range(1..40) };
+            let record = Account { class: random.random(), ..Account::default() };
+            let credit = Write::Credit { first, count, asset: AssetId(random.random()), amount: Amount(1) };
+            whole.apply(&[Write::Accounts { first, count, record }, credit, install(random.random(), 1)]);
+            opened.extend(first.range(count));
+        }
+        for _ in 0..30 * size {
+            let among = [3, 200, opened.len()][random.random_range(0..3)].min(opened.len());
+            let account = opened[random.random_range(0..among)];
+            let number = random.random_range(0..if among == 3 { 4000_u32 } else { 60 });
+            let asset = AssetId(number.rotate_right(account.0 % 3 * 4));
+            let amount = Amount(if random.random_bool(if batch == 7 { 0.1 } else { 0.7 }) {
+                random.random_range(1..99)
+            } else {
+                0
+            });
+            whole.apply(&[Write::Balance { account, asset, amount }]);
+            if random.random_ratio(1, 50) {
+                let record = random.random_bool(0.5).then(|| Box::new(Authority::new(5, Some(amount))));
+                whole.apply(&[Write::Authority { account, broker: BrokerId(number as u16 % 3), record }]);
+            }
+        }
+        let (partitions, catalog) = whole.roots(usize::MAX);
+        let state = &whole.0[0].0;
+        assert!(
+            (0..PARTITIONS).map(|number| definition::partition_root(state, number)).eq(partitions),
+            "{batch}"
+        );
+        assert_eq!(catalog, definition::root_of_rules(state));
+        let root = whole.root(usize::MAX);
+        for _ in 0..200 {
+            let among = [3, opened.len()][random.random_range(0..2)];
+            let near = opened[random.random_range(0..among)].0;
+            let account =
+                AccountId(near ^ (u32::from(random.random::<bool>()) << random.random_range(0..32)));
+            let asset = AssetId(random.random_range(0..5000_u32).rotate_right(random.random_range(0..3) * 4));
+            assert_eq!(whole.prove(account, asset).verify(&root), Some(whole.0[0].0.balance(account, asset)));
+        }
     }
 }

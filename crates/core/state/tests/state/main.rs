@@ -2,6 +2,7 @@
 
 mod commitment;
 mod corners;
+mod definition;
 mod level_2;
 mod model;
 mod properties;
