@@ -69,8 +69,7 @@ export function showStages(status) {
   const hasLedger = 2 * count("ledger", (node) => node.up) > count("ledger", () => true);
   const isDraining = hasArchive && hasLedger && count("poster", (node) => node.ready) > 0;
   write("drain", isDraining ? timeToDrain(status.backlog_seconds) : "not draining");
-  // Both are 0 for as long as the archives cannot say what the store has.
-  const heard = (seq) => (seq === "0" && status.executed !== "0" ? "unknown" : whole(seq));
+  const heard = (seq) => (status.store_unknown ? "unknown" : whole(seq));
   write("backed-up", hasArchive ? heard(status.backed_up) : "unknown");
   write("stored", heard(status.stored));
   write("rewrites", whole(status.rewrites));

@@ -127,7 +127,7 @@ func (b *books) enter(s step) {
 	b.compareWithStore(s, entry)
 }
 
-// maybeAnyone marks a transaction that names an account which did not exist yet, and whose broker is thus open.
+// maybeAnyone marks a transaction that names an account which did not exist yet, which 0.4's formats do not record.
 const maybeAnyone = 1 << 63
 
 // audienceOf has a bit for each broker whose accounts a transaction names.
@@ -178,7 +178,7 @@ func (b *books) showToViews(s step, entry *Entry) {
 			return true
 		}
 		shown, due := len(v.rest) > 0 && uint64(v.rest[0].Seq) == s.seq, public || audience>>v.broker&1 == 1
-		if shown != due && (due || audience&maybeAnyone == 0) {
+		if shown != due && (due || !b.Upgraded || audience&maybeAnyone == 0) {
 			b.hold(v.claim, false, "%d to broker %d: shown is %t %s", s.seq, v.broker, shown, v.source)
 			return true
 		}

@@ -255,6 +255,7 @@ type Fault struct {
 type Record struct {
 	World
 	Pruning     bool // the archives were told to keep less than the promised 10 minutes
+	Upgraded    bool // the venue began with an earlier release
 	Began       time.Time
 	Load        Span
 	Chunks      []Chunk

@@ -1893,6 +1893,8 @@ type StatusReply struct {
 	Stored uint64 `protobuf:"varint,30,opt,name=stored,proto3" json:"stored,omitempty"`
 	// Every running archive has seen it in the store's backup, so it would survive the loss of every disk.
 	BackedUp uint64 `protobuf:"varint,40,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	// True if this gateway has heard no archive that has seen the store. The last two are then unknown, and hold 0.
+	StoreUnknown *bool `protobuf:"varint,41,opt,name=store_unknown,json=storeUnknown,proto3,oneof" json:"store_unknown,omitempty"`
 	// The size of what is not yet published, before compression.
 	BacklogBytes uint64 `protobuf:"varint,7,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	// Past this, new transactions are refused.
@@ -2003,6 +2005,13 @@ func (x *StatusReply) GetBackedUp() uint64 {
 		return x.BackedUp
 	}
 	return 0
+}
+
+func (x *StatusReply) GetStoreUnknown() bool {
+	if x != nil && x.StoreUnknown != nil {
+		return *x.StoreUnknown
+	}
+	return false
 }
 
 func (x *StatusReply) GetBacklogBytes() uint64 {
@@ -3922,7 +3931,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\a_memberB\t\n" +
 	"\a_reasonB\x05\n" +
 	"\x03_id\"\x0f\n" +
-	"\rStatusRequest\"\x91\x06\n" +
+	"\rStatusRequest\"\xcd\x06\n" +
 	"\vStatusReply\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelhaul.v1.NodeStatusR\x05nodes\x12\x1c\n" +
 	"\tsequenced\x18\x02 \x01(\x04R\tsequenced\x12\x1a\n" +
@@ -3931,25 +3940,27 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\tpublished\x18\x05 \x01(\x04H\x01R\tpublished\x88\x01\x01\x12\x19\n" +
 	"\x05final\x18\x06 \x01(\x04H\x02R\x05final\x88\x01\x01\x12\x16\n" +
 	"\x06stored\x18\x1e \x01(\x04R\x06stored\x12\x1b\n" +
-	"\tbacked_up\x18( \x01(\x04R\bbackedUp\x12#\n" +
+	"\tbacked_up\x18( \x01(\x04R\bbackedUp\x12(\n" +
+	"\rstore_unknown\x18) \x01(\bH\x03R\fstoreUnknown\x88\x01\x01\x12#\n" +
 	"\rbacklog_bytes\x18\a \x01(\x04R\fbacklogBytes\x120\n" +
 	"\x14backlog_budget_bytes\x18\b \x01(\x04R\x12backlogBudgetBytes\x12,\n" +
-	"\x0fbacklog_seconds\x18\t \x01(\x04H\x03R\x0ebacklogSeconds\x88\x01\x01\x12\x1a\n" +
+	"\x0fbacklog_seconds\x18\t \x01(\x04H\x04R\x0ebacklogSeconds\x88\x01\x01\x12\x1a\n" +
 	"\brewrites\x18\n" +
 	" \x01(\x04R\brewrites\x12\x1b\n" +
-	"\x06halted\x18\v \x01(\x04H\x04R\x06halted\x88\x01\x01\x12-\n" +
-	"\x05batch\x18\f \x01(\v2\x12.keelhaul.v1.BatchH\x05R\x05batch\x88\x01\x01\x121\n" +
+	"\x06halted\x18\v \x01(\x04H\x05R\x06halted\x88\x01\x01\x12-\n" +
+	"\x05batch\x18\f \x01(\v2\x12.keelhaul.v1.BatchH\x06R\x05batch\x88\x01\x01\x121\n" +
 	"\ahottest\x18\r \x03(\v2\x17.keelhaul.v1.HotAccountR\ahottest\x12\x16\n" +
 	"\x06broker\x18\x0e \x01(\rR\x06broker\x12\x1b\n" +
-	"\x06outage\x18\x0f \x01(\tH\x06R\x06outage\x88\x01\x01\x12#\n" +
+	"\x06outage\x18\x0f \x01(\tH\aR\x06outage\x88\x01\x01\x12#\n" +
 	"\rfeature_level\x18\x1f \x01(\rR\ffeatureLevel\x12#\n" +
 	"\n" +
-	"generation\x182 \x01(\tH\aR\n" +
+	"generation\x182 \x01(\tH\bR\n" +
 	"generation\x88\x01\x01B\v\n" +
 	"\t_anchoredB\f\n" +
 	"\n" +
 	"_publishedB\b\n" +
-	"\x06_finalB\x12\n" +
+	"\x06_finalB\x10\n" +
+	"\x0e_store_unknownB\x12\n" +
 	"\x10_backlog_secondsB\t\n" +
 	"\a_haltedB\b\n" +
 	"\x06_batchB\t\n" +

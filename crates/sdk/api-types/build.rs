@@ -41,7 +41,7 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     AssetRecord.cycle InstructionsReply.next InstructionRecord.waiting_for ReservationsReply.next
     ReservationRecord.until OrdersReply.next
     TransactionResult.reason LogEntry.reason SubmitReply.warning LogReply.caught_up Error.final
-    LogEntry.id Error.generation SubmitOutcome.reply SubmitOutcome.error
+    LogEntry.id Error.generation StatusReply.store_unknown SubmitOutcome.reply SubmitOutcome.error
     Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
 
 const FIELDS: [(&str, &str); 12] = [

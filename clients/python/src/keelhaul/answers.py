@@ -146,8 +146,9 @@ class Status:
     """This and the next two are None at a gateway that has not reached the base ledger since it started."""
     published: int | None
     final: int | None
-    backed_up: int
-    stored: int
+    backed_up: int | None
+    """This and the next are None at a gateway that has heard no archive that has seen the store."""
+    stored: int | None
     backlog_bytes: int
     nodes: list[Node]
 
@@ -222,10 +223,11 @@ def balances(body: dict[str, Any]) -> Balances:
 
 
 def status(body: dict[str, Any]) -> Status:
-    names = ("sequenced", "executed", "backed_up", "stored", "backlog_bytes")
+    names = ("sequenced", "executed", "backlog_bytes")
     nodes = [
         Node(node["name"], node["role"], node["up"], node["ready"], node["leader"], node["metrics"])
         for node in body["nodes"]
     ]
     settled: dict[str, Any] = {name: _optional(body.get(name)) for name in ("anchored", "published", "final")}
+    settled |= {name: None if body.get("store_unknown") else int(body[name]) for name in ("backed_up", "stored")}
     return Status(**{name: int(body[name]) for name in names}, **settled, nodes=nodes)

@@ -68,8 +68,7 @@ fn print_nodes(nodes: &[NodeStatus], feature_level: u32) {
 
 fn print_stages(status: &StatusReply) {
     let has = |role: &str| status.nodes.iter().any(|node| node.role == role && node.up);
-    // These are 0 for as long as the archives cannot say what the store has.
-    let heard = |seq| Some(seq).filter(|&seq| seq > 0 || status.executed == 0);
+    let heard = |seq| Some(seq).filter(|_| !status.store_unknown());
     let stages = [
         ("sequenced", Some(status.sequenced)),
         ("executed", Some(status.executed)),

@@ -161,3 +161,33 @@ async fn a_listing_that_failed_is_seen_by_its_issuers_broker_and_no_other() {
     assert_eq!(venue.broker(1, 0).get(&path).await.unwrap()["entry"]["status"], "already_exists");
     crate::assert_refused(venue.broker(2, 0).get(&path).await, 404, "not_found");
 }
+
+#[tokio::test]
+async fn nobody_carries_an_account_before_it_is_opened() {
+    let venue = Venue::funded().await;
+    let failures = json!([
+        transfer(10, 31, 5),
+        {"op": "set_frozen", "account": 32, "frozen": true},
+        {"op": "open_accounts", "first": 29, "count": 5, "broker": 7},
+        {"op": "issue", "asset": 1, "first": 5, "count": 30, "amount": 9},
+        {"op": "atomic", "txs": [transfer(10, 11, 1_000_000_000), transfer(33, 34, 1), transfer(5, 6, 1)]},
+    ]);
+    let group = submit(&venue, 0, failures).await;
+    let openings = json!([
+        {"op": "open_accounts", "first": 5, "count": 5, "broker": 1},
+        {"op": "open_accounts", "first": 30, "count": 5, "broker": 3},
+    ]);
+    let (first, last) = (group - 4, submit(&venue, 0, openings).await);
+    let newcomer = venue.broker(3, 1);
+    for seq in first..=group {
+        crate::assert_refused(newcomer.get(&format!("/v1/transactions/{seq}")).await, 404, "not_found");
+    }
+    let page = newcomer.get(&format!("/v1/log?from={first}")).await.unwrap();
+    assert_eq!(page["entries"][0]["seq"], last.to_string());
+    assert_eq!(first_event(&newcomer, first).await["seq"], last.to_string());
+
+    assert_eq!(shown(&venue, 1, first).await["status"], "unknown_account");
+    let (issue, group) = (shown(&venue, 1, group - 1).await, shown(&venue, 1, group).await);
+    assert_eq!(json!([issue["tx"]["first"], issue["tx"]["count"]]), json!([10, 10]));
+    assert_eq!(json!([prices(&group).len(), group["member"]]), json!([1, 0]));
+}

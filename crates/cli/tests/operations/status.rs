@@ -34,3 +34,20 @@ fn an_outage_neither_empties_the_backup_nor_drains_the_backlog() {
     });
     assert_eq!(said, [(None, 0); 3], "without {outages:?}");
 }
+
+#[test]
+fn a_gateway_that_has_heard_no_archive_says_that_it_does_not_know_what_is_stored() {
+    let dir = TempDir::new().unwrap();
+    let counts = [(Role::Executor, 1), (Role::Gateway, 1)].into();
+    let mut cluster = start(&dir, Options { counts, ..Options::default() });
+    let (mut broker, watcher) = (Broker::new(&cluster.manifest()), Connection::new(&cluster.manifest()));
+    broker.trade_during(|_| until("something is backed up", || watcher.status().backed_up > 0));
+    assert!(!watcher.status().store_unknown());
+    for name in ["archive-0", "archive-1", "archive-2", "gateway-0"] {
+        cluster.kill(node(name)).unwrap();
+    }
+    cluster.restart(node("gateway-0")).unwrap();
+    assert!(watcher.status().store_unknown());
+    cluster.restart(node("archive-0")).unwrap();
+    until("it has heard", || !watcher.status().store_unknown());
+}

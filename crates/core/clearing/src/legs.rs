@@ -10,7 +10,7 @@ use strum::{EnumString, FromRepr, IntoStaticStr};
 
 use crate::{
     AccountId, Amount, AssetId, BrokerId, Leg, Movement, Operation, Outcome, Reason, Security, Status,
-    Transaction, pricing,
+    Transaction, Unopened, pricing,
 };
 
 /// Why a leg moved what it did.
@@ -107,6 +107,8 @@ pub enum Detail {
     Recorded(Box<Recorded>),
     /// A `set_account` took the account away from this broker.
     FormerBroker(BrokerId),
+    /// One of the venue's failed, and named accounts that were not open.
+    Unopened(Box<Unopened>),
 }
 
 /// What an operation on rows did to accounts.
@@ -132,7 +134,21 @@ impl Detail {
 
     /// Why a rule stopped the transaction, if one did.
     pub fn reason(&self) -> Option<Reason> {
-        if let Self::Stopped(reason, _) = *self { Some(reason) } else { None }
+        match self {
+            &Self::Stopped(reason, _) => Some(reason),
+            Self::Unopened(unopened) => unopened.reason,
+            _ => None,
+        }
+    }
+
+    /// The member or item at which it failed, if any.
+    pub fn failed_member(&self) -> Option<u8> {
+        match self {
+            &Self::FailedMember(member) => Some(member),
+            &Self::Stopped(_, member) => member,
+            Self::Unopened(unopened) => unopened.member,
+            _ => None,
+        }
     }
 }
 

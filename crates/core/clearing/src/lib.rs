@@ -22,6 +22,7 @@ mod shard;
 mod tables;
 mod transaction;
 mod units;
+mod unopened;
 mod view;
 
 pub use demands::{Demands, REQUEST_STEPS_MAX};
@@ -44,4 +45,5 @@ pub use transaction::{Deal, InstructionId, Item, Movement, Operation, Outcome, P
 pub use units::{
     AccountId, Amount, AssetId, BrokerId, Date, Price, Ref, RuleId, Seq, Symbol, WHOLE_BPS, WHOLE_PPM,
 };
+pub use unopened::Unopened;
 pub use view::{Leg, Rules, View};

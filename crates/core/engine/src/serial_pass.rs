@@ -1,7 +1,7 @@
 //! The one part of execution that goes in sequence order, on one thread.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, Leg, Seq, Status, Transaction, View, Write, execute_in_detail,
+    AccountId, Amount, AssetId, Leg, Seq, Status, Transaction, Unopened, View, Write, execute_in_detail,
 };
 use keelhaul_state::{PREFETCH_BATCH, State};
 
@@ -39,16 +39,18 @@ pub(crate) fn serial_pass(
             exact.state.prefetch_for(transactions[place..].iter().take(PREFETCH_BATCH));
         }
         verdicts.seq = Seq(first.0 + place as u64);
-        let (outcome, detail) = execute_in_detail(transaction, &mut exact, &mut verdicts);
+        let (outcome, mut detail) = execute_in_detail(transaction, &mut exact, &mut verdicts);
         if verdicts.is_deferred {
             exact.journal.discard();
             return PassResult { transactions: place, needs_rule: true };
         }
+        let failed_since_switch =
+            outcome.status != Status::Ok && switched_at.is_some_and(|at| at < verdicts.seq);
+        if failed_since_switch {
+            Unopened::note(transaction, outcome.status, &exact, &mut detail);
+        }
         exact.journal.end(outcome, detail);
-        if outcome.status != Status::Ok
-            && transaction.begins_batch()
-            && switched_at.is_some_and(|at| at < verdicts.seq)
-        {
+        if failed_since_switch && transaction.begins_batch() {
             exact.journal.restate(Write::Date(exact.state.date()));
         }
         exact.spent += STEP_COST * u64::from(transaction.operation.steps() - 1);

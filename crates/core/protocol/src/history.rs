@@ -105,10 +105,13 @@ impl Entry<'_> {
 
     /// For a group that failed, which of its members did.
     pub fn failed_member(&self) -> Option<u8> {
-        match self.detail {
-            Some(Detail::FailedMember(member) | Detail::Stopped(_, Some(member))) => Some(member),
-            _ => None,
-        }
+        self.detail.as_ref()?.failed_member()
+    }
+
+    /// Whether it names this account, and that was not open yet. An entry in 0.4's formats does not say.
+    #[inline]
+    pub fn names_unopened(&self, account: AccountId) -> bool {
+        matches!(&self.detail, Some(Detail::Unopened(unopened)) if unopened.contains(&self.transaction, account))
     }
 
     /// Why a rule stopped it, if one did.

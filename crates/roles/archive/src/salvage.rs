@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelhaul_clearing::{Packed, Packer, Seq, Shard, Transaction, View, Write};
+use keelhaul_clearing::{Packed, Packer, Seq, Shard, Transaction, Unopened, View, Write};
 use keelhaul_disk::{Disk, SimulatedDisk, record};
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
@@ -349,7 +349,8 @@ impl HistoryRecord {
         for group in transactions.chunks(PREFETCH_BATCH) {
             serial.state().prefetch_for(group);
             for transaction in group {
-                let (outcome, detail) = serial.execute_in_detail(transaction);
+                let (outcome, mut detail) = serial.execute_in_detail(transaction);
+                Unopened::note(transaction, outcome.status, serial.state(), &mut detail);
                 detail.into_iter().for_each(|detail| details.push(&(outcomes.count(), detail)));
                 outcomes.push(&outcome);
             }

@@ -53,6 +53,8 @@ pub(crate) struct ClusterView {
     /// The furthest that any archive has allowed. Work that was once done is not overdue because its disk was lost.
     limits: Option<Limits>,
     backed_up: Seq,
+    /// How far the tables reach, by the archives that have seen the store since they started.
+    stored: Option<Seq>,
     backlog_bytes: u64,
     pub backlog_budget_bytes: u64,
     pub is_backlog_full: bool,
@@ -154,6 +156,11 @@ impl ClusterView {
             by_restart: one.by_restart.max(other.by_restart),
             by_store: one.by_store.max(other.by_store),
         });
+        let informed = self
+            .archives
+            .values()
+            .filter(|(it, _)| it.backup.is_some() || it.store_end.is_some() || it.in_store > Seq(0));
+        self.stored = informed.map(|(status, _)| status.in_store).max().or(self.stored);
         let fresh = self.archives.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
         self.backed_up = fresh.clone().map(|(status, _)| status.backed_up).min().unwrap_or_default();
         let furthest = fresh.max_by_key(|(status, heard_at)| (status.stored.seq, *heard_at));
@@ -301,7 +308,8 @@ impl ClusterView {
             progress: self.progress.clone(),
             settled: self.settled.clone(),
             rooted: self.archives.values().map(|(status, _)| status.rooted).max().unwrap_or_default(),
-            stored: self.archives.values().map(|(status, _)| status.in_store).max().unwrap_or_default(),
+            stored: self.stored.unwrap_or_default(),
+            knows_store: self.stored.is_some(),
             backed_up: self.backed_up,
             backlog_bytes: self.backlog_bytes,
             backlog_budget_bytes: self.backlog_budget_bytes,

@@ -31,6 +31,8 @@ pub struct Overview {
     pub stored: Seq,
     /// The last transaction that every running archive had seen in the backup, when one was last heard.
     pub backed_up: Seq,
+    /// Whether it has heard an archive that has seen the store. Until then those two are 0, whatever the store holds.
+    pub knows_store: bool,
     /// The size of what is not yet published.
     pub backlog_bytes: u64,
     /// The size past which new transactions are refused.

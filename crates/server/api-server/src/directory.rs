@@ -29,9 +29,12 @@ pub struct Known {
 }
 
 impl Known {
-    /// Who carried an account after a transaction.
-    pub fn broker(&self, account: AccountId, seq: Seq) -> Option<BrokerId> {
-        self.moves.broker(account, seq).or_else(|| self.broker_when_asked(account))
+    /// Who carried an account of an entry's, after that entry.
+    pub fn broker(&self, account: AccountId, entry: &Entry) -> Option<BrokerId> {
+        if entry.names_unopened(account) {
+            return None;
+        }
+        self.moves.broker(account, entry.seq).or_else(|| self.broker_when_asked(account))
     }
 
     fn broker_when_asked(&self, account: AccountId) -> Option<BrokerId> {
@@ -88,7 +91,7 @@ impl Directory {
                 // One open account stands for its page, which spares listing the thousand of an `issue`.
                 let page = |account: &AccountId| account.0 / PAGE_ACCOUNTS;
                 let is_listed = !is_doubtful && accounts.last().map(page) == Some(page(&account));
-                if !is_listed && known.broker(account, entry.seq).is_none() {
+                if !is_listed && known.broker(account, entry).is_none() && !entry.names_unopened(account) {
                     accounts.push(account);
                 }
             });

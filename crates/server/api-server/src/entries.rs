@@ -56,7 +56,7 @@ impl Stretch {
             admit(entry.transaction.by);
             entry.moved().into_iter().for_each(|moved| admit(moved.from));
             for_each_account(&entry, known, |account| {
-                known.broker(account, entry.seq).into_iter().for_each(&mut admit)
+                known.broker(account, &entry).into_iter().for_each(&mut admit)
             });
             stretch.public.extend((entry.audience() == Audience::Everyone).then_some(place));
             let Entry { seq, time, date, transaction, outcome, detail, reference } = entry;

@@ -1,6 +1,10 @@
 //! The column `members` of the table of transactions: the details that have no column of their own, as JSON.
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Detail, Recorded, SettledLeg};
+use std::collections::BTreeSet;
+
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Detail, Recorded, SettledLeg, Transaction, Unopened,
+};
 use parquet::data_type::ByteArray;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +24,9 @@ pub(super) enum Findings<'a> {
     Moved {
         former_broker: BrokerId,
     },
+    Unopened {
+        unopened: BTreeSet<AccountId>,
+    },
 }
 
 impl Findings<'_> {
@@ -32,7 +39,8 @@ impl Findings<'_> {
         Some(serde_json::to_vec(self).expect("encoding into memory cannot fail").into())
     }
 
-    pub fn into_detail(self) -> Option<Detail> {
+    /// `in_columns` is what the other columns of the row say.
+    pub fn into_detail(self, transaction: &Transaction, mut in_columns: Option<Detail>) -> Option<Detail> {
         Some(match self {
             Self::Members(members) => Detail::Members(members),
             Self::Recorded { legs, parties } => {
@@ -45,6 +53,10 @@ impl Findings<'_> {
                 }))
             }
             Self::Moved { former_broker } => Detail::FormerBroker(former_broker),
+            Self::Unopened { unopened } => {
+                Unopened::mark(transaction, |account| unopened.contains(&account), &mut in_columns);
+                in_columns?
+            }
         })
     }
 }

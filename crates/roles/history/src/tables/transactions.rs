@@ -123,15 +123,15 @@ impl Writer {
                 ([NULL; 5], Some(text.into()))
             }
         };
-        let (member, charge, members) = match &entry.detail {
-            None => (NULL, NULL, None),
-            Some(Detail::FailedMember(member)) => (i64::from(*member), NULL, None),
-            Some(Detail::Stopped(_, member)) => (member.map_or(NULL, i64::from), NULL, None),
-            Some(Detail::Charge(charge)) => (NULL, charge.0.cast_signed(), None),
-            Some(Detail::Members(members)) => (NULL, NULL, Findings::Members(members.clone()).to_text()),
-            Some(Detail::Recorded(recorded)) => (NULL, NULL, Findings::of(recorded).to_text()),
-            &Some(Detail::FormerBroker(former_broker)) => {
-                (NULL, NULL, Findings::Moved { former_broker }.to_text())
+        let member = entry.failed_member().map_or(NULL, i64::from);
+        let (charge, members) = match &entry.detail {
+            None | Some(Detail::FailedMember(_) | Detail::Stopped(..)) => (NULL, None),
+            Some(Detail::Charge(charge)) => (charge.0.cast_signed(), None),
+            Some(Detail::Members(members)) => (NULL, Findings::Members(members.clone()).to_text()),
+            Some(Detail::Recorded(recorded)) => (NULL, Findings::of(recorded).to_text()),
+            &Some(Detail::FormerBroker(former_broker)) => (NULL, Findings::Moved { former_broker }.to_text()),
+            Some(Detail::Unopened(it)) => {
+                (NULL, Findings::Unopened { unopened: it.accounts(&entry.transaction).collect() }.to_text())
             }
         };
         let [asset, from, to, quantity, price] = movement;
@@ -210,15 +210,17 @@ fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
             Transaction { by: BrokerId(by as u16), operation: Operation::Move(movement_from(op?, movement)?) }
         }
     };
-    let detail = match (member, charge, members) {
+    let mut detail = match (member, charge) {
         _ if reason.is_some() => {
             Some(Detail::Stopped(Reason::from_text(reason?)?, (member != NULL).then_some(member as u8)))
         }
-        (NULL, NULL, None) => None,
-        (NULL, NULL, Some(members)) => Some(serde_json::from_str::<Findings>(members).ok()?.into_detail()?),
-        (NULL, charge, _) => Some(Detail::Charge(Amount(charge.cast_unsigned()))),
-        (member, ..) => Some(Detail::FailedMember(member as u8)),
+        (NULL, NULL) => None,
+        (NULL, charge) => Some(Detail::Charge(Amount(charge.cast_unsigned()))),
+        (member, _) => Some(Detail::FailedMember(member as u8)),
     };
+    if let Some(members) = members {
+        detail = Some(serde_json::from_str::<Findings>(members).ok()?.into_detail(&transaction, detail)?);
+    }
     let (broker, number) = (BrokerId(stream_broker as u16), number.cast_unsigned());
     let reference = match (stream, id) {
         (Some(name), _) => Some(Reference::Stream(StreamId { broker, name }, number)),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Date, Packer, Seq, Transaction, View, for_each_leg,
+    AccountId, Amount, AssetId, BrokerId, Date, Packer, Seq, Transaction, Unopened, View, for_each_leg,
 };
 use keelhaul_protocol::{
     RequestId, Timestamp,
@@ -64,7 +64,8 @@ impl Book {
             requests.push(&(request.len() as u32, reference));
             for transaction in request {
                 let seq = Seq(self.end().0 + 1);
-                let (outcome, detail) = serial.execute_in_detail(transaction);
+                let (outcome, mut detail) = serial.execute_in_detail(transaction);
+                Unopened::note(transaction, outcome.status, serial.state(), &mut detail);
                 let terms = |asset| Some(serial.state().asset(asset)?.listing.security?.terms());
                 for_each_leg(transaction, outcome, detail.as_ref(), terms, |leg| {
                     self.leg_count += 1;

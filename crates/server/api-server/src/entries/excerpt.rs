@@ -137,7 +137,7 @@ impl Reader<'_> {
     }
 
     fn carries(self, account: AccountId) -> bool {
-        self.known.broker(account, self.entry.seq) == Some(self.broker)
+        self.known.broker(account, self.entry) == Some(self.broker)
     }
 
     fn is_touched_by(self, leg: SettledLeg) -> bool {

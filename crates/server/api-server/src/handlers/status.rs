@@ -61,6 +61,7 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
         r#final: settled.map(|it| it.finalized.0),
         stored: overview.stored.0,
         backed_up: overview.backed_up.0,
+        store_unknown: (!overview.knows_store).then_some(true),
         backlog_bytes: overview.backlog_bytes,
         backlog_budget_bytes: overview.backlog_budget_bytes,
         backlog_seconds,
