@@ -3,29 +3,41 @@
 
     benchmarks/national.py target/release/keelhaul --accounts 30000000 --rates 100000
     benchmarks/national.py 48b8ed49 --driver target/release/keelhaul
+    benchmarks/national.py target/release/keelhaul --only-with-reads --kill resolver-0 executor-0 --restart --check
 
-It prints a line of JSON for the loading, and one for each run.
+It prints a line of JSON for the loading, and one for each run. Times are for one transaction, in the middle of the run,
+and `behind_s` says by how many seconds of the load each stage lagged at the beginning and the end of that.
 """
 
 import argparse
 import json
+import shlex
+import subprocess
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
+import spending
 from venue import Venue, build, wait_until
 
-FIGURES = ("offered_rate", "within_200ms_rate", "refused", "unknown", "p50_ms", "p99_ms")
+FIGURES = ("offered_rate", "within_200ms_rate", "refused", "unknown", "p50_ms", "p99_ms", "max_ms")
 BESIDE = ("small_brokers", "reads", "statements", "asset_lists", "feed_pages")
+QUIET = ("--reads", 0, "--statements", 0, "--feeds", 0, "--list-assets", "false")
 
 
 def add_keys(venue: Venue, brokers: int) -> None:
     """Through the API, which every version has, so that all get their keys in the same way."""
     keys, url = venue.cluster["keys"], venue.cluster["gateways"][0] + "/v1/keys"
     headers = {"Authorization": f"Bearer {keys['0']}", "Content-Type": "application/json"}
-    for broker in range(len(keys), brokers + 1):
+
+    def add(broker: int) -> None:
         request = urllib.request.Request(url, json.dumps({"broker": broker}).encode(), headers)
         keys[str(broker)] = json.load(urllib.request.urlopen(request))["key"]
+
+    with ThreadPoolExecutor(64) as pool:
+        list(pool.map(add, range(len(keys), brokers + 1)))
     Path(venue.manifest).write_text(json.dumps(venue.cluster))
 
 
@@ -38,6 +50,52 @@ def show(**figures: object) -> None:
     print(json.dumps(figures, separators=(",", ":")), flush=True)
 
 
+def pids(venue: Venue) -> dict[str, int]:
+    return {node["name"]: node["pid"] for node in venue.nodes}
+
+
+def room(venue: Venue) -> dict[str, object]:
+    sizes = subprocess.run(["du", "-sm", venue.dir], capture_output=True, check=False).stdout
+    return {"peak_mib": spending.peak_mib(pids(venue)), "disk_mib": int(sizes.split()[0])}
+
+
+def behind(venue: Venue, rate: int) -> dict[str, float]:
+    status = json.loads(subprocess.run(venue.command("status"), capture_output=True, check=False).stdout or "{}")
+    reached = {name: status.get(name) for name in ("backed_up", "stored")}
+    reached["root"] = status.get("batch", {}).get("last")
+    return {name: round((int(status["executed"]) - int(seq)) / rate, 1) for name, seq in reached.items() if seq}
+
+
+def figures(report: dict[str, Any]) -> dict[str, object]:
+    beside = {
+        name: [report[name].get(figure) for figure in ("p50_ms", "p99_ms", "refused")]
+        for name in BESIDE
+        if name in report
+    }
+    return {name: report[name] for name in (*FIGURES, "misses", "check") if name in report} | beside
+
+
+def run(venue: Venue, rate: int, seconds: int, *flags: object, victim: str | None = None) -> dict[str, object]:
+    """Offers one rate. A victim is killed two seconds into it, and started again at once."""
+    start_at = int(time.time()) + 6
+    load = venue.start_bench("--rate", rate, "--seconds", seconds, "--skip-setup", "--start-at", start_at, *flags)
+    with ThreadPoolExecutor() as pool:
+        output = pool.submit(load.communicate)
+        time.sleep(start_at + 2 - time.time())
+        seen: dict[str, object]
+        if victim:
+            [node] = (node for node in venue.nodes if node["name"] == victim)
+            venue.stop_node(node)
+            seen = {"killed": victim, "back_s": round(venue.start_node(node), 1)}
+        else:
+            watched = pids(venue) | {"load": load.pid}
+            began, before, lags = time.time(), spending.thread_times(watched), [behind(venue, rate)]
+            time.sleep(max(start_at + seconds - 0.5 - time.time(), 0.5))
+            seen = spending.micros(spending.thread_times(watched) - before, rate * (time.time() - began))
+            seen["behind_s"] = [*lags, behind(venue, rate)]
+        return figures(json.loads(output.result()[0])) | seen
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("program", help="a program or a commit")
@@ -47,23 +105,36 @@ def main() -> None:
     parser.add_argument("--rates", type=int, nargs="+", default=[100_000])
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--up", default="", metavar="FLAGS", help="for `keelhaul up`, as in --up='--executors 8'")
+    parser.add_argument("--bench", default="", metavar="FLAGS", help="for `keelhaul bench`")
+    parser.add_argument("--only-with-reads", action="store_true")
+    parser.add_argument("--kill", nargs="+", default=[], metavar="NODE", help="each in one more run at the first rate")
+    parser.add_argument("--restart", action="store_true", help="then stop everything, and time its return")
+    parser.add_argument("--check", action="store_true", help="end with a run that is held to serial execution")
     flags = parser.parse_args()
     workload = ["--workload", "national", "--accounts", flags.accounts, "--brokers", flags.brokers]
+    workload += ["--seed", flags.seed, *shlex.split(flags.bench)]
     program, driver = build(flags.program), build(flags.driver or flags.program)
-    with Venue(program, driver, [], [*workload, "--seed", flags.seed]) as venue:
+    with Venue(program, driver, shlex.split(flags.up), workload) as venue:
         add_keys(venue, flags.brokers)
-        quiet = ["--reads", 0, "--statements", 0, "--feeds", 0, "--list-assets", "false"]
         began = time.monotonic()
-        venue.bench("--rate", 1, "--seconds", 1, "--shared-connections", *quiet)
+        venue.bench("--rate", 1, "--seconds", 1, "--shared-connections", *QUIET)
         loaded = time.monotonic()
         await_anchor(venue)
-        memory = round(venue.peak_memory_mib("resolver"))
-        show(loaded_s=round(loaded - began), anchored_s=round(time.monotonic() - began), resolver_mib=memory)
+        show(loaded_s=round(loaded - began), anchored_s=round(time.monotonic() - began), **room(venue))
         for rate in flags.rates:
-            for reads in quiet, []:
-                report = venue.bench("--rate", rate, "--seconds", flags.seconds, *reads)
-                beside = {name: [report[name]["p50_ms"], report[name]["p99_ms"]] for name in BESIDE if name in report}
-                show(has_reads=not reads, **{name: report[name] for name in FIGURES}, **beside)
+            for reads in [QUIET, ()][flags.only_with_reads :]:
+                show(has_reads=not reads, **run(venue, rate, flags.seconds, *reads))
+        show(**room(venue))
+        for victim in flags.kill:
+            show(**run(venue, flags.rates[0], flags.seconds, victim=victim))
+        if flags.restart:
+            venue.stop()
+            began = time.monotonic()
+            venue.start()
+            show(restarted_s=round(time.monotonic() - began, 1))
+        if flags.check:
+            show(**figures(venue.bench("--rate", flags.rates[0], "--seconds", 5, "--skip-setup", "--check")))
 
 
 if __name__ == "__main__":
