@@ -44,3 +44,4 @@ It needed no mistake either: the folders that an earlier recovery had written we
 Such a *seed* has seen no election, so it is known for what it is, and counts as lost. An old copy cannot be told from a sequencer that lagged. To leave the best log's end out would drop acknowledged entries
 if it did lag, so that end is kept. But the end is called known only if most logs reach what the best knows to be committed. So losing one disk of three while another lags now voids the keys, though nothing is lost.
 Two things stay: beside old copies the kept end may have been overruled, and copies that are all of one moment pass for the present unless another source shows more.
+[A later entry](what-only-the-operator-knows.md) deals with both.

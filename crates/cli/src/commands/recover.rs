@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::bail;
+use keelhaul_node::Assurances;
 use keelhaul_protocol::Timestamp;
 
 /// Checks that the venue could be brought back after a disaster, or brings it back
@@ -31,9 +32,23 @@ pub struct Args {
     /// No id of the old venue's was made after this, as in 2027-01-31T18:00:00Z. The report says if it needs to know
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     ids_made_by: Option<Timestamp>,
+    /// What you know of the sequencers' folders, since nothing in a copy shows its age. Without this, API keys are voided
+    #[arg(long)]
+    folders: Option<Folders>,
+    /// Keep transactions up to this one though only unsigned entries of the base ledger have them. The report says if any are
+    #[arg(long, value_name = "SEQ")]
+    accept_unsigned_through: Option<u64>,
     /// Print JSON
     #[arg(long)]
     json: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Folders {
+    /// Each is as its node last left it. If most survive, nothing is lost and the keys stay
+    Current,
+    /// Some are copies from before their nodes stopped. Only what is known to be committed is kept
+    Old,
 }
 
 fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
@@ -42,10 +57,15 @@ fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let assurances = Assurances {
+        are_folders_current: args.folders.map(|folders| folders == Folders::Current),
+        ids_made_by: args.ids_made_by,
+        unsigned_through: args.accept_unsigned_through.unwrap_or(0),
+    };
     let (report, records) = match args.confirm {
-        true => keelhaul_node::recover(&args.dir, args.take_over, args.hold_keys, args.ids_made_by)
+        true => keelhaul_node::recover(&args.dir, args.take_over, args.hold_keys, assurances)
             .map(|(report, records)| (report, Some(records)))?,
-        false => (keelhaul_node::rehearse(&args.dir, args.hold_keys, args.ids_made_by)?, None),
+        false => (keelhaul_node::rehearse(&args.dir, args.hold_keys, assurances)?, None),
     };
     if args.json {
         say!("{}", serde_json::to_string_pretty(&report)?);

@@ -118,8 +118,10 @@ impl OldKeys {
     /// Adds the recovery that has kept this much.
     pub fn succeed(&self, name: GenerationName, kept: &Kept) -> NewKeys {
         let Recoveries(mut list) = self.recoveries.clone();
+        // Brokers may have been told of other transactions under the numbers of an end that was overruled.
+        let kept_through = if kept.is_end_known { kept.kept_through } else { kept.certain_through };
         // What was published may be an unknown generation's, under numbers that the earlier ones gave to other transactions.
-        let shared = kept.lost().map(|(first, _)| first - 1).fold(kept.kept_through, u64::min);
+        let shared = kept.lost().map(|(first, _)| first - 1).fold(kept_through, u64::min);
         let unknown = Recovery::unknown(if self.lacks_recovery { 0 } else { shared });
         let count = list.len() + usize::from(self.lacks_recovery || kept.follows_rival);
         list.resize(count.max(self.latest_epoch.0.into()), unknown);
@@ -132,7 +134,7 @@ impl OldKeys {
         let secrets = brokers.map(|grant| key_of(grant.broker.0)).collect();
         list.push(Recovery {
             generation: Some(name),
-            kept_through: kept.kept_through,
+            kept_through,
             loss: kept.may_have_lost,
             first_keys: FirstKey::of_each(&secrets),
         });

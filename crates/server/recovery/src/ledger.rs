@@ -10,18 +10,29 @@ pub(crate) struct Anchors {
     newest: Option<Header>,
     /// The transaction after which the posters need the history, to compress it again.
     pub needed_after: Seq,
+    /// Whether a signature vouches for the newest header, and so for all.
+    is_signed: bool,
 }
 
 impl Anchors {
     pub fn read(ledger: &mut dyn LedgerSource) -> anyhow::Result<Self> {
         let finalized = ledger.head()?.finalized.height;
         let needed_after = ledger.watermarks_at(finalized)?.segment.after.seq;
-        Ok(Self { newest: ledger.headers_from(BatchNumber(u64::MAX))?.pop(), needed_after })
+        // This is asked first, since no unsigned entry counts after a signed one.
+        let is_signed = ledger.standing()?.tip.is_signed;
+        Ok(Self { is_signed, newest: ledger.headers_from(BatchNumber(u64::MAX))?.pop(), needed_after })
     }
 
     /// The last transaction that has a header.
     pub fn last(&self) -> Seq {
         self.newest.map_or(Seq(0), |header| header.last)
+    }
+
+    /// The last transaction that only the venue can have put there, given the headers that it has kept itself, which are of
+    /// the same chain.
+    pub fn authentic_through(&self, own: impl Iterator<Item = Header>) -> Seq {
+        let adjoining = own.filter(|header| header.first.0 <= self.last().0 + 1).map(|header| header.last);
+        if self.is_signed { self.last() } else { adjoining.max().unwrap_or_default() }
     }
 
     /// The newest header, and those before it back to `oldest`.

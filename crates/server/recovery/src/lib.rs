@@ -16,9 +16,11 @@
 //! | `replay` | the pass itself |
 //! | `gaps`, `annexes` | how it keeps the registry right where the log is lost |
 //! | `keys` | whether the API keys stay, and the new ones if not |
+//! | `assurances` | what no source can show, so that the operator must say it |
 //! | `report` | what the operator is told |
 
 mod annexes;
+mod assurances;
 mod gaps;
 mod keys;
 mod lease;
@@ -41,14 +43,16 @@ use keelhaul_protocol::{NodeId, Timestamp, archive::Position, settlement::Genera
 use keelhaul_store::VenueStore;
 
 pub use crate::{
+    assurances::Assurances,
     keys::{KeyPlan, NewKeys},
     lease::Leaseholder,
     logs::write_log,
-    report::{Bridged, Condition, Kept, LeftOut, Report, Source},
+    report::{Bridged, Condition, Kept, LeftOut, Report, Source, Stretch},
     stopped_ledger::StoppedLedger,
     succession::BaseLedger,
 };
 use crate::{
+    lineage::Lineage,
     replay::Rebuilt,
     succession::{Predecessor, Successor},
     survey::Survey,
@@ -84,8 +88,8 @@ pub struct Sources<'a> {
     pub founders: Vec<NodeId>,
     /// Its API keys.
     pub keys: KeyPlan,
-    /// The operator's word on when the last id was made, which counts only if the history ends without an annex.
-    pub ids_made_by: Option<Timestamp>,
+    /// What the operator says of them.
+    pub assurances: Assurances,
 }
 
 /// The generation that a recovery has made.
@@ -110,16 +114,17 @@ pub struct Rehearsal {
     /// What the operator is told.
     pub report: Report,
     /// The generation that it read, and what it made of that.
-    rebuilt: Option<(u32, Rebuilt)>,
+    rebuilt: Option<(Lineage, Rebuilt)>,
     predecessor: Option<Predecessor>,
 }
 
 impl Rehearsal {
-    /// Fails, changing nothing, if the base ledger would refuse a successor, or if the venue may still run and is not to be
-    /// taken over.
+    /// Fails, changing nothing, if the base ledger would refuse a successor, if unsigned transactions have not been accepted,
+    /// or if the venue may still run and is not to be taken over.
     pub fn ensure_way_is_clear(&self, sources: &mut Sources, take_over: bool) -> anyhow::Result<()> {
         let predecessor = self.predecessor.as_ref().context("the rehearsal failed")?;
         predecessor.ensure_may_be_succeeded()?;
+        self.rebuilt.iter().try_for_each(|(_, rebuilt)| sources.assurances.ensure_cover(&rebuilt.kept))?;
         if take_over { Ok(()) } else { predecessor.ensure_has_stopped(sources) }
     }
 }
@@ -127,11 +132,16 @@ impl Rehearsal {
 /// Rebuilds the venue in memory and checks it. It changes nothing, and may run beside a live venue.
 pub fn rehearse(sources: &mut Sources) -> Rehearsal {
     let mut report = Report::default();
-    let rebuild = |mut survey: Survey| Ok((survey.lineage.generation, survey.rebuild(None, None)?));
+    let rebuild = |mut survey: Survey| survey.rebuild(None, None).map(|rebuilt| (survey.lineage, rebuilt));
     let found = Predecessor::find(sources);
     let rebuilt = Survey::take(sources, &mut report).and_then(rebuild);
     match &rebuilt {
-        Ok((_, rebuilt)) => report.kept = Some(rebuilt.kept.clone()),
+        Ok((lineage, rebuilt)) => {
+            report.kept = Some(lineage.with_unfinished(&rebuilt.kept));
+            report
+                .warnings
+                .extend(sources.assurances.ensure_cover(&rebuilt.kept).err().map(|it| it.to_string()));
+        }
         Err(error) => report.refusal = Some(format!("{error:#}")),
     }
     match &found {
@@ -157,9 +167,11 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     let mut report = Report::default();
     let successor = Successor::of(sources);
     let mut survey = Survey::take(sources, &mut report)?;
-    let earlier = (survey.lineage.generation == rehearsed).then_some(earlier);
+    let earlier = (survey.lineage.generation == rehearsed.generation).then_some(earlier);
     let mut rebuilt = survey.rebuild(Some(&store), earlier)?;
+    survey.assurances.ensure_cover(&rebuilt.kept)?;
     predecessor.qualify(&mut rebuilt.kept);
+    report.kept = Some(survey.lineage.with_unfinished(&rebuilt.kept));
     // The generation counts in the store only once no other can win the base ledger.
     let ledger_taken_at = predecessor.yield_ledger(survey.ledger, &successor, &rebuilt.headers)?;
     let keys = survey.keys.succeed(successor.name, &rebuilt.kept);
@@ -179,7 +191,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
             tables_kept: survey.lineage.tables_kept,
             keys,
         },
-        Report { kept: Some(rebuilt.kept), ..report },
+        report,
     ))
 }
 

@@ -31,6 +31,9 @@ pub(crate) struct Lineage {
     pub recoveries: Recoveries,
     /// For each earlier generation, the last transaction of its tables that counts. The plan has this too.
     pub tables_kept: Vec<u64>,
+    /// What the recovery that made it had to report, until it has run. That one may have been interrupted before it could.
+    #[serde(default)]
+    unfinished: Option<Kept>,
 }
 
 /// The newest generation that the operator's own files show.
@@ -64,7 +67,8 @@ impl Lineage {
         let store = sources.store.for_reading(0);
         let objects = store.private();
         // A generation that has run counts even if its lineage is lost.
-        let mut generation = Leases::read(&store)?.generations().fold(newest_known(sources), u32::max);
+        let last_run = Leases::read(&store)?.generations().max().unwrap_or(0);
+        let mut generation = last_run.max(newest_known(sources));
         for Object { key, .. } in objects.list(FOLDER)? {
             let finished = if_intact(objects.get(&key))?.and_then(|_| key.rsplit('/').next()?.parse().ok());
             generation = generation.max(finished.unwrap_or(0));
@@ -78,7 +82,25 @@ impl Lineage {
         };
         let both = [&stored.tables_kept[..], sources.store.tables_kept()];
         let least = |earlier: usize| both.iter().filter_map(|kept| kept.get(earlier).copied()).min();
-        Ok(Self { generation, tables_kept: (0..).map_while(least).collect(), ..stored })
+        let tables_kept = (0..).map_while(least).collect();
+        let unfinished = stored.unfinished.filter(|_| last_run < generation);
+        Ok(Self { generation, tables_kept, unfinished, ..stored })
+    }
+
+    /// What the operator is told: what a pass over this generation has kept, with what was lost or in doubt in making it.
+    pub fn with_unfinished(&self, kept: &Kept) -> Kept {
+        let mut kept = kept.clone();
+        let Some(earlier) = self.unfinished.clone() else { return kept };
+        if earlier.certain_through < earlier.kept_through {
+            kept.certain_through = kept.certain_through.min(earlier.certain_through);
+        }
+        kept.bridged
+            .retain(|own| !earlier.bridged.iter().any(|it| it.first <= own.first && own.last <= it.last));
+        kept.bridged.splice(..0, earlier.bridged);
+        kept.left_out.splice(..0, earlier.left_out);
+        kept.unsigned = kept.unsigned.or(earlier.unsigned);
+        kept.streams_lost_through = kept.streams_lost_through.max(earlier.streams_lost_through);
+        kept
     }
 
     /// Makes the generation of `store` count, as the one that goes on from `cut` in this one's log, and from
@@ -95,6 +117,7 @@ impl Lineage {
         self.cuts.insert(self.generation, cut);
         self.lost.iter_mut().for_each(|(_, last)| *last = cut.seq.0.min(*last));
         self.lost.extend(kept.lost());
+        self.unfinished = Some(self.with_unfinished(kept));
         let key = format!("{FOLDER}/{}", store.generation());
         store.private().put(&key, serde_json::to_vec(&self)?.into()).context("cannot write to the store")
     }

@@ -3,7 +3,8 @@
 //! They are read along the history that is being kept. A log that leaves it is dropped there, since Raft has overruled
 //! the rest. An entry is taken only if it is known to be committed, because a leader whose disk is lost may have
 //! overruled it, and called its ids `expired`. But if most logs survive, no such leader can have committed anything that
-//! the most up-to-date of them lacks. That one is then followed to its end, as an election would have it.
+//! the most up-to-date of them lacks. That one is then followed to its end, as an election would have it, unless the operator
+//! says that some are old copies.
 
 use std::{collections::BTreeSet, io};
 
@@ -106,12 +107,14 @@ pub(crate) struct Logs {
     /// The most up-to-date first.
     logs: Vec<Log>,
     founders: Vec<NodeId>,
+    /// Whether the operator says that some are old copies, which prove nothing by what they lack.
+    are_old: bool,
 }
 
 impl Logs {
-    pub fn new(mut logs: Vec<Log>, founders: Vec<NodeId>) -> Self {
+    pub fn new(mut logs: Vec<Log>, founders: Vec<NodeId>, are_old: bool) -> Self {
         logs.sort_by_key(|log| std::cmp::Reverse(log.stopped.last()));
-        Self { logs, founders }
+        Self { logs, founders, are_old }
     }
 
     /// Forgets which of them have left the history, so that they can be read along it again.
@@ -188,7 +191,7 @@ impl Logs {
     fn elected(&self) -> Option<&Log> {
         let is_elected =
             |best: &&Log| best.stopped.is_majority(self.witnesses().map(|log| log.node), &self.founders);
-        self.logs.first().filter(is_elected).filter(|best| best.left_after.is_none())
+        self.logs.first().filter(is_elected).filter(|best| best.left_after.is_none() && !self.are_old)
     }
 
     fn witnesses(&self) -> impl Iterator<Item = &Log> {
@@ -264,7 +267,8 @@ fn the_end_of_the_log_is_known_only_from_a_majority_of_its_last_voters() {
             let stopped = StoppedLog::open(disk.share()).unwrap();
             Log { name: String::new(), node, stopped, is_intact: true, is_seed: false, left_after: None }
         };
-        let logs = Logs::new(sequencers(5)[surviving].iter().map(open).collect(), topology.founders.clone());
+        let logs =
+            Logs::new(sequencers(5)[surviving].iter().map(open).collect(), topology.founders.clone(), false);
         assert_eq!(logs.end_at(LogIndex(1)), is_known, "{founders} founders, and now {voters}");
     }
 }

@@ -18,7 +18,7 @@ use keelhaul_state::{Serial, State};
 use keelhaul_store::VenueStore;
 
 use crate::{
-    Bridged, Kept,
+    Bridged, Kept, Stretch,
     annexes::{self, TabledAnnexes},
     gaps::Gaps,
     ledger::Bodies,
@@ -465,15 +465,22 @@ impl<'a, 'b> Replay<'a, 'b> {
         assert!(last >= self.survey.last_shown().1, "the pass ends only when no source shows more");
         if self.survey.logs.end_at(self.reached.index) {
             self.kept.has_old_witness = self.survey.logs.may_be_old();
-            self.kept.is_end_known = !self.kept.has_old_witness;
+            self.kept.has_most_logs = true;
+            self.kept.is_end_known =
+                !self.kept.has_old_witness && self.survey.assurances.are_folders_current == Some(true);
         }
+        let Seq(authentic) = self.survey.authentic_through();
+        let unsigned = self.kept.lost().filter(|&(_, last)| last > authentic);
+        self.kept.unsigned = unsigned
+            .map(|(first, last)| Stretch { first: first.max(authentic + 1), last })
+            .reduce(|all, next| Stretch { last: next.last, ..all });
         self.kept.left_out = self.survey.logs.left_out_after(self.reached.index)?;
         self.survey.ensure_store_ends_by(last)?;
 
         let Self { survey, mut registry, mut serial, sealed, .. } = self;
         // Finishing the gaps turns the switch on.
         let formats = registry.formats();
-        let closed_through = self.gaps.finish(&mut registry, survey.ids_made_by);
+        let closed_through = self.gaps.finish(&mut registry, survey.assurances.ids_made_by);
         (self.kept.streams_lost_through, self.kept.are_all_ids_lost) =
             (closed_through.map(|it| it.0), registry.are_all_ids_lost());
         self.kept.has_gap = !self.is_exact;

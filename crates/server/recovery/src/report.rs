@@ -6,7 +6,7 @@ use keelhaul_protocol::{
     log::{Reference, Request},
     recoveries::Loss,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// What was found, and what would be kept or why nothing can be.
 #[derive(Debug, Default, Serialize)]
@@ -31,15 +31,20 @@ pub struct Report {
 }
 
 /// The history that a recovery keeps.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Kept {
     /// The last transaction.
     pub kept_through: u64,
-    /// The last that is known to have been committed. Any later ones are kept only because the log's end is known.
+    /// The last that is known to have been committed. Any later ones are the end of the best of most sequencers' logs.
     pub certain_through: u64,
-    /// Whether most sequencers' logs end there too. If not, later transactions may have been acknowledged.
+    /// Whether most sequencers' logs end there too, and the operator has said that they are current. If not, later
+    /// transactions may have been acknowledged.
     pub is_end_known: bool,
-    /// Whether it is unknown only because a log had fallen behind, and so may be an old copy. The best is kept to its end.
+    /// Whether most logs survive, so that the best of them is kept to its end.
+    #[serde(skip)]
+    pub has_most_logs: bool,
+    /// Whether they are most only with one that had fallen behind, which is a sign of an old copy.
     #[serde(skip)]
     pub has_old_witness: bool,
     /// What may be missing, which decides what becomes of the API keys.
@@ -60,6 +65,8 @@ pub struct Kept {
     pub root: String,
     /// The stretches that neither the backup nor any disk had.
     pub bridged: Vec<Bridged>,
+    /// Those from the base ledger for which no signature vouches, and no header of the venue's own.
+    pub unsigned: Option<Stretch>,
     /// The last transaction that came from the base ledger without an annex, so that streams are closed.
     pub streams_lost_through: Option<u64>,
     /// Whether no id is taken, since nothing shows when the ids of such transactions were made.
@@ -69,14 +76,28 @@ pub struct Kept {
 }
 
 impl Kept {
+    /// Whether most logs end with the last transaction, and none has a sign of being an old copy.
+    pub fn do_logs_agree(&self) -> bool {
+        self.has_most_logs && !self.has_old_witness
+    }
+
     /// The first and last transaction of each stretch that came without its ids.
     pub(crate) fn lost(&self) -> impl Iterator<Item = (u64, u64)> {
         self.bridged.iter().filter(|it| it.from_ledger).map(|it| (it.first, it.last))
     }
 }
 
+/// Consecutive transactions.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stretch {
+    /// The first.
+    pub first: u64,
+    /// The last.
+    pub last: u64,
+}
+
 /// Transactions that came from a source which holds less than the log.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Bridged {
     /// The first.
     pub first: u64,
@@ -87,7 +108,7 @@ pub struct Bridged {
 }
 
 /// A request at the end of a sequencer's log, which may have been acknowledged or overruled.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LeftOut {
     /// Whose id or stream it has, if it has either.
     pub broker: Option<u16>,
@@ -181,7 +202,7 @@ impl fmt::Display for Report {
 
 impl fmt::Display for Kept {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let &Self { kept_through, anchored_through, executed_after, .. } = self;
+        let &Self { kept_through, certain_through, anchored_through, executed_after, .. } = self;
         writeln!(
             formatter,
             "The history has no gap up to transaction {kept_through}, with the state root {}.",
@@ -192,7 +213,7 @@ impl fmt::Display for Kept {
             "It was executed again after transaction {executed_after}, and agrees with the base ledger, whose headers \
              reach {anchored_through}."
         )?;
-        if !self.is_end_known && !self.has_old_witness {
+        if !self.has_most_logs {
             writeln!(
                 formatter,
                 "Without most sequencers' logs, nothing shows where it ended. Later transactions may have been acknowledged."
@@ -202,10 +223,25 @@ impl fmt::Display for Kept {
                 formatter,
                 "Too few sequencers' logs are up to date. If the others are old copies, later transactions may have been acknowledged."
             )?;
+        } else if !self.is_end_known {
+            writeln!(
+                formatter,
+                "Most sequencers' logs end there, but so would old copies of them, so later transactions may have been \
+                 acknowledged. If each folder is as its node last left it, say so with `--folders current`."
+            )?;
+        }
+        if certain_through < kept_through {
+            writeln!(
+                formatter,
+                "Transactions {} to {kept_through} are kept since they may have been acknowledged. If a folder is an old \
+                 copy, they may have been overruled instead, and a first `--confirm` with `--folders old` leaves them out. \
+                 Brokers whose keys are voided are told to reconcile them too.",
+                certain_through + 1
+            )?;
         }
         let keys = match self.may_have_lost {
             Loss::Nothing => {
-                "This recovery loses nothing, and voids no API key. Keys that an earlier one voided stay void, even if that was interrupted."
+                "As the folders are current, this recovery loses nothing, and voids no API key. Keys that an earlier one voided stay void, even if that was interrupted."
             }
             Loss::Tail => {
                 "The recovery voids every API key. cluster.json then has new ones, and brokers can renew their own."
@@ -239,6 +275,12 @@ impl fmt::Display for Kept {
                 }
             };
             writeln!(formatter, "Transactions {first} to {last} came from {source}.")?;
+        }
+        if let Some(Stretch { first, last }) = self.unsigned {
+            writeln!(
+                formatter,
+                "Transactions {first} to {last} are UNSIGNED: a thief with a poster's file may have made them up."
+            )?;
         }
         if let Some(last) = self.streams_lost_through {
             writeln!(

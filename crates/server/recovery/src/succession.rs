@@ -87,6 +87,7 @@ impl Predecessor {
     /// The sequencers' logs cannot show where a later generation ended, nor what it revoked.
     pub fn qualify(&self, kept: &mut Kept) {
         kept.is_end_known &= self.is_newest;
+        kept.has_most_logs &= self.is_newest;
         kept.follows_rival = self.rival.is_some();
         if !self.is_newest {
             kept.may_have_lost = keelhaul_protocol::recoveries::Loss::Revocations;

@@ -8,7 +8,7 @@ use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
 use keelhaul_protocol::{
-    Role, Timestamp,
+    Role,
     archive::Position,
     chain::Link,
     settlement::{BatchNumber, Header},
@@ -18,7 +18,7 @@ use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
 use crate::{
-    Condition, Folder, Report, Sources,
+    Assurances, Condition, Folder, Report, Sources,
     keys::OldKeys,
     ledger::Anchors,
     lineage::{self, Lineage},
@@ -34,7 +34,7 @@ pub(crate) struct Survey<'a> {
     pub store: VenueStore,
     pub ledger: &'a mut dyn crate::BaseLedger,
     pub anchors: Anchors,
-    pub ids_made_by: Option<Timestamp>,
+    pub assurances: Assurances,
     pub tables: Tables,
     /// The backup, and then each archive's folder, with their names.
     pub archives: Vec<(String, Remains)>,
@@ -116,10 +116,14 @@ impl<'a> Survey<'a> {
             store,
             ledger: &mut *sources.ledger,
             anchors,
-            ids_made_by: sources.ids_made_by,
+            assurances: sources.assurances,
             tables,
             archives,
-            logs: Logs::new(logs, sources.founders.clone()),
+            logs: Logs::new(
+                logs,
+                sources.founders.clone(),
+                sources.assurances.are_folders_current == Some(false),
+            ),
             batch_ends: batches.values().map(|batch| batch.header.last).collect(),
             batches,
             mended_after,
@@ -235,6 +239,12 @@ impl<'a> Survey<'a> {
         let in_tables = self.tables.last().max(self.tables.last_sign.0);
         let all = archives.chain([("the tables", in_tables), ("the base ledger", self.anchors.last())]);
         all.max_by_key(|&(_, shown)| shown).expect("there are some")
+    }
+
+    /// The transaction after which the base ledger may hold a thief's.
+    pub fn authentic_through(&self) -> Seq {
+        let own = self.archives.iter().flat_map(|(_, remains)| remains.batches.values());
+        self.anchors.authentic_through(own.map(|batch| batch.header))
     }
 
     /// Says why the history cannot end with a transaction, and names what shows that.

@@ -47,7 +47,7 @@ impl Survey<'_> {
         match role {
             // The pass would have failed if it had asked for its rows.
             Some(FileRole::Settled) => None,
-            _ if is_beyond_end && !kept.is_end_known => Some("it may hold later transactions"),
+            _ if is_beyond_end && !kept.do_logs_agree() => Some("it may hold later transactions"),
             _ if may_fill_gap && (kept.has_gap || !kept.bridged.is_empty()) => {
                 Some("it may hold what a gap in the history lacks")
             }

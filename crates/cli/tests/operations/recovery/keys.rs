@@ -154,7 +154,7 @@ fn a_recovery_with_the_whole_log_keeps_the_keys_unless_its_plan_lacks_their_secr
     let (key, first) = (api.key(7), api.generation());
     let last = api.trade_and_stop(&venue);
     let old_plan = fs::read(venue.path("plan.json")).unwrap();
-    assert_eq!(venue.recover()["may_have_lost"], "nothing");
+    assert_eq!(recover(&venue.dir, " --confirm --take-over --folders current")["may_have_lost"], "nothing");
     let api = Api::of(&venue);
     assert!(api.key(7) == key && api.generation() != first);
     assert_eq!(api.get(&key, &format!("log?from={}&generation={first}", last + 1))["status"], 200);
@@ -164,7 +164,7 @@ fn a_recovery_with_the_whole_log_keeps_the_keys_unless_its_plan_lacks_their_secr
     let api = Api::of(&venue);
     let (key, last) = (api.key(7), api.trade_and_stop(&venue));
     fs::write(venue.path("plan.json"), old_plan).unwrap();
-    assert_eq!(venue.recover()["may_have_lost"], "tail");
+    assert_eq!(recover(&venue.dir, " --confirm --take-over --folders current")["may_have_lost"], "tail");
     let api = Api::of(&venue);
     api.assert_recovered(api.get(&key, "status"), last);
     assert_eq!(api.renew(&key)["broker"], 7);

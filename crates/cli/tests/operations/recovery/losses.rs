@@ -146,5 +146,6 @@ fn an_overruled_tail_gives_way_to_a_newer_log_and_is_left_out_without_one() {
     let report = deposed.recover();
     assert!(kept(&report) == COMMON as u64 && report["certain_through"] == COMMON);
     assert!(report["left_out"][0]["stream"] == "desk" && report["left_out"][0]["first"] == COMMON + 1);
+    assert_eq!(deposed.recover()["left_out"], report["left_out"], "a repeat lists them too");
     deposed.check(kept(&report));
 }

@@ -1,6 +1,7 @@
 //! `keelhaul recover`: what it keeps, when it refuses, and whom it shuts out.
 
 mod answers;
+mod claims;
 #[cfg(target_os = "linux")]
 mod clocks;
 mod files;

@@ -64,7 +64,18 @@ fn the_doubts_of_0_4_outlast_the_switch_and_a_later_gap_adds_none() {
 fn a_history_that_ends_without_annexes_closes_every_id_and_stream_that_it_might_hold() {
     let venue = recovered_by_0_4();
     lose(&venue, &["backup", "transactions", "legs", "index"]);
-    let report = venue.recover();
+    let before = contents(venue.dir.path());
+    assert_eq!(recover(&venue.dir, "")["unsigned"], json!({"first": 1, "last": 10}));
+    for flags in [" --confirm --take-over", " --confirm --take-over --accept-unsigned-through 9"] {
+        assert!(failure(&mut recover_command(&venue.dir, flags)).contains("--accept-unsigned-through 10"));
+    }
+    assert!(contents(venue.dir.path()) == before, "nothing unsigned is adopted without the operator's word");
+    let report = recover(&venue.dir, " --confirm --take-over --accept-unsigned-through 10");
+    for again in [venue.recover(), venue.recover()] {
+        for field in ["bridged", "unsigned", "streams_lost_through", "are_all_ids_lost"] {
+            assert_eq!(again[field], report[field], "a repeat tells of {field} too");
+        }
+    }
     assert_eq!([&report["streams_lost_through"], &report["are_all_ids_lost"]], [&json!(10), &json!(true)]);
     let desk = Desk::resume(&venue);
     assert_the_gap_is_not_paid_again(&venue, &desk);
@@ -77,6 +88,7 @@ fn a_history_that_ends_without_annexes_closes_every_id_and_stream_that_it_might_
     let now = keelhaul_protocol::Timestamp::now();
     let report = recover(&venue.dir, &format!(" --confirm --take-over --ids-made-by {now}"));
     assert_eq!(report["are_all_ids_lost"], false);
+    assert!(report["unsigned"].is_null(), "the venue has run since");
     let desk = Desk::resume(&venue);
     assert_the_gap_is_not_paid_again(&venue, &desk);
     desk.pay(1, on("after-10-desk", 2), &[7]);

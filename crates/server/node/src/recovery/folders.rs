@@ -109,7 +109,7 @@ impl Survivors {
 /// Makes a report a refusal, if a folder that could not be read may hold what the other sources lack.
 pub fn heed_unreadable(others: &Report, report: &mut Report) {
     let Some(folder) = others.sources.iter().find(|it| it.condition == Condition::Unreadable) else { return };
-    if report.kept.take_if(|kept| !kept.is_end_known || !kept.bridged.is_empty()).is_some() {
+    if report.kept.take_if(|kept| !kept.do_logs_agree() || !kept.bridged.is_empty()).is_some() {
         report.refusal = Some(format!(
             "{} cannot be read, and may hold a node's disk: {}. Put that right, or move it out of the venue's folder",
             folder.name, folder.detail

@@ -17,8 +17,8 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use keelhaul_ledger_format::SigningKey;
 use keelhaul_manifest::Manifest;
-use keelhaul_protocol::{Role, Timestamp, settlement::GenerationName};
-use keelhaul_recovery::{BaseLedger, Folder, KeyPlan, Recovered, Report, Sources};
+use keelhaul_protocol::{Role, settlement::GenerationName};
+use keelhaul_recovery::{Assurances, BaseLedger, Folder, KeyPlan, Recovered, Report, Sources};
 use keelhaul_store::Standing;
 
 use self::folders::Survivors;
@@ -35,12 +35,12 @@ const LEDGERS_MUST_RUN: &str =
     "the base ledger must record the recovery, and does not answer: start the ledgers";
 
 /// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
-pub fn rehearse(dir: &Path, doubts_store: bool, ids_made_by: Option<Timestamp>) -> anyhow::Result<Report> {
+pub fn rehearse(dir: &Path, doubts_store: bool, assurances: Assurances) -> anyhow::Result<Report> {
     let plan = Plan::open_existing(dir)?;
     let mut survivors = Survivors::find(&plan)?;
     let mut ledger = ledger::open(&plan, &mut survivors, Instant::now())?;
     let (mut sources, others) =
-        (gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, ids_made_by)?, survivors.others);
+        (gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, assurances)?, survivors.others);
     let mut report = with_others(keelhaul_recovery::rehearse(&mut sources).report, &others);
     folders::heed_unreadable(&others, &mut report);
     report.warnings.extend((sources.ledger.is_stopped() && !plan.is_local).then(|| LEDGERS_MUST_RUN.into()));
@@ -54,7 +54,7 @@ pub fn recover(
     dir: &Path,
     take_over: bool,
     doubts_store: bool,
-    ids_made_by: Option<Timestamp>,
+    assurances: Assurances,
 ) -> anyhow::Result<(Report, PathBuf)> {
     crate::files::keep_new_files_private();
     let dir = Plan::open_existing(dir)?.dir;
@@ -67,7 +67,7 @@ pub fn recover(
     let began_at = Instant::now();
     let (mut ledger, mut on_own_folders) = (ledger::open(&plan, &mut survivors, began_at)?, None);
     let (mut sources, others) =
-        (gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, ids_made_by)?, survivors.others);
+        (gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, assurances)?, survivors.others);
     let mut rehearsal = keelhaul_recovery::rehearse(&mut sources);
     folders::heed_unreadable(&others, &mut rehearsal.report);
     if rehearsal.report.refusal.is_some() {
@@ -123,7 +123,7 @@ fn gather<'a>(
     folders: Vec<Folder>,
     ledger: &'a mut dyn BaseLedger,
     doubts_store: bool,
-    ids_made_by: Option<Timestamp>,
+    assurances: Assurances,
 ) -> anyhow::Result<Sources<'a>> {
     let resolver = plan.nodes(Role::Resolver).next().context("a cluster needs at least one resolver")?;
     let archive = archive_config(plan)?;
@@ -141,7 +141,7 @@ fn gather<'a>(
         slot: archive.topology().slot,
         signing_key: SigningKey::derive(&archive.store_owner()?.key),
         successor: GenerationName(rand::random()),
-        ids_made_by,
+        assurances,
     })
 }
 

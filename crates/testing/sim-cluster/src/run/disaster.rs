@@ -8,7 +8,7 @@ use std::{io, time::Duration};
 use keelhaul_disk::Disk;
 use keelhaul_history_checker::{Check, Violation};
 use keelhaul_protocol::{NodeId, Role};
-use keelhaul_recovery::{Folder, Kept, KeyPlan, Recovered, Report, Sources};
+use keelhaul_recovery::{Assurances, Folder, Kept, KeyPlan, Recovered, Report, Sources};
 use keelhaul_store::Store;
 use rand::{Rng, seq::SliceRandom};
 
@@ -155,7 +155,7 @@ impl Run {
             slot: cluster.scenario.topology.slot,
             signing_key: keelhaul_ledger_format::SigningKey::derive(&[0; 32]),
             successor: keelhaul_protocol::settlement::GenerationName(cluster.world.rng().random()),
-            ids_made_by: None,
+            assurances: Assurances { are_folders_current: Some(true), ..Assurances::default() },
             ledger: cluster,
         })
     }
