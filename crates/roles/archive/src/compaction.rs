@@ -65,7 +65,9 @@ impl Compactor {
         now: Time,
     ) -> Result<Option<Manifest>, ReadError> {
         let Some(made) = self.task.poll(now) else {
-            if !self.task.is_busy() && now >= self.retry_at {
+            let has_rested =
+                storage.checkpoints.replaced_at.is_none_or(|at| now >= at + storage.settings.grace());
+            if !self.task.is_busy() && now >= self.retry_at && has_rested {
                 self.start_if_due(storage, files, is_urgent);
             }
             return Ok(None);
@@ -95,7 +97,7 @@ impl Compactor {
         let is_due = is_urgent
             || block_bytes >= (base.state().end * BLOCKS_PER_STATE).min(BLOCK_BYTES_MAX)
             || end.batch.0 - base.position.batch.0 >= storage.settings.segment_batches;
-        if is_due && !covered.is_empty() && storage.checkpoints.all().count() == 1 {
+        if is_due && !covered.is_empty() {
             let writes_bytes: u64 = segments().map(|segment| segment.end.writes_offset).sum();
             let pass_count = writes_bytes.div_ceil(storage.settings.compaction_bytes.max(1)).max(1);
             let (segments, registry) = (segments().cloned().collect(), storage.candidates[0].clone());

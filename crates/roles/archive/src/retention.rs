@@ -22,7 +22,7 @@ pub(crate) fn prune(
     (is_disk_tight, is_resigned): (bool, bool),
     now: Time,
 ) -> io::Result<()> {
-    let (unneeded, checkpoint) = (settlement.released.min(in_tables), storage.checkpoints.oldest().position);
+    let (unneeded, pinned) = (settlement.released.min(in_tables), storage.checkpoints.needed_after());
     let mut later_bytes: u64 = storage.segments().map(|segment| segment.history().end).sum();
     let prunable = storage.finished.iter().take_while(|segment| {
         let end = segment.end.position;
@@ -30,14 +30,12 @@ pub(crate) fn prune(
         let is_old = later_bytes >= storage.settings.history_bytes
             && now.saturating_sub(segment.finished_at) >= Duration::from_millis(storage.settings.history_ms)
             && storage.position().batch.0 - end.batch.0 >= storage.settings.history_batches;
-        end.seq <= unneeded
-            && end.index <= backup.snapshot.index.min(checkpoint.index)
-            && (is_old || is_disk_tight)
+        end.seq <= unneeded && end.index <= backup.snapshot.index.min(pinned) && (is_old || is_disk_tight)
     });
     let history = prunable.last().map_or(storage.floor(), |last| last.end.position).index;
     let is_given_up = history > storage.floor().index || is_resigned && storage.floor().seq <= unneeded;
     let is_short = storage.is_short && !is_given_up;
-    storage.raise_floors(history, backup.previous_snapshot.min(checkpoint.index), is_short, files)
+    storage.raise_floors(history, backup.previous_snapshot.min(pinned), is_short, files)
 }
 
 /// How much of the log the archive and the store can stand in for: what is final, in its checkpoint and in a snapshot.

@@ -1,5 +1,7 @@
 //! What can be tuned.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// An archive's settings. History is pruned only when no poster needs it and all three of its limits allow.
@@ -15,8 +17,7 @@ pub struct Settings {
     /// The same by batches, so that a clock that jumps cannot break that promise.
     #[default(300)]
     pub history_batches: u64,
-    /// How long a replaced checkpoint outlives its last reader. No new one is begun until
-    /// it is gone, so this is also the least time between checkpoints.
+    /// How long a replaced checkpoint outlives its last reader, and the least time between two checkpoints.
     #[default(5000)]
     pub checkpoint_grace_ms: u64,
     /// How many bytes of writes the making of a checkpoint may hold in memory.
@@ -38,6 +39,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub(crate) fn grace(&self) -> Duration {
+        Duration::from_millis(self.checkpoint_grace_ms)
+    }
+
     /// Tiny segments and a short grace, so that a few seconds of simulation see many checkpoints.
     pub fn small() -> Self {
         Self { checkpoint_grace_ms: 500, segment_bytes: 16 << 10, segment_batches: 8, ..Self::default() }

@@ -18,11 +18,15 @@ const DELTA_PERIOD: Duration = Duration::from_millis(30);
 const BEHIND_BYTES: usize = 128 << 10;
 /// An archive with nothing new is silent too, so moving on is routine.
 const DELTA_TIMEOUT: Duration = Duration::from_millis(400);
+/// An archive keeps deltas for 5 s after they were last asked for.
+const PIN_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct ShardFollower {
     archives: ReplicaClient,
     /// The archive that it returns to, so that the executors stay spread over them.
     preferred: Option<NodeId>,
+    /// The archive that last fed it, and so has pinned what follows, and when it was last reminded of that.
+    pin: Option<(NodeId, Time)>,
     loader: Option<CheckpointLoader>,
     shard: VersionedShard,
     /// When a page or a delta last came.
@@ -38,6 +42,7 @@ impl ShardFollower {
         Self {
             loader: Some(CheckpointLoader::new(shard, archives.clone())),
             preferred: archives.current(),
+            pin: None,
             archives,
             shard: VersionedShard::new(shard, Default::default(), true),
             fed_at: Time::ZERO,
@@ -83,7 +88,7 @@ impl ShardFollower {
         self.shard.load(page.writes.iter());
         if page.last {
             tracing::info!(shard = shard.index, seq = page.position.seq.0, "loaded a checkpoint");
-            self.loader = None;
+            (self.loader, self.pin) = (None, Some((from, now)));
             self.archives.choose(from);
         }
     }
@@ -100,8 +105,16 @@ impl ShardFollower {
             return Ok(());
         }
         if deltas.is_empty() {
-            self.archives.choose(from);
-            self.reload(shard);
+            let source = self.pin.take().map_or(from, |(archive, _)| archive);
+            self.archives.choose(source);
+            self.archives.ask_again_at(now);
+            if source == from {
+                self.reload(shard);
+            }
+            return Ok(());
+        }
+        self.pin = Some((from, now));
+        if self.shard.is_full() {
             return Ok(());
         }
         for delta in deltas {
@@ -132,11 +145,76 @@ impl ShardFollower {
         if let Some(loader) = &mut self.loader {
             return loader.poll(io);
         }
+        let (shard, after) = (self.shard(), self.shard.head().index);
         if self.shard.is_full() {
+            if let Some((archive, _)) = self.pin.filter(|&(_, at)| io.now() >= at + PIN_PERIOD) {
+                io.send(archive, ArchiveMessage::GetDeltas { shard, after }.into());
+                self.pin = Some((archive, io.now()));
+            }
             // Hashing makes room, and that keeps the executor awake.
             return Time::MAX;
         }
-        let (shard, after) = (self.shard(), self.shard.head().index);
         self.archives.poll(io, |_| ArchiveMessage::GetDeltas { shard, after })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_clearing::{Date, Write};
+    use keelhaul_protocol::{Message, Role, Topology, archive::Position};
+
+    use super::*;
+
+    const ARCHIVES: [NodeId; 2] =
+        [NodeId { role: Role::Archive, index: 0 }, NodeId { role: Role::Archive, index: 1 }];
+
+    /// The time, and who was asked for deltas.
+    struct Asked(Time, Vec<NodeId>);
+
+    impl Io for Asked {
+        fn now(&self) -> Time {
+            self.0
+        }
+
+        fn send(&mut self, to: NodeId, message: Message) {
+            self.1
+                .extend(matches!(message, Message::Archive(ArchiveMessage::GetDeltas { .. })).then_some(to));
+        }
+
+        fn random(&mut self) -> u64 {
+            0
+        }
+    }
+
+    fn loaded_from_first() -> ShardFollower {
+        let topology = Topology { nodes: ARCHIVES.into(), ..Topology::default() };
+        let mut follower =
+            ShardFollower::new(Shard::WHOLE, ReplicaClient::new(ARCHIVES[0], Role::Archive, &topology));
+        (follower.loader, follower.pin) = (None, Some((ARCHIVES[0], Time::ZERO)));
+        follower
+    }
+
+    #[test]
+    fn one_that_is_too_busy_for_deltas_keeps_them_pinned() {
+        let (mut follower, mut io) = (loaded_from_first(), Asked(Time::ZERO, Vec::new()));
+        let end = Position { index: LogIndex(1), ..Position::default() };
+        let writes = std::iter::repeat_n(Write::Date(Date(1)), 3_000_000).collect();
+        let deltas = [Delta { previous: Default::default(), end, writes }];
+        follower.on_deltas(ARCHIVES[0], Shard::WHOLE, LogIndex(0), &deltas, io.0).unwrap();
+        assert!(follower.shard.is_full());
+        for tenth in 0..=100 {
+            io.0 = Duration::from_millis(100) * tenth;
+            follower.poll(&mut io);
+        }
+        assert_eq!(io.1, [ARCHIVES[0]; 10]);
+    }
+
+    #[test]
+    fn it_loads_afresh_only_if_the_archive_that_fed_it_lacks_the_deltas_too() {
+        let mut follower = loaded_from_first();
+        for (archive, is_kept) in [(ARCHIVES[1], true), (ARCHIVES[0], false)] {
+            follower.on_deltas(archive, Shard::WHOLE, LogIndex(0), &[], Time::ZERO).unwrap();
+            assert_eq!(follower.loaded().is_some(), is_kept);
+        }
     }
 }

@@ -29,6 +29,8 @@ const SILENCE_MAX: Duration = LAG_MAX.saturating_mul(3).checked_div(2).unwrap();
 /// No more is asked for while so many blocks wait to be applied, or the blocks of so many transactions.
 const WAITING_BLOCKS_MAX: u64 = 2048;
 const WAITING_TRANSACTIONS_MAX: u64 = 100_000;
+/// An archive keeps blocks for this long after they were last asked for.
+const PIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// A quarter of a second of a busy log.
 const FAR_BEHIND_ENTRIES: u64 = 1024;
 
@@ -52,6 +54,8 @@ pub(crate) struct BlockFetcher {
     request: Option<Request>,
     /// A source that let it down, and until when it is passed over.
     silent: Option<(NodeId, Time)>,
+    /// The archive that last sent blocks or a checkpoint, and so has pinned what follows.
+    pub pinned_at: Option<NodeId>,
 }
 
 impl BlockFetcher {
@@ -65,8 +69,9 @@ impl BlockFetcher {
     }
 
     /// Notes that some blocks came.
-    pub fn on_blocks(&mut self, now: Time) {
+    pub fn on_blocks(&mut self, from: NodeId, now: Time) {
         (self.waiting_since, self.heard_at) = (None, now);
+        self.pinned_at = self.archives.contains_key(&from).then_some(from);
     }
 
     /// The archives that were heard lately.
@@ -109,9 +114,13 @@ impl BlockFetcher {
         self.waiting_since.is_some_and(|since| now > since + SOURCES_TIMEOUT)
     }
 
-    /// Whether a reply from this node is about what the pipeline lacks now.
-    pub fn is_waiting_on(&self, node: NodeId, pipeline: &Pipeline) -> bool {
-        self.request.is_some_and(|request| request.source == node && request.after >= pipeline.finished())
+    /// Whether it must load a checkpoint, now that an archive has said that the blocks asked for are gone.
+    pub fn is_stranded_by(&self, archive: NodeId, pipeline: &Pipeline, now: Time) -> bool {
+        let is_pinned_elsewhere =
+            self.archives(now).any(|(it, _)| it != archive && Some(it) == self.pinned_at)
+                && self.waiting_since.is_none_or(|since| now < since + PIN_TIMEOUT);
+        self.request.is_some_and(|request| request.source == archive && request.after >= pipeline.finished())
+            && !is_pinned_elsewhere
     }
 
     /// Asks for the next blocks if this resolver is behind.
@@ -126,8 +135,9 @@ impl BlockFetcher {
         let is_new = |source| self.request.is_none_or(|request| request.source != source);
         let archives =
             self.archives(now).filter(|(_, held)| held.stored.index > after).map(|(archive, _)| archive);
-        let archive =
-            archives.filter(|&archive| !is_passed_over(archive)).min_by_key(|&archive| is_new(archive));
+        let archive = archives
+            .filter(|&archive| !is_passed_over(archive))
+            .min_by_key(|&archive| (Some(archive) != self.pinned_at, is_new(archive)));
         // The other resolver is ahead of any archive, and serves from memory.
         let mut peers =
             self.peers(now).filter(|(_, peer)| peer.buffered_after <= after && after < peer.finished);

@@ -160,6 +160,7 @@ impl Resolver {
             }
             tracing::info!(seq = page.position.seq.0, "loaded a checkpoint");
             self.catch_up = CatchUp::default();
+            self.block_fetcher.pinned_at = Some(from);
             self.intake.clear();
             self.validator.engine.restart();
             self.pipeline = Pipeline::new(state, registry);
@@ -201,14 +202,14 @@ impl Resolver {
             _ if !self.is_loaded() => {}
             ArchiveMessage::GetBlocks { after } => self.block_buffer.want(from, after),
             ArchiveMessage::Blocks(blocks) if blocks.is_empty() => {
-                let gone =
-                    from.role == Role::Archive && self.block_fetcher.is_waiting_on(from, &self.pipeline);
+                let gone = from.role == Role::Archive
+                    && self.block_fetcher.is_stranded_by(from, &self.pipeline, now);
                 if gone {
                     self.reload(from, "the blocks that it lacks are covered by a later checkpoint", now);
                 }
             }
             ArchiveMessage::Blocks(blocks) => {
-                self.block_fetcher.on_blocks(now);
+                self.block_fetcher.on_blocks(from, now);
                 for block in blocks {
                     self.pipeline
                         .push_block(Arc::unwrap_or_clone(block))

@@ -254,11 +254,9 @@ impl Archive {
 
     /// Deletes what is no longer needed here, and tells the sequencers how much of the log they may prune.
     fn release(&mut self, now: Time, io: &mut dyn Io) -> Result<(), Fatal> {
-        if self
-            .storage
-            .checkpoints
-            .retire(Duration::from_millis(self.storage.settings.checkpoint_grace_ms), now)
-        {
+        // A slow reader must not keep the venue refusing for want of room.
+        let grace = if self.disk_watch.is_low() { Duration::ZERO } else { self.storage.settings.grace() };
+        if self.storage.checkpoints.retire(grace, now) {
             self.storage.sweep(&mut self.files)?;
         }
         if !self.release_timer.due(now) {

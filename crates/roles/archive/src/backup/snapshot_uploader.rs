@@ -1,7 +1,9 @@
 //! Copies some of this archive's checkpoints to the object store, as snapshots.
 //!
 //! A snapshot is worth its room once executing the transactions since the last one would cost more than loading
-//! it, so the interval grows with the state. Archives do not coordinate. Each asks the store for the last snapshot,
+//! it, so the interval grows with the state, up to what a recovery has time for.
+//!
+//! Archives do not coordinate. Each asks the store for the last snapshot,
 //! and waits one more interval for each archive before it that keeps up, so that the others write few while the first does.
 
 use std::{io, time::Duration};
@@ -21,6 +23,8 @@ use crate::{
 
 /// A snapshot is due after one transaction for each this many bytes of the state.
 const BYTES_PER_TRANSACTION: u64 = 32;
+/// However large the state is, one is due after this many, which a recovery executes again in about four minutes.
+const INTERVAL_TRANSACTIONS: u64 = 12_000_000;
 /// A quiet venue's is due after this many batches, which is two and a quarter hours.
 const INTERVAL_BATCHES: u64 = 4096;
 /// Reads add entries to the log too, and the log is pruned only up to a snapshot. This many take about 50 MB.
@@ -32,7 +36,9 @@ fn intervals_between(last: Option<&Snapshot>, checkpoint: &Manifest) -> u64 {
     // The registry grows with the rate of requests, and must not put snapshots off just when they are needed most.
     let registry = checkpoint.chunks.iter().find(|chunk| chunk.section == Section::Registry);
     let (position, state_bytes) = (checkpoint.position, registry.map_or(1, |first| first.offset.max(1)));
-    let by_transactions = (position.seq.0.saturating_sub(before.seq.0) * BYTES_PER_TRANSACTION) / state_bytes;
+    let replayed = position.seq.0.saturating_sub(before.seq.0);
+    let by_transactions =
+        (replayed * BYTES_PER_TRANSACTION / state_bytes).max(replayed / INTERVAL_TRANSACTIONS);
     // The log is pruned only up to a snapshot, so a few huge transactions call for one too.
     let by_bytes =
         checkpoint.batch.map_or(0, |batch| batch.total_bytes).saturating_sub(bytes_before) / state_bytes;
@@ -156,5 +162,15 @@ impl SnapshotUploader {
         report
             .counter("snapshots_total", "Snapshots that this archive has stored.", self.stored_count)
             .counter("snapshot_failures_total", "Failed attempts to store one.", self.failure_count)
+    }
+}
+
+#[test]
+fn no_state_is_so_large_that_a_recovery_must_execute_without_end() {
+    use crate::storage::checkpoint::Chunk;
+    for state_bytes in [1 << 20, 1 << 30, 1 << 40] {
+        let position = Position { seq: keelhaul_clearing::Seq(20_000_000), ..Position::default() };
+        let chunks = vec![Chunk { section: Section::Registry, offset: state_bytes, end: state_bytes + 1 }];
+        assert!(intervals_between(None, &Manifest { position, chunks, ..Manifest::default() }) > 0);
     }
 }

@@ -47,7 +47,7 @@ impl Responder<'_> {
                 // Others can load a checkpoint, but an archive has only the snapshots in the store.
                 let kept = match pending.from.role {
                     Role::Archive => after >= self.storage.writes_floor,
-                    _ => self.storage.checkpoints.claim(after, now),
+                    _ => self.storage.admit_follower(after, now),
                 };
                 let blocks = if kept { reader::blocks(self.storage, self.files, after)? } else { Vec::new() };
                 Some(ArchiveMessage::Blocks(blocks.into_iter().map(Into::into).collect()))
@@ -80,7 +80,7 @@ impl Responder<'_> {
         let mut size_bytes: usize = deltas.iter().map(|delta| delta.writes.bytes().len()).sum();
         while size_bytes < DELTAS_BYTES && deltas.len() < DELTAS_MAX {
             let reached = deltas.last().map_or(after, |last| last.end.index);
-            if !self.storage.checkpoints.claim(reached, now) {
+            if !self.storage.admit_follower(reached, now) {
                 break;
             }
             if self.files.read_bytes >= began + SLICE_BYTES {
@@ -104,13 +104,12 @@ impl Responder<'_> {
         now: Time,
     ) -> Answer<ArchiveMessage> {
         let checkpoints = &mut self.storage.checkpoints;
-        let asked = checkpoints.all().find(|manifest| Some(manifest.position.index) == index);
-        if asked.is_none() && self.is_refilling {
-            return Ok(None);
-        }
-        let (manifest, page) = asked.map_or((&checkpoints.newest, 0), |manifest| (manifest, page));
-        let page = manifest.page(self.files, shard, page)?;
-        checkpoints.claim(page.position.index, now);
+        let asked = index.and_then(|index| checkpoints.pin(index, now));
+        let page = match asked {
+            Some(manifest) => manifest.page(self.files, shard, page)?,
+            None if self.is_refilling => return Ok(None),
+            None => checkpoints.newest.page(self.files, shard, 0)?,
+        };
         Ok(Some(ArchiveMessage::Checkpoint(shard, page)))
     }
 

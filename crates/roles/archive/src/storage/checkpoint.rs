@@ -5,15 +5,11 @@
 //! The file is the same on every archive, so a reader may get each *page* of it from a different one. The manifest is
 //! written last, and a checkpoint without one does not exist.
 
-use std::{io, time::Duration};
+use std::io;
 
 use bytes::Bytes;
 use keelhaul_clearing::{Packer, Shard};
-use keelhaul_protocol::{
-    Time,
-    archive::{ArchiveFile, CheckpointPage, Position},
-    log::LogIndex,
-};
+use keelhaul_protocol::archive::{ArchiveFile, CheckpointPage, Position};
 use keelhaul_sequencing::Registry;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -26,9 +22,6 @@ use crate::{
 /// The chunks that a shard needs are laid end to end and cut at every multiple of this. A page is the chunks that begin
 /// between two cuts. No chunk is larger than this, so no page is empty.
 const PAGE_BYTES: u64 = 1 << 20;
-/// Each read of a replaced checkpoint keeps it for another grace period, up to this many in all, so that a slow reader
-/// cannot keep it for ever.
-const GRACES_MAX: u32 = 6;
 pub(crate) const MANIFEST: &str = "manifest";
 
 /// What a stretch of a state file is about.
@@ -150,56 +143,6 @@ impl Manifest {
             passed_bytes += chunk.end - chunk.offset;
         }
         Ok(CheckpointPage { position: self.position, page, last, writes: writes.take(), registry })
-    }
-}
-
-/// A checkpoint that is kept only for those who were reading it.
-struct Replaced {
-    manifest: Manifest,
-    since: Time,
-    used_at: Time,
-}
-
-/// The checkpoints on disk.
-pub(crate) struct Checkpoints {
-    pub newest: Manifest,
-    replaced: Option<Replaced>,
-}
-
-impl Checkpoints {
-    pub fn new(newest: Manifest) -> Self {
-        Self { newest, replaced: None }
-    }
-
-    /// Newest first.
-    pub fn all(&self) -> impl Iterator<Item = &Manifest> {
-        [&self.newest].into_iter().chain(self.replaced.as_ref().map(|replaced| &replaced.manifest))
-    }
-
-    /// Resolvers and executors may follow on from this one.
-    pub fn oldest(&self) -> &Manifest {
-        self.all().last().unwrap_or(&self.newest)
-    }
-
-    pub fn replace(&mut self, manifest: Manifest, now: Time) {
-        let manifest = std::mem::replace(&mut self.newest, manifest);
-        self.replaced = Some(Replaced { manifest, since: now, used_at: now });
-    }
-
-    /// Whether they may follow on from an entry. If only the replaced checkpoint allows that, its grace is renewed.
-    pub fn claim(&mut self, index: LogIndex, now: Time) -> bool {
-        let kept = index >= self.oldest().position.index;
-        if let Some(replaced) = self.replaced.as_mut().filter(|_| kept && index < self.newest.position.index)
-        {
-            replaced.used_at = now;
-        }
-        kept
-    }
-
-    /// Forgets the replaced checkpoint if its grace is over, and says whether it did.
-    pub fn retire(&mut self, grace: Duration, now: Time) -> bool {
-        let over = |old: &mut Replaced| now >= (old.used_at + grace).min(old.since + grace * GRACES_MAX);
-        self.replaced.take_if(over).is_some()
     }
 }
 

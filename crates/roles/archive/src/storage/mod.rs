@@ -11,6 +11,7 @@ pub(crate) mod annexes;
 mod batch_ends;
 pub(crate) mod batches;
 pub(crate) mod checkpoint;
+mod checkpoints;
 mod root_votes;
 pub(crate) mod segment;
 pub(crate) mod split;
@@ -32,7 +33,8 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     batches::Batches,
-    checkpoint::{Checkpoints, Manifest},
+    checkpoint::Manifest,
+    checkpoints::Checkpoints,
     segment::{HistoryRecord, Segment, Tail, WritesRecord},
 };
 use crate::{
@@ -50,6 +52,8 @@ pub(crate) const SYNC_BYTES: u64 = 1 << 20;
 const REPLAY_BYTES: u64 = 1 << 20;
 /// How many ends of segments are remembered while they wait for their roots.
 const CANDIDATES_MAX: usize = 4;
+/// A node takes in a checkpoint about this many times as fast as blocks of the same size.
+const CHECKPOINT_ADVANTAGE: u64 = 8;
 /// The file that holds the [`Floors`].
 const FLOORS: &str = "floors";
 
@@ -196,7 +200,7 @@ impl Storage {
         let joints =
             self.finished.iter().map(|it| it.end.position).zip(self.segments().skip(1).map(|it| it.start));
         assert!(joints.into_iter().all(|(end, start)| end == start), "the segments have no gap");
-        let (floor, oldest) = (self.floor().index, self.checkpoints.oldest().position.index);
+        let (floor, oldest) = (self.floor().index, self.checkpoints.needed_after());
         let stages = [
             floor.max(self.writes_floor),
             oldest,
@@ -231,6 +235,23 @@ impl Storage {
     /// Where the history starts.
     pub fn floor(&self) -> Position {
         self.segment(|_| false).start
+    }
+
+    /// Whether a resolver or an executor may follow the log from an entry, and if so pins the blocks for it. It may not
+    /// if they are gone, or if nobody has been reading them and it would be quicker to load a checkpoint.
+    pub fn admit_follower(&mut self, after: LogIndex, now: Time) -> bool {
+        let newest = &self.checkpoints.newest;
+        let is_quicker = || {
+            let later = self.finished.iter().rev().take_while(|it| it.end.position.index > after);
+            let covered = later.filter(|it| it.start.index < newest.position.index);
+            covered.map(Segment::block_bytes).sum::<u64>() * CHECKPOINT_ADVANTAGE < newest.state().end
+        };
+        let is_admitted =
+            after >= self.checkpoints.needed_after() || (after >= self.writes_floor && is_quicker());
+        if is_admitted {
+            self.checkpoints.pin_blocks(self.segment(|end| end.index <= after).start.index, now);
+        }
+        is_admitted
     }
 
     /// Where the log ends the range that a transaction is in, if it has done so.
@@ -289,10 +310,7 @@ impl Storage {
         is_short: bool,
         files: &mut Files,
     ) -> io::Result<()> {
-        assert!(
-            history.max(writes) <= self.checkpoints.oldest().position.index,
-            "a checkpoint keeps its blocks"
-        );
+        assert!(history.max(writes) <= self.checkpoints.needed_after(), "a checkpoint keeps its blocks");
         let before = self.floors();
         self.finished.retain(|segment| segment.start.index >= history);
         (self.writes_floor, self.is_short) = (before.writes.max(writes).max(history), is_short);
@@ -399,7 +417,8 @@ impl Storage {
             let floor = match kind {
                 "history" => self.floor().index,
                 "writes" => self.writes_floor,
-                _ => self.checkpoints.oldest().position.index,
+                _ if self.checkpoints.all().any(|kept| kept.position.index == index) => continue,
+                _ => self.checkpoints.newest.position.index,
             };
             if index < floor {
                 files.disk.remove(&name)?;

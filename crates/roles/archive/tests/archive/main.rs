@@ -9,6 +9,7 @@ mod questions;
 mod rig;
 mod root_votes;
 mod script;
+mod slow_readers;
 mod slow_refill;
 mod stored;
 

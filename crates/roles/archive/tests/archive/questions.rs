@@ -59,7 +59,7 @@ impl Rig {
         Some(headers.len() as u64)
     }
 
-    fn page(
+    pub fn page(
         &mut self,
         archive: u16,
         shard: Shard,
