@@ -32,7 +32,7 @@ mod settings;
 mod stages;
 mod state_export;
 
-pub use admission::stops_abuse;
+pub use admission::{is_urgent, stops_abuse};
 pub use call::{Call, Provenance, Reply, Results, Submission};
 pub use gateway::Gateway;
 pub use keys::KeyProgress;

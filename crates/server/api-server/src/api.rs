@@ -73,9 +73,10 @@ fn share_of(path: &str) -> fn(Owner) -> Share {
 fn may_be_urgent(request: &Request<Incoming>, grant: KeyGrant) -> bool {
     let path = request.uri().path();
     let is_way = match path.strip_prefix(grpc::PREFIX) {
-        Some(method) => matches!(method, "Submit" | grpc::SESSION | "AddKey" | "RevokeKey"),
+        Some(method) => matches!(method, "Submit" | "SubmitEach" | grpc::SESSION | "AddKey" | "RevokeKey"),
         None => {
-            request.method() != Method::GET && (path == "/v1/transactions" || path.starts_with("/v1/keys"))
+            request.method() != Method::GET
+                && (matches!(path, "/v1/transactions" | "/v1/submissions") || path.starts_with("/v1/keys"))
         }
     };
     is_way && grant.broker == BrokerId::VENUE && !grant.is_read_only
@@ -136,8 +137,11 @@ impl Api {
             shed => shed,
         };
         let quota = self.service.quota_of_key(grant);
-        let (service, connection, memory) =
-            (self.service.clone(), connection.clone(), quota.memory.reserve(CALL_BYTES)?);
+        let (service, connection, memory) = (
+            self.service.clone(),
+            connection.clone(),
+            quota.memory.reserve_with(CALL_BYTES, may_be_urgent(request, grant))?,
+        );
         let generation = request.headers().get(GENERATION);
         let generation = generation.map(|name| String::from_utf8_lossy(name.as_bytes()).into_owned());
         Ok(Caller {

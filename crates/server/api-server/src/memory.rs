@@ -7,6 +7,8 @@
 //! Only a small part of a broker's budget is its own. The rest is one pool for all, so that a few who fill their
 //! budgets cannot fill the gateway, nor take what another needs in ordinary times. Nobody can empty the pool, as a broker
 //! must leave in it half as much as it borrows.
+//!
+//! A small call of the venue's may *overdraw* its budget for as long as it may be a freeze or a revocation.
 
 use std::sync::{
     Arc,
@@ -20,6 +22,8 @@ const BUDGET_BYTES: usize = 256 << 20;
 const OWN_BYTES: usize = BUDGET_BYTES / 8;
 /// With this, a broker that is alone can borrow all the rest of its budget.
 const POOL_BYTES: usize = (BUDGET_BYTES - OWN_BYTES) * 3 / 2;
+/// Enough for the largest urgent request, in any form, and its answer.
+const OVERDRAFT_BYTES: usize = 256 << 10;
 /// What one item of an answer takes, as a message and then encoded: a result, a leg, a line or an asset.
 pub const ITEM_BYTES: usize = 256;
 
@@ -38,7 +42,12 @@ impl Memory {
     }
 
     pub fn reserve(self: &Arc<Self>, bytes: usize) -> Result<Reservation, Failure> {
-        let reservation = Reservation { memory: self.clone(), bytes: AtomicUsize::new(0) };
+        self.reserve_with(bytes, false)
+    }
+
+    /// The same, for a call that may be urgent if `may_overdraw`.
+    pub fn reserve_with(self: &Arc<Self>, bytes: usize, may_overdraw: bool) -> Result<Reservation, Failure> {
+        let reservation = Reservation { memory: self.clone(), bytes: AtomicUsize::new(0), may_overdraw };
         reservation.add(bytes).map(|()| reservation)
     }
 
@@ -61,12 +70,20 @@ impl Memory {
 pub struct Reservation {
     memory: Arc<Memory>,
     bytes: AtomicUsize,
+    may_overdraw: bool,
 }
 
 impl Reservation {
     /// Reserves more, unless there is no room for it.
     pub fn add(&self, bytes: usize) -> Result<(), Failure> {
-        if !self.memory.take(bytes) {
+        self.add_for(bytes, || true)
+    }
+
+    /// The same, once it can be told whether the call is urgent.
+    pub fn add_for(&self, bytes: usize, is_urgent: impl FnOnce() -> bool) -> Result<(), Failure> {
+        let may_overdraw =
+            || self.may_overdraw && self.bytes.load(Relaxed) + bytes <= OVERDRAFT_BYTES && is_urgent();
+        if !self.memory.take(bytes) && !may_overdraw() {
             self.memory.give_back(bytes);
             return Err(Code::Overloaded.because("this broker has too many calls open, or answers unread"));
         }

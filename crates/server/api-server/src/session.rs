@@ -194,7 +194,7 @@ impl Session {
             async { submit::check_message(&self.caller.service, access?, request.unwrap_or_default()).await };
         match checked.await {
             Ok(request) if request.is_plain() => {
-                ticket.memory.add(request.held_bytes())?;
+                request.reserve(&ticket.memory)?;
                 ticket.packed = request.packed;
                 self.caller.service.send(
                     Ticket::Session(ticket),

@@ -76,7 +76,7 @@ const MEMORY_BYTES_MAX: u64 = 256 << 20;
 const URGENT_TRANSACTIONS_MAX: usize = 256;
 
 /// Whether a request is the venue's and only does what stops an abuse.
-pub(crate) fn is_urgent(Submission { broker, transactions, .. }: &Submission) -> bool {
+pub fn is_urgent(Submission { broker, transactions, .. }: &Submission) -> bool {
     *broker == BrokerId::VENUE
         && transactions.len() <= URGENT_TRANSACTIONS_MAX
         && transactions.iter().all(|transaction| stops_abuse(&transaction))

@@ -246,13 +246,15 @@ async fn a_read_only_key_of_the_venues_cannot_take_the_memory_that_a_revocation_
 }
 
 #[tokio::test]
-#[should_panic(expected = "the freeze found no room")]
-async fn known_issue_a_freeze_is_taken_however_much_the_venues_other_submissions_hold() {
+async fn a_freeze_is_taken_however_much_the_venues_other_submissions_hold() {
     let mut rig = Rig::start(KEYS, async {}.boxed());
     answer_all(&mut rig);
     let _submissions = rig.take_memory(BrokerId::VENUE);
     let mut socket = TcpStream::connect(rig.address).await.unwrap();
-    assert_eq!(call_over_http1(&mut socket, Kind::Freeze).await, "halted", "the freeze found no room");
+    for kind in [Kind::Freeze, Kind::Revocation, Kind::Transfer, Kind::Bulk] {
+        let code = if Kind::URGENT.contains(&kind) { "halted" } else { "overloaded" };
+        assert_eq!(call_over_http1(&mut socket, kind).await, code, "{kind:?}");
+    }
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use keelhaul_api_types::{
 use keelhaul_clearing::{
     BrokerId, Demands, FeatureLevel, Malformed, Operation, Outcome, Packer, Seq, Transaction, json::Draft,
 };
-use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, stops_abuse};
+use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, is_urgent, stops_abuse};
 use keelhaul_protocol::{
     RequestId,
     api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX},
@@ -86,10 +86,13 @@ impl CheckedRequest {
         if self.is_dry_run { Deadline::of_read(arrived_at) } else { Deadline::of_write(arrived_at) }
     }
 
-    /// What it takes while it waits, and then its results.
-    pub fn held_bytes(&self) -> usize {
+    /// Reserves what it takes while it waits, and then its results.
+    pub fn reserve(&self, memory: &Reservation) -> Result<(), Failure> {
         let result_bytes = if self.packed { 2 * size_of::<(Seq, Outcome)>() } else { ITEM_BYTES };
-        self.submission.transactions.bytes().len() + self.submission.transactions.len() * result_bytes
+        let transactions = &self.submission.transactions;
+        memory.add_for(transactions.bytes().len() + transactions.len() * result_bytes, || {
+            is_urgent(&self.submission)
+        })
     }
 }
 
@@ -329,7 +332,7 @@ pub async fn answer(
     memory: &Reservation,
     request: CheckedRequest,
 ) -> Result<(SubmitReply, Option<Timing>), Failure> {
-    memory.add(request.held_bytes())?;
+    request.reserve(memory)?;
     let CheckedRequest { submission, warning, is_dry_run, packed, .. } = request;
     if is_dry_run {
         return Ok((SubmitReply { warning, ..dry_run(service, submission, memory).await? }, None));
