@@ -40,6 +40,8 @@ pub enum Notice {
         /// See [`PublishedKey::has_unsigned_past`].
         has_unsigned_past: bool,
     },
+    /// Revocations and expired ids that no batch has followed, encrypted as an annex is. Only a recovery needs them.
+    Postscript(#[serde(with = "keelhaul_protocol::text::bytes")] Bytes),
 }
 
 impl Notice {
@@ -53,8 +55,14 @@ impl Notice {
         serde_json::from_slice(&note.body).ok().filter(|notice| match notice {
             Self::Challenge(_) => true,
             Self::Verdict(_) => note.author == Author::Referee,
-            Self::Key { .. } => note.author == Author::Archive,
+            Self::Key { .. } | Self::Postscript(_) => note.author == Author::Archive,
         })
+    }
+
+    /// The postscript that a note is, if it is one.
+    pub fn postscript(note: &Note) -> Option<Bytes> {
+        let Self::Postscript(sealed) = Self::read(note)? else { return None };
+        Some(sealed)
     }
 
     /// The key that a note publishes, if it does.

@@ -14,6 +14,15 @@ use crate::{
     settlement::GenerationName,
 };
 
+/// Something that the venue has ended for good, and that no recovery may bring back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Closure {
+    /// The key with this id is revoked.
+    Key(Hash),
+    /// A broker's ids are too old if they were made from the first of these milliseconds to the second.
+    Ids(BrokerId, u64, u64),
+}
+
 /// What a recovery may have lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -46,15 +46,20 @@ impl Registry {
         if change.grant.is_some() && !is_successor && self.is_full_of_keys(Epoch::of_id(&change.key)) {
             return Disposition::TooManyKeys;
         }
-        self.change_key(change.key, change.grant);
-        if change.grant.is_none() {
-            // Its holder may have renewed it before the venue could revoke it.
-            let relatives = self.keys.range(family(&change.key)).filter(|(_, grant)| grant.is_some());
-            for id in Vec::from_iter(relatives.map(|(&id, _)| id)) {
-                self.change_key(id, None);
-            }
+        match change.grant {
+            Some(_) => self.change_key(change.key, change.grant),
+            None => self.revoke_family(change.key),
         }
         Disposition::KeySet
+    }
+
+    /// Its holder may have renewed a key before the venue could revoke it.
+    pub(crate) fn revoke_family(&mut self, key: Hash) {
+        self.change_key(key, None);
+        let relatives = self.keys.range(family(&key)).filter(|(_, grant)| grant.is_some());
+        for id in Vec::from_iter(relatives.map(|(&id, _)| id)) {
+            self.change_key(id, None);
+        }
     }
 
     /// A family has at most one key in each epoch, and ends when any of its keys is revoked.

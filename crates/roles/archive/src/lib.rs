@@ -38,6 +38,8 @@ mod server;
 mod settings;
 mod storage;
 
+pub use keelhaul_history::annex_key;
+
 pub use archive::Archive;
 pub use backup::{NewBackup, check_snapshots};
 pub use salvage::Remains;

@@ -30,7 +30,7 @@ impl Growth {
             Task::Submit { submission, .. } if !is_urgent(submission) => Self::Transactions,
             Task::FileRun(..) => Self::Transactions,
             Task::Submit { .. } | Task::SetKey(..) => Self::Urgent,
-            Task::Barrier(_) => Self::Barrier,
+            Task::Barrier(_) | Task::Expiry(_) => Self::Barrier,
         }
     }
 }

@@ -51,7 +51,7 @@ impl<Ticket> Job<Ticket> {
         match &self.task {
             Task::Submit { submission, .. } => is_urgent(submission),
             Task::SetKey(..) => true,
-            Task::FileRun(..) | Task::Barrier(_) => false,
+            Task::FileRun(..) | Task::Barrier(_) | Task::Expiry(_) => false,
         }
     }
 
@@ -86,6 +86,8 @@ pub(crate) enum Task {
     FileRun(RunChange, KeyProof),
     /// It adds no request to its bundle. The read, if any, follows the bundle's answer.
     Barrier(Option<(BrokerId, Read)>),
+    /// Nor does this, which was a submission. It ends in this failure, once the store has the bundle.
+    Expiry(Failure),
 }
 
 impl Task {
@@ -113,7 +115,7 @@ impl Task {
             }
             Self::SetKey(change, author) => Some((Request::SetKey(change.clone()), *author)),
             Self::FileRun(change, key) => Some((Request::FileRun(change.clone()), *key)),
-            Self::Barrier(_) => None,
+            Self::Barrier(_) | Self::Expiry(_) => None,
         }
     }
 }

@@ -10,9 +10,11 @@ use keelhaul_protocol::{
     Fatal, Formats, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     archive::ArchiveMessage,
     ledger::{Append, LedgerMessage, Request},
+    recoveries::Closure,
 };
+use keelhaul_sequencing::AnnexKey;
 
-use crate::{Compression, Observer, composer::Composer};
+use crate::{Compression, Observer, composer::Composer, postscripts::Postscripts};
 
 /// What an archive needs in order to sign.
 #[derive(Clone, Debug)]
@@ -36,6 +38,7 @@ pub struct Signing<N> {
     parts: Option<(Observer, Composer)>,
     /// Why it last found that it may not sign.
     objection: Option<&'static str>,
+    postscripts: Option<Postscripts<N>>,
 }
 
 /// The node's own world, but that it keeps back the messages between the archive and its signer.
@@ -80,7 +83,13 @@ impl<N: Node> Signing<N> {
         topology: &Topology,
         signer: Signer,
     ) -> Self {
-        Self { archive, formats_of, id, topology: topology.clone(), signer, parts: None, objection: None }
+        Self { archive, formats_of, id, topology: topology.clone(), signer, parts: None, objection: None, postscripts: None }
+    }
+
+    /// Has it also post the archive's closures that no batch follows.
+    #[must_use]
+    pub fn with_postscripts(self, key: AnnexKey, closures_of: fn(&N) -> Vec<Closure>) -> Self {
+        Self { postscripts: Some(Postscripts::new(key, closures_of, self.topology.slot)), ..self }
     }
 
     fn is_switched(&self) -> bool {
@@ -123,7 +132,14 @@ impl<N: Node> Signing<N> {
             );
         }
         let mut publication = observer.watcher.key().is_none().then(|| signer.publication());
-        let wake = wake.min(observer.advance_writing(&mut publication, io));
+        let write = match &mut self.postscripts {
+            Some(postscripts) if publication.is_none() && objection.is_none() => {
+                postscripts.review(&self.archive, io.now());
+                &mut postscripts.next
+            }
+            _ => &mut publication,
+        };
+        let wake = wake.min(observer.advance_writing(write, io));
         wake.min(observer.announce(topology, composer.status.drain_bytes_per_second, io))
     }
 }
@@ -162,6 +178,7 @@ impl<N: Node> Node for Signing<N> {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Ledger(_) => {
+                self.postscripts.iter_mut().for_each(|it| it.receive(&message, io.now()));
                 self.parts.iter_mut().for_each(|(observer, _)| observer.receive(&message, io.now()))
             }
             // On a thief's word it would prune what is not yet published.

@@ -1,4 +1,4 @@
-//! Finding in the tables the annex of a batch whose seal is lost.
+//! Finding in the tables the annex of a batch whose seal is lost, and on the base ledger what followed the last annex.
 
 use std::{
     io,
@@ -8,7 +8,9 @@ use std::{
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_history::{FileAnnexes, Tables};
-use keelhaul_sequencing::AnnexKey;
+use keelhaul_audit::LedgerSource;
+use keelhaul_ledger_format::Notice;
+use keelhaul_sequencing::{AnnexKey, Registry};
 
 /// What a batch gets in place of an annex that is in no source, since every batch after the switch must have some bytes.
 pub(crate) const LOST: Bytes = Bytes::from_static(&[0]);
@@ -53,4 +55,19 @@ impl TabledAnnexes {
         }
         Ok(ends.into_iter().filter(|&end| end >= seq).min())
     }
+}
+
+/// Gives the registry all that any postscript says, and tells whether it lacked a revocation.
+pub(crate) fn restore_postscripts(
+    ledger: &mut dyn LedgerSource,
+    key: &AnnexKey,
+    registry: &mut Registry,
+) -> Result<bool, keelhaul_audit::Error> {
+    let mut lacked_revocation = false;
+    ledger.read_notes(&mut |note| {
+        for closure in Notice::postscript(note).into_iter().flat_map(|sealed| key.open_postscript(&sealed)) {
+            lacked_revocation |= registry.restore_closure(closure);
+        }
+    })?;
+    Ok(lacked_revocation)
 }

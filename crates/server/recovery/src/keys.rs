@@ -87,6 +87,11 @@ impl OldKeys {
         Ok(())
     }
 
+    /// Notes that the store lacks a revocation which the base ledger has, and so may lack others.
+    pub fn doubt_store(&mut self) {
+        self.plan.doubts_store = true;
+    }
+
     /// What may be missing from the registry at the end of a pass, whose history ended in these `formats`.
     pub fn judge(
         &mut self,

@@ -6,6 +6,7 @@
 //! A batch's annex has all changes since the batch before. One that no transaction follows waits in the [`Draft`], and in
 //! each checkpoint, for the next batch. Each annex is a pure function of the log, so all archives make the same bytes.
 
+mod postscript;
 mod recent;
 mod sealing;
 mod uses;

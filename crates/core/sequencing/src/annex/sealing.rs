@@ -16,7 +16,11 @@ pub struct AnnexKey(pub Hash);
 impl AnnexKey {
     /// The bytes that the archives, the tables and the base ledger keep.
     pub fn seal(&self, annex: &Annex) -> Bytes {
-        let mut bytes = postcard::to_stdvec(annex).expect("encoding into memory cannot fail");
+        self.encrypt(annex)
+    }
+
+    pub(super) fn encrypt(&self, contents: &impl serde::Serialize) -> Bytes {
+        let mut bytes = postcard::to_stdvec(contents).expect("encoding into memory cannot fail");
         let hash = blake3::keyed_hash(&blake3::derive_key("keelhaul annex nonce", &self.0), &bytes);
         let nonce: [u8; NONCE_LEN] = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
         let sealed = self.cipher().seal_in_place_append_tag(
@@ -30,6 +34,10 @@ impl AnnexKey {
 
     /// The annex, if these bytes are one that was sealed with this key.
     pub fn open(&self, sealed: &[u8]) -> Option<Annex> {
+        self.decrypt(sealed)
+    }
+
+    pub(super) fn decrypt<T: serde::de::DeserializeOwned>(&self, sealed: &[u8]) -> Option<T> {
         let (&nonce, rest) = sealed.split_first_chunk()?;
         let mut bytes = rest.to_vec();
         let plain =

@@ -203,6 +203,11 @@ impl Archive {
         self.storage.registry.formats()
     }
 
+    /// The revocations and expired ids that no transaction has followed.
+    pub fn last_closures(&self) -> Vec<keelhaul_protocol::recoveries::Closure> {
+        self.storage.registry.last_closures()
+    }
+
     fn on_settlement(&mut self, settlement: SettlementProgress) -> Result<(), Fatal> {
         if self.settlement.as_ref().is_some_and(|known| known.revision > settlement.revision) {
             return Ok(());

@@ -23,6 +23,7 @@ impl<Ticket> Gateway<Ticket> {
     /// A refusal that may last must not keep a broker from learning what became of an earlier attempt.
     pub(super) fn refuse_unless_duplicate(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
         let Some(submission @ Submission { reference: Some(reference), .. }) = job.submission() else {
+            let failure = if matches!(job.task, Task::Expiry(_)) { job.unless_in_doubt(failure) } else { failure };
             return self.fail(job.ticket, failure);
         };
         if !self.cluster.has_resolver(io.now()) || self.cluster.doubt(io.now()).is_some() {
@@ -134,6 +135,9 @@ impl<Ticket> Gateway<Ticket> {
 
     pub(super) fn end_search(&mut self, job: Job<Ticket>, search: Search, failure: Failure) {
         self.duplicate_lookups.end(search.permit);
+        if failure.code == Code::Expired {
+            return self.send(Job { task: Task::Expiry(failure), ..job });
+        }
         // The other verdicts hold for every copy of the request, even one that is still on its way.
         let is_inconclusive =
             matches!(failure.code, Code::Unavailable | Code::AlreadyApplied | Code::Overloaded);

@@ -9,18 +9,19 @@
 //! through `recalls`.
 
 mod deduplication;
+mod expiries;
 mod queries;
 mod recalls;
 mod submissions;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::{BTreeMap, VecDeque}, sync::Arc, time::Duration};
 
 use keelhaul_protocol::{
     Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology, VenueClock,
     api::{Code, Failure},
     archive::ArchiveMessage,
     keys::Keyring,
-    log::{KeyChange, LogMessage, StreamId},
+    log::{KeyChange, LogIndex, LogMessage, StreamId},
     results::ResultMessage,
     timing::{FAILOVER_MAX, Periodic},
 };
@@ -84,6 +85,8 @@ pub struct Gateway<Ticket = u64> {
     stages: StageTimer,
     duplicate_lookups: DuplicateLookups,
     recalls: BTreeMap<StreamId, recalls::Held<Ticket>>,
+    /// The jobs whose ids have expired, oldest first, each with the entry that the store must first hold.
+    expiries: VecDeque<(LogIndex, Job<Ticket>)>,
     is_ready: bool,
     /// When a resolver last answered a read, and whether that was lately.
     read_answered_at: Time,
@@ -113,6 +116,7 @@ impl<Ticket> Gateway<Ticket> {
             stages: StageTimer::new(Duration::from_millis(settings.slow_request_ms)),
             duplicate_lookups: DuplicateLookups::default(),
             recalls: BTreeMap::new(),
+            expiries: VecDeque::new(),
             is_ready: false,
             read_answered_at: Time::ZERO,
             can_read: false,
@@ -315,6 +319,7 @@ impl<Ticket> Node for Gateway<Ticket> {
         if self.review_timer.due(io.now()) {
             self.review(io);
         }
+        self.advance_expiries(now);
         self.advance_recalls(io);
         self.advance_admission(io);
         let cluster_due = self.cluster.sequencers.ping(io).min(observer_due);

@@ -99,7 +99,7 @@ impl<Ticket> Gateway<Ticket> {
         }
     }
 
-    fn send(&mut self, job: Job<Ticket>) {
+    pub(super) fn send(&mut self, job: Job<Ticket>) {
         // A job that was queued, or comes back from a lookup, is older than the others, and so is its deadline.
         let place = self.proposer.unsent.iter().rposition(|other| other.arrived_at <= job.arrived_at);
         self.proposer.unsent.insert(place.map_or(0, |before| before + 1), job);
@@ -157,7 +157,7 @@ impl<Ticket> Gateway<Ticket> {
         for mut job in self.proposer.abandon() {
             self.release(&mut job, None, io.now());
             let failure = match job.task {
-                Task::Barrier(_) => Code::Unavailable.because("the cluster did not answer in time"),
+                Task::Barrier(_) | Task::Expiry(_) => Code::Unavailable.because("the cluster did not answer in time"),
                 _ => outcome_unknown(),
             };
             self.refuse_unless_duplicate(job, failure, io);
@@ -182,6 +182,10 @@ impl<Ticket> Gateway<Ticket> {
         let (mut usages, mut originals) = (answer.usage.iter().copied(), answer.originals.iter());
         for mut job in jobs {
             match job.task {
+                Task::Expiry(_) => {
+ let place = self.expiries.partition_point(|(_, other)| other.arrived_at <= job.arrived_at);
+ self.expiries.insert(place, (answer.index, job));
+}
                 Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq, answer.index)),
                 Task::Barrier(Some((reader, read))) => {
                     let query = Query::Read { reader, read, min_seq: answer.seq, min_index: answer.index };

@@ -166,3 +166,13 @@ fn a_copy_that_was_given_up_is_never_said_to_have_added_nothing() {
     assert_eq!(submit(scene, ID, &[10]), Err(Code::OutcomeUnknown));
     assert_eq!(scene.model.borrow().marks, [10]);
 }
+
+#[test]
+fn an_id_is_called_expired_only_once_the_store_has_that() {
+    let scene = &mut scene();
+    scene.model.borrow_mut().time = Timestamp(NOW + 600_000);
+    for (is_store_away, code) in [(true, Code::Unavailable), (false, Code::Expired)] {
+        scene.model.borrow_mut().is_store_away = is_store_away;
+        assert_eq!(submit(scene, ID, &[10]), Err(code));
+    }
+}

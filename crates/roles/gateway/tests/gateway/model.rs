@@ -42,6 +42,7 @@ pub struct Model {
     /// What the leader stamps on a bundle.
     pub time: Timestamp,
     pub backlog_bytes: u64,
+    pub is_store_away: bool,
     pub limits: Option<keelhaul_protocol::archive::Limits>,
     /// How many balances each transaction adds to the state.
     pub new_entries_each: i32,
@@ -315,6 +316,7 @@ impl Node for Part {
                 let status = ArchiveStatus {
                     backlog_bytes: model.backlog_bytes,
                     limits: model.limits,
+                    backup: (!model.is_store_away).then(|| keelhaul_protocol::archive::BackupEnd { position: model.registry.position(), ..Default::default() }),
                     ..ArchiveStatus::default()
                 };
                 (Message::Archive(ArchiveMessage::Status(status.into())), 100)

@@ -244,24 +244,21 @@ fn a_late_copy_of_an_id_that_expired_after_the_last_transaction_is_not_taken() -
     Ok(())
 }
 
-/// All that survives is just what a venue that stopped before the refusal would have left.
+/// But for a postscript, all that survives is what a venue that stopped before the refusal would have left.
 #[test]
-#[should_panic(expected = "an expired id was applied")]
-fn known_issue_an_id_that_expired_after_the_last_transaction_is_not_taken_under_the_new_key() {
+fn an_id_that_expired_after_the_last_transaction_is_not_taken_under_the_new_key() {
     let answer = resend_expired_late(Run::with_right_clocks().unwrap(), &[], false).unwrap();
     assert!(answer.is_err(), "an expired id was applied");
 }
 
 #[test]
-#[should_panic(expected = "an expired id was applied")]
-fn known_issue_an_id_that_expired_last_while_the_logs_time_stood_still_is_not_taken_under_the_new_key() {
+fn an_id_that_expired_last_while_the_logs_time_stood_still_is_not_taken_under_the_new_key() {
     let answer = resend_expired_late(Run::after_a_jump().unwrap(), &[], false).unwrap();
     assert!(answer.is_err(), "an expired id was applied");
 }
 
 #[test]
-#[should_panic(expected = "an expired id was applied")]
-fn known_issue_an_id_that_expired_last_in_a_false_future_is_not_taken_by_right_clocks_under_the_new_key() {
+fn an_id_that_expired_last_in_a_false_future_is_not_taken_by_right_clocks_under_the_new_key() {
     close_ids_in_a_false_future(false).unwrap();
 }
 
@@ -385,5 +382,30 @@ fn a_gap_does_not_end_a_key_by_the_time_of_a_jump_that_was_taken_back() -> Resul
         panic!("the keys were asked for")
     };
     assert!(keys.contains(&(key, grant)), "{keys:?}");
+    Ok(())
+}
+
+#[test]
+fn a_revocation_that_no_transaction_follows_outlives_the_end_of_the_store() -> Result<(), Violation> {
+    for count in [0, 1, 25] {
+        let mut run = Run::with_right_clocks()?;
+        let (keys, author) = (Vec::from_iter((0..count).map(|number| KeyProof::of(&format!("{number}")).key_id())), crate::cluster::venue_key());
+        for &key in &keys {
+            run.cluster.call_and_wait(Call::SetKey { key, grant: Some(KeyGrant::full(BrokerId(1))), author })?;
+        }
+        assert_eq!(run.try_one(run.requests(0..1).remove(0)), Ok(()));
+        run.await_finality()?;
+        run.pass(Duration::from_secs(2))?;
+        let spared = run.objects("");
+        for &key in &keys {
+            run.cluster.call_and_wait(Call::SetKey { key, grant: None, author })?;
+        }
+        run.lose_all_but(&spared, &["backup"])?;
+        let awaits_approval = run.recover()?.may_have_lost == keelhaul_protocol::recoveries::Loss::Revocations;
+        assert_eq!(awaits_approval, count > 0);
+        let read = Call::Read { reader: BrokerId::VENUE, read: Read::Keys, min_seq: None };
+        let (_, known) = run.cluster.call_and_wait(read)?.unwrap_found().1.unwrap_keys();
+        assert!(known.iter().all(|(id, grant)| grant.is_none() || !keys.contains(id)), "{known:?}");
+    }
     Ok(())
 }

@@ -1,0 +1,36 @@
+# A "never" must outlive a disaster
+
+## The problem
+
+Two answers are promises about all time: an id is `expired`, and a key is revoked. A broker that hears the first pays again under a new id. Neither takes a transaction, and the base ledger learnt of them only in [the annex](the-annex.md) of the next batch.
+
+- `expired` was said as soon as the log had it. The loss of every disk within the next second undid it, and with slow clocks both ids were applied.
+- In an idle venue only the store had either fact, for as long as a weekend. A store that was put back to Friday's copy showed no sign of that, and the revoked key could be renewed unless the operator gave `--hold-keys`.
+
+Three tests of the simulation showed the first, and were kept as expected failures.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Say `expired` only once the store has it | Taken, but not enough. It was our first guess, and the three tests also delete the store's end. |
+| Always ask for `keys approve` | 3,000 brokers would wait for an operator in the most likely disaster, and it does nothing for ids. |
+| Close every id that is older than the recovery | That needs a clock, which is what is wrong in these cases. |
+| Seal an empty batch, so that its annex is published | Every reader of the chain, the tables and the backup assumes that a batch has a transaction. |
+| A new kind of signed entry | A rewrite can take it, so it must be followed until it is final, and it competes with bodies for a slot. |
+| **A note on the ledger's board** | Taken. A note is final at once, and no audit need read it. |
+
+The note is [a postscript](../docs/internals/annex.md#changes-that-no-transaction-follows). It looks like 0.4's memos, which we deleted, and differs in the two things that made those harmful. It is sealed with the annexes' key, so a poster cannot forge one.
+And a recovery draws no conclusion from its absence, so nothing has to guess. It says only what is true for ever, so order and repeats do not matter.
+
+A note is never pruned, and any broker can have an id called too old. So ids get one note a slot, and only while no batch is open. Revocations need the venue's key, and are not held back.
+
+## What is impossible
+
+Take a venue that says "never" while the ledger is away, and whose disks and store are then put back to the moment before. Take another that died at that moment. `recover` reads the same bytes in both, so it cannot tell them apart.
+The only ways out are to refuse revocations whenever the ledger is away, though the contract confirms them on the store alone, or to ask for approval in every disaster. So `--hold-keys` stays, for an operator who knows of both failures.
+
+The ledger need not have failed for long. It is enough that the disaster came before the postscript, or before the header of a batch that followed, which takes up to a slot. We did not make the answers wait for that, as a call has 5 s and a slot 12.
+Many brokers' expired ids take longer still, at ten a slot. In each case the store must also lose what it had confirmed.
+
+This let us delete no code. It deleted the brokers' duty to remember which ids were called `expired`.
