@@ -33,4 +33,4 @@ The only ways out are to refuse revocations whenever the ledger is away, though 
 The ledger need not have failed for long. It is enough that the disaster came before the postscript, or before the header of a batch that followed, which takes up to a slot. We did not make the answers wait for that, as a call has 5 s and a slot 12.
 Many brokers' expired ids take longer still, at ten a slot. In each case the store must also lose what it had confirmed.
 
-This let us delete no code. It deleted the brokers' duty to remember which ids were called `expired`.
+This let us delete no code.

@@ -26,7 +26,7 @@ pub struct Args {
     /// Do so even if it still runs somewhere: shut it out, and lose what only its own disks hold
     #[arg(long, requires = "confirm")]
     take_over: bool,
-    /// Let brokers renew their keys only after `keys approve`. Give this if the store is a copy, which may lack a revocation
+    /// Let brokers renew their keys only after `keys approve`. Give this if both the store and the ledger may lack a revocation
     #[arg(long)]
     hold_keys: bool,
     /// No id of the old venue's was made after this, as in 2027-01-31T18:00:00Z. The report says if it needs to know

@@ -52,7 +52,8 @@ impl<N> Postscripts<N> {
             (self.closures_of)(archive).into_iter().partition(|closure| self.posted.contains(closure));
         self.posted = BTreeSet::from_iter(posted);
         fresh.truncate(CLOSURES_MAX);
-        let is_due = fresh.first().is_some_and(|first| matches!(first, Closure::Key(_)) || now >= self.ids_due_at);
+        let is_due =
+            fresh.first().is_some_and(|first| matches!(first, Closure::Key(_)) || now >= self.ids_due_at);
         self.next = is_due.then(|| Request::Post { body: note(&self.key, &fresh), stamp: 0 });
     }
 }

@@ -83,7 +83,16 @@ impl<N: Node> Signing<N> {
         topology: &Topology,
         signer: Signer,
     ) -> Self {
-        Self { archive, formats_of, id, topology: topology.clone(), signer, parts: None, objection: None, postscripts: None }
+        Self {
+            archive,
+            formats_of,
+            id,
+            topology: topology.clone(),
+            signer,
+            parts: None,
+            objection: None,
+            postscripts: None,
+        }
     }
 
     /// Has it also post the archive's closures that no batch follows.

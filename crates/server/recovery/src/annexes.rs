@@ -6,9 +6,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
 use keelhaul_history::{FileAnnexes, Tables};
-use keelhaul_audit::LedgerSource;
 use keelhaul_ledger_format::Notice;
 use keelhaul_sequencing::{AnnexKey, Registry};
 

@@ -484,7 +484,9 @@ impl<'a, 'b> Replay<'a, 'b> {
         (self.kept.streams_lost_through, self.kept.are_all_ids_lost) =
             (closed_through.map(|it| it.0), registry.are_all_ids_lost());
         self.kept.has_gap = !self.is_exact;
-        if annexes::restore_postscripts(survey.ledger, &self.annex_key, &mut registry).context("cannot read the base ledger")? {
+        if annexes::restore_postscripts(survey.ledger, &self.annex_key, &mut registry)
+            .context("cannot read the base ledger")?
+        {
             survey.keys.doubt_store();
         }
         self.kept.may_have_lost = survey.keys.judge(&registry, formats, &self.kept);

@@ -23,7 +23,8 @@ impl<Ticket> Gateway<Ticket> {
     /// A refusal that may last must not keep a broker from learning what became of an earlier attempt.
     pub(super) fn refuse_unless_duplicate(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
         let Some(submission @ Submission { reference: Some(reference), .. }) = job.submission() else {
-            let failure = if matches!(job.task, Task::Expiry(_)) { job.unless_in_doubt(failure) } else { failure };
+            let failure =
+                if matches!(job.task, Task::Expiry(_)) { job.unless_in_doubt(failure) } else { failure };
             return self.fail(job.ticket, failure);
         };
         if !self.cluster.has_resolver(io.now()) || self.cluster.doubt(io.now()).is_some() {

@@ -13,7 +13,8 @@ impl<Ticket> Gateway<Ticket> {
             let failure = match &job.task {
                 Task::Expiry(expired) if is_safe => expired.clone(),
                 _ if now >= job.arrived_at + GATEWAY_CALL_TIMEOUT => job.unless_in_doubt(
-                    Code::Unavailable.because("this `id` is too old, but the store has yet to record that: ask again"),
+                    Code::Unavailable
+                        .because("this `id` is too old, but the store has yet to record that: ask again"),
                 ),
                 _ => return,
             };

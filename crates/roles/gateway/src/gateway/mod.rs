@@ -14,7 +14,11 @@ mod queries;
 mod recalls;
 mod submissions;
 
-use std::{collections::{BTreeMap, VecDeque}, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use keelhaul_protocol::{
     Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology, VenueClock,

@@ -157,7 +157,9 @@ impl<Ticket> Gateway<Ticket> {
         for mut job in self.proposer.abandon() {
             self.release(&mut job, None, io.now());
             let failure = match job.task {
-                Task::Barrier(_) | Task::Expiry(_) => Code::Unavailable.because("the cluster did not answer in time"),
+                Task::Barrier(_) | Task::Expiry(_) => {
+                    Code::Unavailable.because("the cluster did not answer in time")
+                }
                 _ => outcome_unknown(),
             };
             self.refuse_unless_duplicate(job, failure, io);
@@ -183,9 +185,10 @@ impl<Ticket> Gateway<Ticket> {
         for mut job in jobs {
             match job.task {
                 Task::Expiry(_) => {
- let place = self.expiries.partition_point(|(_, other)| other.arrived_at <= job.arrived_at);
- self.expiries.insert(place, (answer.index, job));
-}
+                    let place =
+                        self.expiries.partition_point(|(_, other)| other.arrived_at <= job.arrived_at);
+                    self.expiries.insert(place, (answer.index, job));
+                }
                 Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq, answer.index)),
                 Task::Barrier(Some((reader, read))) => {
                     let query = Query::Read { reader, read, min_seq: answer.seq, min_index: answer.index };

@@ -316,7 +316,10 @@ impl Node for Part {
                 let status = ArchiveStatus {
                     backlog_bytes: model.backlog_bytes,
                     limits: model.limits,
-                    backup: (!model.is_store_away).then(|| keelhaul_protocol::archive::BackupEnd { position: model.registry.position(), ..Default::default() }),
+                    backup: (!model.is_store_away).then(|| keelhaul_protocol::archive::BackupEnd {
+                        position: model.registry.position(),
+                        ..Default::default()
+                    }),
                     ..ArchiveStatus::default()
                 };
                 (Message::Archive(ArchiveMessage::Status(status.into())), 100)

@@ -389,9 +389,16 @@ fn a_gap_does_not_end_a_key_by_the_time_of_a_jump_that_was_taken_back() -> Resul
 fn a_revocation_that_no_transaction_follows_outlives_the_end_of_the_store() -> Result<(), Violation> {
     for count in [0, 1, 25] {
         let mut run = Run::with_right_clocks()?;
-        let (keys, author) = (Vec::from_iter((0..count).map(|number| KeyProof::of(&format!("{number}")).key_id())), crate::cluster::venue_key());
+        let (keys, author) = (
+            Vec::from_iter((0..count).map(|number| KeyProof::of(&format!("{number}")).key_id())),
+            crate::cluster::venue_key(),
+        );
         for &key in &keys {
-            run.cluster.call_and_wait(Call::SetKey { key, grant: Some(KeyGrant::full(BrokerId(1))), author })?;
+            run.cluster.call_and_wait(Call::SetKey {
+                key,
+                grant: Some(KeyGrant::full(BrokerId(1))),
+                author,
+            })?;
         }
         assert_eq!(run.try_one(run.requests(0..1).remove(0)), Ok(()));
         run.await_finality()?;
@@ -401,7 +408,8 @@ fn a_revocation_that_no_transaction_follows_outlives_the_end_of_the_store() -> R
             run.cluster.call_and_wait(Call::SetKey { key, grant: None, author })?;
         }
         run.lose_all_but(&spared, &["backup"])?;
-        let awaits_approval = run.recover()?.may_have_lost == keelhaul_protocol::recoveries::Loss::Revocations;
+        let awaits_approval =
+            run.recover()?.may_have_lost == keelhaul_protocol::recoveries::Loss::Revocations;
         assert_eq!(awaits_approval, count > 0);
         let read = Call::Read { reader: BrokerId::VENUE, read: Read::Keys, min_seq: None };
         let (_, known) = run.cluster.call_and_wait(read)?.unwrap_found().1.unwrap_keys();
