@@ -3010,9 +3010,11 @@ type EarlierRun struct {
 	// Whose stream it used.
 	Broker uint32 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
 	// Empty if it is the venue's, and the caller is a broker that asked about another name.
-	Stream        string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
-	SameFile      bool   `protobuf:"varint,3,opt,name=same_file,json=sameFile,proto3" json:"same_file,omitempty"`
-	Finished      bool   `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
+	Stream   string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	SameFile bool   `protobuf:"varint,3,opt,name=same_file,json=sameFile,proto3" json:"same_file,omitempty"`
+	Finished bool   `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
+	// Only among `doubts`: the digests of some of its applied lines that the caller may see, one after another.
+	Sample        []byte `protobuf:"bytes,5,opt,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3073,6 +3075,13 @@ func (x *EarlierRun) GetFinished() bool {
 		return x.Finished
 	}
 	return false
+}
+
+func (x *EarlierRun) GetSample() []byte {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
 }
 
 type EarlierRuns struct {
@@ -3177,9 +3186,13 @@ type AppliedFilesRequest struct {
 	// The `by` of their first transaction.
 	FirstBy uint32 `protobuf:"varint,1,opt,name=first_by,json=firstBy,proto3" json:"first_by,omitempty"`
 	// At most 1,024.
-	Files         []*FileVersion `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Files []*FileVersion `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	// The digest of their first transaction.
+	First []byte `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
+	// The brokers whose runs are wanted among the `doubts`.
+	DoubtedBrokers []uint32 `protobuf:"varint,4,rep,packed,name=doubted_brokers,json=doubtedBrokers,proto3" json:"doubted_brokers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AppliedFilesRequest) Reset() {
@@ -3222,6 +3235,20 @@ func (x *AppliedFilesRequest) GetFirstBy() uint32 {
 func (x *AppliedFilesRequest) GetFiles() []*FileVersion {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *AppliedFilesRequest) GetFirst() []byte {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *AppliedFilesRequest) GetDoubtedBrokers() []uint32 {
+	if x != nil {
+		return x.DoubtedBrokers
 	}
 	return nil
 }
@@ -3304,7 +3331,9 @@ type AppliedFiles struct {
 	// How long any other applied file that begins with that broker's line can be, in order.
 	StreamLengths []uint64 `protobuf:"varint,2,rep,packed,name=stream_lengths,json=streamLengths,proto3" json:"stream_lengths,omitempty"`
 	// The business date.
-	Date          string `protobuf:"bytes,3,opt,name=date,proto3" json:"date,omitempty"`
+	Date string `protobuf:"bytes,3,opt,name=date,proto3" json:"date,omitempty"`
+	// Runs that the names of contents cannot rule out: all unfinished ones, and finished ones whose contents are not known.
+	Doubts        []*EarlierRun `protobuf:"bytes,4,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3358,6 +3387,13 @@ func (x *AppliedFiles) GetDate() string {
 		return x.Date
 	}
 	return ""
+}
+
+func (x *AppliedFiles) GetDoubts() []*EarlierRun {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
 }
 
 type AddKeyRequest struct {
@@ -4039,30 +4075,34 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x06finish\x18\x02 \x01(\v2\x14.keelhaul.v1.FileRunH\x00R\x06finish\x12\x1a\n" +
 	"\aabandon\x18\x03 \x01(\tH\x00R\aabandonB\b\n" +
 	"\x06change\"\x11\n" +
-	"\x0fFileRunRecorded\"u\n" +
+	"\x0fFileRunRecorded\"\x8d\x01\n" +
 	"\n" +
 	"EarlierRun\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x1b\n" +
 	"\tsame_file\x18\x03 \x01(\bR\bsameFile\x12\x1a\n" +
-	"\bfinished\x18\x04 \x01(\bR\bfinished\":\n" +
+	"\bfinished\x18\x04 \x01(\bR\bfinished\x12\x16\n" +
+	"\x06sample\x18\x05 \x01(\fR\x06sample\":\n" +
 	"\vEarlierRuns\x12+\n" +
 	"\x04runs\x18\x01 \x03(\v2\x17.keelhaul.v1.EarlierRunR\x04runs\"7\n" +
 	"\vFileVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"`\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x9f\x01\n" +
 	"\x13AppliedFilesRequest\x12\x19\n" +
 	"\bfirst_by\x18\x01 \x01(\rR\afirstBy\x12.\n" +
-	"\x05files\x18\x02 \x03(\v2\x18.keelhaul.v1.FileVersionR\x05files\"p\n" +
+	"\x05files\x18\x02 \x03(\v2\x18.keelhaul.v1.FileVersionR\x05files\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\fR\x05first\x12'\n" +
+	"\x0fdoubted_brokers\x18\x04 \x03(\rR\x0edoubtedBrokers\"p\n" +
 	"\vAppliedFile\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x1b\n" +
-	"\thas_grown\x18\x04 \x01(\bR\bhasGrown\"y\n" +
+	"\thas_grown\x18\x04 \x01(\bR\bhasGrown\"\xaa\x01\n" +
 	"\fAppliedFiles\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.keelhaul.v1.AppliedFileR\x05files\x12%\n" +
 	"\x0estream_lengths\x18\x02 \x03(\x04R\rstreamLengths\x12\x12\n" +
-	"\x04date\x18\x03 \x01(\tR\x04date\"\xb2\x01\n" +
+	"\x04date\x18\x03 \x01(\tR\x04date\x12/\n" +
+	"\x06doubts\x18\x04 \x03(\v2\x17.keelhaul.v1.EarlierRunR\x06doubts\"\xb2\x01\n" +
 	"\rAddKeyRequest\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12 \n" +
 	"\tread_only\x18\x02 \x01(\bH\x00R\breadOnly\x88\x01\x01\x12/\n" +
@@ -4258,73 +4298,74 @@ var file_keelhaul_proto_depIdxs = []int32{
 	41, // 31: keelhaul.v1.EarlierRuns.runs:type_name -> keelhaul.v1.EarlierRun
 	43, // 32: keelhaul.v1.AppliedFilesRequest.files:type_name -> keelhaul.v1.FileVersion
 	45, // 33: keelhaul.v1.AppliedFiles.files:type_name -> keelhaul.v1.AppliedFile
-	53, // 34: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
-	53, // 35: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
-	1,  // 36: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
-	6,  // 37: keelhaul.v1.Keelhaul.SubmitEach:input_type -> keelhaul.v1.SubmitEachRequest
-	9,  // 38: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
-	13, // 39: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
-	17, // 40: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
-	22, // 41: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
-	19, // 42: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
-	20, // 43: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
-	23, // 44: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
-	61, // 45: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
-	62, // 46: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
-	63, // 47: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
-	64, // 48: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
-	65, // 49: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
-	66, // 50: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
-	67, // 51: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
-	67, // 52: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
-	26, // 53: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	30, // 54: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	32, // 55: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	34, // 56: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	36, // 57: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	38, // 58: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
-	39, // 59: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
-	44, // 60: keelhaul.v1.Keelhaul.FindAppliedFiles:input_type -> keelhaul.v1.AppliedFilesRequest
-	47, // 61: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	48, // 62: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	49, // 63: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	51, // 64: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
-	52, // 65: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
-	2,  // 66: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	7,  // 67: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
-	11, // 68: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	14, // 69: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	18, // 70: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	24, // 71: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	25, // 72: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	21, // 73: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	24, // 74: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	68, // 75: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	69, // 76: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	70, // 77: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	71, // 78: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	72, // 79: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
-	73, // 80: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
-	74, // 81: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
-	75, // 82: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
-	27, // 83: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	31, // 84: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	33, // 85: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	35, // 86: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	37, // 87: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	42, // 88: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
-	40, // 89: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
-	46, // 90: keelhaul.v1.Keelhaul.FindAppliedFiles:output_type -> keelhaul.v1.AppliedFiles
-	53, // 91: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	53, // 92: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	50, // 93: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	53, // 94: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
-	50, // 95: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
-	66, // [66:96] is the sub-list for method output_type
-	36, // [36:66] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	41, // 34: keelhaul.v1.AppliedFiles.doubts:type_name -> keelhaul.v1.EarlierRun
+	53, // 35: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
+	53, // 36: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
+	1,  // 37: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
+	6,  // 38: keelhaul.v1.Keelhaul.SubmitEach:input_type -> keelhaul.v1.SubmitEachRequest
+	9,  // 39: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
+	13, // 40: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
+	17, // 41: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
+	22, // 42: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
+	19, // 43: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
+	20, // 44: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
+	23, // 45: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
+	61, // 46: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
+	62, // 47: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
+	63, // 48: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
+	64, // 49: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
+	65, // 50: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
+	66, // 51: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
+	67, // 52: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
+	67, // 53: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
+	26, // 54: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	30, // 55: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	32, // 56: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	34, // 57: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	36, // 58: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	38, // 59: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
+	39, // 60: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
+	44, // 61: keelhaul.v1.Keelhaul.FindAppliedFiles:input_type -> keelhaul.v1.AppliedFilesRequest
+	47, // 62: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	48, // 63: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	49, // 64: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	51, // 65: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
+	52, // 66: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
+	2,  // 67: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	7,  // 68: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
+	11, // 69: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	14, // 70: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	18, // 71: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	24, // 72: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	25, // 73: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	21, // 74: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	24, // 75: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	68, // 76: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	69, // 77: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	70, // 78: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	71, // 79: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	72, // 80: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
+	73, // 81: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
+	74, // 82: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
+	75, // 83: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
+	27, // 84: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	31, // 85: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	33, // 86: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	35, // 87: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	37, // 88: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	42, // 89: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
+	40, // 90: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
+	46, // 91: keelhaul.v1.Keelhaul.FindAppliedFiles:output_type -> keelhaul.v1.AppliedFiles
+	53, // 92: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	53, // 93: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	50, // 94: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	53, // 95: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
+	50, // 96: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
+	67, // [67:97] is the sub-list for method output_type
+	37, // [37:67] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_proto_init() }

@@ -22,7 +22,8 @@ const OPTIONAL_DECIMALS: &str =
 
 /// What only gRPC carries.
 const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed
-    LogEntry.transaction AddKeyRequest.seed FileRun.contents FileRun.first FileRun.path";
+    LogEntry.transaction AddKeyRequest.seed FileRun.contents FileRun.first FileRun.path
+    AppliedFilesRequest.first EarlierRun.sample";
 
 /// Left out when absent, as a transaction may not hold a null.
 const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Issue.count SetRule.param

@@ -5,6 +5,7 @@
 //! results, and lets the venue compare them before anything new is sent.
 
 mod applied_files;
+mod doubtful_runs;
 mod earlier_runs;
 mod input;
 
@@ -78,10 +79,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // A line that is malformed or forbidden is best found before anything is sent.
         let survey = Survey::of(snapshot.lines(broker)?)?;
         let run = Run::choose(&args, &survey, &client, broker).await?;
-        if args.stream.is_none() && applied_files::can_be_found(&status) {
-            applied_files::ensure_unambiguous(&client, &run, &snapshot, broker, args.abandon.as_deref()).await?;
-        } else if args.stream.is_none() {
-            remark!("warning: nodes of 0.4 still run, and cannot tell whether this file continues or repeats a finished one");
+        if args.stream.is_none() {
+            applied_files::ensure_can_be_found(&status, &run)?;
+            applied_files::ensure_unambiguous(&client, &run, &snapshot, broker, args.abandon.as_deref())
+                .await?;
         }
         let ensure_current = || if args.stream.is_some() { Ok(()) } else { snapshot.ensure_current(&survey) };
         ensure_current()?;

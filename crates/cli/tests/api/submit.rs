@@ -1,6 +1,7 @@
 //! `keelhaul submit`, interrupted and run again.
 
 mod finished_files;
+mod stopped_files;
 
 use std::{fs, io::Write, process::Stdio};
 
@@ -344,8 +345,8 @@ async fn a_pipe_that_has_a_name_is_a_run_like_any_other() {
     venue.write("file", &[&payment(1, 2), &payment(1, 4)]);
     assert_eq!(offered(&venue.refusal(&submit("file"))), "tuesday");
     assert!(pipe(2, "--stream tuesday"));
+    assert_eq!(offered(&venue.refusal(&submit("file"))), "tuesday");
     assert_eq!(venue.paid().await, 3);
-    venue.run(&submit("file"));
 }
 
 #[tokio::test]
@@ -391,10 +392,13 @@ async fn files_whose_runs_had_to_make_room_are_not_paid_again() {
     let said = venue.refusal(&submit("grown --as 1"));
     assert_eq!(venue.paid().await, 8);
 
-    // Other files are served, and so are these once their sender has said what they are.
+    // Any file may be a forgotten one that was mended. All are served once their sender has said what they are.
     venue.write("other", &[&eight]);
-    let (_, all) = said.trim_end().split_once("--abandon ").unwrap();
-    for run in ["other".to_owned(), format!("mended --stream {name}"), format!("grown --abandon {all}")] {
+    assert!(venue.refusal(&submit("other")).contains("long ago"));
+    assert!(said.contains("--abandon"), "{said}");
+    for run in
+        [format!("mended --stream {name}"), "grown --stream grown".into(), "other --stream other".into()]
+    {
         venue.run(&submit(&run));
     }
     assert_eq!(venue.paid().await, 28);

@@ -28,6 +28,11 @@ pub fn digest_of_first(transaction: Option<&Transaction>) -> Digest {
     digest(blake3::hash(transaction.into_iter().collect::<Packed<Transaction>>().bytes()))
 }
 
+/// What stands for the contents of a pipe that is sent as it comes, given its first transaction's digest. No file has it.
+pub fn digest_of_pipe(first: &Digest) -> Digest {
+    digest(blake3::hash(first))
+}
+
 /// The name of the stream for a file with these contents, all of which `owner` may submit.
 pub fn stream_name(owner: BrokerId, contents: &Digest) -> String {
     format!("{NAME_PREFIX}{owner}-{:032x}", u128::from_be_bytes(*contents))

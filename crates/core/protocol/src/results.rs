@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash, Timestamp,
     api::REQUEST_BYTES_MAX,
-    file_runs::{AppliedFile, EarlierRun, FILE_VERSIONS_MAX, FileRun, FileVersion},
+    file_runs::{AppliedFile, Digest, EarlierRun, FILE_VERSIONS_MAX, FileRun, FileVersion},
     keys::KeyGrant,
     log::{Channel, LogIndex, Recall, Reference, STREAM_NAME_BYTES_MAX, StreamId},
     settlement::BatchNumber,
@@ -185,8 +185,8 @@ pub enum Read {
     FileRuns(FileRun),
     /// The reader's instructions, reservations or orders.
     OpenItems(ItemScan),
-    /// Which of these files were applied in full. All begin with a line of this broker's.
-    AppliedFiles(BrokerId, Vec<FileVersion>),
+    /// Which of these files were applied in full. All begin with this line of this broker's.
+    AppliedFiles(BrokerId, Digest, Vec<FileVersion>),
 }
 
 impl Read {
@@ -199,7 +199,7 @@ impl Read {
             }
             Self::DryRun(transactions, _) => (transactions.bytes().len() / 4, REQUEST_BYTES_MAX / 4),
             // It goes through all of a broker's streams, however few files it names.
-            Self::AppliedFiles(_, files) => {
+            Self::AppliedFiles(.., files) => {
                 (READ_RECORDS_MAX + files.len(), READ_RECORDS_MAX + FILE_VERSIONS_MAX)
             }
             Self::Assets(assets) => (assets.len(), READ_RECORDS_MAX),
@@ -279,8 +279,8 @@ pub enum ReadResult {
     AccountsWithReserved(Vec<Option<Holdings>>, ReservedAmounts),
     /// And this stands for [`Self::Assets`]. It adds the lifecycle of each, and the business date.
     AssetsWithLifecycles(Vec<(AssetId, Asset)>, Vec<Lifecycle>, Date),
-    /// Those files, the lengths that any other may have, and the business date.
-    AppliedFiles(Vec<AppliedFile>, Vec<u64>, Date),
+    /// Those files, the lengths that any other may have, the runs that neither rules out with their lengths, and the business date.
+    AppliedFiles(Vec<AppliedFile>, Vec<u64>, Vec<(EarlierRun, u64)>, Date),
 }
 
 /// What is reserved of some balances.

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
+    Formats,
     file_runs::{
         EarlierRun, FileRun, NAME_PREFIX, RunChange, name_of_forgotten, name_of_lost, parse_name, stream_name,
     },
@@ -45,7 +46,7 @@ impl FileRuns {
         Some(EarlierRun { stream, is_same_file: false, is_finished: false })
     }
 
-    pub fn change(&mut self, change: &RunChange) {
+    pub fn change(&mut self, change: &RunChange, formats: Formats) {
         let runs = Arc::make_mut(self.lists.entry(change.stream().broker).or_default());
         match change {
             RunChange::Begin(run) => {
@@ -57,6 +58,10 @@ impl FileRuns {
                     let least = (0..runs.len()).min_by_key(|&place| worth(&runs[place]));
                     let Remembered { run, is_finished } = runs.remove(least.expect("it is full"));
                     self.forgotten.add(&run, is_finished);
+                    if is_finished && !formats.is_old() {
+                        self.forgotten.add_finished(&run);
+                        self.forgotten.raise(run.stream.broker, Filter::HasMadeRoom);
+                    }
                 }
                 runs.push(Remembered { run: run.clone(), is_finished: false });
             }
@@ -77,7 +82,11 @@ impl FileRuns {
                 let is_shown = |run: &FileRun| {
                     run.stream == *stream && stream.name == stream_name(stream.broker, &run.contents)
                 };
-                runs.retain(|it| !(it.is_finished && is_shown(&it.run)));
+                for shown in runs.extract_if(.., |it| it.is_finished && is_shown(&it.run)) {
+                    if !formats.is_old() {
+                        self.forgotten.add_finished(&shown.run);
+                    }
+                }
             }
         }
     }
@@ -143,6 +152,12 @@ mod tests {
         FileRun { stream, contents, first, first_by: ONE, path: None }
     }
 
+    impl FileRuns {
+        fn take(&mut self, change: &RunChange) {
+            self.change(change, Formats::V0_5);
+        }
+    }
+
     fn end(run: &FileRun) -> RunChange {
         RunChange::End(run.stream.clone(), Some(run.contents))
     }
@@ -153,10 +168,10 @@ mod tests {
         let mended = FileRun { stream: old.stream.clone(), ..file(ONE, 7, 2) };
         for change in [RunChange::Begin(old.clone()), RunChange::Begin(mended.clone()), end(&old), end(&old)]
         {
-            runs.change(&change);
+            runs.take(&change);
         }
         assert_eq!(runs.earlier(ONE, &file(ONE, 7, 3)).len(), 1);
-        runs.change(&end(&mended));
+        runs.take(&end(&mended));
         assert_eq!(runs.earlier(ONE, &file(ONE, 7, 3)), []);
         assert_eq!(runs.earlier(ONE, &file(ONE, 7, 2))[0].stream, old.stream);
     }
@@ -164,8 +179,8 @@ mod tests {
     #[test]
     fn a_broker_learns_only_that_the_venue_has_begun_a_file_with_its_own_line() {
         let (mut runs, two) = (FileRuns::default(), BrokerId(2));
-        runs.change(&RunChange::Begin(file(BrokerId::VENUE, 7, 1)));
-        runs.change(&RunChange::Begin(file(ONE, 8, 2)));
+        runs.take(&RunChange::Begin(file(BrokerId::VENUE, 7, 1)));
+        runs.take(&RunChange::Begin(file(ONE, 8, 2)));
         assert_eq!(runs.earlier(ONE, &file(ONE, 7, 3))[0].stream.name, "");
         for (first, contents) in [(7, 1), (8, 2)] {
             assert_eq!(runs.earlier(two, &file(two, first, contents)), []);
@@ -185,10 +200,10 @@ mod tests {
         let (mut runs, days) = (FileRuns::default(), 1..=10_000);
         for day in days.clone() {
             let mended = FileRun { stream: file(ONE, day, 2 * day).stream, ..file(ONE, day, 2 * day + 1) };
-            runs.change(&RunChange::Begin(mended.clone()));
-            runs.change(&end(&mended));
+            runs.take(&RunChange::Begin(mended.clone()));
+            runs.take(&end(&mended));
         }
-        runs.change(&RunChange::End(StreamId { broker: ONE, name: name_of_forgotten(ONE) }, None));
+        runs.take(&RunChange::End(StreamId { broker: ONE, name: name_of_forgotten(ONE) }, None));
         let runs = through_a_checkpoint(runs);
         for (day, reader) in days.zip([ONE, BrokerId::VENUE].into_iter().cycle()) {
             let earlier = runs.earlier(reader, &file(ONE, day, 2 * day + 1));
@@ -203,9 +218,9 @@ mod tests {
         for owner in [ONE, venue] {
             let mut runs = FileRuns::default();
             let at_path = |run| FileRun { path: Some([9; 16]), ..run };
-            runs.change(&RunChange::Begin(at_path(file(owner, 7, 1))));
+            runs.take(&RunChange::Begin(at_path(file(owner, 7, 1))));
             (0..FILE_RUNS_MAX as u128)
-                .for_each(|day| runs.change(&RunChange::Begin(file(owner, 100 + day, 100 + day))));
+                .for_each(|day| runs.take(&RunChange::Begin(file(owner, 100 + day, 100 + day))));
             let mut runs = through_a_checkpoint(runs);
             let (stream, mended) = (
                 StreamId { broker: owner, name: name_of_forgotten(owner) },
@@ -217,7 +232,7 @@ mod tests {
                 assert_eq!([ONE, two].map(|reader| runs.earlier(reader, mended).len()), [1, 0]);
             }
             assert_eq!(runs.earlier(ONE, &file(ONE, 8, 2)), []);
-            runs.change(&RunChange::End(stream, None));
+            runs.take(&RunChange::End(stream, None));
             assert!(mended.iter().all(|mended| runs.earlier(ONE, mended).is_empty()));
         }
     }
@@ -228,7 +243,7 @@ mod tests {
         runs.lost.extend([ONE, BrokerId::VENUE].map(|broker| (broker, lines.clone())));
         let mut runs = through_a_checkpoint(runs);
         let mut give_up = |broker, lines| {
-            runs.change(&RunChange::End(StreamId { broker, name: name_of_lost(&lines) }, None));
+            runs.take(&RunChange::End(StreamId { broker, name: name_of_lost(&lines) }, None));
             [ONE, BrokerId::VENUE, two].map(|reader| runs.earlier(reader, &file(ONE, 7, 1)).len())
         };
         assert_eq!(give_up(two, lines.clone()), [1, 1, 0]);
@@ -239,12 +254,12 @@ mod tests {
     #[test]
     fn finished_runs_make_room_before_unfinished_ones() {
         let mut runs = FileRuns::default();
-        runs.change(&RunChange::Begin(file(ONE, 0, 0)));
+        runs.take(&RunChange::Begin(file(ONE, 0, 0)));
         for day in 1..2 * FILE_RUNS_MAX as u128 {
             let named =
                 FileRun { stream: StreamId { broker: ONE, name: day.to_string() }, ..file(ONE, day, day) };
-            runs.change(&RunChange::Begin(named.clone()));
-            runs.change(&end(&named));
+            runs.take(&RunChange::Begin(named.clone()));
+            runs.take(&end(&named));
         }
         assert_eq!(runs.lists[&ONE].len(), FILE_RUNS_MAX);
         assert_eq!(runs.earlier(ONE, &file(ONE, 0, 1)).len(), 1);

@@ -1,6 +1,6 @@
 //! What is left of the [runs](crate::file_runs) that had to make room: enough to stop a file that may be one of theirs.
 //!
-//! Each broker has two Bloom filters, of which only the words that are not zero take room. However many runs there are, a
+//! Each broker has three Bloom filters, of which only the words that are not zero take room. However many runs there are, a
 //! filter stays under 1 MiB and misses none. It only takes more and more other files for theirs.
 
 use keelhaul_clearing::BrokerId;
@@ -18,6 +18,14 @@ pub(crate) enum Filter {
     Unfinished,
     /// Only a recovery by 0.4 made any such marks, and nothing reads them.
     Named,
+    /// The first lines of finished runs. It is never emptied.
+    Finished,
+    /// No filter, but a flag: a finished run has made room.
+    HasMadeRoom,
+    /// A flag: runs may have made room before the switch, and left no mark.
+    UnmarkedRuns,
+    /// A flag: there were streams before the switch, whose files have no mark.
+    UnmarkedStreams,
 }
 
 /// Whose filter a word is in, in which, and where.
@@ -42,6 +50,19 @@ impl ForgottenRuns {
         }
     }
 
+    /// 0.4 cannot read such a mark, nor a flag.
+    pub fn add_finished(&mut self, run: &FileRun) {
+        self.mark(run.stream.broker, Filter::Finished, run.first_by, &run.first);
+    }
+
+    pub fn raise(&mut self, owner: BrokerId, flag: Filter) {
+        self.0.insert((owner, flag, 0), 1);
+    }
+
+    pub fn is_raised(&self, owner: BrokerId, flag: Filter) -> bool {
+        self.0.get((owner, flag, 0)).is_some()
+    }
+
     fn mark(&mut self, owner: BrokerId, filter: Filter, broker: BrokerId, digest: &Digest) {
         let (place, bits) = locate(owner, filter, broker, digest);
         self.0.insert(place, self.0.get(place).unwrap_or(0) | bits);
@@ -52,8 +73,14 @@ impl ForgottenRuns {
         self.0.get(place).is_some_and(|word| word & bits == bits)
     }
 
-    /// Gives up all of a broker's unfinished ones.
+    pub fn has_unfinished(&self, owner: BrokerId) -> bool {
+        self.0.range((owner, Filter::Unfinished, 0)..=(owner, Filter::Unfinished, u16::MAX)).next().is_some()
+    }
+
+    /// Gives up all of a broker's unfinished ones, and those that left no mark.
     pub fn abandon(&mut self, owner: BrokerId) {
+        self.0.remove((owner, Filter::UnmarkedRuns, 0));
+        self.0.remove((owner, Filter::UnmarkedStreams, 0));
         let words = self.0.range((owner, Filter::Unfinished, 0)..=(owner, Filter::Unfinished, u16::MAX));
         Vec::from_iter(words).into_iter().for_each(|(place, _)| self.0.remove(place));
     }

@@ -10,6 +10,7 @@ mod authorization;
 mod batch_ends;
 mod channels;
 mod closed;
+mod doubtful_runs;
 mod file_runs;
 mod forgotten_runs;
 mod ids;
@@ -209,7 +210,7 @@ impl Registry {
     }
 
     fn change_run(&mut self, change: &RunChange) {
-        self.file_runs.change(change);
+        self.file_runs.change(change, self.formats);
         self.note_change(Change::Run(change.clone()));
     }
 
@@ -353,6 +354,7 @@ impl Registry {
     /// its stream is closed, that counts as an unfinished one.
     pub fn earlier_runs(&self, reader: BrokerId, file: &FileRun) -> Vec<EarlierRun> {
         let mut runs = self.file_runs.earlier(reader, file);
+        runs.extend(self.unrecorded_namesake(reader, file));
         if matches!(self.stream(&file.stream, None), Standing::Known { is_in_doubt: true, .. }) {
             runs.push(EarlierRun { stream: file.stream.clone(), is_same_file: false, is_finished: false });
         }

@@ -109,6 +109,12 @@ pub(crate) struct Streams {
     pub opened: PagedMap<u64, ()>,
 }
 
+/// A name that begins with `after-N-` says that the stream is younger than transaction N.
+pub(crate) fn is_named_after(stream: &StreamId, any_of: RangeInclusive<Seq>) -> bool {
+    let after = || stream.name.strip_prefix("after-")?.split_once('-')?.0.parse().ok().map(Seq);
+    after().is_some_and(|after| any_of.contains(&after))
+}
+
 impl Streams {
     /// Where a stream stands, and whether it is an old one of which only the history knows. If it may have been forgotten,
     /// and `recall` does not settle that, this says how far the history must be asked.
@@ -124,13 +130,15 @@ impl Streams {
         }
     }
 
+    pub fn owners(&self) -> impl Iterator<Item = BrokerId> {
+        self.owners.keys().copied()
+    }
+
     pub fn forgotten_through(&self, broker: BrokerId) -> Seq {
         self.owners.get(&broker).map_or(Seq(0), |owner| owner.forgotten_through)
     }
 
     /// Whether a stream that was [found](Self::find) so is closed, when the last transaction is `now`.
-    ///
-    /// A name that begins with `after-N-` says that the stream is younger than transaction N.
     pub fn is_closed(&self, stream: &StreamId, key: StreamKey, kept: Kept, now: Seq) -> bool {
         if self.orphans.is_in_doubt(key) {
             let is_any_opened = || self.was_opened_in_a_hole(&StreamId::any_of(stream.broker));
@@ -143,8 +151,7 @@ impl Streams {
         if kept.next > 1 {
             return holes.may_have_used(kept);
         }
-        let named_after = || stream.name.strip_prefix("after-")?.split_once('-')?.0.parse().ok().map(Seq);
-        let hides = |end| named_after().is_none_or(|after| !(end..=now).contains(&after));
+        let hides = |end| !is_named_after(stream, end..=now);
         holes.last_hiding_names.is_some_and(hides) || self.was_opened_in_a_hole(stream)
     }
 

@@ -272,9 +272,10 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, means: &mut Means, i
         Read::Accounts(accounts) => find_accounts(reader, accounts, pipeline),
         Read::Stream(stream, recall) => ReadResult::Stream(pipeline.registry.stream(stream, *recall)),
         Read::FileRuns(file) => ReadResult::FileRuns(pipeline.registry.earlier_runs(reader, file)),
-        &Read::AppliedFiles(first_by, ref files) => ReadResult::AppliedFiles(
+        &Read::AppliedFiles(first_by, first, ref files) => ReadResult::AppliedFiles(
             pipeline.registry.applied_files(reader, first_by, files),
             pipeline.registry.stream_lengths(reader, first_by),
+            pipeline.registry.doubtful_runs(reader, first_by, first),
             pipeline.state.date(),
         ),
         Read::Rules => {

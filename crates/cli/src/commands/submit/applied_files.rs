@@ -2,27 +2,40 @@
 //!
 //! Such a file may be the old one again, or a new one with the same payments. Only its sender knows, so it needs a name.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, bail, ensure};
 use keelhaul_clearing::{BrokerId, Date, FeatureLevel};
 use keelhaul_client::{
     Client,
     rpc::{AppliedFilesRequest, FileVersion, StatusReply},
 };
-use keelhaul_protocol::file_runs::{FILE_VERSIONS_MAX, stream_name};
+use keelhaul_protocol::file_runs::{FILE_VERSIONS_MAX, digest_of_first, stream_name};
 
 use super::{
+    doubtful_runs,
     earlier_runs::{Run, other_key},
     input::Snapshot,
 };
 
-const NEW_NAME: &str =
+/// A run that has just begun elsewhere gets this long to apply a line that can be compared, or to finish.
+const FIRST_LINE_WAIT: Duration = Duration::from_secs(3);
+const POLL_PAUSE: Duration = Duration::from_millis(100);
+
+pub const NEW_NAME: &str =
     "If this is another file, and all its lines are to be applied, give it a new name with --stream";
 
-/// Whether the gateways and resolvers can tell which files are applied. Those of 0.4 cannot.
-pub fn can_be_found(status: &StatusReply) -> bool {
+/// Fails unless the gateways and resolvers can tell which files are applied. Those of 0.4 cannot.
+pub fn ensure_can_be_found(status: &StatusReply, run: &Run<'_>) -> anyhow::Result<()> {
     let mut asked =
         status.nodes.iter().filter(|node| node.up && ["gateway", "resolver"].contains(&&*node.role));
-    asked.all(|node| node.feature_level_max >= FeatureLevel::SUPPORTED.0.into())
+    ensure!(
+        asked.all(|node| node.feature_level_max >= FeatureLevel::SUPPORTED.0.into()),
+        "nodes of 0.4 still run, and cannot tell whether this file continues or repeats a finished one, so it needs a name. \
+         If it was never sent, or only just as it is, give --stream {}. If it has grown, give the name that it had",
+        run.stream()
+    );
+    Ok(())
 }
 
 /// Fails unless a file without a name is surely new, or surely the one that its stream has applied.
@@ -35,21 +48,42 @@ pub async fn ensure_unambiguous(
 ) -> anyhow::Result<()> {
     let (survey, failure) = (run.survey, "cannot ask about earlier files");
     let Some(first_by) = survey.first.as_ref().map(|first| first.by.0.into()) else { return Ok(()) };
-    let find = |files| client.applied_files(AppliedFilesRequest { first_by, files });
+    let first = digest_of_first(survey.first.as_ref());
+    let find = |files, doubted_brokers| {
+        client.applied_files(AppliedFilesRequest {
+            first_by,
+            first: first.to_vec().into(),
+            files,
+            doubted_brokers,
+        })
+    };
     let whole = FileVersion { name: stream_name(survey.owner, &survey.contents), count: survey.count };
-    let found = find(vec![whole]).await.context(failure)?;
+    let doubted = Vec::from_iter(survey.brokers.iter().copied().chain([0]).filter(|_| run.applied == 0));
+    let ask = async || {
+        let mut found = find(vec![whole.clone()], doubted.clone()).await.context(failure)?;
+        let is_own = |stream: &str| stream == run.stream() || Some(stream) == abandoned;
+        found.doubts.retain(|it| !is_own(&it.stream));
+        anyhow::Ok(found)
+    };
+    let (mut found, deadline) = (ask().await?, Instant::now() + FIRST_LINE_WAIT);
     if run.applied > 0 {
         return ensure_same_date(client, run, &found.date).await;
     }
-    let (mut files, mut lengths) = (found.files, found.stream_lengths);
+    while found.doubts.iter().any(|it| !it.finished && it.sample.is_empty()) && Instant::now() < deadline {
+        tokio::time::sleep(POLL_PAUSE).await;
+        found = ask().await?;
+    }
+    let (mut files, mut lengths, doubts) = (found.files, found.stream_lengths, found.doubts);
     lengths.retain(|length| (1..survey.count).contains(length));
     for beginnings in snapshot.beginnings(broker, &lengths)?.chunks(FILE_VERSIONS_MAX) {
         // One whose stream has grown was replaced by a longer version, and this file is an edit of that.
-        let found = find(beginnings.to_vec()).await.context(failure)?.files;
+        let found = find(beginnings.to_vec(), Vec::new()).await.context(failure)?.files;
         files.extend(found.into_iter().filter(|file| !file.has_grown));
     }
     files.retain(|file| Some(&*file.stream) != abandoned);
-    let Some(file) = files.iter().max_by_key(|file| file.count) else { return Ok(()) };
+    let Some(file) = files.iter().max_by_key(|file| file.count) else {
+        return doubtful_runs::rule_out(run, &doubts, || snapshot.lines(broker));
+    };
     ensure!(file.broker == run.whose(&file.stream), other_key(file.broker));
     let (count, stream) = (file.count, &file.stream);
     ensure!(

@@ -145,7 +145,7 @@ async fn earlier_runs(client: &Client, file: &FileRun, survey: &Survey) -> Resul
 }
 
 /// Whether it stands for runs that had to make room, or whose records a recovery could not restore.
-fn is_forgotten(run: &EarlierRun) -> bool {
+pub fn is_forgotten(run: &EarlierRun) -> bool {
     run.stream == name_of_forgotten(BrokerId(run.broker as u16)) || parse_lost(&run.stream).is_some()
 }
 
@@ -161,7 +161,7 @@ fn describe(path: Option<&Path>, survey: &Survey, stream: &str) -> FileRun {
     }
 }
 
-fn forgotten(run: &EarlierRun) -> String {
+pub fn forgotten(run: &EarlierRun) -> String {
     let ways = "the venue no longer has that run's name. To go on with it, give --stream with the name that it printed. If \
                 this is another file, give it a new name with --stream";
     match run.same_file {

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, ensure};
 use keelhaul_clearing::{BrokerId, Packer, Transaction};
 use keelhaul_client::rpc::FileVersion;
-use keelhaul_protocol::file_runs::{Digest, digest, stream_name};
+use keelhaul_protocol::file_runs::{Digest, digest, digest_of_pipe, stream_name};
 
 use crate::output::read_lines;
 
@@ -34,7 +34,7 @@ pub struct Survey {
     /// The broker whose key could submit it all, or else the venue.
     pub owner: BrokerId,
     /// Every broker that has a line in it.
-    brokers: BTreeSet<u32>,
+    pub brokers: BTreeSet<u32>,
 }
 
 impl<'a> Snapshot<'a> {
@@ -112,10 +112,10 @@ impl Survey {
         holder == 0 || self.brokers.contains(&holder)
     }
 
-    /// For a pipe that is sent as it comes, and so is known only by its first line. No file has its digest.
+    /// For a pipe that is sent as it comes, and so is known only by its first line.
     pub fn of_beginning(first: Option<&(u64, Transaction)>) -> anyhow::Result<Self> {
         let survey = Self::of(first.cloned().map(Ok).into_iter())?;
-        Ok(Self { contents: digest(blake3::hash(&survey.contents)), ..survey })
+        Ok(Self { contents: digest_of_pipe(&survey.contents), ..survey })
     }
 }
 

@@ -114,10 +114,28 @@ async fn a_broker_learns_nothing_of_anothers_applied_files() {
     }
     let client =
         Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
-    let request = rpc::AppliedFilesRequest { first_by: 1, files: vec![rpc::FileVersion { name, count: 1 }] };
+    let request = rpc::AppliedFilesRequest {
+        first_by: 1,
+        first: vec![0; 16].into(),
+        doubted_brokers: vec![0, 1],
+        files: vec![rpc::FileVersion { name, count: 1 }],
+    };
     for (broker, due) in [(1, (2, vec![1])), (2, (0, vec![]))] {
         let found =
             client.with_key(&venue.manifest.keys[&broker]).applied_files(request.clone()).await.unwrap();
         assert_eq!((found.files.len(), found.stream_lengths), due);
     }
+}
+
+#[tokio::test]
+async fn a_broker_does_not_pay_again_a_file_that_the_venue_finished_and_that_has_grown() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    venue.run(&submit("file --stream secret-name"));
+    venue.write("copy", &[&payment(1, 1), &payment(1, 2)]);
+    let said = venue.refusal(&submit("copy --as 1"));
+    assert!(said.contains("broker 0's key") && !said.contains("secret-name"), "{said}");
+    venue.write("other", &[&payment(1, 4)]);
+    venue.run(&submit("other --as 1"));
+    assert_eq!(venue.paid().await, 5);
 }

@@ -62,8 +62,10 @@ fn submit_again_after_losing(folders: &[&str]) {
         for key in ["", " --as 1"] {
             write(name, &[7, place]);
             assert_is_refused(&format!("{name}{key}"));
-            write("elsewhere", &[place, 7]);
-            assert_is_refused(&format!("elsewhere{key}"));
+            for lines in [[place, 7], [7, place]] {
+                write("elsewhere", &lines);
+                assert_is_refused(&format!("elsewhere{key}"));
+            }
         }
     }
     for words in ["named --stream monday --as 1", "own-named --stream tuesday"] {

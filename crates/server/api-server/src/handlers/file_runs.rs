@@ -1,27 +1,48 @@
 //! Recording and finding the runs of `keelhaul submit`.
 
+use std::collections::BTreeSet;
+
+use futures_util::future::join_all;
 use keelhaul_api_types::{self as rpc, file_run_change::Change};
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, Seq, Transaction};
 use keelhaul_gateway::Call;
 use keelhaul_protocol::{
     api::{Code, Failure},
-    file_runs::{Digest, FILE_VERSIONS_MAX, FileRun, FileVersion, RunChange, parse_name},
+    file_runs::{
+        Digest, EarlierRun, FILE_VERSIONS_MAX, FileRun, FileVersion, RunChange, digest_of_first, parse_name,
+    },
+    log::{Reference, StreamId},
     results::Read,
 };
 
-use crate::{broker_quota::Work, caller::Caller, service::stream_id};
+use super::log;
+use crate::{
+    broker_quota::Work,
+    caller::Caller,
+    entries, fetch,
+    service::{Service, stream_id},
+};
+
+/// So many of a run's applied lines are taken at its start, at its end, and spread evenly. To compare all would take any
+/// two large files for each other, as some payment is in both.
+const SAMPLE_LINES: u64 = 16;
+const SAMPLED_RUNS_MAX: usize = 32;
 
 pub async fn list(caller: &Caller, file: rpc::FileRun) -> Result<rpc::EarlierRuns, Failure> {
     let read = Read::FileRuns(checked(caller, file)?);
     let runs = caller.with_permit(Work::Lookup).await?.read(read, None).await?.1.unwrap_file_runs();
     caller.expect_items(runs.len())?;
-    let runs = runs.into_iter().map(|run| rpc::EarlierRun {
+    Ok(rpc::EarlierRuns { runs: runs.into_iter().map(shown).collect() })
+}
+
+fn shown(run: EarlierRun) -> rpc::EarlierRun {
+    rpc::EarlierRun {
         broker: run.stream.broker.0.into(),
         stream: run.stream.name,
         same_file: run.is_same_file,
         finished: run.is_finished,
-    });
-    Ok(rpc::EarlierRuns { runs: runs.collect() })
+        sample: Default::default(),
+    }
 }
 
 pub async fn find_applied(
@@ -37,17 +58,58 @@ pub async fn find_applied(
     let files = request.files.iter().map(version).collect::<Option<_>>();
     let files =
         files.ok_or_else(|| Code::Malformed.because("field `name` is not that of a file's contents"))?;
-    let read = Read::AppliedFiles(first_by(request.first_by)?, files);
-    let (_, found) = caller.with_permit(Work::ReadingLatest(usize::MAX)).await?.read(read, None).await?;
-    let (files, stream_lengths, date) = found.unwrap_applied_files();
-    caller.expect_items(files.len() + stream_lengths.len())?;
+    let read = Read::AppliedFiles(first_by(request.first_by)?, digest(&request.first)?, files);
+    let (seq, found) = caller.with_permit(Work::ReadingLatest(usize::MAX)).await?.read(read, None).await?;
+    let (files, stream_lengths, mut doubts, date) = found.unwrap_applied_files();
+    let doubted = BTreeSet::from_iter(request.doubted_brokers);
+    doubts.retain(|(run, _)| doubted.contains(&run.stream.broker.0.into()));
+    doubts.dedup();
+    caller.expect_items(files.len() + stream_lengths.len() + doubts.len())?;
     let files = files.into_iter().map(|file| rpc::AppliedFile {
         broker: file.stream.broker.0.into(),
         stream: file.stream.name,
         count: file.count,
         has_grown: file.has_grown,
     });
-    Ok(rpc::AppliedFiles { files: files.collect(), stream_lengths, date: date.to_string() })
+    let doubts = with_samples(caller, doubts, seq).await?;
+    Ok(rpc::AppliedFiles { files: files.collect(), stream_lengths, doubts, date: date.to_string() })
+}
+
+/// A run whose lines cannot be read gets no sample, and `submit` then asks for a name.
+async fn with_samples(
+    caller: &Caller,
+    runs: Vec<(EarlierRun, u64)>,
+    seq: Seq,
+) -> Result<Vec<rpc::EarlierRun>, Failure> {
+    let service = &caller.with_permit(Work::Lookup).await?;
+    let may_see = |broker| [BrokerId::VENUE, broker].contains(&caller.broker);
+    let show = |(place, (mut run, length)): (usize, (EarlierRun, u64))| async move {
+        let length = if run.is_finished || place >= SAMPLED_RUNS_MAX { 0 } else { length };
+        let lines = sample(service, &run.stream, length, seq).await.unwrap_or_default();
+        let sample = lines
+            .iter()
+            .filter(|line| may_see(line.by))
+            .flat_map(|line| digest_of_first(Some(line)))
+            .collect();
+        if !may_see(run.stream.broker) {
+            run.stream.name.clear();
+        }
+        rpc::EarlierRun { sample, ..shown(run) }
+    };
+    Ok(join_all(runs.into_iter().enumerate().map(show)).await)
+}
+
+async fn sample(service: &Service, stream: &StreamId, length: u64, min_seq: Seq) -> Option<Vec<Transaction>> {
+    let steps = 1..=SAMPLE_LINES.min(length);
+    let numbers = steps.flat_map(|step| [step, length + 1 - step, (length * step).div_ceil(SAMPLE_LINES)]);
+    let mut lines = Vec::new();
+    for number in BTreeSet::from_iter(numbers) {
+        let (seq, _) =
+            log::find(service, &Reference::Stream(stream.clone(), number), min_seq).await.ok()??;
+        let bundles = fetch::bundles(service, seq, 1, seq).await.ok()?;
+        lines.push(entries::entries_from(&bundles, seq).next()?.transaction);
+    }
+    Some(lines)
 }
 
 pub async fn record(caller: &Caller, request: rpc::FileRunChange) -> Result<rpc::FileRunRecorded, Failure> {
@@ -67,8 +129,6 @@ pub async fn record(caller: &Caller, request: rpc::FileRunChange) -> Result<rpc:
 }
 
 fn checked(caller: &Caller, file: rpc::FileRun) -> Result<FileRun, Failure> {
-    let digest =
-        |bytes: &[u8]| Digest::try_from(bytes).map_err(|_| Code::Malformed.because("a digest has 16 bytes"));
     Ok(FileRun {
         stream: stream_id(caller.broker, file.stream)?,
         contents: digest(&file.contents)?,
@@ -76,6 +136,10 @@ fn checked(caller: &Caller, file: rpc::FileRun) -> Result<FileRun, Failure> {
         first_by: first_by(file.first_by)?,
         path: (!file.path.is_empty()).then(|| digest(&file.path)).transpose()?,
     })
+}
+
+fn digest(bytes: &[u8]) -> Result<Digest, Failure> {
+    Digest::try_from(bytes).map_err(|_| Code::Malformed.because("a digest has 16 bytes"))
 }
 
 fn first_by(broker: u32) -> Result<BrokerId, Failure> {

@@ -135,7 +135,11 @@ pub(super) fn lost() -> Failure {
 }
 
 /// The first transaction that has a reference, and the end of an entry of the log that is not before it.
-async fn find(service: &Service, reference: &Reference, min_seq: Seq) -> Result<Option<(Seq, Seq)>, Failure> {
+pub async fn find(
+    service: &Service,
+    reference: &Reference,
+    min_seq: Seq,
+) -> Result<Option<(Seq, Seq)>, Failure> {
     let unreadable = || Code::Unavailable.because("the history of that time cannot be read");
     let find = async |min_seq| {
         let read = Read::Precedent(reference.clone());

@@ -1,0 +1,120 @@
+//! The runs of `keelhaul submit` that may have sent a file's lines, though no digest of its contents can show that.
+//!
+//! The registry forgets streams and runs, and a recovery can lose them. It must then say "I cannot tell", and not "none".
+
+use std::collections::BTreeSet;
+
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_protocol::{
+    file_runs::{Digest, EarlierRun, FileRun, digest_of_pipe, name_of_forgotten, parse_name},
+    log::StreamId,
+    results::Standing,
+};
+
+use crate::{
+    FILE_RUNS_MAX, Registry, StreamKey, file_runs::Remembered, forgotten_runs::Filter,
+    streams::is_named_after,
+};
+
+impl Registry {
+    /// Every unfinished run that `reader` may know of, and the finished ones that began with this line and that
+    /// [`Self::applied_files`] may miss, each with its stream's length. The gateway shows a broker neither that nor the name of the venue's.
+    pub fn doubtful_runs(
+        &self,
+        reader: BrokerId,
+        first_by: BrokerId,
+        first: Digest,
+    ) -> Vec<(EarlierRun, u64)> {
+        let is_venue = reader == BrokerId::VENUE;
+        let first_by = if is_venue { first_by } else { reader };
+        let owners = BTreeSet::from([first_by, BrokerId::VENUE]);
+        let is_own = |stream: &StreamId| is_venue || stream.broker == reader;
+        let can_be_compared = |run: &FileRun| {
+            is_own(&run.stream)
+                && run.contents != digest_of_pipe(&run.first)
+                && self.streams.kept.get(StreamKey::of(&run.stream)).is_some()
+        };
+        let is_doubtful = |Remembered { run, is_finished }: &&Remembered| {
+            (is_own(&run.stream) || run.first_by == reader)
+                && (!is_finished
+                    || run.first == first && owners.contains(&run.stream.broker) && !can_be_compared(run))
+        };
+        let lists = self.file_runs.lists.iter().filter(|(owner, _)| is_venue || owners.contains(owner));
+        let known = lists.flat_map(|(_, runs)| runs.iter().filter(is_doubtful));
+        let forgotten = owners.iter().filter_map(|&owner| {
+            let stream = StreamId { broker: owner, name: name_of_forgotten(owner) };
+            let has_unfinished = is_own(&stream) && self.file_runs.forgotten.has_unfinished(owner);
+            (has_unfinished || self.may_have_forgotten(owner, reader, first_by, &first))
+                .then_some((stream, !has_unfinished))
+        });
+        let shown = |(stream, is_finished): (StreamId, bool)| {
+            let length = self.streams.kept.get(StreamKey::of(&stream)).map_or(0, |kept| kept.next - 1);
+            (EarlierRun { stream, is_same_file: false, is_finished }, length)
+        };
+        known.map(|it| (it.run.stream.clone(), it.is_finished)).chain(forgotten).map(shown).collect()
+    }
+
+    /// Whether a file that began with this line may have finished on a stream of `owner`'s, and be known no more.
+    fn may_have_forgotten(
+        &self,
+        owner: BrokerId,
+        reader: BrokerId,
+        first_by: BrokerId,
+        first: &Digest,
+    ) -> bool {
+        let is_raised = |flag| self.file_runs.forgotten.is_raised(owner, flag);
+        // A file that only a stream of the venue's shows has lines that no broker may submit.
+        let lacks_streams =
+            [owner, BrokerId::VENUE].contains(&reader) && self.streams.forgotten_through(owner) > Seq(0);
+        if self.formats.is_old() {
+            return lacks_streams || self.may_have_made_room(owner);
+        }
+        let is_marked = self.file_runs.forgotten.may_have(owner, Filter::Finished, first_by, first);
+        is_marked && (lacks_streams || is_raised(Filter::HasMadeRoom))
+            || lacks_streams && is_raised(Filter::UnmarkedStreams)
+            || is_raised(Filter::UnmarkedRuns)
+    }
+
+    /// 0.4's formats cannot record that. A full list shrinks only by the runs that were unfinished all at once.
+    fn may_have_made_room(&self, owner: BrokerId) -> bool {
+        self.file_runs.lists.get(&owner).is_some_and(|runs| runs.len() >= FILE_RUNS_MAX / 2)
+    }
+
+    pub(crate) fn flag_unmarked_runs(&mut self) {
+        for owner in Vec::from_iter(self.streams.owners()) {
+            self.file_runs.forgotten.raise(owner, Filter::UnmarkedStreams);
+            if self.may_have_made_room(owner) {
+                self.file_runs.forgotten.raise(owner, Filter::UnmarkedRuns);
+            }
+        }
+    }
+
+    /// The other key's stream of a file's name, if it may have been used by a run whose record is lost or forgotten.
+    pub(crate) fn unrecorded_namesake(&self, reader: BrokerId, file: &FileRun) -> Option<EarlierRun> {
+        let (other, first_by) = if reader == BrokerId::VENUE {
+            (file.first_by, file.first_by)
+        } else {
+            (BrokerId::VENUE, reader)
+        };
+        if other == reader || parse_name(&file.stream.name).is_some() {
+            return None;
+        }
+        let stream = StreamId { broker: other, name: file.stream.name.clone() };
+        let lacks_records = self.file_runs.lost.contains_key(&other)
+            || self.may_have_forgotten(other, reader, first_by, &file.first);
+        let is_recorded = self
+            .file_runs
+            .lists
+            .get(&other)
+            .is_some_and(|runs| runs.iter().any(|it| it.run.stream == stream));
+        let may_be_used = match self.stream(&stream, None) {
+            Standing::Known { next, .. } => next > 1,
+            Standing::Forgotten { through } => !is_named_after(&stream, through..=self.position.seq),
+        };
+        (lacks_records && !is_recorded && may_be_used).then_some(EarlierRun {
+            stream,
+            is_same_file: false,
+            is_finished: true,
+        })
+    }
+}
