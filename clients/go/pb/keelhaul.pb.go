@@ -1032,6 +1032,12 @@ type QueryRequest struct {
 	// With it, the answer covers at least this sequence number, and needs no majority. Without, it covers
 	// all that was acknowledged before.
 	MinSeq *uint64 `protobuf:"varint,2,opt,name=min_seq,json=minSeq,proto3,oneof" json:"min_seq,omitempty"`
+	// Only these assets, if there are any.
+	Assets []uint32 `protobuf:"varint,3,rep,packed,name=assets,proto3" json:"assets,omitempty"`
+	// Only the assets with a higher id.
+	AfterAsset *uint32 `protobuf:"varint,4,opt,name=after_asset,json=afterAsset,proto3,oneof" json:"after_asset,omitempty"`
+	// The most balances of each account, from the lowest asset on.
+	Limit *uint32 `protobuf:"varint,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	// The generation in which `min_seq` was learnt. If a recovery has not kept that position, the answer is `recovered`.
 	Generation    *string `protobuf:"bytes,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1078,6 +1084,27 @@ func (x *QueryRequest) GetAccounts() []uint32 {
 func (x *QueryRequest) GetMinSeq() uint64 {
 	if x != nil && x.MinSeq != nil {
 		return *x.MinSeq
+	}
+	return 0
+}
+
+func (x *QueryRequest) GetAssets() []uint32 {
+	if x != nil {
+		return x.Assets
+	}
+	return nil
+}
+
+func (x *QueryRequest) GetAfterAsset() uint32 {
+	if x != nil && x.AfterAsset != nil {
+		return *x.AfterAsset
+	}
+	return 0
+}
+
+func (x *QueryRequest) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
 	}
 	return 0
 }
@@ -1148,7 +1175,9 @@ type AccountBalances struct {
 	// By asset, with balances of 0 left out.
 	Balances map[uint32]uint64 `protobuf:"bytes,2,rep,name=balances,proto3" json:"balances,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// From feature level 2 on: the part of each that is reserved.
-	Reserved      *Amounts `protobuf:"bytes,3,opt,name=reserved,proto3,oneof" json:"reserved,omitempty"`
+	Reserved *Amounts `protobuf:"bytes,3,opt,name=reserved,proto3,oneof" json:"reserved,omitempty"`
+	// If `limit` left some out, the `after_asset` to go on with.
+	Next          *uint32 `protobuf:"varint,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1202,6 +1231,13 @@ func (x *AccountBalances) GetReserved() *Amounts {
 		return x.Reserved
 	}
 	return nil
+}
+
+func (x *AccountBalances) GetNext() uint32 {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return 0
 }
 
 // Amounts above 0 by asset, as a map that can be absent. In JSON it is the map itself.
@@ -3884,28 +3920,36 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05reply\x18\x02 \x01(\v2\x18.keelhaul.v1.SubmitReplyH\x00R\x05reply\x12*\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.keelhaul.v1.ErrorH\x00R\x05errorB\b\n" +
-	"\x06result\"\x88\x01\n" +
+	"\x06result\"\xfb\x01\n" +
 	"\fQueryRequest\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x1c\n" +
-	"\amin_seq\x18\x02 \x01(\x04H\x00R\x06minSeq\x88\x01\x01\x12#\n" +
+	"\amin_seq\x18\x02 \x01(\x04H\x00R\x06minSeq\x88\x01\x01\x12\x16\n" +
+	"\x06assets\x18\x03 \x03(\rR\x06assets\x12$\n" +
+	"\vafter_asset\x18\x04 \x01(\rH\x01R\n" +
+	"afterAsset\x88\x01\x01\x12\x19\n" +
+	"\x05limit\x18\x05 \x01(\rH\x02R\x05limit\x88\x01\x01\x12#\n" +
 	"\n" +
-	"generation\x18\x0f \x01(\tH\x01R\n" +
+	"generation\x18\x0f \x01(\tH\x03R\n" +
 	"generation\x88\x01\x01B\n" +
 	"\n" +
-	"\b_min_seqB\r\n" +
+	"\b_min_seqB\x0e\n" +
+	"\f_after_assetB\b\n" +
+	"\x06_limitB\r\n" +
 	"\v_generation\"X\n" +
 	"\n" +
 	"QueryReply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x128\n" +
-	"\baccounts\x18\x02 \x03(\v2\x1c.keelhaul.v1.AccountBalancesR\baccounts\"\xf4\x01\n" +
+	"\baccounts\x18\x02 \x03(\v2\x1c.keelhaul.v1.AccountBalancesR\baccounts\"\x96\x02\n" +
 	"\x0fAccountBalances\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12F\n" +
 	"\bbalances\x18\x02 \x03(\v2*.keelhaul.v1.AccountBalances.BalancesEntryR\bbalances\x125\n" +
-	"\breserved\x18\x03 \x01(\v2\x14.keelhaul.v1.AmountsH\x00R\breserved\x88\x01\x01\x1a;\n" +
+	"\breserved\x18\x03 \x01(\v2\x14.keelhaul.v1.AmountsH\x00R\breserved\x88\x01\x01\x12\x17\n" +
+	"\x04next\x18\x04 \x01(\rH\x01R\x04next\x88\x01\x01\x1a;\n" +
 	"\rBalancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\v\n" +
-	"\t_reserved\"\x82\x01\n" +
+	"\t_reservedB\a\n" +
+	"\x05_next\"\x82\x01\n" +
 	"\aAmounts\x12;\n" +
 	"\aamounts\x18\x01 \x03(\v2!.keelhaul.v1.Amounts.AmountsEntryR\aamounts\x1a:\n" +
 	"\fAmountsEntry\x12\x10\n" +

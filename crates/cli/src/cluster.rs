@@ -10,7 +10,7 @@ use keelhaul_clearing::{
     AccountId, Amount, BrokerId, Movement, Operation, Outcome, Seq, Status, Transaction,
 };
 use keelhaul_client::{
-    Client, OnRefusal, Options,
+    Client, Failure, OnRefusal, Options, Part,
     rpc::{QueryReply, StatusReply},
 };
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
@@ -47,7 +47,16 @@ pub struct Freshness {
 
 impl Freshness {
     pub async fn query(&self, client: &Client, accounts: &[AccountId]) -> anyhow::Result<QueryReply> {
-        Ok(client.saved_in(self.generation.clone()).query_at(accounts, self.min_seq).await?)
+        Ok(self.query_part(client, accounts, &Part::default()).await?)
+    }
+
+    pub async fn query_part(
+        &self,
+        client: &Client,
+        accounts: &[AccountId],
+        part: &Part,
+    ) -> Result<QueryReply, Failure> {
+        client.saved_in(self.generation.clone()).query_part(accounts, part, self.min_seq).await
     }
 }
 

@@ -40,7 +40,7 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     AssetRecord.end_of_month AssetRecord.dated AssetRecord.day_count AssetRecord.coupon_hundredths
     AssetRecord.first_coupon AssetRecord.suspended AssetRecord.forward AssetRecord.record_date AssetRecord.paying
     AssetRecord.cycle InstructionsReply.next InstructionRecord.waiting_for ReservationsReply.next
-    ReservationRecord.until OrdersReply.next
+    ReservationRecord.until OrdersReply.next AccountBalances.next
     TransactionResult.reason LogEntry.reason SubmitReply.warning LogReply.caught_up Error.final
     LogEntry.id Error.generation StatusReply.store_unknown SubmitOutcome.reply SubmitOutcome.error
     Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";

@@ -1,15 +1,29 @@
 //! `keelhaul balance`.
 
-use keelhaul_clearing::AccountId;
+use keelhaul_clearing::{AccountId, AssetId, Seq};
+use keelhaul_client::{Code, Part, rpc::QueryReply};
 
 use crate::cluster::{ClusterArgs, Freshness};
 
+const PAGE_BALANCES: u32 = 20_000;
+
 /// Show what some accounts hold, all at one point of the sequence
+///
+/// If that is too much for one answer, it shows them in pages, each with its own point.
 #[derive(clap::Args)]
 pub struct Args {
     /// The accounts
     #[arg(required = true)]
     accounts: Vec<AccountId>,
+    /// Show only these assets
+    #[arg(long, value_name = "ASSET,...", value_delimiter = ',')]
+    assets: Vec<AssetId>,
+    /// Show only the assets with a higher id
+    #[arg(long, value_name = "ASSET")]
+    after_asset: Option<AssetId>,
+    /// Show at most so many balances of each account
+    #[arg(long, value_name = "N")]
+    limit: Option<u32>,
     /// Print the answer of `POST /v1/query`
     #[arg(long)]
     json: bool,
@@ -21,17 +35,39 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |client, _| {
-        let reply = args.freshness.query(&client, &args.accounts).await?;
-        if args.json {
-            say!("{}", serde_json::to_string_pretty(&reply)?);
-            return Ok(());
-        }
-        say!("After transaction {}:\n{:>10} {:>10} {:>20}", reply.seq, "account", "asset", "amount");
-        for held in reply.accounts {
-            for (asset, amount) in held.balances {
-                say!("{:>10} {asset:>10} {amount:>20}", held.account);
+        let part = Part { assets: args.assets.clone(), after_asset: args.after_asset, limit: args.limit };
+        match args.freshness.query_part(&client, &args.accounts, &part).await {
+            Err(failure) if failure.code == Code::TooLarge && !args.json && args.limit.is_none() => {
+                let mut seq = args.freshness.query(&client, &[]).await?.seq;
+                for &account in &args.accounts {
+                    let mut page = Part { limit: Some(PAGE_BALANCES), ..part.clone() };
+                    loop {
+                        let reply = client.query_part(&[account], &page, Some(Seq(seq))).await?;
+                        print(&reply);
+                        seq = reply.seq;
+                        let Some(next) = reply.accounts[0].next else { break };
+                        page.after_asset = Some(AssetId(next));
+                    }
+                }
+            }
+            reply if args.json => say!("{}", serde_json::to_string_pretty(&reply?)?),
+            reply => {
+                let reply = reply?;
+                print(&reply);
+                for (account, next) in reply.accounts.iter().filter_map(|it| Some((it.account, it.next?))) {
+                    say!("Account {account} holds more: go on with --after-asset {next}");
+                }
             }
         }
         Ok(())
     })
+}
+
+fn print(reply: &QueryReply) {
+    say!("After transaction {}:\n{:>10} {:>10} {:>20}", reply.seq, "account", "asset", "amount");
+    for held in &reply.accounts {
+        for (asset, amount) in &held.balances {
+            say!("{:>10} {asset:>10} {amount:>20}", held.account);
+        }
+    }
 }

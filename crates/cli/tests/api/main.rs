@@ -17,6 +17,7 @@ mod privacy;
 #[path = "../common/programs.rs"]
 mod programs;
 mod proxies;
+mod queries;
 mod refusals;
 mod rules;
 mod stopping;

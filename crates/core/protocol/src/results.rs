@@ -17,8 +17,10 @@ use crate::{
     settlement::BatchNumber,
 };
 
+pub mod balances;
 pub mod open_items;
 
+use balances::{AccountPage, BalanceQuery};
 use open_items::{ItemPage, ItemScan};
 
 /// What the log made of one request.
@@ -187,6 +189,8 @@ pub enum Read {
     OpenItems(ItemScan),
     /// Which of these files were applied in full. All begin with this line of this broker's.
     AppliedFiles(BrokerId, Digest, Vec<FileVersion>),
+    /// A page of each of some accounts. Before the switch of formats, [`Self::Accounts`] stands in for it.
+    Balances(BalanceQuery),
 }
 
 impl Read {
@@ -194,6 +198,10 @@ impl Read {
     pub fn size(&self) -> Option<usize> {
         let (size, most) = match self {
             Self::Accounts(accounts) => (accounts.len(), VENUE_QUERY_ACCOUNTS_MAX),
+            Self::Balances(query) if !query.is_well_formed() => return None,
+            Self::Balances(BalanceQuery { accounts, assets, .. }) => {
+                (accounts.len() + assets.len(), VENUE_QUERY_ACCOUNTS_MAX + assets.len())
+            }
             Self::Brokers(ranges) => {
                 (ranges.iter().map(|range| range.1.max(1) as usize).sum(), READ_RECORDS_MAX)
             }
@@ -281,20 +289,14 @@ pub enum ReadResult {
     AssetsWithLifecycles(Vec<(AssetId, Asset)>, Vec<Lifecycle>, Date),
     /// Those files, the lengths that any other may have, the runs that neither rules out with their lengths, and the business date.
     AppliedFiles(Vec<AppliedFile>, Vec<u64>, Vec<(EarlierRun, u64)>, Date),
+    /// One page for each account, and whether the venue's level has reservations.
+    Balances(Vec<AccountPage>, bool),
 }
 
 /// What is reserved of some balances.
 pub type ReservedAmounts = Vec<(AccountId, AssetId, Amount)>;
 
 impl ReadResult {
-    /// The answer to [`Read::Accounts`], with what is reserved if the venue's level has reservations.
-    pub fn into_accounts(self) -> (Vec<Option<Holdings>>, Option<ReservedAmounts>) {
-        match self {
-            Self::AccountsWithReserved(accounts, reserved) => (accounts, Some(reserved)),
-            other => (other.unwrap_accounts(), None),
-        }
-    }
-
     /// The answer to a read of assets, each with its lifecycle and the date if the venue's level has those.
     pub fn into_assets(self) -> impl ExactSizeIterator<Item = (AssetId, Asset, Option<(Lifecycle, Date)>)> {
         let (assets, lifecycles, date) = match self {

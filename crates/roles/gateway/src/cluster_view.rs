@@ -149,6 +149,12 @@ impl ClusterView {
         wake
     }
 
+    /// Whether the venue is known to have the formats of 0.5, so that no node of 0.4 is left to ask.
+    pub fn is_switched(&self) -> bool {
+        !self.topology.formats.is_old()
+            || self.progress.feature_level > keelhaul_clearing::FeatureLevel::FIRST
+    }
+
     /// The backlog is what the archive that has come furthest says it is.
     pub fn on_archive_status(&mut self, from: NodeId, status: ArchiveStatus, now: Time) {
         self.archives.insert(from, (status, now));

@@ -5,6 +5,7 @@
 //! broker's reads get only a small part of this thread's time, whichever gateways they come through. A stolen
 //! gateway could ask in the name of every broker, so what each gateway has waiting, and its time, are bounded too.
 
+mod balances;
 mod item_scan;
 
 use std::{
@@ -205,6 +206,7 @@ impl BrokerReads {
 fn time_taken(read: &Read, found: &ReadResult, pipeline: &Pipeline) -> Duration {
     let asked = match read {
         Read::Accounts(accounts) => accounts.len(),
+        Read::Balances(query) => query.accounts.len() * query.assets.len().max(1),
         Read::Assets(assets) => assets.len() / 8,
         _ => 0,
     };
@@ -213,6 +215,7 @@ fn time_taken(read: &Read, found: &ReadResult, pipeline: &Pipeline) -> Duration 
             (0, found.iter().flatten().map(|held| held.balances.len()).sum())
         }
         ReadResult::TooLarge => (0, BROKER_QUERY_BALANCES_MAX),
+        ReadResult::Balances(pages, _) => (0, pages.iter().map(|page| page.balances.len()).sum()),
         ReadResult::Account(Some(found)) => (found.authorities.len(), found.holdings.balances.len()),
         // Neighbouring accounts share their cache lines.
         ReadResult::Brokers(found) => (found.len() / 8, 0),
@@ -270,6 +273,7 @@ fn find(reader: BrokerId, read: &Read, pipeline: &Pipeline, means: &mut Means, i
             ReadResult::OpenItems(item_scan::scan(reader, wanted, &pipeline.state, rules))
         }
         Read::Accounts(accounts) => find_accounts(reader, accounts, pipeline),
+        Read::Balances(query) => balances::find(reader, query, &pipeline.state),
         Read::Stream(stream, recall) => ReadResult::Stream(pipeline.registry.stream(stream, *recall)),
         Read::FileRuns(file) => ReadResult::FileRuns(pipeline.registry.earlier_runs(reader, file)),
         &Read::AppliedFiles(first_by, first, ref files) => ReadResult::AppliedFiles(

@@ -43,7 +43,7 @@ pub use keelhaul_public_types::{
     RequestId,
     api::{Code, Failure, Progress, Recovered},
 };
-pub use reads::{Entry, LogPage};
+pub use reads::{Entry, LogPage, Part};
 pub use results::Results;
 pub use submission::Stream;
 

@@ -46,6 +46,17 @@ pub struct LogPage {
     pub next: Seq,
 }
 
+/// Which balances of each account a query reads. The default is all.
+#[derive(Clone, Debug, Default)]
+pub struct Part {
+    /// Only these assets, if there are any.
+    pub assets: Vec<AssetId>,
+    /// Only the assets with a higher id.
+    pub after_asset: Option<AssetId>,
+    /// The most balances, from the lowest asset on.
+    pub limit: Option<u32>,
+}
+
 macro_rules! call {
     ($client:expr, $hedge:expr, $method:ident, $message:expr) => {
         $client
@@ -70,13 +81,25 @@ impl Client {
         accounts: &[AccountId],
         min_seq: Option<Seq>,
     ) -> Result<rpc::QueryReply, Failure> {
-        let accounts = accounts.iter().map(|account| account.0).collect();
-        let reply = call!(
-            self,
-            HEDGE_DELAY,
-            query,
-            rpc::QueryRequest { accounts, min_seq: min_seq.map(|seq| seq.0), ..Default::default() }
-        )?;
+        self.query_part(accounts, &Part::default(), min_seq).await
+    }
+
+    /// As [`Self::query_at`], but only a part of each account. A wide one is read by giving its `next` as `after_asset`.
+    pub async fn query_part(
+        &self,
+        accounts: &[AccountId],
+        part: &Part,
+        min_seq: Option<Seq>,
+    ) -> Result<rpc::QueryReply, Failure> {
+        let request = rpc::QueryRequest {
+            accounts: accounts.iter().map(|account| account.0).collect(),
+            min_seq: min_seq.map(|seq| seq.0),
+            assets: part.assets.iter().map(|asset| asset.0).collect(),
+            after_asset: part.after_asset.map(|asset| asset.0),
+            limit: part.limit,
+            generation: None,
+        };
+        let reply = call!(self, HEDGE_DELAY, query, request)?;
         self.shared.seen.fetch_max(reply.seq, Ordering::Release);
         Ok(reply)
     }

@@ -97,7 +97,7 @@ pub async fn call(
             encode(&handlers::submit::submit_message(caller, request).boxed().await?, memory)
         }
         "SubmitEach" => one!(submit_each::submit_message),
-        "Query" => one!(reads::query),
+        "Query" => one!(query::query),
         "GetStream" => one!(reads::stream),
         "GetProof" => one!(reads::proof),
         "GetState" => one!(reads::state),

@@ -6,7 +6,7 @@ use keelhaul_history_checker::{Observation, Question, Stages};
 use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
     history::ExecutedBundle,
-    results::{Read, ReadResult, Standing},
+    results::{Read, ReadResult, Standing, balances::BalanceQuery},
 };
 use keelhaul_state::{BalanceProof, State};
 
@@ -29,7 +29,7 @@ pub(crate) fn first_call(question: &Question) -> Call {
         Question::Accounts(_, Some(EXPORT)) => Call::State(None),
         Question::Accounts(ref accounts, min_seq) => Call::Read {
             reader: keelhaul_clearing::BrokerId::VENUE,
-            read: Read::Accounts(accounts.clone()),
+            read: Read::Balances(BalanceQuery::of(accounts.iter().copied())),
             min_seq,
         },
         Question::Stream(ref stream) => Call::Read {
@@ -55,8 +55,13 @@ pub(crate) fn first_call(question: &Question) -> Call {
 pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
     Next::Observe(match replies {
         [.., Reply::State(page)] => return export(question, replies, page),
-        [Reply::Found(seq, ReadResult::Accounts(found) | ReadResult::AccountsWithReserved(found, _))] => {
-            let balances = found.iter().cloned().map(|held| held.map(|it| it.balances).unwrap_or_default());
+        [Reply::Found(seq, found)] if matches!(question, Question::Accounts(..)) => {
+            let Question::Accounts(accounts, _) = question else { unreachable!("it was just matched") };
+            let query = BalanceQuery::of(accounts.iter().copied());
+            let (pages, _) = query.pages(found.clone());
+            let balances = accounts
+                .iter()
+                .map(|account| pages[query.accounts.partition_point(|it| it < account)].balances.clone());
             Observation::Accounts(*seq, balances.collect())
         }
         [.., Reply::Found(_, ReadResult::Stream(Standing::Known { next, .. }))] => Observation::Stream(*next),

@@ -48,11 +48,17 @@ impl<Ticket> Gateway<Ticket> {
 
     pub(super) fn request(
         &mut self,
-        query: Query,
+        mut query: Query,
         continuation: Continuation<Ticket>,
         deadline: Time,
         io: &mut dyn Io,
     ) {
+        if let Query::Read { read, .. } = &mut query
+            && let Read::Balances(wanted) = read
+            && !self.cluster.is_switched()
+        {
+            *read = Read::Accounts(std::mem::take(&mut wanted.accounts));
+        }
         let is_over_share = self.requests.is_over_share(&query);
         match continuation {
             Continuation::Reply(ticket) if is_over_share => self.fail(

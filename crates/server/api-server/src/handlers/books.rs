@@ -20,7 +20,7 @@ const ASSETS_WORK: Work = Work::ReadingLatest(usize::MAX);
 /// An account may hold every asset, and have given every broker its authority.
 const ACCOUNT_WORK: Work = Work::ReadingLatest(128);
 
-fn by_asset(balances: &[(AssetId, Amount)]) -> BTreeMap<u32, u64> {
+pub(super) fn by_asset(balances: &[(AssetId, Amount)]) -> BTreeMap<u32, u64> {
     balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect()
 }
 

@@ -8,6 +8,7 @@ pub mod keys;
 pub mod legs;
 pub mod log;
 pub mod open_items;
+pub mod query;
 pub mod reads;
 pub mod status;
 pub mod submit;

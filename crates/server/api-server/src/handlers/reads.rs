@@ -1,80 +1,28 @@
 //! Reads of the state: balances, streams, proofs, and for the venue all of it.
 
 use keelhaul_api_types as rpc;
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
+use keelhaul_clearing::{AccountId, AssetId, Seq};
 use keelhaul_gateway::Call;
 use keelhaul_protocol::{
-    api::{BROKER_QUERY_BALANCES_MAX, Code, Failure, QUERY_BALANCES_MAX},
+    api::{Code, Failure},
     archive::Lookup,
     log::StreamId,
-    results::{Read, ReadResult, Standing, VENUE_QUERY_ACCOUNTS_MAX},
+    results::{Read, Standing},
 };
 use keelhaul_state::BalanceProof;
-use rustc_hash::FxHashMap;
 
-use super::status::header;
+use super::{books::check_carrier, status::header};
 use crate::{
     broker_quota::Work,
     caller::Caller,
     service::{Service, stream_id},
 };
 
-/// A resolver reads between two transactions, so a query must not keep it long.
-const QUERY_ACCOUNTS_MAX: usize = 10_000;
 const STANDING_READS_MAX: usize = 4;
 
 /// The same words for another's account as for none, so that a broker cannot learn which exist.
 pub fn not_carried(account: u32) -> Failure {
     Code::Forbidden.because(format_args!("this broker does not carry account {account}"))
-}
-
-pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::QueryReply, Failure> {
-    caller.ensure_kept(request.generation.as_deref(), request.min_seq.unwrap_or(0)).await?;
-    let broker = caller.broker;
-    let most = if broker == BrokerId::VENUE { VENUE_QUERY_ACCOUNTS_MAX } else { QUERY_ACCOUNTS_MAX };
-    if request.accounts.len() > most {
-        return Err(Code::TooLarge.because(format_args!("field `accounts` holds at most {most}")));
-    }
-    caller.expect_items(request.accounts.len())?;
-    let mut distinct: Vec<_> = request.accounts.iter().copied().map(AccountId).collect();
-    distinct.sort_unstable();
-    distinct.dedup();
-    let work = if request.min_seq.is_some() { Work::Reading } else { Work::ReadingLatest };
-    let service = &caller.with_permit(work(request.accounts.len())).await?;
-    let read = service.read(Read::Accounts(distinct.clone()), request.min_seq.map(Seq));
-    let balances_max = if broker == BrokerId::VENUE { QUERY_BALANCES_MAX } else { BROKER_QUERY_BALANCES_MAX };
-    let too_large =
-        || Code::TooLarge.because(format_args!("field `accounts` asks for over {balances_max} balances"));
-    let (seq, (found, reserved)) = match read.await? {
-        (_, ReadResult::NotCarried(account)) => return Err(not_carried(account.0)),
-        (_, ReadResult::TooLarge) => return Err(too_large()),
-        (seq, found) => (seq, found.into_accounts()),
-    };
-    let found: FxHashMap<_, _> = distinct.into_iter().zip(found).collect();
-    let mut balances_shown = 0;
-    let show = |account| {
-        let holdings = found[&AccountId(account)].as_ref();
-        if broker != BrokerId::VENUE && holdings.is_none_or(|held| held.record.broker != broker) {
-            return Err(not_carried(account));
-        }
-        let balances = holdings.map_or(&[][..], |held| &held.balances);
-        balances_shown += balances.len();
-        if balances_shown > balances_max {
-            return Err(too_large());
-        }
-        // A balance is two numbers, in a map.
-        caller.expect_items(balances.len() / 4)?;
-        let balances = balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect();
-        let reserved = reserved.as_ref().map(|all| {
-            let own = all[all.partition_point(|&(its, ..)| its.0 < account)..]
-                .iter()
-                .take_while(|&&(its, ..)| its.0 == account);
-            rpc::Amounts { amounts: own.map(|&(_, asset, amount)| (asset.0, amount.0)).collect() }
-        });
-        Ok(rpc::AccountBalances { account, balances, reserved })
-    };
-    let accounts = request.accounts.into_iter().map(show).collect::<Result<_, _>>()?;
-    Ok(rpc::QueryReply { seq: seq.0, accounts })
 }
 
 /// A stream's next number, and whether it may have used more in a stretch that was recovered without its streams.
@@ -118,11 +66,7 @@ pub async fn stream(caller: &Caller, request: rpc::StreamRequest) -> Result<rpc:
 pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::ProofReply, Failure> {
     let rpc::ProofRequest { account, asset } = request;
     let executed = caller.service.overview().await?.progress.executed;
-    query(
-        caller,
-        rpc::QueryRequest { accounts: vec![account], min_seq: Some(executed.0), ..Default::default() },
-    )
-    .await?;
+    check_carrier(&caller.with_permit(Work::Reading(1)).await?, caller, account, Some(executed)).await?;
     let service = &caller.with_permit(Work::Proving).await?;
     let (batch, path) = service.call(Call::Prove(AccountId(account), AssetId(asset))).await?.unwrap_path();
     if batch.0 == 0 {

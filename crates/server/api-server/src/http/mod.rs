@@ -58,6 +58,9 @@ type Answer<T> = Result<Json<T>, ErrorResponse>;
 struct QueryBody {
     accounts: Vec<Whole<u32>>,
     min_seq: Option<Whole<u64>>,
+    assets: Option<Vec<Whole<u32>>>,
+    after_asset: Option<Whole<u32>>,
+    limit: Option<Whole<u32>>,
     generation: Option<String>,
 }
 
@@ -66,10 +69,20 @@ struct QueryBody {
     responses((status = OK, body = rpc::QueryReply)))]
 async fn query(mut request: Request) -> Answer<rpc::QueryReply> {
     let (caller, body) = input::body::<QueryBody>(&mut request).await?;
-    let accounts = body.accounts.into_iter().map(|account| account.0).collect();
-    let request =
-        rpc::QueryRequest { accounts, min_seq: body.min_seq.map(|seq| seq.0), generation: body.generation };
-    Ok(Json(handlers::reads::query(&caller, request).await?))
+    // gRPC cannot tell no assets from all of them, but here a list that turned out empty must not read everything.
+    if body.assets.as_ref().is_some_and(Vec::is_empty) {
+        return Err(Code::Malformed.because("field `assets` must name an asset, or be left out").into());
+    }
+    let numbers = |list: Vec<Whole<u32>>| list.into_iter().map(|number| number.0).collect();
+    let request = rpc::QueryRequest {
+        accounts: numbers(body.accounts),
+        min_seq: body.min_seq.map(|seq| seq.0),
+        assets: numbers(body.assets.unwrap_or_default()),
+        after_asset: body.after_asset.map(|asset| asset.0),
+        limit: body.limit.map(|limit| limit.0),
+        generation: body.generation,
+    };
+    Ok(Json(handlers::query::query(&caller, request).await?))
 }
 
 #[derive(Deserialize)]

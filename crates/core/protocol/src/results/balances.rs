@@ -1,0 +1,91 @@
+//! Queries of balances, which may ask for only a part of each account.
+
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, BrokerId};
+use serde::{Deserialize, Serialize};
+
+use super::{Holdings, ReadResult};
+use crate::api::{BROKER_QUERY_BALANCES_MAX, QUERY_BALANCES_MAX};
+
+/// The most assets that a query may name.
+pub const QUERY_ASSETS_MAX: usize = 10_000;
+
+/// The most balances that one query may give, or look for.
+pub fn balances_max(reader: BrokerId) -> usize {
+    if reader == BrokerId::VENUE { QUERY_BALANCES_MAX } else { BROKER_QUERY_BALANCES_MAX }
+}
+
+/// Asks for one page of each of some accounts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BalanceQuery {
+    /// In rising order.
+    pub accounts: Vec<AccountId>,
+    /// Only these assets, in rising order, or all if there are none.
+    pub assets: Vec<AssetId>,
+    /// Only the assets after this one.
+    pub after: Option<AssetId>,
+    /// The most balances of each account.
+    pub limit: u32,
+}
+
+/// What a query found of one account.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountPage {
+    /// Its record, if it is open.
+    pub record: Option<Account>,
+    /// Its balances above 0, in order of asset.
+    pub balances: Vec<(AssetId, Amount)>,
+    /// What is reserved of those.
+    pub reserved: Vec<(AssetId, Amount)>,
+    /// Whether the limit left some out.
+    pub has_more: bool,
+}
+
+impl BalanceQuery {
+    /// Asks for all that some accounts hold.
+    pub fn of(accounts: impl IntoIterator<Item = AccountId>) -> Self {
+        Self { accounts: rising(accounts), assets: Vec::new(), after: None, limit: u32::MAX }
+    }
+
+    /// Narrows it to some assets, unless there are none.
+    pub fn with_assets(self, assets: impl IntoIterator<Item = AssetId>) -> Self {
+        Self { assets: rising(assets), ..self }
+    }
+
+    pub(super) fn is_well_formed(&self) -> bool {
+        self.accounts.is_sorted_by(|a, b| a < b) && self.assets.len() <= QUERY_ASSETS_MAX
+    }
+
+    /// One page for each account, and whether the venue's level has reservations.
+    ///
+    /// Before the switch of formats a resolver answers with whole accounts, which are cut here.
+    pub fn pages(&self, found: ReadResult) -> (Vec<AccountPage>, bool) {
+        let (accounts, reserved) = match found {
+            ReadResult::Balances(pages, has_reservations) => return (pages, has_reservations),
+            ReadResult::AccountsWithReserved(accounts, reserved) => (accounts, Some(reserved)),
+            other => (other.unwrap_accounts(), None),
+        };
+        let all_reserved = reserved.as_deref().unwrap_or_default();
+        let cut = |(&account, held): (&AccountId, Option<Holdings>)| {
+            let Some(Holdings { record, mut balances }) = held else { return AccountPage::default() };
+            balances.retain(|&(asset, _)| {
+                Some(asset) > self.after
+                    && (self.assets.is_empty() || self.assets.binary_search(&asset).is_ok())
+            });
+            let has_more = balances.len() > self.limit as usize;
+            balances.truncate(self.limit as usize);
+            let reserved = balances.iter().filter_map(|&(asset, _)| {
+                let place = all_reserved.binary_search_by_key(&(account, asset), |it| (it.0, it.1)).ok()?;
+                Some((asset, all_reserved[place].2))
+            });
+            AccountPage { record: Some(record), reserved: reserved.collect(), balances, has_more }
+        };
+        (self.accounts.iter().zip(accounts).map(cut).collect(), reserved.is_some())
+    }
+}
+
+fn rising<T: Ord>(items: impl IntoIterator<Item = T>) -> Vec<T> {
+    let mut items = Vec::from_iter(items);
+    items.sort_unstable();
+    items.dedup();
+    items
+}

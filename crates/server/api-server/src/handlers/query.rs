@@ -1,0 +1,82 @@
+//! Queries of balances: of whole accounts, of some of their assets, or page by page.
+
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    results::{
+        Read, ReadResult, VENUE_QUERY_ACCOUNTS_MAX,
+        balances::{BalanceQuery, QUERY_ASSETS_MAX, balances_max},
+    },
+};
+
+use super::{books::by_asset, reads::not_carried};
+use crate::{broker_quota::Work, caller::Caller};
+
+const QUERY_ACCOUNTS_MAX: usize = 10_000;
+
+fn too_large(broker: BrokerId) -> Failure {
+    Code::TooLarge.because(format_args!(
+        "field `accounts` asks for over {} balances: name fewer accounts or `assets`, or read in pages with `limit` and \
+         `after_asset`, which a venue from 0.4 can do for such accounts only after `activate 2`",
+        balances_max(broker)
+    ))
+}
+
+fn checked(broker: BrokerId, request: &rpc::QueryRequest) -> Result<BalanceQuery, Failure> {
+    let most = if broker == BrokerId::VENUE { VENUE_QUERY_ACCOUNTS_MAX } else { QUERY_ACCOUNTS_MAX };
+    if request.accounts.len() > most {
+        return Err(Code::TooLarge.because(format_args!("field `accounts` holds at most {most}")));
+    }
+    if request.assets.len() > QUERY_ASSETS_MAX {
+        return Err(Code::TooLarge.because(format_args!("field `assets` holds at most {QUERY_ASSETS_MAX}")));
+    }
+    if request.accounts.len() * request.assets.len() > balances_max(broker) {
+        return Err(too_large(broker));
+    }
+    if request.limit == Some(0) {
+        return Err(Code::Malformed.because("field `limit` must be at least 1"));
+    }
+    Ok(BalanceQuery {
+        after: request.after_asset.map(AssetId),
+        limit: request.limit.unwrap_or(u32::MAX),
+        ..BalanceQuery::of(request.accounts.iter().copied().map(AccountId))
+            .with_assets(request.assets.iter().copied().map(AssetId))
+    })
+}
+
+pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::QueryReply, Failure> {
+    caller.ensure_kept(request.generation.as_deref(), request.min_seq.unwrap_or(0)).await?;
+    let (broker, query) = (caller.broker, checked(caller.broker, &request)?);
+    caller.expect_items(request.accounts.len())?;
+    let work = if request.min_seq.is_some() { Work::Reading } else { Work::ReadingLatest };
+    let service = &caller.with_permit(work(request.accounts.len())).await?;
+    let read = service.read(Read::Balances(query.clone()), request.min_seq.map(Seq));
+    let (seq, (pages, has_reservations)) = match read.await? {
+        (_, ReadResult::NotCarried(account)) => return Err(not_carried(account.0)),
+        (_, ReadResult::TooLarge) => return Err(too_large(broker)),
+        (seq, found) => (seq, query.pages(found)),
+    };
+    let mut balances_shown = 0;
+    let show = |account| {
+        let page = &pages[query.accounts.partition_point(|other| other.0 < account)];
+        if broker != BrokerId::VENUE && page.record.is_none_or(|record| record.broker != broker) {
+            return Err(not_carried(account));
+        }
+        // An account may be named many times.
+        balances_shown += page.balances.len();
+        if balances_shown > balances_max(broker) {
+            return Err(too_large(broker));
+        }
+        // A balance is two numbers, in a map.
+        caller.expect_items(page.balances.len() / 4)?;
+        Ok(rpc::AccountBalances {
+            account,
+            balances: by_asset(&page.balances),
+            reserved: has_reservations.then(|| rpc::Amounts { amounts: by_asset(&page.reserved) }),
+            next: page.balances.last().filter(|_| page.has_more).map(|(asset, _)| asset.0),
+        })
+    };
+    let accounts = request.accounts.into_iter().map(show).collect::<Result<_, _>>()?;
+    Ok(rpc::QueryReply { seq: seq.0, accounts })
+}
