@@ -3,6 +3,7 @@
 //!     cargo run --release -p keelhaul-state --example root_costs BOOK [ACCOUNTS] [TRANSACTIONS_A_BATCH] [SEED]
 //!
 //! BOOK is a workload's name, which runs without its rules, or `scattered`: payments among accounts with random ids.
+//! With `ROOTS_IN_SET_UP=1`, the set-up is cut into batches too, as it is when a venue is loaded.
 
 use std::time::{Duration, Instant};
 
@@ -77,10 +78,18 @@ fn main() {
             "scattered" => scattered(accounts, seed),
             name => {
                 let workload = Workload::new(Params::named(name, accounts, seed));
-                (workload.funding(), Box::new(workload.traffic()))
+                let setup = workload.funding().filter(|it| !matches!(it.operation, Operation::SetRule { .. }));
+(Box::new(setup), Box::new(workload.traffic()))
             }
         };
     let mut serial = Serial::new();
-    measure(&mut serial, "from nothing", setup);
+    if std::env::var_os("ROOTS_IN_SET_UP").is_some() {
+        let mut setup = setup.peekable();
+        while setup.peek().is_some() {
+            measure(&mut serial, "set-up", setup.by_ref().take(batch as usize));
+        }
+    } else {
+        measure(&mut serial, "from nothing", setup);
+    }
     (0..BATCHES).for_each(|_| measure(&mut serial, "a batch", traffic.by_ref().take(batch as usize)));
 }
