@@ -10,7 +10,6 @@ use crate::{resident, timed};
 
 /// Two seconds at the market close.
 const BATCH_TRANSACTIONS: usize = 160_000;
-const SLICE_ACCOUNTS: usize = 500;
 
 /// Measures the batch that ends the traffic. All before it is hashed first, from scratch.
 pub fn measure(transactions: impl Iterator<Item = Transaction>, total: usize) {
@@ -22,8 +21,7 @@ pub fn measure(transactions: impl Iterator<Item = Transaction>, total: usize) {
     }
     println!("without the commitment: {}", resident());
     let mut commitment = Commitment::new(Shard::WHOLE);
-    state.writes().for_each(|write| commitment.touch(&write));
-    let scratch = timed(|| commitment.update(&state, usize::MAX));
+    let scratch = timed(|| commitment.update(&state));
     println!("from scratch: {scratch:.2?}, {}", resident());
 
     for transaction in transactions {
@@ -31,21 +29,14 @@ pub fn measure(transactions: impl Iterator<Item = Transaction>, total: usize) {
     }
     let writes: Vec<Write> = changes.take().iter().collect();
     let touching = timed(|| writes.iter().for_each(|write| commitment.touch(write)));
-    let (mut done, mut slices) = (false, Vec::new());
-    while !done {
-        slices.push(timed(|| done = commitment.update(&state, SLICE_ACCOUNTS)));
-    }
+    let updating = timed(|| commitment.update(&state));
     let account =
         |write: &Write| if let Write::Balance { account, .. } = *write { Some(account) } else { None };
     let changed: BTreeSet<AccountId> = writes.iter().filter_map(account).collect();
     let each = |time: Duration| time / changed.len() as u32;
     println!("a batch: {} writes to {} accounts", writes.len(), changed.len());
     println!("touch: {:.0?} an account", each(touching));
-    println!(
-        "update: {:.2?} an account, longest slice {:.2?}",
-        each(slices.iter().sum()),
-        slices.iter().max().unwrap()
-    );
+    println!("update: {:.2?} an account", each(updating));
 
     let flat = timed(|| changed.iter().for_each(|&account| hash_flat(&state, account)));
     println!("flat leaves alone, with no tree above them: {:.2?} an account", each(flat));

@@ -78,8 +78,9 @@ fn main() {
             "scattered" => scattered(accounts, seed),
             name => {
                 let workload = Workload::new(Params::named(name, accounts, seed));
-                let setup = workload.funding().filter(|it| !matches!(it.operation, Operation::SetRule { .. }));
-(Box::new(setup), Box::new(workload.traffic()))
+                let setup =
+                    workload.funding().filter(|it| !matches!(it.operation, Operation::SetRule { .. }));
+                (Box::new(setup), Box::new(workload.traffic()))
             }
         };
     let mut serial = Serial::new();

@@ -30,9 +30,7 @@ impl Serial {
     /// Starts at a state of all accounts.
     pub fn resume(state: State) -> Self {
         assert_eq!(state.shard(), Shard::WHOLE, "a transaction may name any account");
-        let mut commitment = Commitment::new(Shard::WHOLE);
-        state.writes().for_each(|write| commitment.touch(&write));
-        Self { state, commitment, runner: Runner::new() }
+        Self { state, commitment: Commitment::new(Shard::WHOLE), runner: Runner::new() }
     }
 
     /// Runs the next transaction, which must have passed [`Transaction::check`].
@@ -74,13 +72,13 @@ impl Serial {
 
     /// The state root, rehashing what changed since it was last asked for.
     pub fn root(&mut self) -> Hash {
-        self.commitment.update(&self.state, usize::MAX);
+        self.commitment.update(&self.state);
         state_root(&self.commitment.partition_roots(), &self.commitment.catalog_root())
     }
 
     /// A proof of one balance under [`Serial::root`].
     pub fn prove(&mut self, account: AccountId, asset: AssetId) -> BalanceProof {
-        self.commitment.update(&self.state, usize::MAX);
+        self.commitment.update(&self.state);
         let path = self.commitment.prove(&self.state, account, asset);
         BalanceProof::new(path, &self.commitment.partition_roots(), self.commitment.catalog_root())
     }

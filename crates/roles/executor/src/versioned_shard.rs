@@ -200,7 +200,7 @@ impl VersionedShard {
         if let Some(mut commitment) = self.commitment.take() {
             let base = self.base.clone();
             self.hasher.start(async move {
-                assert!(commitment.update(&base, usize::MAX), "all is hashed");
+                commitment.update(&base);
                 commitment
             });
         }

@@ -1,11 +1,17 @@
 //! The hashes of the date, the assets and the rules.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use keelhaul_clearing::{Asset, AssetId, RuleId};
 
-use super::{Hash, hash, list::ListTree};
-use crate::Catalog;
+use super::{
+    Hash,
+    forest::{Forest, Tree},
+    hash,
+    lanes::Lanes,
+    stale::Stale,
+};
+use crate::{Catalog, PREFETCH_BATCH, State};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct CatalogTree {
@@ -16,16 +22,36 @@ pub(super) struct CatalogTree {
 
 impl CatalogTree {
     pub fn touch_asset(&mut self, asset: AssetId) {
-        self.assets.touched.insert(asset.0);
+        self.assets.stale.insert(asset.0);
     }
 
     pub fn touch_rule(&mut self, rule: RuleId) {
-        self.rules.touched.insert(rule.0);
+        self.rules.stale.insert(rule.0);
     }
 
-    pub fn update(&mut self, catalog: &Catalog) {
-        let assets = self.assets.update(|id| catalog.asset(AssetId(id)).map(hash_asset));
-        let rules = self.rules.update(|id| catalog.rule(RuleId(id)).map(|module| hash(module.wasm())));
+    pub fn touch_all(&mut self, catalog: &Catalog) {
+        catalog.assets().for_each(|(asset, _)| self.touch_asset(asset));
+        catalog.rules().for_each(|(rule, _)| self.touch_rule(rule));
+    }
+
+    pub fn work(&self) -> usize {
+        self.assets.stale.len() + self.rules.stale.len()
+    }
+
+    pub fn update(&mut self, state: &State, lanes: &mut Lanes) {
+        const WRITTEN: &str = "what was touched was also written";
+        let (catalog, mut bytes) = (state.catalog(), Vec::new());
+        let assets = self.assets.update(lanes, |ids, lanes| {
+            state.prefetch_assets(ids.iter().copied().map(AssetId));
+            for &id in ids {
+                encode_asset(catalog.asset(AssetId(id)).expect(WRITTEN), &mut bytes);
+                lanes.push_bytes(&bytes);
+            }
+        });
+        let rules = self.rules.update(lanes, |ids, lanes| {
+            ids.iter()
+                .for_each(|&id| _ = lanes.push_hash(hash(catalog.rule(RuleId(id)).expect(WRITTEN).wasm())));
+        });
         let (date, date_limit) = (catalog.date().0.to_le_bytes(), catalog.date_limit().to_le_bytes());
         let mut bytes = [&date[..], &date_limit, &assets, &rules].concat();
         if let Some(level) = catalog.raised_feature_level() {
@@ -42,29 +68,37 @@ impl CatalogTree {
 /// Records by id, of which none is ever removed.
 #[derive(Clone, Debug, Default)]
 struct RecordTree {
-    /// The hash of each, in order of id.
-    records: Vec<(u32, Hash)>,
-    tree: ListTree,
-    touched: BTreeSet<u32>,
+    /// The hash of each, without which a change would encode and hash all the others of its bucket.
+    records: BTreeMap<u32, Hash>,
+    forest: Forest<u32>,
+    tree: Option<Tree>,
+    stale: Stale<u32>,
 }
 
 impl RecordTree {
-    fn update(&mut self, hash_record: impl Fn(u32) -> Option<Hash>) -> Hash {
-        for id in std::mem::take(&mut self.touched) {
-            let record = (id, hash_record(id).expect("what was touched was also written"));
-            match self.records.binary_search_by_key(&id, |&(id, _)| id) {
-                Ok(place) => self.records[place] = record,
-                Err(place) => self.records.insert(place, record),
-            }
-            self.tree.touch(id);
+    /// `push` queues the records of some ids.
+    fn update(&mut self, lanes: &mut Lanes, mut push: impl FnMut(&[u32], &mut Lanes)) -> Hash {
+        let (stale, mut hashes) = (self.stale.take(), Vec::new());
+        stale.chunks(PREFETCH_BATCH).for_each(|ids| push(ids, lanes));
+        lanes.finish(&mut hashes);
+        let records = stale.iter().copied().zip(hashes);
+        // A map that is made at once has full nodes, and so half the size.
+        if self.records.is_empty() {
+            self.records = records.collect();
+        } else {
+            self.records.extend(records);
         }
-        self.tree.hash(&self.records, &mut Vec::new())
+        let tree = *self.tree.get_or_insert_with(|| self.forest.plant());
+        let records_from = |first| self.records.range(first..).map(|(&id, &hash)| (id, hash));
+        self.forest.refresh(tree, &stale, records_from, lanes);
+        self.forest.settle([tree], lanes);
+        self.forest.hash(tree)
     }
 }
 
 /// The length of a record's terms tells its kind.
-fn hash_asset(asset: &Asset) -> Hash {
-    let mut bytes = Vec::new();
+fn encode_asset(asset: &Asset, bytes: &mut Vec<u8>) {
+    bytes.clear();
     bytes.extend(asset.supply.0.to_le_bytes());
     bytes.extend(asset.rule.0.to_le_bytes());
     bytes.extend(asset.param.0.to_le_bytes());
@@ -88,5 +122,4 @@ fn hash_asset(asset: &Asset) -> Hash {
             }
         }
     }
-    hash(&bytes)
 }

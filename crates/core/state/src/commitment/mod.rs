@@ -1,80 +1,129 @@
 //! The state root: a Merkle commitment to all of the state. docs/reference/state-root.md gives its bytes.
 //!
-//! Three kinds of tree make it up. Accounts are many and their ids dense, so they sit at fixed places in a
-//! `quad` tree, whose first four levels choose the partition. An account's balances, the assets and the
-//! rules are sorted lists, each hashed by a `list` tree. Each partition's keyed `rows` have trees of their own, which are
-//! joined with the catalog and not with the accounts, so that a balance's proof is the same with and without them.
+//! Two kinds of tree make it up. Accounts sit at fixed places in a `quad` tree, whose first four levels choose the
+//! partition, and of which an `account_tree` keeps only the nodes that branch. An account's balances, the assets, the rules
+//! and each partition's keyed `rows` are each a sorted `list`, whose hashes a `forest` keeps. The rows are joined with the
+//! catalog and not with the accounts, so that a balance's proof is the same with and without them.
+//!
+//! Both are rehashed a level at a time, so that the hashes share vector `lanes` and the cache misses overlap.
+//! Partitions share nothing, so a large update gives them to several threads.
 
+mod account_tree;
+mod arena;
 mod catalog;
+mod forest;
+mod lanes;
 mod leaf;
 mod list;
 mod partition;
 mod proof;
 mod quad;
 mod rows;
+mod stale;
+
+use std::{sync::Mutex, thread};
 
 use keelhaul_clearing::{AccountId, AssetId, PARTITIONS, Shard, Write};
 pub use proof::{BalanceProof, PartitionPath};
 
 use crate::state::State;
 use catalog::CatalogTree;
+use lanes::Lanes;
 use partition::PartitionTree;
 use quad::EMPTY;
 
 /// A BLAKE3 digest.
 pub type Hash = [u8; 32];
 
-/// The hashes of one shard. Tell it of every write with [`touch`](Self::touch), and bring it up to the
-/// state with [`update`](Self::update) before asking for a root or a proof.
+/// So many accounts, balances or rows take some 10 ms, which is worth starting a thread for.
+const WORK_PER_THREAD: usize = 1 << 15;
+const THREADS_MAX: usize = 8;
+
+/// The hashes of one shard. Its first [`update`](Self::update) hashes a whole state. From then on, tell it of every write
+/// with [`touch`](Self::touch), and update it before asking for a root or a proof.
 #[derive(Clone, Debug)]
 pub struct Commitment {
-    /// One for each partition; `None` for those of other shards.
+    shard: Shard,
+    /// None before the first update. Then one for each partition, which is `None` for those of other shards.
     partitions: Vec<Option<PartitionTree>>,
     catalog: CatalogTree,
 }
 
 impl Commitment {
-    /// The commitment that goes with [`State::genesis`].
+    /// One that has hashed nothing yet.
     pub fn new(shard: Shard) -> Self {
-        let mut partitions = vec![None; PARTITIONS.into()];
-        for partition in shard.partitions() {
-            partitions[usize::from(partition)] = Some(PartitionTree::new(partition));
-        }
-        let mut commitment = Self { partitions, catalog: CatalogTree::default() };
-        commitment.touch_account(AccountId::FEES, None);
-        commitment.update(&State::genesis(shard), usize::MAX);
-        commitment
+        Self { shard, partitions: Vec::new(), catalog: CatalogTree::default() }
+    }
+
+    /// Whether it has never been updated.
+    pub fn is_new(&self) -> bool {
+        self.partitions.is_empty()
     }
 
     /// Notes what a write makes stale, as far as it concerns this shard. It hashes nothing.
     #[inline]
     pub fn touch(&mut self, write: &Write) {
         match *write {
-            Write::Balance { account, asset, .. } => self.touch_account(account, Some(asset)),
-            Write::Credit { first, count, asset, .. } => self.touch_range(first, count, Some(asset)),
-            Write::Accounts { first, count, .. } => self.touch_range(first, count, None),
-            Write::Authority { account, .. } => self.touch_account(account, None),
+            _ if self.is_new() => {}
+            Write::Balance { account, asset, .. } => self.at(account, |it| it.touch_balance(account, asset)),
+            Write::Credit { first, count, asset, .. } => {
+                first
+                    .range(count)
+                    .for_each(|account| self.at(account, |it| it.touch_balance(account, asset)));
+            }
+            Write::Accounts { first, count, .. } => {
+                first.range(count).for_each(|account| self.at(account, |it| it.touch_record(account)));
+            }
+            Write::Authority { account, .. } => self.at(account, |it| it.touch_authority(account)),
             Write::Asset { asset, .. } => self.catalog.touch_asset(asset),
             Write::Rule { rule, .. } => self.catalog.touch_rule(rule),
-            Write::Row(ref row) => {
-                if let Some(partition) = &mut self.partitions[usize::from(row.key.home().partition())] {
-                    partition.rows.touch(row.key);
-                }
-            }
+            Write::Row(ref row) => self.at(row.key.home(), |it| it.rows.touch(row.key)),
             // These are read anew at every update.
             Write::Date(_) | Write::DateLimit(_) | Write::FeatureLevel(_) => {}
         }
     }
 
-    /// Rehashes about `budget` changed accounts or rows, at about a microsecond each, and says whether that was all.
-    /// More may be written and touched between calls.
-    pub fn update(&mut self, state: &State, budget: usize) -> bool {
-        let mut budget = budget.max(1);
-        let done = self.partitions.iter_mut().flatten().all(|partition| partition.update(state, &mut budget));
-        if done {
-            self.catalog.update(state.catalog());
+    /// Rehashes what is stale. If that is much, it starts threads, which have the caller's priority.
+    pub fn update(&mut self, state: &State) {
+        let (is_new, threads) = (self.is_new(), self.threads(state));
+        if is_new {
+            self.partitions = vec![None; PARTITIONS.into()];
+            for number in self.shard.partitions() {
+                self.partitions[usize::from(number)] = Some(PartitionTree::new(number));
+            }
         }
-        done
+        let stale = Mutex::new(self.partitions.iter_mut().flatten().filter(|it| is_new || it.work() > 0));
+        let hash_partitions = |lanes: &mut Lanes| {
+            for partition in std::iter::from_fn(|| stale.lock().expect("taking one does not panic").next()) {
+                if is_new { partition.build(state, lanes) } else { partition.update(state, lanes) }
+            }
+        };
+        thread::scope(|scope| {
+            // A thread that cannot be started leaves its share to the others.
+            for _ in 1..threads {
+                _ = thread::Builder::new().spawn_scoped(scope, || hash_partitions(&mut Lanes::default()));
+            }
+            if is_new {
+                self.catalog.touch_all(state.catalog());
+            }
+            let lanes = &mut Lanes::default();
+            self.catalog.update(state, lanes);
+            hash_partitions(lanes);
+        });
+    }
+
+    fn threads(&self, state: &State) -> usize {
+        let work = if self.is_new() {
+            let accounts =
+                self.shard.partitions().flat_map(|number| state.partition_accounts(number, AccountId(0)));
+            accounts.take(THREADS_MAX * WORK_PER_THREAD).count() + state.catalog().asset_count()
+        } else {
+            self.partitions.iter().flatten().map(PartitionTree::work).sum::<usize>() + self.catalog.work()
+        };
+        match (work / WORK_PER_THREAD).min(THREADS_MAX) {
+            0 | 1 => 1,
+            wanted => wanted.min(thread::available_parallelism().map_or(1, usize::from)),
+        }
     }
 
     /// The root of each of the shard's partitions, in order. If the shard has any rows, the root of each partition's rows
@@ -83,6 +132,7 @@ impl Commitment {
     /// # Panics
     /// If anything is stale.
     pub fn partition_roots(&self) -> Vec<Hash> {
+        assert!(!self.is_new(), "the commitment is updated before it is read");
         let partitions = self.partitions.iter().flatten();
         let rows = Vec::from_iter(partitions.clone().map(|partition| partition.rows.root()));
         let has_rows = rows.iter().any(|root| *root != EMPTY);
@@ -103,14 +153,10 @@ impl Commitment {
         partition.expect("a shard proves only its own accounts").prove(state, account, asset)
     }
 
-    fn touch_range(&mut self, first: AccountId, count: u32, asset: Option<AssetId>) {
-        first.range(count).for_each(|account| self.touch_account(account, asset));
-    }
-
     #[inline]
-    fn touch_account(&mut self, account: AccountId, asset: Option<AssetId>) {
+    fn at(&mut self, account: AccountId, touch: impl FnOnce(&mut PartitionTree)) {
         if let Some(partition) = &mut self.partitions[usize::from(account.partition())] {
-            partition.touch(account, asset);
+            touch(partition);
         }
     }
 }
@@ -133,7 +179,8 @@ fn beside_accounts<'a>(partitions: &'a [Hash], catalog: &Hash) -> (&'a [Hash], H
 
 /// The root of the state before the first transaction.
 pub fn genesis_root() -> Hash {
-    let commitment = Commitment::new(Shard::WHOLE);
+    let mut commitment = Commitment::new(Shard::WHOLE);
+    commitment.update(&State::genesis(Shard::WHOLE));
     state_root(&commitment.partition_roots(), &commitment.catalog_root())
 }
 

@@ -1,60 +1,35 @@
-//! The hashes kept for one partition, and how they are brought up to date.
-//!
-//! Leaves are not kept: they would take half as much memory as the state itself. So the unit of work is a
-//! *leaf group*, the four neighbouring accounts under one lowest node, which are all hashed if one has changed.
+//! The hashes kept for one partition, and how they are brought up to date: first those within accounts, then the groups
+//! of accounts, and then the tree above them.
 
 use keelhaul_clearing::{AccountId, AssetId};
-use rustc_hash::FxHashMap;
 
 use super::{
     Hash, PartitionPath,
-    leaf::{LeafHasher, LeafProof},
-    list::ListTree,
-    quad::{self, EMPTY, PARTITION_LEVELS, Quad},
+    account_tree::AccountTree,
+    lanes::Lanes,
+    leaf::Leaves,
+    quad::{self, EMPTY, Quad},
     rows::RowTrees,
+    stale::Stale,
 };
 use crate::State;
 
-/// Groups hashed in one go. Their accounts are all fetched first, and must fit in the nearest cache.
+/// Groups that are hashed up to the root in one go. All that they touch stays in the second cache.
+const SLICE_GROUPS: usize = 512;
+/// Groups whose accounts are fetched together.
 const PREFETCH_GROUPS: usize = 32;
-/// The room for stale groups that is kept between batches. Loading a whole shard needs far more, once.
-const SPARE_GROUPS: usize = 1024;
-/// Neighbouring nodes that are allocated together.
-const BLOCK_NODES: usize = 8;
 
-/// The children of each node of one level, by the node's place.
-///
-/// The nodes are kept in blocks outside the table, which may be more than half empty.
-#[derive(Clone, Debug, Default)]
-struct Level(FxHashMap<usize, Box<[Quad; BLOCK_NODES]>>);
-
-impl Level {
-    fn children(&self, node: u32) -> &Quad {
-        let node = node as usize;
-        self.0.get(&(node / BLOCK_NODES)).map_or(&[EMPTY; 4], |block| &block[node % BLOCK_NODES])
-    }
-
-    fn set_child(&mut self, place: u32, hash: Hash) {
-        let (node, child) = (place as usize / 4, place as usize % 4);
-        self.0.entry(node / BLOCK_NODES).or_default()[node % BLOCK_NODES][child] = hash;
-    }
-}
-
-/// The keys of its maps are places of open accounts, which only the venue chooses: they cannot be flooded.
 #[derive(Clone, Debug, Default)]
 pub(super) struct PartitionTree {
     number: u16,
-    root: Hash,
-    /// From the groups' parents up to the root.
-    levels: [Level; PARTITION_LEVELS - 1],
-    /// The hashes within accounts that have, or once had, more than a bucket of balances.
-    wide: FxHashMap<AccountId, ListTree>,
-    /// The places of the groups touched since `queue` was last filled, as one bit each in words of 64.
-    /// That is small enough to stay in the cache, which a set of places is not.
-    touched: FxHashMap<u32, u64>,
-    /// Stale groups in order, so that neighbours share the work on their ancestors.
-    queue: Vec<u32>,
-    pub rows: Box<RowTrees>,
+    stale: Stale<u32>,
+    leaves: Leaves,
+    accounts: AccountTree,
+    pub rows: RowTrees,
+}
+
+fn group_of(account: AccountId) -> u32 {
+    quad::place(account) / 4
 }
 
 impl PartitionTree {
@@ -63,103 +38,88 @@ impl PartitionTree {
     }
 
     #[inline]
-    pub fn touch(&mut self, account: AccountId, asset: Option<AssetId>) {
-        let group = quad::place(account) / 4;
-        *self.touched.entry(group / u64::BITS).or_default() |= 1 << (group % u64::BITS);
-        if let Some(asset) = asset
-            && let Some(tree) = self.wide.get_mut(&account)
-        {
-            tree.touch(asset.0);
-        }
+    pub fn touch_record(&mut self, account: AccountId) {
+        self.stale.insert(group_of(account));
     }
 
-    /// Rehashes while the budget lasts, and says whether nothing is left.
-    pub fn update(&mut self, state: &State, budget: &mut usize) -> bool {
-        self.update_groups(state, budget) && self.rows.update(state, self.number, budget)
+    #[inline]
+    pub fn touch_balance(&mut self, account: AccountId, asset: AssetId) {
+        self.touch_record(account);
+        self.leaves.touch_balance(account, asset);
     }
 
-    fn update_groups(&mut self, state: &State, budget: &mut usize) -> bool {
-        let mut hasher = LeafHasher::default();
-        let mut changed = Vec::new();
-        if self.queue.is_empty() && !self.touched.is_empty() && *budget > 0 {
-            self.queue_touched();
+    pub fn touch_authority(&mut self, account: AccountId) {
+        self.touch_record(account);
+        self.leaves.touch_authority(account);
+    }
+
+    /// About how many groups, balances and rows are stale.
+    pub fn work(&self) -> usize {
+        self.stale.len() + self.leaves.work() + self.rows.work()
+    }
+
+    /// Hashes a partition of which nothing is kept yet.
+    pub fn build(&mut self, state: &State, lanes: &mut Lanes) {
+        let accounts = state.partition_accounts(self.number, AccountId(0));
+        let groups = itertools::Itertools::dedup(accounts.map(|(account, _)| group_of(account)));
+        self.hash_groups(state, &Vec::from_iter(groups), lanes);
+        self.rows.touch_all(state, self.number);
+        self.rows.update(state, self.number, lanes);
+    }
+
+    pub fn update(&mut self, state: &State, lanes: &mut Lanes) {
+        self.leaves.update(state, lanes);
+        let groups = self.stale.take();
+        self.hash_groups(state, &groups, lanes);
+        self.rows.update(state, self.number, lanes);
+    }
+
+    fn hash_groups(&mut self, state: &State, groups: &[u32], lanes: &mut Lanes) {
+        let (number, mut hashes) = (self.number, Vec::new());
+        for slice in groups.chunks(SLICE_GROUPS) {
+            for batch in slice.chunks(PREFETCH_GROUPS) {
+                let accounts = Vec::from_iter(batch.iter().flat_map(|&group| members(number, group)));
+                state.prefetch_accounts(accounts.iter().copied());
+                accounts.into_iter().for_each(|account| self.leaves.push(state, account, lanes));
+            }
+            lanes.finish(&mut hashes);
+            for leaves in hashes.as_chunks::<4>().0 {
+                debug_assert_ne!(*leaves, [EMPTY; 4], "only open accounts are written to");
+                lanes.push_bytes(leaves.as_flattened());
+            }
+            lanes.finish(&mut hashes);
+            let hash_group = |group| quad::hash_quad(&leaves_of(&self.leaves, state, number, group));
+            self.accounts.update(slice, &hashes, hash_group, lanes);
         }
-        let groups = self.queue.split_off(self.queue.len().saturating_sub(*budget));
-        *budget -= groups.len();
-        for batch in groups.chunks(PREFETCH_GROUPS) {
-            state.prefetch_accounts(batch.iter().flat_map(|&group| self.members(group)));
-            changed.extend(batch.iter().map(|&group| (group, self.hash_group(state, group, &mut hasher))));
-        }
-        self.propagate(changed);
-        if self.queue.is_empty() {
-            self.queue.shrink_to(SPARE_GROUPS);
-        }
-        self.is_fresh() || (*budget > 0 && self.update_groups(state, budget))
     }
 
     pub fn root(&self) -> Hash {
-        assert!(self.is_fresh(), "the commitment is updated before it is read");
-        self.root
+        assert_eq!(self.work(), 0, "the commitment is updated before it is read");
+        self.accounts.root()
     }
 
     pub fn prove(&self, state: &State, account: AccountId, asset: AssetId) -> PartitionPath {
-        assert!(self.is_fresh(), "the commitment is updated before it is read");
-        let open = |account| LeafProof::of(state, account, asset, self.wide.get(&account));
-        let place = quad::place(account);
-        let siblings = std::array::from_fn(|level| {
-            let child = place >> (2 * level);
-            let children = match level.checked_sub(1) {
-                Some(kept) => *self.levels[kept].children(child / 4),
-                None => {
-                    self.members(child / 4).map(|member| open(member).map_or(EMPTY, |leaf| leaf.hash(asset)))
-                }
-            };
-            quad::siblings(&children, child)
-        });
-        PartitionPath { account, asset, leaf: open(account), siblings: Box::new(siblings) }
-    }
-
-    fn queue_touched(&mut self) {
-        let mut words = Vec::from_iter(self.touched.drain());
-        words.sort_unstable();
-        for (word, mut bits) in words {
-            while bits != 0 {
-                self.queue.push(word * u64::BITS + bits.trailing_zeros());
-                bits &= bits - 1;
-            }
+        assert_eq!(self.work(), 0, "the commitment is updated before it is read");
+        let leaves = |group| leaves_of(&self.leaves, state, self.number, group);
+        let lowest = quad::siblings(&leaves(group_of(account)), quad::place(account));
+        let above = self.accounts.path(group_of(account), |group| quad::hash_quad(&leaves(group)));
+        let siblings = std::array::from_fn(|level| if level == 0 { lowest } else { above[level - 1] });
+        PartitionPath {
+            account,
+            asset,
+            leaf: self.leaves.prove(state, account, asset),
+            siblings: Box::new(siblings),
         }
-        self.touched.shrink_to(SPARE_GROUPS / u64::BITS as usize);
     }
+}
 
-    fn is_fresh(&self) -> bool {
-        self.queue.is_empty() && self.touched.is_empty()
-    }
+/// Hashes a group's accounts one at a time.
+fn leaves_of(leaves: &Leaves, state: &State, partition: u16, group: u32) -> Quad {
+    let any = AssetId(0);
+    members(partition, group)
+        .map(|member| leaves.prove(state, member, any).map_or(EMPTY, |leaf| leaf.hash(any)))
+}
 
-    fn members(&self, group: u32) -> [AccountId; 4] {
-        [0, 1, 2, 3].map(|member| quad::account_at(self.number, group * 4 + member))
-    }
-
-    fn hash_group(&mut self, state: &State, group: u32, hasher: &mut LeafHasher) -> Hash {
-        let members = self.members(group);
-        quad::hash_quad(
-            &members.map(|account| hasher.hash(state, account, || self.wide.entry(account).or_default())),
-        )
-    }
-
-    /// Carries new hashes of groups, in order of place, up to the root.
-    fn propagate(&mut self, mut changed: Vec<(u32, Hash)>) {
-        if changed.is_empty() {
-            return;
-        }
-        for level in &mut self.levels {
-            // With no hashing between them, these stores wait for memory together.
-            changed.iter().for_each(|&(place, hash)| level.set_child(place, hash));
-            changed.dedup_by_key(|&mut (place, _)| place / 4);
-            for (place, hash) in &mut changed {
-                *place /= 4;
-                *hash = quad::hash_quad(level.children(*place));
-            }
-        }
-        self.root = changed[0].1;
-    }
+fn members(partition: u16, group: u32) -> [AccountId; 4] {
+    [0, 1, 2, 3].map(|member| quad::account_at(partition, group * 4 + member))
 }

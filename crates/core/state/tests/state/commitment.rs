@@ -72,13 +72,8 @@ impl Shards {
         }
     }
 
-    /// Gives every shard one slice of work, and says whether all have finished.
-    fn update(&mut self, budget: usize) -> bool {
-        self.0.iter_mut().fold(true, |done, (state, commitment)| commitment.update(state, budget) & done)
-    }
-
-    fn roots(&mut self, budget: usize) -> (Vec<Hash>, Hash) {
-        while !self.update(budget) {}
+    fn roots(&mut self) -> (Vec<Hash>, Hash) {
+        self.0.iter_mut().for_each(|(state, commitment)| commitment.update(state));
         let mut partitions = vec![Hash::default(); PARTITIONS.into()];
         for (state, commitment) in &self.0 {
             for (partition, root) in state.shard().partitions().zip(commitment.partition_roots()) {
@@ -88,13 +83,13 @@ impl Shards {
         (partitions, self.0[0].1.catalog_root())
     }
 
-    fn root(&mut self, budget: usize) -> Hash {
-        let (partitions, catalog) = self.roots(budget);
+    fn root(&mut self) -> Hash {
+        let (partitions, catalog) = self.roots();
         state_root(&partitions, &catalog)
     }
 
     fn prove(&mut self, account: AccountId, asset: AssetId) -> BalanceProof {
-        let (partitions, catalog) = self.roots(usize::MAX);
+        let (partitions, catalog) = self.roots();
         let (state, commitment) = &self.0[usize::from(Shard::of(account, self.0.len() as u16).index)];
         BalanceProof::new(commitment.prove(state, account, asset), &partitions, catalog)
     }
@@ -133,16 +128,12 @@ proptest! {
     }
 
     #[test]
-    fn the_incremental_root_of_any_shards_equals_one_from_scratch(batches in batches(), count in 1..6u16, budget in 1..5usize) {
+    fn the_incremental_root_of_any_shards_equals_one_from_scratch(batches in batches(), count in 1..6u16) {
         let (mut shards, mut whole) = (Shards::new(count), Shards::new(1));
         for batch in &batches {
-            // The second half is written while the first is only partly hashed.
-            let (early, late) = batch.split_at(batch.len() / 2);
-            shards.apply(early);
-            shards.update(budget);
-            shards.apply(late);
+            shards.apply(batch);
             whole.apply(batch);
-            prop_assert_eq!(shards.root(budget), Serial::resume(whole.0[0].0.clone()).root());
+            prop_assert_eq!(shards.root(), Serial::resume(whole.0[0].0.clone()).root());
         }
     }
 
@@ -151,7 +142,7 @@ proptest! {
         let (mut shards, expected) = (Shards::new(3), model(&batches));
         let root = batches.iter().fold(Hash::default(), |_, batch| {
             shards.apply(batch);
-            shards.root(usize::MAX)
+            shards.root()
         });
         for account in ACCOUNTS.into_iter().chain([3, 6, 32, 1 << 30]).map(AccountId) {
             for &asset in &assets {
@@ -168,7 +159,7 @@ proptest! {
     fn a_changed_proof_is_rejected(batch in batch(), account in account(), asset in asset(), place: Index) {
         let mut whole = Shards::new(1);
         whole.apply(&batch);
-        let (root, proof) = (whole.root(usize::MAX), whole.prove(account, asset));
+        let (root, proof) = (whole.root(), whole.prove(account, asset));
         let bytes = postcard::to_stdvec(&proof).unwrap();
         let places = (0..12).chain((place.index(7)..bytes.len()).step_by(7));
         for (place, bit) in places.zip((place.index(8)..).map(|count| count % 8)) {
@@ -214,10 +205,10 @@ fn every_kind_of_write_changes_the_root() {
         install(1, 1),
     ];
     let mut whole = Shards::new(1);
-    let mut seen = BTreeSet::from([whole.root(1)]);
+    let mut seen = BTreeSet::from([whole.root()]);
     for write in writes {
         whole.apply(std::slice::from_ref(&write));
-        assert!(seen.insert(whole.root(1)), "{write:?}");
+        assert!(seen.insert(whole.root()), "{write:?}");
     }
 }
 
@@ -254,14 +245,14 @@ fn the_roots_of_a_scattered_book_equal_their_definition_after_every_batch() {
                 whole.apply(&[Write::Authority { account, broker: BrokerId(number as u16 % 3), record }]);
             }
         }
-        let (partitions, catalog) = whole.roots(usize::MAX);
+        let (partitions, catalog) = whole.roots();
         let state = &whole.0[0].0;
         assert!(
             (0..PARTITIONS).map(|number| definition::partition_root(state, number)).eq(partitions),
             "{batch}"
         );
         assert_eq!(catalog, definition::root_of_rules(state));
-        let root = whole.root(usize::MAX);
+        let root = whole.root();
         for _ in 0..200 {
             let among = [3, opened.len()][random.random_range(0..2)];
             let near = opened[random.random_range(0..among)].0;

@@ -77,7 +77,7 @@ impl Script {
                 commitment.touch(&write);
             }
             if let Admitted::Sealed(_) = admitted {
-                commitment.update(&state, usize::MAX);
+                commitment.update(&state);
                 let (partitions, catalog) = (commitment.partition_roots(), commitment.catalog_root());
                 script.seal(ShardRoots {
                     batch: registry.position().batch,
