@@ -19,9 +19,11 @@ use crate::{
 
 pub mod balances;
 pub mod open_items;
+pub mod rule_list;
 
 use balances::{AccountPage, BalanceQuery};
 use open_items::{ItemPage, ItemScan};
+use rule_list::{RuleCursor, RulePage};
 
 /// What the log made of one request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,6 +193,8 @@ pub enum Read {
     AppliedFiles(BrokerId, Digest, Vec<FileVersion>),
     /// A page of each of some accounts. Before the switch of formats, [`Self::Accounts`] stands in for it.
     Balances(BalanceQuery),
+    /// The next assets that have a rule, or whose rule has changed. Before the switch, [`Self::Rules`] stands in for it.
+    RulePage(Option<RuleCursor>),
 }
 
 impl Read {
@@ -217,7 +221,7 @@ impl Read {
             | Self::FileRuns(FileRun { stream, .. })
             | Self::Precedent(Reference::Stream(stream, _)) => (stream.name.len(), STREAM_NAME_BYTES_MAX),
             Self::OpenItems(scan) => (scan.limit as usize, READ_RECORDS_MAX),
-            Self::Keys | Self::Rules | Self::Account(_) => (1, 1),
+            Self::Keys | Self::Rules | Self::RulePage(_) | Self::Account(_) => (1, 1),
         };
         (size <= most).then_some(size)
     }
@@ -291,6 +295,8 @@ pub enum ReadResult {
     AppliedFiles(Vec<AppliedFile>, Vec<u64>, Vec<(EarlierRun, u64)>, Date),
     /// One page for each account, and whether the venue's level has reservations.
     Balances(Vec<AccountPage>, bool),
+    /// Those assets.
+    RulePage(RulePage),
 }
 
 /// What is reserved of some balances.

@@ -36,6 +36,7 @@ mod overlay;
 mod pipeline;
 mod read_service;
 mod recent_requests;
+mod rule_list;
 mod settings;
 mod state_loader;
 mod subscription;
@@ -146,6 +147,7 @@ impl Resolver {
         self.entry_timer = EntryTimer::default();
         self.dispatcher.forget();
         self.validator.forget();
+        self.read_service.forget();
     }
 
     fn on_page(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage, now: Time) {

@@ -25,6 +25,7 @@ use crate::{
     entry::NumberedEntry,
     intake::{Intake, Taken},
     recent_requests::RecentRequests,
+    rule_list::RuleList,
     validator::Validator,
 };
 
@@ -46,6 +47,7 @@ pub(crate) struct Pipeline {
     /// The business date before the front entry.
     date: Date,
     pub recent_requests: RecentRequests,
+    pub rule_list: RuleList,
 }
 
 impl Pipeline {
@@ -53,6 +55,7 @@ impl Pipeline {
         let position = registry.position();
         Self {
             date: state.date(),
+            rule_list: RuleList::new(&state, position.seq),
             level: state.feature_level(),
             state,
             registry,
@@ -92,6 +95,18 @@ impl Pipeline {
     /// The entry that is to be finished next.
     pub fn front(&self) -> Option<&NumberedEntry> {
         self.entries.front()
+    }
+
+    /// Whether every transaction that is executed has left in a block.
+    pub fn is_between_entries(&self) -> bool {
+        self.front().is_none_or(|entry| entry.last.0 - entry.length as u64 == self.executed.0)
+    }
+
+    /// The end of the entry that has the last executed transaction.
+    pub fn entry_end(&self) -> Seq {
+        let begun =
+            self.entries.iter().take_while(|entry| entry.last.0 - (entry.length as u64) < self.executed.0);
+        begun.last().map_or(self.executed, |entry| entry.last)
     }
 
     /// Whether the front entry needs no more work.
@@ -177,8 +192,7 @@ impl Pipeline {
         let first = Seq(self.executed.0 + 1);
         let (count, packed) = validator.execute(&mut self.state, first, transactions, &run_lengths, jobs, io);
         self.packed.extend(packed);
-        self.transactions.drain(..count);
-        self.executed.0 += count as u64;
+        self.pass(count);
         self.append(taken);
         // Results that would not keep the workers busy need not wait for the next step.
         let run_lengths = self.complete_lengths();
@@ -187,6 +201,13 @@ impl Pipeline {
                 .extend(validator.engine.step(&mut self.state, first, &[], &run_lengths, Vec::new()).packed);
         }
         true
+    }
+
+    /// Moves on past the next transactions, whose effects the state now has.
+    fn pass(&mut self, count: usize) {
+        self.rule_list.note(self.executed, self.transactions.range(..count), &self.state);
+        self.transactions.drain(..count);
+        self.executed.0 += count as u64;
     }
 
     /// The lengths of the entries that are all executed, and not yet packed.
@@ -215,8 +236,8 @@ impl Pipeline {
                 let fetched = front.fetched.take()?;
                 assert_eq!(fetched.outcomes.len(), front.length, "a block fits its entry");
                 validator.engine.apply(&mut self.state, &fetched.writes);
-                self.transactions.drain(..(front.last.0 - self.executed.0) as usize);
-                self.executed = front.last;
+                let count = (front.last.0 - self.executed.0) as usize;
+                self.pass(count);
                 Executed { new_date: Some(self.state.date()), ..fetched }
             };
         let particulars = Particulars { date: self.date, details };

@@ -109,6 +109,7 @@ impl Resolver {
                 && let Some((block, result)) = self.pipeline.finish(&mut self.validator, executors)
             {
                 self.block_buffer.push(block.clone());
+                self.read_service.on_block(&block);
                 if let Some(mut result) = result {
                     result.timing = self.entry_timer.timing(result.index, io.now());
                     let times = result.usage.iter().map(|usage| usage.rule_time);
@@ -123,7 +124,8 @@ impl Resolver {
                 break;
             } else {
                 let through = if has_room {
-                    self.dispatcher.release(&self.pipeline, &mut self.validator)
+                    let pause = self.read_service.pause_after(&self.pipeline);
+                    self.dispatcher.release(&self.pipeline, &mut self.validator).min(pause)
                 } else {
                     Seq(0)
                 };

@@ -1,7 +1,8 @@
 //! What a gateway must know of the state in order to show an entry: who carries each account, and each asset's terms.
 //!
-//! Terms never change, and an account's broker only by one of the [`Moves`]. So whatever a resolver has said is kept,
-//! once the moves up to that moment are known.
+//! Terms never change, and an account's broker only by one of the [`Moves`]. So whatever a resolver has said stays of
+//! use, once the moves up to that moment are known. There may be too many accounts to keep them all, so their brokers
+//! are only cached here, and each stretch of entries keeps its own [`Carriers`].
 
 use std::ops::RangeInclusive;
 
@@ -12,37 +13,68 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::moves::Moves;
 
-/// Accounts are opened in ranges, so their neighbours are asked for along with them.
-pub const PAGE_ACCOUNTS: u32 = 64;
+/// The cache has 4,194,304 places, in 32 MiB of which a small venue touches little.
+const CACHE_BITS: u32 = 22;
 
-/// The broker of each of some consecutive accounts, as far as they were open when a resolver was last asked.
-type Page = [Option<BrokerId>; PAGE_ACCOUNTS as usize];
+/// A first account, and how many there are from that one on.
+pub type Accounts = (AccountId, u32);
 
 /// What is known so far.
-#[derive(Default)]
+#[derive(smart_default::SmartDefault)]
 pub struct Known {
-    /// A page in which no account is open is not kept.
-    pages: FxHashMap<u32, Box<Page>>,
+    /// Each account has one place. That holds its id in the low half and 1 more than its broker in the high, or else 0.
+    #[default(vec![0; 1 << CACHE_BITS])]
+    cache: Vec<u64>,
     /// Cash has no terms.
     terms: FxHashMap<AssetId, Option<Terms>>,
     pub moves: Moves,
 }
 
-impl Known {
-    /// Who carried an account of an entry's, after that entry.
-    pub fn broker(&self, account: AccountId, entry: &Entry) -> Option<BrokerId> {
-        if entry.names_unopened(account) {
-            return None;
-        }
-        self.moves.broker(account, entry.seq).or_else(|| self.broker_when_asked(account))
-    }
+/// Neighbours stay together, but no stride of ids maps to few places.
+fn cache_place(AccountId(id): AccountId) -> usize {
+    (((id >> 6).wrapping_mul(0x9e37_79b9) >> (32 - CACHE_BITS)) ^ (id & 63)) as usize
+}
 
-    fn broker_when_asked(&self, account: AccountId) -> Option<BrokerId> {
-        self.pages.get(&(account.0 / PAGE_ACCOUNTS))?[(account.0 % PAGE_ACCOUNTS) as usize]
+impl Known {
+    fn cached(&self, account: AccountId) -> Option<BrokerId> {
+        let word = self.cache[cache_place(account)];
+        (word >> 32).checked_sub(1).filter(|_| word as u32 == account.0).map(|broker| BrokerId(broker as u16))
     }
 
     pub fn terms(&self, asset: AssetId) -> Option<Terms> {
         *self.terms.get(&asset)?
+    }
+}
+
+/// The brokers of the accounts of some entries, at whatever moment a resolver was asked for each.
+#[derive(Default)]
+pub struct Carriers {
+    /// Consecutive accounts of one broker. The range of an `issue` is mostly one run.
+    runs: Vec<(Accounts, BrokerId)>,
+}
+
+impl Carriers {
+    fn push(&mut self, account: AccountId, broker: BrokerId) {
+        match self.runs.last_mut() {
+            Some(((first, count), its))
+                if *its == broker && account.0.checked_sub(first.0) == Some(*count) =>
+            {
+                *count += 1
+            }
+            _ => self.runs.push(((account, 1), broker)),
+        }
+    }
+
+    /// Who carried an account of one of the entries, after that entry.
+    pub fn broker(&self, account: AccountId, entry: &Entry, known: &Known) -> Option<BrokerId> {
+        if entry.names_unopened(account) {
+            return None;
+        }
+        known.moves.broker(account, entry.seq).or_else(|| {
+            let &((first, count), broker) =
+                self.runs[..self.runs.partition_point(|run| run.0.0 <= account)].last()?;
+            (account.0 - first.0 < count).then_some(broker)
+        })
     }
 }
 
@@ -64,14 +96,6 @@ impl Directory {
         self.0.write().terms.extend(terms);
     }
 
-    /// Keeps the brokers of the page of accounts that begins with `first`.
-    pub fn add_page(&self, first: AccountId, brokers: &[Option<BrokerId>]) {
-        let mut known = self.0.write();
-        let page = known.pages.entry(first.0 / PAGE_ACCOUNTS).or_insert_with(|| Box::new([None; _]));
-        // Another caller may have been told of a later state meanwhile, in which more accounts are open.
-        page.iter_mut().zip(brokers).for_each(|(known, &found)| *known = known.or(found));
-    }
-
     /// The assets that these entries moved, and whose terms are not known.
     pub fn unknown_assets(&self, entries: &[Entry]) -> Vec<AssetId> {
         let known = self.known();
@@ -81,34 +105,95 @@ impl Directory {
         unknown.into_iter().collect()
     }
 
-    /// The accounts whose brokers are not known: those that must be open, and those that need not be.
-    pub fn unknown_accounts(&self, entries: &[Entry]) -> [Vec<AccountId>; 2] {
-        let (known, mut unknown) = (self.known(), [Vec::new(), Vec::new()]);
+    /// What the cache has of these entries' accounts, and the accounts that it lacks, in ranges of up to `range_max`.
+    pub fn cached_carriers(&self, entries: &[Entry], range_max: u32) -> (Carriers, Vec<Accounts>) {
+        let (known, mut ranges) = (self.known(), Vec::new());
         for entry in entries {
-            let is_doubtful = entry.outcome.status != Status::Ok;
-            let accounts = &mut unknown[usize::from(is_doubtful)];
-            for_each_account(entry, &known, |account| {
-                // One open account stands for its page, which spares listing the thousand of an `issue`.
-                let page = |account: &AccountId| account.0 / PAGE_ACCOUNTS;
-                let is_listed = !is_doubtful && accounts.last().map(page) == Some(page(&account));
-                if !is_listed && known.broker(account, entry).is_none() && !entry.names_unopened(account) {
-                    accounts.push(account);
+            let start = ranges.len();
+            for_each_range(entry, &known, |range| {
+                // A trade's legs name each of its accounts again.
+                if !ranges[start..].iter().rev().take(4).any(|&other| other == range) {
+                    ranges.push(range);
                 }
             });
         }
-        unknown
+        ranges.sort_unstable_by_key(|&(first, _)| first);
+        let (mut carriers, mut lacking, mut next) = (Carriers::default(), Vec::<Accounts>::new(), 0);
+        for (first, count) in ranges {
+            let end = (u64::from(first.0) + u64::from(count)).min(1 << 32);
+            for account in (next.max(first.0.into())..end).map(|id| AccountId(id as u32)) {
+                match (known.cached(account), lacking.last_mut()) {
+                    (Some(broker), _) => carriers.push(account, broker),
+                    (None, Some((first, count))) if account.0 - first.0 == *count && *count < range_max => {
+                        *count += 1
+                    }
+                    (None, _) => lacking.push((account, 1)),
+                }
+            }
+            next = end.max(next);
+        }
+        (carriers, lacking)
+    }
+
+    /// Adds what a resolver has said of the accounts that were lacking, to their `carriers` and to the cache.
+    pub fn complete(&self, carriers: &mut Carriers, lacking: &[Accounts], brokers: &[Option<BrokerId>]) {
+        let mut known = self.0.write();
+        for (account, &broker) in lacking.iter().flat_map(|&(first, count)| first.range(count)).zip(brokers) {
+            let Some(broker) = broker else { continue };
+            known.cache[cache_place(account)] = (u64::from(broker.0) + 1) << 32 | u64::from(account.0);
+            carriers.push(account, broker);
+        }
+        drop(known);
+        carriers.runs.sort_by_key(|&((first, _), _)| first);
     }
 }
 
-/// Gives `visit` each account whose broker sees an entry as a party to it, perhaps more than once.
-pub fn for_each_account(entry: &Entry, known: &Known, mut visit: impl FnMut(AccountId)) {
+/// Gives `visit` the accounts whose brokers see an entry as parties to it, perhaps more than once.
+pub fn for_each_range(entry: &Entry, known: &Known, mut visit: impl FnMut(Accounts)) {
     if entry.audience() != Audience::Parties {
         return;
     }
-    entry.transaction.named_accounts().flat_map(|(first, count)| first.range(count)).for_each(&mut visit);
-    entry.other_parties().iter().copied().for_each(&mut visit);
+    entry.transaction.named_accounts().for_each(&mut visit);
+    let mut visit_one = |account| visit((account, 1));
+    entry.other_parties().iter().copied().for_each(&mut visit_one);
     // An issue's legs touch only the accounts that it names, and there may be a thousand.
     if !matches!(entry.transaction.operation, Operation::Issue { .. }) {
-        entry.for_each_leg(|asset| known.terms(asset), |leg| leg.accounts().for_each(&mut visit));
+        entry.for_each_leg(|asset| known.terms(asset), |leg| leg.accounts().for_each(&mut visit_one));
     }
+}
+
+#[test]
+fn entries_keep_their_brokers_when_other_accounts_take_their_places_in_the_cache() {
+    use keelhaul_clearing::{Amount, Outcome, Transaction};
+    let issue = |first, count| Entry {
+        seq: Seq(1),
+        time: Default::default(),
+        date: Default::default(),
+        transaction: Transaction {
+            by: BrokerId::VENUE,
+            operation: Operation::Issue {
+                asset: AssetId(1),
+                first: AccountId(first),
+                count,
+                amount: Amount(1),
+            },
+        },
+        outcome: Outcome { status: Status::Ok, amount: Amount(0) },
+        detail: None,
+        reference: None,
+    };
+    let rival = (100..).find(|&id| cache_place(AccountId(id)) == cache_place(AccountId(0))).unwrap();
+    let directory = Directory::default();
+    let learn = |entries: &[Entry], broker| {
+        let (mut carriers, lacking) = directory.cached_carriers(entries, 4);
+        directory.complete(&mut carriers, &lacking, &[Some(BrokerId(broker)); 9]);
+        (carriers, Vec::from_iter(lacking.iter().map(|&(first, count)| (first.0, count))))
+    };
+    let entries = [issue(u32::MAX, 1), issue(3, 3), issue(0, 5)];
+    let (carriers, asked) = learn(&entries, u16::MAX);
+    assert_eq!(asked, [(0, 4), (4, 2), (u32::MAX, 1)]);
+    assert_eq!(learn(&[issue(rival, 1)], 0).1, [(rival, 1)]);
+    let brokers = [0, 5, 6].map(|id| carriers.broker(AccountId(id), &entries[0], &directory.known()));
+    assert_eq!(brokers, [Some(BrokerId(u16::MAX)), Some(BrokerId(u16::MAX)), None]);
+    assert_eq!(learn(&entries, u16::MAX).1, [(0, 1)]);
 }

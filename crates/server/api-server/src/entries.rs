@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use self::excerpt::{Excerpt, Reader};
 use crate::{
     caller::Form,
-    directory::{Known, for_each_account},
+    directory::{Carriers, Known, for_each_range},
 };
 
 /// An archive is asked for this many at a time, which take a few milliseconds to sort out.
@@ -32,6 +32,7 @@ pub struct Stretch {
     visible: FxHashMap<BrokerId, Vec<u32>>,
     /// The places of those that every broker sees.
     public: Vec<u32>,
+    carriers: Carriers,
 }
 
 /// The entries of these bundles from one on.
@@ -41,7 +42,7 @@ pub fn entries_from(bundles: &[ExecutedBundle], from: Seq) -> impl Iterator<Item
 
 impl Stretch {
     /// Sorts out the entries from `first` on. All that they need must be `known`.
-    pub fn new(entries: Vec<Entry<'_>>, first: Seq, known: &Known) -> Self {
+    pub fn new(entries: Vec<Entry<'_>>, first: Seq, carriers: Carriers, known: &Known) -> Self {
         let mut stretch = Self { first, entries: Vec::with_capacity(entries.len()), ..Self::default() };
         for (place, entry) in (0..).zip(entries) {
             assert_eq!(entry.seq, stretch.end(), "an archive gives consecutive entries");
@@ -55,15 +56,18 @@ impl Stretch {
             };
             admit(entry.transaction.by);
             entry.moved().into_iter().for_each(|moved| admit(moved.from));
-            for_each_account(&entry, known, |account| {
-                known.broker(account, &entry).into_iter().for_each(&mut admit)
+            for_each_range(&entry, known, |(first, count)| {
+                first
+                    .range(count)
+                    .filter_map(|account| carriers.broker(account, &entry, known))
+                    .for_each(&mut admit)
             });
             stretch.public.extend((entry.audience() == Audience::Everyone).then_some(place));
             let Entry { seq, time, date, transaction, outcome, detail, reference } = entry;
             let entry = Entry { seq, time, date, transaction, outcome, detail, reference: None };
             stretch.entries.push((entry, reference.as_ref().map(Reference::owned)));
         }
-        stretch
+        Self { carriers, ..stretch }
     }
 
     pub fn len(&self) -> u64 {
@@ -109,7 +113,12 @@ impl Stretch {
     }
 
     fn reader<'a>(&'a self, seq: Seq, broker: BrokerId, known: &'a Known) -> Reader<'a> {
-        Reader { broker, entry: &self.entries[(seq.0 - self.first.0) as usize].0, known }
+        Reader {
+            broker,
+            entry: &self.entries[(seq.0 - self.first.0) as usize].0,
+            carriers: &self.carriers,
+            known,
+        }
     }
 
     /// One of its entries, for a broker that sees it.

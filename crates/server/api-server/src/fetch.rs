@@ -1,17 +1,16 @@
 //! Fetching entries from an archive, and from a resolver whatever the directory lacks in order to show them.
 
 use futures_util::future::try_join_all;
-use keelhaul_clearing::{AccountId, BrokerId, FeatureLevel, Seq};
+use keelhaul_clearing::{BrokerId, FeatureLevel, Seq};
 use keelhaul_protocol::{
     api::Failure,
     archive::Lookup,
     history::{Entry, ExecutedBundle},
     results::{READ_RECORDS_MAX, Read},
 };
-use rustc_hash::FxHashSet;
 
 use crate::{
-    directory::PAGE_ACCOUNTS,
+    directory::{Accounts, Carriers},
     entries::{STRETCH_ENTRIES_MAX, Stretch, entries_from},
     level,
     service::Service,
@@ -42,14 +41,14 @@ pub async fn stretch(service: &Service, from: Seq, count: u64) -> Result<Stretch
 
 /// Makes a stretch of entries that are at hand, from `first` on.
 pub async fn stretch_of(service: &Service, entries: Vec<Entry<'_>>, first: Seq) -> Result<Stretch, Failure> {
-    fill_directory(service, &entries).await?;
-    Ok(Stretch::new(entries, first, &service.directory().known()))
+    let carriers = fill_directory(service, &entries).await?;
+    Ok(Stretch::new(entries, first, carriers, &service.directory().known()))
 }
 
 /// Learns the terms of every asset that these entries moved, and the broker of every account that they name or
 /// touch. They must be in order.
-async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<(), Failure> {
-    let Some(last) = entries.last().map(|entry| entry.seq) else { return Ok(()) };
+async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<Carriers, Failure> {
+    let Some(last) = entries.last().map(|entry| entry.seq) else { return Ok(Carriers::default()) };
     let directory = service.directory();
     directory.add_moves(entries[0].seq..=last, entries.iter().filter_map(Entry::moved));
     learn_moves(service, last).await?;
@@ -59,18 +58,9 @@ async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<(), 
         let terms = found.map(|(asset, record, _)| (asset, record.listing.security.map(|it| it.terms())));
         directory.add_terms(terms);
     }
-    // One of the venue's that failed may name any accounts at all, so it is first found out which of them are open.
-    let [mut open, doubtful] = directory.unknown_accounts(entries);
-    let found = brokers(service, &doubtful, 1, last).await?;
-    open.extend(doubtful.into_iter().zip(found).filter_map(|(account, broker)| broker.and(Some(account))));
-
-    let pages: FxHashSet<_> = open.into_iter().map(|account| account.0 / PAGE_ACCOUNTS).collect();
-    let firsts: Vec<_> = pages.into_iter().map(|page| AccountId(page * PAGE_ACCOUNTS)).collect();
-    let found = brokers(service, &firsts, PAGE_ACCOUNTS, last).await?;
-    for (first, brokers) in firsts.into_iter().zip(found.chunks(PAGE_ACCOUNTS as usize)) {
-        directory.add_page(first, brokers);
-    }
-    Ok(())
+    let (mut carriers, lacking) = directory.cached_carriers(entries, READ_ACCOUNTS_MAX as u32);
+    directory.complete(&mut carriers, &lacking, &brokers(service, &lacking, last).await?);
+    Ok(carriers)
 }
 
 /// Learns every move of an account up to an executed transaction.
@@ -88,19 +78,26 @@ pub async fn learn_moves(service: &Service, through: Seq) -> Result<(), Failure>
     Ok(())
 }
 
-/// The brokers of `count` accounts from each of these on, after some transaction or later.
+/// The brokers of some ranges of accounts, after some transaction or later.
 async fn brokers(
     service: &Service,
-    firsts: &[AccountId],
-    count: u32,
+    ranges: &[Accounts],
     after: Seq,
 ) -> Result<Vec<Option<BrokerId>>, Failure> {
-    let read = |firsts: &[AccountId]| {
-        service.read(Read::Brokers(firsts.iter().map(|&first| (first, count)).collect()), Some(after))
-    };
-    let mut brokers = Vec::new();
-    for firsts in firsts.chunks(READS_AT_ONCE * READ_ACCOUNTS_MAX / count as usize) {
-        for (seq, found) in try_join_all(firsts.chunks(READ_ACCOUNTS_MAX / count as usize).map(read)).await? {
+    let (mut rest, mut brokers) = (ranges, Vec::new());
+    while !rest.is_empty() {
+        let mut reads = Vec::new();
+        while !rest.is_empty() && reads.len() < READS_AT_ONCE {
+            let mut total = 0;
+            let overflow = rest.iter().position(|&(_, count)| {
+                total += count as usize;
+                total > READ_ACCOUNTS_MAX
+            });
+            let (asked, later) = rest.split_at(overflow.unwrap_or(rest.len()));
+            reads.push(service.read(Read::Brokers(asked.to_vec()), Some(after)));
+            rest = later;
+        }
+        for (seq, found) in try_join_all(reads).await? {
             learn_moves(service, seq).await?;
             brokers.extend(found.unwrap_brokers());
         }

@@ -32,7 +32,7 @@ use keelhaul_clearing::{AssetId, BrokerId, Demands, Operation, RuleId, Transacti
 use keelhaul_protocol::{
     Role, Time, Topology,
     api::{Code, Failure, Share},
-    results::{Holdup, RequestUsage},
+    results::{Holdup, RequestUsage, rule_list::RulePage},
     timing::{FAILOVER_MAX, HOLDUP_MIN, PENALTY_FACTOR, Periodic, QUEUE_DEADLINE},
 };
 use tracing::warn;
@@ -270,12 +270,10 @@ impl<Ticket> Admission<Ticket> {
     }
 
     /// Takes in which assets have a rule.
-    pub fn on_rules(&mut self, digest: u64, assets: &[(AssetId, RuleId, u32)], now: Time) {
-        if self.rules.is_known && self.rules.digest == digest {
-            return;
+    pub fn on_rules(&mut self, seq: keelhaul_clearing::Seq, page: &RulePage, now: Time) {
+        if self.rules.learn(seq, page) {
+            self.resize_queued(now);
         }
-        self.rules.learn(digest, assets);
-        self.resize_queued(now);
     }
 
     /// Takes in that these assets are about to get these rules. The resolvers tell of one only once it is in force.

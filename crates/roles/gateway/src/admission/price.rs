@@ -9,8 +9,16 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AssetId, Operation, Packed, RuleId, SETTLE_COST_MAX, Transaction};
-use keelhaul_protocol::{Time, log::LogIndex, results::Progress, timing::GATEWAY_CALL_TIMEOUT};
+use keelhaul_clearing::{AssetId, Operation, Packed, RuleId, SETTLE_COST_MAX, Seq, Transaction};
+use keelhaul_protocol::{
+    Time,
+    log::LogIndex,
+    results::{
+        Progress,
+        rule_list::{RuleCursor, RulePage},
+    },
+    timing::GATEWAY_CALL_TIMEOUT,
+};
 use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashMap;
 
@@ -98,12 +106,47 @@ pub(crate) struct AssetRules {
     pub is_known: bool,
     /// `None` if the venue vouches for every rule that it installs.
     vetted: Option<BTreeSet<u32>>,
-    /// The size of one call. Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
-    assets: FxHashMap<AssetId, Size>,
-    /// The greatest of those, in each respect.
-    greatest: Size,
+    /// How far it has read their list, and the transaction after which it last did.
+    pub cursor: Option<RuleCursor>,
+    pub read_after: Seq,
+    has_more: bool,
+    calls: Calls,
+    /// A list that is being read anew, and takes the place of `calls` once it is whole.
+    next_calls: Option<Calls>,
     /// By the asset, and the `risk` and `worst` of a call. Any of an asset's may be the one that stays, so the greatest counts.
     expected: BTreeMap<(AssetId, Duration, Duration), Expected>,
+}
+
+/// The size of one call, for each asset that has a rule.
+#[derive(Default)]
+struct Calls {
+    /// Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
+    by_asset: FxHashMap<AssetId, Size>,
+    /// How many assets have each `risk`, and each `worst`.
+    counts: [BTreeMap<Duration, i32>; 2],
+}
+
+impl Calls {
+    fn set(&mut self, asset: AssetId, call: Option<Size>) {
+        let before = match call {
+            Some(call) => self.by_asset.insert(asset, call),
+            None => self.by_asset.remove(&asset),
+        };
+        for (call, change) in call.map(|it| (it, 1)).into_iter().chain(before.map(|it| (it, -1))) {
+            for (counts, time) in self.counts.iter_mut().zip([call.risk, call.worst]) {
+                let count = counts.remove(&time).unwrap_or(0) + change;
+                counts.extend((count > 0).then_some((time, count)));
+            }
+        }
+    }
+
+    /// The greatest of them, in each respect.
+    fn greatest(&self) -> Size {
+        let [risk, worst] =
+            self.counts.each_ref().map(|counts| counts.keys().next_back().copied().unwrap_or_default());
+        let calls = u32::from(!self.by_asset.is_empty());
+        Size { movements: 0, calls, possible_calls: calls, risk, worst }
+    }
 }
 
 /// A `set_rule` that is on its way. Meanwhile a movement counts as the worse of its two calls, in every
@@ -116,8 +159,19 @@ struct Expected {
 
 impl AssetRules {
     pub(super) fn new(vetted: Option<BTreeSet<u32>>) -> Self {
-        let (assets, greatest, expected) = Default::default();
-        Self { digest: 0, is_asking: false, is_known: false, vetted, assets, greatest, expected }
+        let (cursor, read_after, calls, next_calls, expected) = Default::default();
+        Self {
+            digest: 0,
+            is_asking: false,
+            is_known: false,
+            has_more: false,
+            vetted,
+            cursor,
+            read_after,
+            calls,
+            next_calls,
+            expected,
+        }
     }
 
     fn call(&self, rule: RuleId, cost_max: u32) -> Size {
@@ -127,12 +181,28 @@ impl AssetRules {
         Size { movements: 0, calls: 1, possible_calls: 1, risk, worst }
     }
 
-    /// Takes in each asset that has a rule, with that rule and the asset's `cost_max`.
-    pub(super) fn learn(&mut self, digest: u64, assets: &[(AssetId, RuleId, u32)]) {
-        self.assets =
-            assets.iter().map(|&(asset, rule, cost_max)| (asset, self.call(rule, cost_max))).collect();
-        self.greatest = self.assets.values().copied().fold(Size::default(), Size::max);
+    /// Whether there is more of the list to read. A resolver's progress may be older than the last page.
+    pub fn is_behind(&self, progress: &Progress) -> bool {
+        self.has_more || (self.digest != progress.rules_digest && progress.executed >= self.read_after)
+    }
+
+    /// Takes in the next page of the list, and says whether that completes a change.
+    pub(super) fn learn(&mut self, seq: Seq, page: &RulePage) -> bool {
+        if page.is_first {
+            self.next_calls = Some(Calls::default());
+        }
+        for &(asset, rule, cost_max) in &page.assets {
+            let call = (rule != RuleId::NONE).then(|| self.call(rule, cost_max));
+            self.next_calls.as_mut().unwrap_or(&mut self.calls).set(asset, call);
+        }
+        (self.cursor, self.read_after, self.has_more) = (Some(page.next), seq, page.digest.is_none());
+        let Some(digest) = page.digest else { return false };
+        if let Some(calls) = self.next_calls.take() {
+            self.calls = calls;
+        }
+        let has_changed = !self.is_known || digest != self.digest;
         (self.digest, self.is_known) = (digest, true);
+        has_changed
     }
 
     pub(super) fn expect(&mut self, assets: &[(AssetId, RuleId, u32)], now: Time) {
@@ -166,7 +236,7 @@ impl AssetRules {
             worst,
             ..Size::default()
         });
-        let call = coming.fold(self.greatest, Size::max);
+        let call = coming.fold(self.calls.greatest(), Size::max);
         let time_max = worst_case_time(SETTLE_COST_MAX as u32) + worst_case_time(0) * count;
         let [risk, worst] = [call.risk, call.worst].map(|time| (time * count).min(time_max));
         Size {
@@ -195,7 +265,7 @@ impl AssetRules {
             _ => None,
         };
         for asset in transaction.movements().iter().map(|movement| movement.asset()).chain(ordered) {
-            let mut call = self.assets.get(&asset).copied().unwrap_or_default();
+            let mut call = self.calls.by_asset.get(&asset).copied().unwrap_or_default();
             if let Some((risk, worst)) = self.greatest_expected(asset, Duration::MAX) {
                 // An unvetted rule's `worst` is its `risk`, so only a vetted one can have a greater.
                 let worst = self.greatest_expected(asset, Duration::ZERO).map_or(worst, |it| worst.max(it.1));
@@ -300,10 +370,31 @@ fn a_settle_counts_as_its_items_with_the_worst_rule_and_a_range_as_its_accounts(
     let mut rules = AssetRules::new(Some([1].into()));
     assert_eq!(size(&rules, settle(9)), Size { movements: 9, ..Size::default() });
 
-    rules.learn(1, &[(AssetId(1), RuleId(1), 10_000_000), (AssetId(2), RuleId(2), 1_000)]);
+    rules.learn(
+        Seq(1),
+        &RulePage::whole(
+            Seq(1),
+            1,
+            vec![(AssetId(1), RuleId(1), 10_000_000), (AssetId(2), RuleId(2), 1_000)],
+        ),
+    );
     let (risk, worst) = (3 * worst_case_time(1_000), 3 * worst_case_time(10_000_000));
     assert_eq!(size(&rules, settle(3)), Size { movements: 3, calls: 3, possible_calls: 3, risk, worst });
     assert!(size(&rules, settle(256)).worst < 17 * worst_case_time(10_000_000));
     let range = r#"{"op":"pay_holders","by":1,"asset":1,"first":0,"count":700}"#;
     assert_eq!(size(&rules, range.to_owned()), Size { movements: 700, ..Size::default() });
+}
+
+#[test]
+fn a_list_of_rules_that_begins_anew_counts_only_once_it_is_whole_and_a_change_at_once() {
+    let mut rules = AssetRules::new(None);
+    let mut learn = |is_first, digest, asset, rule, cost_max| {
+        let assets = vec![(AssetId(asset), RuleId(rule), cost_max)];
+        rules.learn(Seq(1), &RulePage { is_first, assets, next: RuleCursor::After(Seq(1)), digest });
+        (rules.calls.by_asset.len(), rules.calls.greatest().worst)
+    };
+    assert_eq!(learn(true, Some(1), 1, 1, 9_000), (1, worst_case_time(9_000)));
+    assert_eq!(learn(true, None, 2, 1, 5_000), (1, worst_case_time(9_000)));
+    assert_eq!(learn(false, Some(2), 3, 1, 1_000), (2, worst_case_time(5_000)));
+    assert_eq!(learn(false, Some(3), 2, 0, 0), (1, worst_case_time(1_000)));
 }

@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     api::Code,
     archive::{ArchiveMessage, LookupResult},
     log::{LogIndex, StreamId},
-    results::{Precedent, Read, ReadResult},
+    results::{Precedent, Read, ReadResult, rule_list::RulePage},
     timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT},
 };
 
@@ -54,10 +54,13 @@ impl<Ticket> Gateway<Ticket> {
         io: &mut dyn Io,
     ) {
         if let Query::Read { read, .. } = &mut query
-            && let Read::Balances(wanted) = read
             && !self.cluster.is_switched()
         {
-            *read = Read::Accounts(std::mem::take(&mut wanted.accounts));
+            match read {
+                Read::Balances(wanted) => *read = Read::Accounts(std::mem::take(&mut wanted.accounts)),
+                Read::RulePage(_) => *read = Read::Rules,
+                _ => {}
+            }
         }
         let is_over_share = self.requests.is_over_share(&query);
         match continuation {
@@ -95,12 +98,12 @@ impl<Ticket> Gateway<Ticket> {
         rules.is_known |= rules.digest == progress.rules_digest && self.cluster.is_connected(io.now());
         // A gateway that has just started was not told of the rules that wait in the log, so it lets those be set first.
         let may_ask = rules.is_known || self.is_ready;
-        if rules.digest != progress.rules_digest && !rules.is_asking && may_ask {
+        if rules.is_behind(progress) && !rules.is_asking && may_ask {
             rules.is_asking = true;
             let query = Query::Read {
                 reader: BrokerId::VENUE,
-                read: Read::Rules,
-                min_seq: Seq(0),
+                read: Read::RulePage(rules.cursor),
+                min_seq: rules.read_after,
                 min_index: progress.index,
             };
             self.request(query, Continuation::Rules, io.now() + REFRESH_TIMEOUT, io);
@@ -159,7 +162,10 @@ impl<Ticket> Gateway<Ticket> {
         self.read_answered_at = io.now();
         match &found {
             ReadResult::Keys(version, changes) => self.keys.learn(*version, changes),
-            ReadResult::Rules(digest, assets) => self.admission.on_rules(*digest, assets, io.now()),
+            ReadResult::RulePage(page) => self.admission.on_rules(seq, page, io.now()),
+            ReadResult::Rules(digest, assets) => {
+                self.admission.on_rules(seq, &RulePage::whole(seq, *digest, assets.clone()), io.now())
+            }
             _ => {}
         }
         match (continuation, found) {

@@ -15,6 +15,7 @@ use keelhaul_protocol::{
     },
     results::{
         BundleResult, Disposition, Holdup, Original, Progress, Read, ReadResult, RequestUsage, ResultMessage,
+        rule_list::RulePage,
     },
     timing::SEQUENCER_TIMEOUT,
 };
@@ -211,6 +212,10 @@ impl Model {
         match read {
             Read::Stream(stream, recall) => ReadResult::Stream(self.registry.stream(stream, *recall)),
             Read::Rules => ReadResult::Rules(self.rules_digest(), [&RULES[..], &self.new_rules].concat()),
+            Read::RulePage(_) => {
+                let (seq, rules) = (self.registry.position().seq, [&RULES[..], &self.new_rules].concat());
+                ReadResult::RulePage(RulePage::whole(seq, self.rules_digest(), rules))
+            }
             Read::Precedent(reference) => {
                 ReadResult::Precedent(self.registry.precedent(reference), self.registry.position().seq)
             }

@@ -138,7 +138,7 @@ fn so_it_is_if_the_set_rule_waits_in_the_log_for_longer_than_its_call_lasts() {
 fn or_if_a_gateway_is_slow_to_get_the_rules() {
     let mut scene = trusting_scene(0);
     scene.world.set_filter(|_, _, message| match message {
-        Message::Results(ResultMessage::Read { read: Read::Rules, .. }) => Delivery::Drop,
+        Message::Results(ResultMessage::Read { read: Read::Rules | Read::RulePage(_), .. }) => Delivery::Drop,
         _ => Delivery::Pass,
     });
     scene.ask(1, set_rule(PLAIN_BOND)).unwrap();

@@ -1,24 +1,121 @@
 //! Copying the balances that a query asks for.
+//!
+//! A query of very many accounts is copied over several turns, while the state moves on. The blocks of that time say
+//! which accounts may have changed, and those are copied again at the end of an entry. So the answer shows that moment.
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, FeatureLevel, Reserved, RowKey, Table, View};
+use std::time::Duration;
+
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, FeatureLevel, Packed, Reserved, RowKey, Seq, Table, View, Write,
+};
 use keelhaul_protocol::results::{
     ReadResult,
     balances::{AccountPage, BalanceQuery, balances_max},
 };
-use keelhaul_state::State;
+use keelhaul_state::{PREFETCH_BATCH, State};
 
-pub(super) fn find(reader: BrokerId, query: &BalanceQuery, state: &State) -> ReadResult {
-    let (mut pages, mut room) = (Vec::new(), balances_max(reader));
-    for &account in &query.accounts {
-        match page(reader, query, account, room, state) {
-            Ok(page) => {
-                room -= page.balances.len();
-                pages.push(page);
+use super::answers::{BALANCE_TIME, RECORD_TIME};
+use crate::pipeline::Pipeline;
+
+/// A query that is under way.
+pub(super) struct Copying {
+    reader: BrokerId,
+    query: BalanceQuery,
+    /// For its first accounts.
+    pages: Vec<AccountPage>,
+    is_stale: Vec<bool>,
+    /// How many more balances the answer may hold.
+    room: usize,
+    began_after: Seq,
+    /// What it has taken since it was last charged.
+    time: Duration,
+}
+
+impl Copying {
+    pub fn new(reader: BrokerId, query: BalanceQuery, pipeline: &Pipeline) -> Self {
+        let (pages, is_stale) = (Vec::with_capacity(query.accounts.len()), vec![false; query.accounts.len()]);
+        let (room, began_after) = (balances_max(reader), pipeline.executed());
+        Self { reader, query, pages, is_stale, room, began_after, time: Duration::ZERO }
+    }
+
+    /// The answer to a query, and the time that it took.
+    pub fn at_once(reader: BrokerId, query: BalanceQuery, pipeline: &Pipeline) -> (ReadResult, Duration) {
+        let (found, time) = Self::new(reader, query, pipeline).advance(Duration::MAX, pipeline);
+        (found.expect("nothing was executed meanwhile"), time)
+    }
+
+    /// Whether all is copied, so that it waits only for the end of an entry.
+    pub fn is_copied(&self) -> bool {
+        self.pages.len() == self.query.accounts.len()
+    }
+
+    /// Works for about as long as `budget`. Gives the answer if that is complete, and the time that it took.
+    pub fn advance(&mut self, budget: Duration, pipeline: &Pipeline) -> (Option<ReadResult>, Duration) {
+        let found = match self.copy(budget, pipeline) {
+            Ok(is_complete) => is_complete.then(|| {
+                let has_reservations = pipeline.state.feature_level() > FeatureLevel::FIRST;
+                ReadResult::Balances(std::mem::take(&mut self.pages), has_reservations)
+            }),
+            Err(refusal) => Some(refusal),
+        };
+        (found, std::mem::take(&mut self.time))
+    }
+
+    fn copy(&mut self, budget: Duration, pipeline: &Pipeline) -> Result<bool, ReadResult> {
+        while !self.is_copied() && self.time < budget {
+            let place = self.pages.len();
+            if place.is_multiple_of(PREFETCH_BATCH) {
+                pipeline
+                    .state
+                    .prefetch_accounts(self.query.accounts[place..].iter().copied().take(PREFETCH_BATCH));
             }
-            Err(refusal) => return refusal,
+            self.pages.push(AccountPage::default());
+            self.copy_page(place, &pipeline.state)?;
+        }
+        let knows_all_changes = pipeline.executed() == self.began_after || pipeline.is_between_entries();
+        if !(self.is_copied() && knows_all_changes) {
+            return Ok(false);
+        }
+        for place in 0..self.pages.len() {
+            if self.is_stale[place] {
+                self.copy_page(place, &pipeline.state)?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn copy_page(&mut self, place: usize, state: &State) -> Result<(), ReadResult> {
+        self.room += self.pages[place].balances.len();
+        self.time += RECORD_TIME;
+        let page = page(self.reader, &self.query, self.query.accounts[place], self.room, state)?;
+        self.time +=
+            BALANCE_TIME * (page.balances.len() + page.reserved.len() + self.query.assets.len()) as u32;
+        self.room = self.room.checked_sub(page.balances.len()).ok_or(ReadResult::TooLarge)?;
+        self.pages[place] = page;
+        Ok(())
+    }
+
+    /// Takes in the writes of a block that has just been finished.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub fn note(&mut self, writes: &Packed<Write>) {
+        let copied = &self.query.accounts[..self.pages.len()];
+        for write in writes.iter() {
+            let (first, count) = match write {
+                Write::Balance { account, .. } => (account, 1),
+                Write::Credit { first, count, .. } | Write::Accounts { first, count, .. } => (first, count),
+                Write::Row(row) => (row.key.home(), u32::from(row.key.table == Table::Reserved)),
+                Write::Authority { .. }
+                | Write::Asset { .. }
+                | Write::Rule { .. }
+                | Write::Date(_)
+                | Write::DateLimit(_)
+                | Write::FeatureLevel(_) => continue,
+            };
+            let start = copied.partition_point(|&account| account < first);
+            let length = copied[start..].iter().take_while(|account| account.0 - first.0 < count).count();
+            self.is_stale[start..][..length].fill(true);
         }
     }
-    ReadResult::Balances(pages, state.feature_level() > FeatureLevel::FIRST)
 }
 
 /// One account's page. Nothing is copied for a reader that does not carry it, or if it surely has no `room`.
@@ -52,9 +149,6 @@ fn page(
             named.map(|&asset| (asset, state.balance(account, asset))).filter(|it| it.1 > Amount(0));
         page.balances.extend(balances.by_ref().take(limit));
         page.has_more = balances.next().is_some();
-    }
-    if page.balances.len() > room {
-        return Err(ReadResult::TooLarge);
     }
     if state.reserved_of(account).next().is_some() {
         page.reserved = reserved(account, &page.balances, query.assets.is_empty(), state);

@@ -14,6 +14,8 @@ use crate::dry_run::MeteredRules;
 
 /// About half a millisecond's worth.
 const ROWS_MAX: usize = 4_096;
+/// Trying an instruction takes as long as passing over so many rows.
+const ITEM_ROWS: usize = 16;
 
 pub(crate) fn scan(reader: BrokerId, wanted: ItemScan, state: &State, mut rules: MeteredRules) -> ItemPage {
     let carries = |account| state.account(account).is_some_and(|record| reader.carries(record));
@@ -24,7 +26,7 @@ pub(crate) fn scan(reader: BrokerId, wanted: ItemScan, state: &State, mut rules:
         let resume = Some(
             passed.replace(key.place()).map_or(wanted.from, |passed| roundest_after(passed, key.place())),
         );
-        if count == ROWS_MAX || items.len() == wanted.limit as usize {
+        if count + ITEM_ROWS * items.len() >= ROWS_MAX || items.len() == wanted.limit as usize {
             return ItemPage { items, resume };
         }
         let (owner, other) = (key.home(), AccountId(key.minor));

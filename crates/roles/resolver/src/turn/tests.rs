@@ -1,5 +1,7 @@
 //! What a turn must get done even while execution stands still.
 
+mod long_reads;
+
 use std::{cell::Cell, num::NonZero};
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Transaction};
@@ -8,7 +10,7 @@ use keelhaul_protocol::{
     archive::Block,
     keys::{KeyGrant, KeyProof},
     log::{Bundle, Channel, Command, KeyChange, LogEntry},
-    results::Read,
+    results::{Read, ReadResult},
 };
 
 use super::*;
@@ -24,6 +26,7 @@ struct Gateway {
     tick: Duration,
     progress: Progress,
     answers: usize,
+    last_answer: Option<(Seq, ReadResult)>,
 }
 
 impl Io for Gateway {
@@ -34,7 +37,10 @@ impl Io for Gateway {
     fn send(&mut self, _: NodeId, message: Message) {
         match message {
             Message::Results(ResultMessage::Progress(progress)) => self.progress = progress,
-            Message::Results(ResultMessage::ReadResult { .. }) => self.answers += 1,
+            Message::Results(ResultMessage::ReadResult { seq, found, .. }) => {
+                self.answers += 1;
+                self.last_answer = Some((seq, found));
+            }
             _ => {}
         }
     }

@@ -1,5 +1,7 @@
 //! What a transaction's rules are likely to cost, from what they cost lately.
 
+use std::collections::VecDeque;
+
 use keelhaul_clearing::{AssetId, Movement, RowKey, RuleId, Seq, Transaction, View};
 use keelhaul_engine::RuleCall;
 use keelhaul_state::State;
@@ -12,6 +14,9 @@ const FIRST_GUESS: u64 = 2_000_000;
 /// down with calls that are denied at once, and the calls after them would then be run on the resolver as cheap. Going
 /// by the peak alone would let one expensive call shrink every chunk to a few transactions.
 const PEAK_RATIO_MAX: u32 = 8;
+
+/// A prime, so that no stride of ids fills only a few.
+const ASSET_TABLES: usize = 31;
 
 /// What the calls of one kind have cost.
 #[derive(Clone, Copy)]
@@ -41,7 +46,10 @@ impl Histories {
 pub(crate) struct CostEstimator {
     /// Rules that assets will have once the transaction of that number is executed.
     coming: FxHashMap<AssetId, (Seq, RuleId)>,
-    assets: FxHashMap<AssetId, Histories>,
+    /// The same in sequence order, so that a turn looks only at those which it has executed.
+    coming_order: VecDeque<(Seq, AssetId)>,
+    /// In several tables, as one with a million assets would stop the thread for long when it grew.
+    assets: [FxHashMap<AssetId, Histories>; ASSET_TABLES],
     rules: FxHashMap<RuleId, Histories>,
 }
 
@@ -49,20 +57,23 @@ impl CostEstimator {
     /// Notes that a `set_rule` is on its way, which makes the past a poor guide.
     pub fn expect_rule(&mut self, seq: Seq, asset: AssetId, rule: RuleId) {
         self.coming.insert(asset, (seq, rule));
-        self.assets.remove(&asset);
+        self.coming_order.push_back((seq, asset));
+        self.assets[asset.0 as usize % ASSET_TABLES].remove(&asset);
         self.rules.remove(&rule);
     }
 
     /// Forgets what was expected of transactions that are now executed.
     pub fn catch_up(&mut self, executed: Seq) {
-        if !self.coming.is_empty() {
-            self.coming.retain(|_, (seq, _)| *seq > executed);
+        while let Some((_, asset)) = self.coming_order.pop_front_if(|&mut (seq, _)| seq <= executed) {
+            if self.coming.get(&asset).is_some_and(|&(latest, _)| latest <= executed) {
+                self.coming.remove(&asset);
+            }
         }
     }
 
     pub fn observe(&mut self, &RuleCall { rule, asset, op, cost, .. }: &RuleCall) {
         let op = usize::from(op) - 1;
-        self.assets.entry(asset).or_default().observe(op, cost);
+        self.assets[asset.0 as usize % ASSET_TABLES].entry(asset).or_default().observe(op, cost);
         self.rules.entry(rule).or_default().observe(op, cost);
     }
 
@@ -98,7 +109,9 @@ impl CostEstimator {
             Movement::Subscribe { .. } => 2,
             Movement::Redeem { .. } => 3,
         };
-        let of_asset = self.assets.get(&asset).and_then(|histories| histories.estimate(op));
+        let of_asset = self.assets[asset.0 as usize % ASSET_TABLES]
+            .get(&asset)
+            .and_then(|histories| histories.estimate(op));
         Some(of_asset.or_else(|| self.rules.get(&rule)?.estimate(op)).unwrap_or(FIRST_GUESS))
     }
 }

@@ -8,7 +8,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::history::Entry;
 
-use crate::directory::Known;
+use crate::directory::{Carriers, Known};
 
 /// An entry's transaction and result, with all left out that is not the reader's business.
 pub struct Excerpt<'a> {
@@ -24,6 +24,7 @@ pub struct Excerpt<'a> {
 pub struct Reader<'a> {
     pub broker: BrokerId,
     pub entry: &'a Entry<'a>,
+    pub carriers: &'a Carriers,
     pub known: &'a Known,
 }
 
@@ -137,7 +138,7 @@ impl Reader<'_> {
     }
 
     fn carries(self, account: AccountId) -> bool {
-        self.known.broker(account, self.entry) == Some(self.broker)
+        self.carriers.broker(account, self.entry, self.known) == Some(self.broker)
     }
 
     fn is_touched_by(self, leg: SettledLeg) -> bool {

@@ -1,0 +1,169 @@
+//! What each kind of read finds, and what that costs.
+
+use std::time::Duration;
+
+use keelhaul_clearing::{AccountId, Asset, AssetId, BrokerId, FeatureLevel, Lifecycle, View};
+use keelhaul_protocol::{
+    Io,
+    keys::Keyring,
+    results::{
+        AccountDetails, Holdings, Read, ReadResult,
+        balances::{AccountPage, BalanceQuery},
+    },
+};
+use keelhaul_rule_engine::Runner;
+use keelhaul_state::{PREFETCH_BATCH, State};
+
+use super::{balances::Copying, item_scan};
+use crate::{
+    dry_run::{DryRun, MeteredRules, RuleWork},
+    pipeline::Pipeline,
+};
+
+/// About how long it takes to answer a read, to find and send a record, and to copy and send one balance or the like.
+/// Estimates, unlike a clock, charge nobody for a pause of the machine, and include the sending, which comes later.
+pub(super) const READ_TIME: Duration = Duration::from_micros(1);
+pub(super) const RECORD_TIME: Duration = Duration::from_nanos(100);
+pub(super) const BALANCE_TIME: Duration = Duration::from_nanos(25);
+const PAGE_RULES: usize = 16_384;
+
+/// What answers take besides the pipeline.
+#[cfg_attr(test, derive(Default))]
+pub(super) struct Means {
+    /// For dry runs.
+    pub runner: Runner,
+    pub initial_keys: Keyring,
+}
+
+/// Answers a read in one go, and says how long that took.
+pub(super) fn find(
+    reader: BrokerId,
+    read: Read,
+    pipeline: &Pipeline,
+    Means { runner, initial_keys }: &mut Means,
+    io: &dyn Io,
+) -> (ReadResult, Duration) {
+    let Pipeline { state, registry, rule_list, .. } = pipeline;
+    let costing = |records: usize, balances: usize, found| {
+        (found, RECORD_TIME * records as u32 + BALANCE_TIME * balances as u32)
+    };
+    // What rules take cannot be estimated, nor can a search from its answer.
+    let timed = |find: &mut dyn FnMut() -> ReadResult| {
+        let began = io.now();
+        (find(), io.now() - began)
+    };
+    match read {
+        Read::Balances(query) => Copying::at_once(reader, query, pipeline),
+        Read::Accounts(accounts) => {
+            let query = BalanceQuery { accounts: accounts.clone(), ..BalanceQuery::of([]) };
+            let (found, time) = Copying::at_once(reader, query, pipeline);
+            (as_whole_accounts(&accounts, found), time)
+        }
+        Read::Account(account) => {
+            let Some((record, balances)) = state.holdings(account) else {
+                return costing(1, 0, ReadResult::Account(None));
+            };
+            let (holdings, authorities) =
+                (Holdings { record, balances }, state.authorities(account).collect());
+            let details = Box::new(AccountDetails { holdings, authorities, date: state.date() });
+            costing(
+                details.authorities.len(),
+                details.holdings.balances.len(),
+                ReadResult::Account(Some(details)),
+            )
+        }
+        Read::Brokers(ranges) => {
+            let mut brokers = Vec::with_capacity(ranges.len());
+            for batch in ranges.chunks(PREFETCH_BATCH) {
+                state.prefetch_accounts(batch.iter().map(|&(first, _)| first));
+                let accounts = batch.iter().flat_map(|&(first, count)| first.range(count));
+                brokers.extend(accounts.map(|account| state.account(account).map(|it| it.broker)));
+            }
+            // Neighbouring accounts share their cache lines.
+            costing(brokers.len() / 8, ranges.len(), ReadResult::Brokers(brokers))
+        }
+        Read::Assets(assets) => {
+            let mut found = Vec::with_capacity(assets.len());
+            for batch in assets.chunks(PREFETCH_BATCH) {
+                state.prefetch_assets(batch.iter().copied());
+                found.extend(batch.iter().filter_map(|&asset| Some((asset, state.asset(asset)?.clone()))));
+            }
+            costing(2 * found.len(), assets.len(), with_lifecycles(found, state))
+        }
+        Read::AssetsFrom { first, limit } => {
+            let later = state.catalog().assets_from(first).take(limit as usize);
+            let mut found = Vec::with_capacity(state.catalog().asset_count().min(limit as usize));
+            found.extend(later.map(|(asset, record)| (asset, record.clone())));
+            costing(2 * found.len(), 0, with_lifecycles(found, state))
+        }
+        Read::RulePage(cursor) => {
+            let page = rule_list.page(cursor, PAGE_RULES, pipeline.executed(), state);
+            costing(0, page.assets.len(), ReadResult::RulePage(page))
+        }
+        Read::Rules => {
+            let mut assets = rule_list.page(None, usize::MAX, pipeline.executed(), state).assets;
+            assets.retain(|&(_, rule, _)| rule != keelhaul_clearing::RuleId::NONE);
+            costing(0, assets.len(), ReadResult::Rules(state.catalog().rules_digest(), assets))
+        }
+        Read::DryRun(transactions, wants_legs) => timed(&mut || {
+            let mut run = DryRun::new(reader, &transactions, wants_legs);
+            loop {
+                if let Some(found) = run.pass(state, runner, io) {
+                    return ReadResult::DryRun(found);
+                }
+            }
+        }),
+        Read::OpenItems(wanted) => timed(&mut || {
+            let mut work = RuleWork::default();
+            ReadResult::OpenItems(item_scan::scan(
+                reader,
+                wanted,
+                state,
+                MeteredRules::new(state, runner, &mut work, io),
+            ))
+        }),
+        Read::Stream(stream, recall) => costing(0, 0, ReadResult::Stream(registry.stream(&stream, recall))),
+        Read::Precedent(reference) => {
+            costing(0, 0, ReadResult::Precedent(registry.precedent(&reference), pipeline.sequenced()))
+        }
+        Read::FileRuns(file) => timed(&mut || ReadResult::FileRuns(registry.earlier_runs(reader, &file))),
+        Read::AppliedFiles(first_by, first, files) => timed(&mut || {
+            ReadResult::AppliedFiles(
+                registry.applied_files(reader, first_by, &files),
+                registry.stream_lengths(reader, first_by),
+                registry.doubtful_runs(reader, first_by, first),
+                state.date(),
+            )
+        }),
+        // Those that have expired or were revoked are not sent, but they are looked at.
+        Read::Keys => costing(
+            registry.key_count(),
+            0,
+            ReadResult::Keys(registry.keys_version(), registry.keys_for_gateways(initial_keys)),
+        ),
+    }
+}
+
+/// The form that 0.4 knows.
+fn as_whole_accounts(accounts: &[AccountId], found: ReadResult) -> ReadResult {
+    let ReadResult::Balances(pages, has_reservations) = found else { return found };
+    let reserved = accounts.iter().zip(&pages).flat_map(|(&account, page)| {
+        page.reserved.iter().map(move |&(asset, amount)| (account, asset, amount))
+    });
+    let reserved = reserved.collect();
+    let holdings = |AccountPage { record, balances, .. }| Some(Holdings { record: record?, balances });
+    let found = pages.into_iter().map(holdings).collect();
+    if has_reservations {
+        ReadResult::AccountsWithReserved(found, reserved)
+    } else {
+        ReadResult::Accounts(found)
+    }
+}
+
+fn with_lifecycles(assets: Vec<(AssetId, Asset)>, state: &State) -> ReadResult {
+    if state.feature_level() == FeatureLevel::FIRST {
+        return ReadResult::Assets(assets);
+    }
+    let lifecycles = assets.iter().map(|&(asset, _)| Lifecycle::of(state, asset)).collect();
+    ReadResult::AssetsWithLifecycles(assets, lifecycles, state.date())
+}

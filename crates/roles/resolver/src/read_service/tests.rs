@@ -1,0 +1,236 @@
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Shard, Write};
+use keelhaul_protocol::{Message, Role, Timestamp, keys::KeyGrant};
+use keelhaul_sequencing::Registry;
+use keelhaul_state::State;
+
+use super::*;
+
+impl ReadService {
+    /// Takes turns until it would sleep.
+    fn serve_due(&mut self, pipeline: &Pipeline, io: &mut Recorder) -> Time {
+        let now = io.now;
+        std::iter::repeat_with(|| self.serve(pipeline, io)).find(|&wake| wake > now).unwrap()
+    }
+}
+
+pub(crate) fn parse(line: &str) -> keelhaul_clearing::Transaction {
+    keelhaul_clearing::json::parse(line.as_bytes(), Some(BrokerId::VENUE)).unwrap()
+}
+
+#[derive(Default)]
+struct Recorder {
+    now: Time,
+    answers: Vec<(u64, ReadResult)>,
+}
+
+impl Io for Recorder {
+    fn now(&self) -> Time {
+        self.now
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        Timestamp::default()
+    }
+
+    fn send(&mut self, _: NodeId, message: Message) {
+        let Message::Results(ResultMessage::ReadResult { id, found, .. }) = message else { panic!() };
+        self.answers.push((id, found));
+    }
+
+    fn random(&mut self) -> u64 {
+        0
+    }
+}
+
+/// Broker 1 carries accounts 1 to 1,000, each of which holds 200 assets. Broker 2 carries account 2,000.
+fn many_balances() -> Pipeline {
+    let mut state = State::genesis(Shard::WHOLE);
+    for (first, count, broker) in [(1, 1_000, 1), (2_000, 1, 2)] {
+        let record = Account { broker: BrokerId(broker), ..Account::default() };
+        state.apply(&Write::Accounts { first: AccountId(first), count, record });
+    }
+    for asset in (0..200).map(AssetId) {
+        state.apply(&Write::Credit { first: AccountId(1), count: 1_000, asset, amount: Amount(1) });
+    }
+    Pipeline::new(state, Registry::default())
+}
+
+fn ask(service: &mut ReadService, reader: u16, id: u64, accounts: std::ops::Range<u32>) {
+    let read = Read::Accounts(accounts.map(AccountId).collect());
+    let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
+    service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, id, pending);
+}
+
+#[test]
+fn nothing_is_copied_for_a_broker_that_does_not_carry_it_nor_more_than_a_budget_for_one_that_does() {
+    let (mut service, mut io) = (ReadService::default(), Recorder::default());
+    for reader in 0..3 {
+        ask(&mut service, reader, reader.into(), 1..1_001);
+    }
+    service.serve_due(&many_balances(), &mut io);
+    let [(0, venue), (1, carrier), (2, other)] = &io.answers[..] else { panic!("{}", io.answers.len()) };
+    assert!(matches!(venue, ReadResult::Accounts(found) if found.len() == 1_000));
+    assert!(matches!((carrier, other), (ReadResult::TooLarge, ReadResult::NotCarried(AccountId(1)))));
+}
+
+#[test]
+fn a_gateway_hears_of_a_revocation_only_if_it_began_with_the_key() {
+    let (first, added, mut registry) = ([1; 32], [2; 32], Registry::default());
+    [first, added].into_iter().for_each(|id| registry.change_key(id, None));
+    let mut service = ReadService::new([(first, KeyGrant::full(BrokerId(1)))].into());
+    let pending =
+        PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: Time::ZERO };
+    service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, 0, pending);
+    let mut io = Recorder::default();
+    service.serve_due(&Pipeline::new(State::genesis(Shard::WHOLE), registry), &mut io);
+    assert!(matches!(&io.answers[..], [(0, ReadResult::Keys(2, told))] if told[..] == [(first, None)]));
+}
+
+fn many_revocations() -> Registry {
+    let mut registry = Registry::default();
+    for number in 0..60_000 {
+        registry.change_key(keelhaul_protocol::keys::KeyProof::of(&number.to_string()).key_id(), None);
+    }
+    registry
+}
+
+#[test]
+fn reads_of_the_keys_pay_for_those_that_they_pass_over_too() {
+    let registry = many_revocations();
+    let (mut service, mut io) = (ReadService::default(), Recorder::default());
+    for id in 0..100 {
+        let pending =
+            PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: Time::ZERO };
+        service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, id, pending);
+    }
+    service.serve_due(&Pipeline::new(State::genesis(Shard::WHOLE), registry), &mut io);
+    assert!((1..10).contains(&io.answers.len()), "{} were served in one turn", io.answers.len());
+}
+
+#[test]
+fn a_reader_that_is_short_of_time_is_served_at_each_gateway_in_turn() {
+    let registry = many_revocations();
+    let pipeline = Pipeline::new(State::genesis(Shard::WHOLE), registry);
+    let (mut service, mut io) = (ReadService::default(), Recorder::default());
+    for (index, id) in (0..20).map(|id| (0, id)).chain([(1, 100), (1, 101)]) {
+        let pending =
+            PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: Time::ZERO };
+        service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index }, id, pending);
+    }
+    while io.answers.len() < 22 {
+        io.now = service.serve_due(&pipeline, &mut io);
+    }
+    assert_eq!(Vec::from_iter(io.answers[..8].iter().map(|it| it.0)), [0, 100, 1, 101, 2, 3, 4, 5]);
+}
+
+/// Each gateway reads the keys after a change, and takes the answer in on the thread that passes payments on.
+/// The delay itself depends on the machine, so this counts its cause.
+#[test]
+#[should_panic(expected = "keys were sent for one that was added")]
+fn known_issue_adding_a_key_costs_little_however_many_are_in_force() {
+    let key = |number: u64| {
+        let mut id = [0; 32];
+        id[..8].copy_from_slice(&number.to_be_bytes());
+        (id, Some(KeyGrant::full(BrokerId(1))))
+    };
+    let mut pipeline = Pipeline::new(State::genesis(Shard::WHOLE), Registry::default());
+    let (mut service, mut io) = (ReadService::default(), Recorder::default());
+    for (id, added) in [(0, 0..60_000), (1, 60_000..60_001)] {
+        added.map(key).for_each(|(id, grant)| pipeline.registry.change_key(id, grant));
+        let pending =
+            PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: io.now };
+        service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, id, pending);
+        service.serve_due(&pipeline, &mut io);
+        io.now += Duration::from_secs(1);
+    }
+    let [_, (1, ReadResult::Keys(_, told))] = &io.answers[..] else { panic!("a read was not served") };
+    assert!(told.contains(&key(60_000)));
+    assert!(told.len() < 1_000, "{} keys were sent for one that was added", told.len());
+}
+
+#[test]
+fn a_gateway_that_asks_in_every_brokers_name_gets_a_bounded_part_of_the_time_and_the_memory() {
+    let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
+    for reader in 0..=u16::MAX {
+        let read = Read::Brokers(vec![(AccountId(1), 8_192)]);
+        let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
+        service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, 0, pending);
+        assert!(service.readers.len() < 3_000);
+        if reader % 1_000 == 0 {
+            service.serve_due(&pipeline, &mut io);
+        }
+    }
+    assert!((1_000..2_000).contains(&io.answers.len()), "{}", io.answers.len());
+}
+
+#[test]
+fn dry_runs_that_fill_a_gateways_room_make_way_for_others_reads() {
+    for hogs in [1, 4, 64] {
+        let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
+        let bytes = vec![0; 4 * (PENDING_SIZE_MAX / 64 - READ_SIZE)];
+        let read = Read::DryRun(Packed::from_parts(1, bytes.into()), false);
+        for id in 0..80 {
+            let pending = PendingRead {
+                min_seq: Seq(1),
+                min_index: LogIndex(0),
+                read: read.clone(),
+                asked_at: Time::ZERO,
+            };
+            service.push(
+                BrokerId(10 + id % hogs),
+                NodeId { role: Role::Gateway, index: 0 },
+                id.into(),
+                pending,
+            );
+        }
+        ask(&mut service, 0, 100, 1..2);
+        ask(&mut service, 2, 102, 2_000..2_001);
+        assert!(service.gateways.values().all(|load| load.pending_size <= PENDING_SIZE_MAX));
+        service.serve_due(&pipeline, &mut io);
+        assert!(io.answers.iter().map(|(id, _)| *id).eq([100, 102]), "beside {hogs}");
+    }
+}
+
+#[test]
+fn the_venue_is_answered_when_brokers_have_used_up_a_gateways_time() {
+    let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
+    for reader in 1..=3_000 {
+        let read = Read::Brokers(vec![(AccountId(1), 8_192)]);
+        let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
+        service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, 0, pending);
+        service.serve_due(&pipeline, &mut io);
+    }
+    ask(&mut service, 0, 100, 1..2);
+    service.serve_due(&pipeline, &mut io);
+    assert!(io.answers.len() < 3_000 && io.answers.last().unwrap().0 == 100);
+}
+
+#[test]
+fn a_brokers_large_reads_wait_for_its_own_share_of_the_time_and_nobody_elses_do() {
+    let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
+    (0..20).for_each(|id| ask(&mut service, 1, id, 1..501));
+    ask(&mut service, 2, 99, 2_000..2_001);
+    let mut wake = service.serve_due(&pipeline, &mut io);
+    assert!(io.answers.iter().map(|(id, _)| *id).eq([0, 99]));
+    while wake < Time::MAX {
+        io.now = wake;
+        wake = service.serve_due(&pipeline, &mut io);
+    }
+    assert_eq!(io.answers.len(), 21);
+    assert!(io.now > Duration::from_millis(700), "20 reads of 2.5 ms were served in {:?}", io.now);
+}
+
+#[test]
+fn a_turn_serves_only_a_slice_of_the_reads_and_the_next_goes_on_with_other_brokers() {
+    let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
+    for id in 0..200 {
+        let read = Read::Brokers(vec![(AccountId(1), 1); 8_192]);
+        let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
+        service.push(BrokerId(1 + id as u16 / 4), NodeId { role: Role::Gateway, index: 0 }, id, pending);
+    }
+    for turn in 0..25 {
+        ask(&mut service, 0, 1_000 + turn, 1..2);
+        assert_eq!(service.serve(&pipeline, &mut io), io.now);
+        assert!(io.answers.drain(..).map(|(id, _)| id).eq([1_000 + turn, 4 * turn, 4 * turn + 1]));
+    }
+}
