@@ -13,11 +13,10 @@ use std::{
 use clap::Parser;
 use keelhaul_clearing::{Packed, RuleId, Rules, Seq, Shard, Transaction, View, Write, answer, execute};
 use keelhaul_engine::{Engine, Workers};
-use keelhaul_protocol::speculation::{ReadSet, Trace};
-use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, Verdict};
+use keelhaul_protocol::speculation::Trace;
+use keelhaul_rules::{Arguments, HostCall, Verdict};
 use keelhaul_state::State;
-use keelhaul_workload::{Params, Workload};
+use keelhaul_workload::{Name, Params, Workload};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,6 +26,8 @@ const SETUP_STEP: usize = 32;
 
 #[derive(Parser)]
 struct Flags {
+    #[arg(long, default_value = "national")]
+    workload: Name,
     #[command(flatten)]
     params: Params,
     /// How many transactions follow the set-up
@@ -37,22 +38,24 @@ struct Flags {
     step: usize,
 }
 
-/// Stands in for the executors.
+/// Stands in for the executors. What a rule computes makes no difference to the validation of its trace, so it runs
+/// none: each call asks three questions and charges 1.
 struct Tracer {
-    runner: Runner,
     seq: Seq,
     traces: Vec<Trace>,
 }
 
 impl<V: View> Rules<V> for Tracer {
     fn verdict(&mut self, rule: RuleId, &arguments: &Arguments, view: &V) -> Verdict {
-        let (module, mut read_set) = (view.rule(rule).expect("it is installed"), ReadSet::new());
-        let run = self.runner.run(rule.0, module, &arguments, &mut |question| {
-            let answer = answer(view, question);
-            read_set.push((question, answer));
-            Some(answer)
-        });
-        let (seq, module, verdict, cost) = (self.seq, module.hash(), run.verdict, run.cost);
+        let Arguments { from, to, asset, quantity, .. } = arguments;
+        let questions = [
+            HostCall::Class { account: to },
+            HostCall::Holds { account: from, asset, amount: quantity },
+            HostCall::Price { asset },
+        ];
+        let read_set = questions.into_iter().map(|question| (question, answer(view, question))).collect();
+        let module = view.rule(rule).expect("it is installed").hash();
+        let (seq, verdict, cost) = (self.seq, Verdict::Charge(1), 10_000);
         self.traces.push(Trace { seq, rule, module, arguments, read_set, verdict, cost });
         verdict
     }
@@ -89,7 +92,7 @@ impl Rig {
 
     fn trace(&mut self, transactions: &[Transaction]) {
         let mut state = self.state.clone();
-        let mut tracer = Tracer { runner: Runner::new(), seq: Seq(self.executed), traces: Vec::new() };
+        let mut tracer = Tracer { seq: Seq(self.executed), traces: Vec::new() };
         for chunk in transactions.chunks(1000) {
             for transaction in chunk {
                 tracer.seq.0 += 1;
@@ -123,9 +126,8 @@ fn mebibytes(field: &str) -> u64 {
 }
 
 fn main() {
-    let Flags { params, txs, step } = Flags::parse();
-    // What a rule computes makes no difference to the validation of its trace.
-    let workload = Workload::new(Params { param: params.param.or(Some(1)), ..params });
+    let Flags { workload: name, params, txs, step } = Flags::parse();
+    let workload = Workload::new(Params { name, ..params });
     let engine = Engine::new(Workers::threads(NonZero::<usize>::MIN).expect("no thread is started"));
     let (mut rig, before) =
         (Rig { engine, state: State::genesis(Shard::WHOLE), executed: 0 }, mebibytes("Rss:"));
