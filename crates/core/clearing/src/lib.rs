@@ -9,6 +9,7 @@ mod demands;
 mod execute;
 mod feature_level;
 pub mod files;
+mod footprint;
 mod form;
 pub mod json;
 mod legs;
@@ -30,6 +31,7 @@ pub use execute::{
     AllRules, Netting, SETTLE_COST_MAX, answer, call_rules, execute, execute_in_detail, execute_movements,
 };
 pub use feature_level::{FeatureLevel, TooOld};
+pub use footprint::{Reach, Touch};
 pub use form::{GROUP_MOVEMENTS_MAX, Malformed, RANGE_ACCOUNTS_MAX, SETTLE_ITEMS_MAX};
 pub use legs::{Detail, LegKind, Recorded, SettledLeg, Terms, charge_leg, for_each_leg};
 pub use packed::{Packed, Packer};

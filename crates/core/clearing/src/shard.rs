@@ -36,8 +36,9 @@ impl Shard {
     }
 
     /// Whether it holds an account.
+    #[inline]
     pub fn contains(self, account: AccountId) -> bool {
-        account.partition() % self.count == self.index
+        self.count == 1 || account.partition() % self.count == self.index
     }
 
     /// Its partitions, in order.

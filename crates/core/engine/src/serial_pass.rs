@@ -3,7 +3,7 @@
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, Leg, Seq, Status, Transaction, Unopened, View, Write, execute_in_detail,
 };
-use keelhaul_state::{PREFETCH_BATCH, State};
+use keelhaul_state::State;
 
 use crate::{
     journal::Journal,
@@ -30,13 +30,13 @@ pub(crate) fn serial_pass(
     transactions: &[Transaction],
     switched_at: Option<Seq>,
 ) -> PassResult {
-    let mut exact = Exact { state, journal, spent: 0 };
+    let (mut exact, mut prepared) = (Exact { state, journal, spent: 0 }, 0);
     for (place, transaction) in transactions.iter().enumerate() {
         if verdicts.spent + exact.spent > BUDGET {
             return PassResult { transactions: place, needs_rule: false };
         }
-        if place.is_multiple_of(PREFETCH_BATCH) {
-            exact.state.prefetch_for(transactions[place..].iter().take(PREFETCH_BATCH));
+        if place == prepared {
+            prepared += exact.state.prepare(&transactions[place..]);
         }
         verdicts.seq = Seq(first.0 + place as u64);
         let (outcome, mut detail) = execute_in_detail(transaction, &mut exact, &mut verdicts);

@@ -4,7 +4,9 @@ use indexmap::IndexMap;
 use itertools::Itertools;
 use keelhaul_clearing::{Asset, AssetId, Date, FeatureLevel, RuleId, Write};
 use keelhaul_rules::Module;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
+
+use crate::memory::Directory;
 
 /// The date, the feature level, the assets and the rules. Every shard holds all of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -12,8 +14,8 @@ pub struct Catalog {
     date: Date,
     date_limit: u16,
     feature_level: FeatureLevel,
+    assets: Directory<Asset>,
     /// Only the venue chooses these keys, so an unkeyed hash cannot be flooded.
-    assets: FxHashMap<AssetId, Asset>,
     rules: IndexMap<RuleId, Module, FxBuildHasher>,
     rules_digest: u64,
 }
@@ -44,7 +46,12 @@ impl Catalog {
     /// An asset's record, if it is listed.
     #[inline]
     pub fn asset(&self, asset: AssetId) -> Option<&Asset> {
-        self.assets.get(&asset)
+        self.assets.get(asset.0)
+    }
+
+    #[inline]
+    pub(crate) fn directory(&self) -> &Directory<Asset> {
+        &self.assets
     }
 
     /// A rule's module, if it is installed.
@@ -54,14 +61,12 @@ impl Catalog {
 
     /// Every asset, in order of id.
     pub fn assets(&self) -> impl Iterator<Item = (AssetId, &Asset)> {
-        let mut assets: Vec<_> = self.assets.iter().map(|(&asset, record)| (asset, record)).collect();
-        assets.sort_unstable_by_key(|&(asset, _)| asset);
-        assets.into_iter()
+        self.assets_from(AssetId(0))
     }
 
     /// The same, from an id on.
     pub fn assets_from(&self, first: AssetId) -> impl Iterator<Item = (AssetId, &Asset)> {
-        self.assets().skip_while(move |&(asset, _)| asset < first)
+        self.assets.iter_from(first.0).map(|(id, record)| (AssetId(id), record))
     }
 
     /// How many assets are listed.
@@ -71,7 +76,7 @@ impl Catalog {
 
     /// About how many bytes of memory so many assets take.
     pub fn memory_for(assets: u64) -> u64 {
-        assets * 250
+        assets * 180
     }
 
     /// Every rule, in order of id.
@@ -96,9 +101,11 @@ impl Catalog {
             Write::DateLimit(days) => self.date_limit = *days,
             Write::FeatureLevel(level) => self.feature_level = *level,
             Write::Asset { asset, record } => {
-                let before = self.assets.insert(*asset, Asset::clone(record));
-                self.rules_digest ^= before.map_or(0, |before| rule_digest(*asset, &before));
-                self.rules_digest ^= rule_digest(*asset, record);
+                let before = self.assets.insert(asset.0, Asset::clone(record));
+                if before.as_ref().is_none_or(|it| (it.rule, it.cost_max) != (record.rule, record.cost_max)) {
+                    self.rules_digest ^= before.map_or(0, |before| rule_digest(*asset, &before));
+                    self.rules_digest ^= rule_digest(*asset, record);
+                }
             }
             Write::Rule { rule, module } => drop(self.rules.insert(*rule, Module::clone(module))),
             Write::Balance { .. }

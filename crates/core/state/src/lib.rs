@@ -8,21 +8,21 @@
 mod catalog;
 mod coalescer;
 mod commitment;
-mod page_table;
+mod holder;
+mod memory;
+mod partition;
 mod prefetch;
 mod recording;
-mod rows;
 mod serial;
-mod slot;
-mod spill;
+mod shortcuts;
 mod state;
 
 pub use catalog::Catalog;
 pub use coalescer::WriteCoalescer;
 pub use commitment::{BalanceProof, Commitment, Hash, PartitionPath, genesis_root, state_root};
-pub use page_table::PREFETCH_BATCH;
-pub use prefetch::prefetch;
+pub use holder::Holder;
+pub use memory::prefetch;
+pub use prefetch::PREFETCH_BATCH;
 pub use recording::Recording;
 pub use serial::Serial;
-pub use slot::Holder;
 pub use state::State;

@@ -1,44 +1,52 @@
 //! One shard of the state, at one point in the sequence.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{fmt, ops::RangeInclusive};
 
+use itertools::{Either, Itertools};
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, PARTITIONS,
-    Reserved, Row, RowKey, RuleId, Shard, Table, Transaction, View, Write,
+    Reserved, Row, RowKey, RuleId, Shard, Table, View, Write,
 };
 use keelhaul_rules::Module;
 
 use crate::{
+    PREFETCH_BATCH,
     catalog::Catalog,
-    page_table::{PREFETCH_BATCH, PageTable},
-    prefetch::prefetch,
-    rows::Rows,
-    slot::{Holder, Slot},
+    holder::{Flag, Holder},
+    memory::{ShortBytes, Tree},
+    partition::{self, Partition, RUN_ACCOUNTS, RowName, place_of},
+    shortcuts::Shortcuts,
 };
 
 /// A shard's accounts and rows, and the catalog. To a transaction, accounts outside the shard do not exist.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct State {
     shard: Shard,
     catalog: Catalog,
-    accounts: PageTable,
-    /// An account can give 65,536 of them. In a list of its own, each change would have to move all the rest.
-    authorities: BTreeMap<(AccountId, BrokerId), Authority>,
-    rows: Rows,
+    /// Each is made when it is first written to.
+    partitions: Box<[Option<Box<Partition>>; PARTITIONS as usize]>,
+    /// A bit for each table that has ever had a row, so that asking a venue that does not use it costs one load.
+    used_tables: u32,
+    pub(crate) shortcuts: Shortcuts,
 }
 
 impl State {
     /// The state before the first transaction.
     pub fn genesis(shard: Shard) -> Self {
-        let mut state = Self {
-            shard,
-            catalog: Catalog::default(),
-            accounts: PageTable::default(),
-            authorities: BTreeMap::new(),
-            rows: Rows::default(),
-        };
+        let mut state = Self::empty(shard);
         state.apply(&Write::Accounts { first: AccountId::FEES, count: 1, record: Account::default() });
         state
+    }
+
+    fn empty(shard: Shard) -> Self {
+        let partitions = Box::new([const { None }; _]);
+        Self {
+            shard,
+            catalog: Catalog::default(),
+            partitions,
+            used_tables: 0,
+            shortcuts: Shortcuts::default(),
+        }
     }
 
     /// Which accounts it holds.
@@ -51,25 +59,39 @@ impl State {
         &self.catalog
     }
 
+    /// About how many bytes of memory so many accounts and balances take.
+    pub fn memory_for(accounts: u64, balances: u64) -> u64 {
+        accounts * 24 + balances * 14
+    }
+
+    /// How many bytes its accounts, balances, authorities and rows take.
+    pub fn used_bytes(&self) -> u64 {
+        self.partitions.iter().flatten().map(|partition| partition.arena().used_bytes() as u64).sum()
+    }
+
     /// Makes a change, as far as it concerns this shard.
     pub fn apply(&mut self, write: &Write) {
         let shard = self.shard;
-        let own =
-            move |first: AccountId, count| first.range(count).filter(move |&account| shard.contains(account));
         match *write {
             Write::Balance { account, asset, amount } if shard.contains(account) => {
-                self.accounts.opened(account).update(asset, |_| Some(amount.0));
+                self.update(account, asset, |_| Some(amount.0));
             }
-            Write::Credit { first, count, asset, amount } => own(first, count).for_each(|account| {
-                self.credit(account, asset, amount);
-            }),
+            Write::Credit { first, count, asset, amount } => {
+                for (first, count) in runs(shard, first, count) {
+                    (0..count).for_each(|nth| _ = self.credit(AccountId(first.0 + nth), asset, amount));
+                }
+            }
             Write::Accounts { first, count, record } => {
-                own(first, count).for_each(|account| self.accounts.allocate(account).record = Some(record));
+                runs(shard, first, count)
+                    .for_each(|(first, count)| self.partition_mut(first).set_records(first, count, record));
             }
             Write::Authority { account, broker, ref record } if shard.contains(account) => {
-                self.set_authority(account, broker, record.as_deref().copied());
+                self.partition_mut(account).set_authority(account, broker, record.as_deref().copied());
             }
-            Write::Row(ref row) if shard.contains(row.key.home()) => self.set_row(row),
+            Write::Row(ref row) if shard.contains(row.key.home()) => {
+                self.used_tables |= 1 << row.key.table as u32;
+                self.partition_mut(row.key.home()).set_row(row);
+            }
             // The catalog ignores what is left of the writes to accounts, which are those of other shards.
             _ => self.catalog.apply(write),
         }
@@ -77,82 +99,59 @@ impl State {
 
     /// Makes many changes, a batch at a time, so that their cache misses overlap.
     pub fn apply_all(&mut self, writes: impl IntoIterator<Item = Write>) {
-        let (mut writes, mut batch) = (writes.into_iter(), Vec::with_capacity(PREFETCH_BATCH));
+        const BATCH: usize = 2 * PREFETCH_BATCH;
+        let (mut writes, mut batch) = (writes.into_iter(), Vec::with_capacity(BATCH));
         loop {
-            batch.extend(writes.by_ref().take(PREFETCH_BATCH));
+            batch.extend(writes.by_ref().take(BATCH));
             if batch.is_empty() {
                 return;
             }
-            self.prefetch_balances(batch.iter().filter_map(|write| match *write {
-                Write::Balance { account, asset, .. } => Some((account, asset)),
-                _ => None,
-            }));
+            self.prepare_writes(&batch);
             batch.drain(..).for_each(|write| self.apply(&write));
         }
     }
 
-    /// Starts loading the balances that a batch of up to [`PREFETCH_BATCH`] transactions name.
-    pub fn prefetch_for<'a>(&self, transactions: impl IntoIterator<Item = &'a Transaction>) {
-        let mut balances = Vec::with_capacity(2 * PREFETCH_BATCH);
-        for movement in transactions.into_iter().flat_map(Transaction::movements) {
-            movement.accounts().for_each(|account| balances.push((account, movement.asset())));
-        }
-        self.prefetch_balances(balances.iter().copied());
-    }
-
-    /// Starts loading about [`PREFETCH_BATCH`] balances, with their accounts' records.
-    pub fn prefetch_balances(&self, balances: impl Iterator<Item = (AccountId, AssetId)> + Clone) {
-        self.accounts.prefetch_balances(balances);
-    }
-
-    /// Starts loading a batch of accounts that are about to be read whole.
-    pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId> + Clone) {
-        let slots = accounts.filter_map(|account| self.slot(account));
-        slots.clone().for_each(|slot| prefetch(slot));
-        slots.for_each(|slot| slot.spill().prefetch_size());
-    }
-
-    /// Starts loading the records of about [`PREFETCH_BATCH`] assets.
-    pub fn prefetch_assets(&self, assets: impl Iterator<Item = AssetId>) {
-        assets.filter_map(|asset| self.asset(asset)).for_each(|record| prefetch(record));
-    }
-
-    /// About how many bytes of memory so many accounts and balances take.
-    pub fn memory_for(accounts: u64, balances: u64) -> u64 {
-        accounts * 64 + balances * 10
-    }
-
-    /// Opens an account with balances, which must be above 0 and in order of asset.
+    /// Opens an account with balances.
+    ///
+    /// # Panics
+    /// If it has any already, or unless they are above 0 and in order of asset.
     pub fn load_account(&mut self, account: AccountId, record: Account, balances: &[(AssetId, Amount)]) {
-        self.apply(&Write::Accounts { first: account, count: 1, record });
-        balances.iter().for_each(|&(asset, amount)| self.apply(&Write::Balance { account, asset, amount }));
+        if self.shard.contains(account) {
+            self.partition_mut(account).load(account, record, balances);
+        }
     }
 
     /// Moves one partition into a state of its own, with an empty catalog, so that another thread can write to it.
     pub fn take_partition(&mut self, partition: u16) -> Self {
-        let mut taken = Self::genesis(Shard { index: partition, count: PARTITIONS });
-        taken.apply_all(self.partition_writes(partition));
-        self.clear(partition);
+        let mut taken = Self::empty(Shard { index: partition, count: PARTITIONS });
+        taken.partitions[usize::from(partition)] = self.partitions[usize::from(partition)].take();
+        (taken.used_tables, self.shortcuts) = (self.used_tables, Shortcuts::default());
         taken
     }
 
     /// Replaces the partitions of `other`'s shard with `other`'s. Its catalog is ignored.
-    pub fn adopt(&mut self, other: Self) {
-        for partition in other.shard.partitions() {
-            self.clear(partition);
-            self.apply_all(other.partition_writes(partition));
+    pub fn adopt(&mut self, mut other: Self) {
+        for partition in other.shard.partitions().map(usize::from) {
+            self.partitions[partition] = other.partitions[partition].take();
         }
-    }
-
-    fn clear(&mut self, partition: u16) {
-        self.accounts.clear(partition);
-        self.authorities.retain(|(account, _), _| account.partition() != partition);
-        self.rows.clear(partition);
+        (self.used_tables, self.shortcuts) = (self.used_tables | other.used_tables, Shortcuts::default());
     }
 
     /// An account, if it is open.
+    #[inline]
     pub fn holder(&self, account: AccountId) -> Option<Holder<'_>> {
-        self.slot(account).filter(|slot| slot.record.is_some()).map(Holder)
+        self.partition_of(account)?.accounts().get(place_of(account)).map(Holder)
+    }
+
+    /// An open account's record, and its balances above 0 in order of asset.
+    pub fn holdings(&self, account: AccountId) -> Option<(Account, Vec<(AssetId, Amount)>)> {
+        self.holder(account).map(|holder| (holder.record(), holder.balances().collect()))
+    }
+
+    /// The brokers that were given an account's authority, in order, each with its terms.
+    pub fn authorities(&self, account: AccountId) -> impl Iterator<Item = (BrokerId, Authority)> {
+        let given = self.given_by(account).into_iter().flat_map(|given| given.iter_from(BrokerId(0)));
+        given.map(|(broker, &authority)| (broker, authority))
     }
 
     /// A partition's open accounts in order, from an id on, which may be one of any partition.
@@ -161,9 +160,22 @@ impl State {
         partition: u16,
         from: AccountId,
     ) -> impl Iterator<Item = (AccountId, Holder<'_>)> {
-        let accounts =
-            self.accounts.open(partition..partition + 1).skip_while(move |&(account, _)| account < from);
-        accounts.map(|(account, slot)| (account, Holder(slot)))
+        let mut accounts =
+            self.partitions[usize::from(partition)].as_ref().map(|it| it.accounts_from(partition, from));
+        std::iter::from_fn(move || accounts.as_mut()?.next())
+    }
+
+    /// Every balance above 0, in order of account and then of asset.
+    pub fn balances(&self) -> impl Iterator<Item = (AccountId, AssetId, Amount)> {
+        let accounts = self.merged(|partition| self.partition_accounts(partition, AccountId(0)));
+        accounts.flat_map(|(account, holder)| {
+            holder.balances().map(move |(asset, amount)| (account, asset, amount))
+        })
+    }
+
+    /// An owner's rows of one table, in order from a key on.
+    pub fn rows_from(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &[u8])> {
+        self.rows_beside(first).into_iter().flat_map(move |rows| partition::rows_from(rows, first))
     }
 
     /// A partition's rows of one table at these [places](RowKey::place), in order.
@@ -173,37 +185,20 @@ impl State {
         table: Table,
         places: RangeInclusive<u128>,
     ) -> impl Iterator<Item = (RowKey, &[u8])> {
-        let rows = self.rows.map(table, partition).map(|map| map.range(places));
-        rows.into_iter().flatten().map(move |(&place, value)| (RowKey::at(table, place), &**value))
-    }
-
-    /// An open account's record, and its balances above 0 in order of asset.
-    pub fn holdings(&self, account: AccountId) -> Option<(Account, Vec<(AssetId, Amount)>)> {
-        let slot = self.slot(account)?;
-        Some((slot.record?, listed_balances(slot)))
-    }
-
-    /// The brokers that were given an account's authority, in order, each with its terms.
-    pub fn authorities(&self, account: AccountId) -> impl Iterator<Item = (BrokerId, Authority)> {
-        let given = self.authorities.range((account, BrokerId(0))..=(account, BrokerId(u16::MAX)));
-        given.map(|(&(_, broker), &authority)| (broker, authority))
-    }
-
-    /// Every balance above 0, in order of account and then of asset.
-    pub fn balances(&self) -> impl Iterator<Item = (AccountId, AssetId, Amount)> {
-        self.accounts.open(0..PARTITIONS).flat_map(|(account, slot)| {
-            listed_balances(slot).into_iter().map(move |(asset, amount)| (account, asset, amount))
-        })
-    }
-
-    /// An owner's rows of one table, in order from a key on.
-    pub fn rows_from(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &[u8])> {
-        self.rows.range(first..=first.last())
+        let keys = RowKey::at(table, *places.start())..=RowKey::at(table, *places.end());
+        let mut rows =
+            self.partitions[usize::from(partition)].as_ref().map(|it| it.rows_within(partition, keys));
+        std::iter::from_fn(move || rows.as_mut()?.next())
     }
 
     /// The rows from one key to another of the same table, in order.
     pub fn rows_between(&self, first: RowKey, last: RowKey) -> impl Iterator<Item = (RowKey, &[u8])> {
-        self.rows.merged(first, last)
+        if first.owner == last.owner {
+            return Either::Left(self.rows_from(first).take_while(move |&(key, _)| key <= last));
+        }
+        Either::Right(self.merged(move |partition| {
+            self.partition_rows(partition, first.table, first.place()..=last.place())
+        }))
     }
 
     /// What is reserved of an account's balances, in order of asset.
@@ -213,8 +208,8 @@ impl State {
 
     /// All that is reserved, in the order of [`Self::balances`].
     pub fn reserved(&self) -> impl Iterator<Item = (AccountId, AssetId, Amount)> {
-        let owners = self.accounts.open(0..PARTITIONS).filter(|(_, slot)| slot.row_tables != 0);
-        owners.flat_map(|(account, _)| self.reserved_of(account))
+        self.merged(|partition| self.partition_rows(partition, Table::Reserved, 0..=u128::MAX))
+            .map(Reserved::in_row)
     }
 
     /// Writes that rebuild the catalog from genesis.
@@ -236,86 +231,140 @@ impl State {
 
     /// Writes that rebuild a partition: its accounts, and then its rows. Each account's writes begin with its record.
     pub fn partition_writes(&self, partition: u16) -> impl Iterator<Item = Write> {
-        let accounts = self.accounts.open(partition..partition + 1).flat_map(|(account, slot)| {
-            let record = slot.record.map(|record| Write::Accounts { first: account, count: 1, record });
-            let brokers = slot.has_authorities.then(|| self.authorities(account)).into_iter().flatten();
+        let accounts = self.partition_accounts(partition, AccountId(0)).flat_map(|(account, holder)| {
+            let record = Write::Accounts { first: account, count: 1, record: holder.record() };
+            let brokers = holder.has_authorities().then(|| self.authorities(account)).into_iter().flatten();
             let authorities = brokers.map(move |(broker, record)| Write::Authority {
                 account,
                 broker,
                 record: Some(Box::new(record)),
             });
-            let balances = listed_balances(slot).into_iter();
-            let balances = balances.map(move |(asset, amount)| Write::Balance { account, asset, amount });
-            record.into_iter().chain(authorities).chain(balances)
+            let balances =
+                holder.balances().map(move |(asset, amount)| Write::Balance { account, asset, amount });
+            std::iter::once(record).chain(authorities).chain(balances)
         });
-        let rows = Table::ALL.iter().flat_map(move |&table| self.rows.all(table, partition));
+        let rows =
+            Table::ALL.iter().flat_map(move |&table| self.partition_rows(partition, table, 0..=u128::MAX));
         accounts.chain(rows.map(|(key, value)| Write::Row(Box::new(Row { key, value: value.into() }))))
     }
 
     /// Writes that rebuild all of it from genesis. Equal states give equal writes.
     pub fn writes(&self) -> impl Iterator<Item = Write> {
         self.catalog_writes()
-            .chain(self.shard.partitions().flat_map(|partition| self.partition_writes(partition)))
-    }
-
-    #[inline]
-    fn slot(&self, account: AccountId) -> Option<&Slot> {
-        self.accounts.slot(account)
+            .chain(self.used_partitions().flat_map(|partition| self.partition_writes(partition)))
     }
 
     /// Applies a leg if the payer holds enough, and returns the two balances as it left each.
     #[inline]
     pub fn transfer(&mut self, leg: Leg) -> Option<[Amount; 2]> {
-        let left =
-            self.accounts.opened(leg.from).update(leg.asset, |balance| balance.checked_sub(leg.amount.0))?;
+        let left = self.update(leg.from, leg.asset, move |balance| balance.checked_sub(leg.amount.0))?;
         Some([left, self.credit(leg.to, leg.asset, leg.amount)])
     }
 
     #[inline]
     fn credit(&mut self, account: AccountId, asset: AssetId, amount: Amount) -> Amount {
-        let credited = self.accounts.opened(account).update(asset, |balance| balance.checked_add(amount.0));
+        let credited = self.update(account, asset, move |balance| balance.checked_add(amount.0));
         credited.expect("no balance passes its asset's supply")
     }
 
-    fn set_authority(&mut self, account: AccountId, broker: BrokerId, record: Option<Authority>) {
-        match record {
-            Some(record) => self.authorities.insert((account, broker), record),
-            None => self.authorities.remove(&(account, broker)),
-        };
-        let has_authorities = record.is_some() || self.authorities(account).next().is_some();
-        self.accounts.opened(account).has_authorities = has_authorities;
+    /// Replaces a balance with what `change` makes of it, unless that is `None`. Returns the new balance.
+    #[inline]
+    fn update(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+        change: impl Fn(u64) -> Option<u64>,
+    ) -> Option<Amount> {
+        if let Some(held) = self.shortcuts.get_mut(account, asset)
+            && let amount @ 1.. = change(held.0)?
+        {
+            *held = Amount(amount);
+            return Some(*held);
+        }
+        self.search_and_update(account, asset, change)
+    }
+
+    #[inline(never)]
+    fn search_and_update(
+        &mut self,
+        account: AccountId,
+        asset: AssetId,
+        change: impl Fn(u64) -> Option<u64>,
+    ) -> Option<Amount> {
+        let (amount, has_moved) = self.partition_mut(account).update(account, asset, change)?;
+        if has_moved {
+            self.shortcuts.forget(account);
+        }
+        Some(amount)
+    }
+
+    #[inline]
+    pub(crate) fn partition_of(&self, account: AccountId) -> Option<&Partition> {
+        self.partitions[usize::from(account.partition())].as_deref()
+    }
+
+    #[inline]
+    fn partition_mut(&mut self, account: AccountId) -> &mut Partition {
+        #[cold]
+        fn empty() -> Box<Partition> {
+            Box::default()
+        }
+        self.partitions[usize::from(account.partition())].get_or_insert_with(empty)
+    }
+
+    fn used_partitions(&self) -> impl Iterator<Item = u16> {
+        self.shard.partitions().filter(|&partition| self.partitions[usize::from(partition)].is_some())
+    }
+
+    /// Merges a sorted list of each partition. The lists are boxed, as the merge keeps moving them.
+    fn merged<K: Ord, V, I: Iterator<Item = (K, V)>>(
+        &self,
+        list: impl Fn(u16) -> I,
+    ) -> impl Iterator<Item = (K, V)> {
+        self.used_partitions().map(list).map(Box::new).kmerge_by(|one, other| one.0 < other.0)
+    }
+
+    #[inline]
+    fn given_by(&self, account: AccountId) -> Option<&Tree<BrokerId, Authority>> {
+        self.partition_of(account)?.authorities().get(place_of(account))
+    }
+
+    #[inline]
+    pub(crate) fn uses(&self, table: Table) -> bool {
+        self.used_tables >> table as u32 & 1 != 0
+    }
+
+    /// The rows with a key's table and owner.
+    #[inline]
+    fn rows_beside(&self, key: RowKey) -> Option<&Tree<RowName, ShortBytes>> {
+        self.partition_of(key.home())?.rows(key.table)?.get(place_of(key.home()))
     }
 
     /// The search is kept out of the code of every leg, which in most venues never needs it.
     #[inline(never)]
     fn find_row(&self, key: RowKey) -> Option<&[u8]> {
-        match table_bit(key.table) {
-            Some(bit) if self.slot(key.home())?.row_tables & bit == 0 => None,
-            _ => self.rows.map(key.table, key.home().partition())?.get(&key.place()).map(|value| &**value),
-        }
-    }
-
-    fn set_row(&mut self, row @ Row { key, value }: &Row) {
-        self.rows.apply(row);
-        if let Some(bit) = table_bit(key.table) {
-            let has_rows =
-                !value.is_empty() || self.rows_from(RowKey::first(key.table, key.owner)).next().is_some();
-            let tables = &mut self.accounts.opened(key.home()).row_tables;
-            *tables = if has_rows { *tables | bit } else { *tables & !bit };
+        match Flag::rows(key.table) {
+            Some(flag) if !self.holder(key.home())?.0.has(flag) => None,
+            _ => self.rows_beside(key)?.get(key.into()).map(ShortBytes::as_slice),
         }
     }
 }
 
-/// A table's bit in [`Slot::row_tables`], if it has one.
-#[inline]
-fn table_bit(table: Table) -> Option<u8> {
-    1_u8.checked_shl(table as u32).filter(|_| table.is_by_account())
+/// The parts of a range of accounts that are in a shard, each within one partition: its first account, and how many.
+pub(crate) fn runs(shard: Shard, first: AccountId, count: u32) -> impl Iterator<Item = (AccountId, u32)> {
+    let (mut next, end) = (u64::from(first.0), (u64::from(first.0) + u64::from(count)).min(1 << u32::BITS));
+    let all = std::iter::from_fn(move || {
+        let start = next;
+        next = (start + 1).next_multiple_of(RUN_ACCOUNTS.into()).min(end);
+        (start < end).then(|| (AccountId(start as u32), (next - start) as u32))
+    });
+    all.filter(move |&(first, _)| shard.contains(first))
 }
 
-fn listed_balances(slot: &Slot) -> Vec<(AssetId, Amount)> {
-    let mut balances = Vec::new();
-    slot.list_balances(&mut balances);
-    balances
+impl fmt::Debug for State {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.writes()).finish()
+    }
 }
 
 impl View for State {
@@ -343,11 +392,11 @@ impl View for State {
 
     #[inline]
     fn account(&self, account: AccountId) -> Option<Account> {
-        self.slot(account)?.record
+        self.holder(account).map(Holder::record)
     }
 
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
-        self.authorities.get(&(account, broker)).copied()
+        self.given_by(account)?.get(broker).copied()
     }
 
     fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
@@ -356,7 +405,7 @@ impl View for State {
 
     #[inline]
     fn row(&self, key: RowKey) -> Option<&[u8]> {
-        if self.rows.is_used(key.table) { self.find_row(key) } else { None }
+        if self.uses(key.table) { self.find_row(key) } else { None }
     }
 
     fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])> {
@@ -365,7 +414,8 @@ impl View for State {
 
     #[inline]
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
-        self.slot(account).map_or(Amount(0), |slot| slot.balance(asset))
+        let searched = || self.holder(account).map_or(Amount(0), |holder| holder.balance(asset));
+        self.shortcuts.get(account, asset).copied().unwrap_or_else(searched)
     }
 
     #[inline]

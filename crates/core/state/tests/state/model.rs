@@ -206,6 +206,7 @@ impl Run {
             operation: Operation::Move(Movement::Trade { buyer, seller, asset, quantity, price: Price(1) }),
         });
         self.state.prefetch_for(&trades);
+        assert_eq!(self.state.prepare(&trades), trades.len());
         for leg in legs {
             let removes = self.random.random_bool(removals);
             let write = self.write(removes);

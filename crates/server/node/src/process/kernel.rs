@@ -15,7 +15,10 @@ pub fn tune_for(role: Role) {
     if matches!(role, Role::Gateway | Role::Sequencer | Role::Archive) {
         _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    if matches!(role, Role::Resolver | Role::Executor) {
+    if role == Role::Resolver {
+        keep_huge_pages_for_the_state();
+    }
+    if role == Role::Executor {
         _ = std::thread::Builder::new().name("huge-pages".into()).spawn(allow_huge_pages_while_growing);
     }
     if matches!(role, Role::Archive | Role::Gateway) {
@@ -27,8 +30,25 @@ pub fn tune_for(role: Role) {
     }
 }
 
-/// The state is large enough, and read randomly enough, to gain from huge pages. It comes quickly, when it is loaded or
-/// accounts are opened. What grows slowly is queues and caches, during traffic that would feel every stop.
+/// The state asks for huge pages itself, and has other threads touch them first. The allocator's would stop the thread
+/// that executes, so it is told to ask for no more, and what it has mapped already is exempted.
+#[expect(unsafe_code, reason = "the allocator's options have only a C interface, and advice has no safe one")]
+fn keep_huge_pages_for_the_state() {
+    /// The place of `mi_option_allow_thp` among mimalloc's options, for which the bindings have no name.
+    const ALLOW_HUGE_PAGES: libmimalloc_sys::mi_option_t = 43;
+    // SAFETY: it only must not race with another thread, and there is none yet.
+    unsafe { libmimalloc_sys::mi_option_set(ALLOW_HUGE_PAGES, 0) };
+    for mapping in std::fs::read_to_string("/proc/self/maps").unwrap_or_default().lines() {
+        let mut bounds = mapping.split(['-', ' ']).map(|bound| usize::from_str_radix(bound, 16));
+        if let (Some(Ok(start)), Some(Ok(end))) = (bounds.next(), bounds.next()) {
+            // SAFETY: this advice changes no contents.
+            unsafe { libc::madvise(start as *mut _, end - start, libc::MADV_NOHUGEPAGE) };
+        }
+    }
+}
+
+/// A shard and its hashes are large enough, and read randomly enough, to gain from huge pages. They come quickly, when they are
+/// loaded or accounts are opened. What grows slowly is queues and caches, during traffic that would feel every stop.
 fn allow_huge_pages_while_growing() {
     const PERIOD: Duration = Duration::from_millis(100);
     /// Nearly ten times what the close adds, and more than two huge pages.

@@ -1,0 +1,214 @@
+//! A slab allocator for one owner's small arrays.
+//!
+//! Each page holds *chunks* of one size class, behind a header, so freeing a chunk touches no other page. A page that
+//! empties can serve any class. Dropping the arena frees all its chunks without visiting them.
+
+use std::ptr::{null_mut, with_exposed_provenance_mut};
+
+use super::{
+    pages::{self, PAGE_BYTES},
+    prefetch,
+};
+
+/// The small ones fit 1 to 8 balances, and the large ones fill a page.
+const CLASS_BYTES: [usize; 21] =
+    [16, 24, 32, 40, 48, 64, 80, 96, 120, 144, 192, 248, 288, 336, 400, 504, 672, 808, 1016, 1352, 2032];
+const CHUNK_BYTES_MAX: usize = CLASS_BYTES[CLASS_BYTES.len() - 1];
+/// Every chunk is aligned to this.
+pub(super) const ALIGNMENT: usize = 8;
+
+/// The class of each size, counted in words.
+static CLASSES: [u8; CHUNK_BYTES_MAX / ALIGNMENT + 1] = {
+    let (mut classes, mut words, mut class) = ([0; _], 0, 0);
+    while words * ALIGNMENT <= CHUNK_BYTES_MAX {
+        class += (words * ALIGNMENT > CLASS_BYTES[class]) as usize;
+        classes[words] = class as u8;
+        words += 1;
+    }
+    classes
+};
+
+#[inline]
+fn class_of(bytes: usize) -> usize {
+    CLASSES[bytes.div_ceil(ALIGNMENT)].into()
+}
+
+/// The start of a page.
+struct Header {
+    /// The first free chunk, or null. Each begins with the address of the next.
+    free: *mut u8,
+    used: usize,
+    /// Its neighbours among the pages of its class that have room. The first page's `previous` means nothing.
+    next: *mut Header,
+    previous: *mut Header,
+}
+
+#[inline]
+fn header_of(chunk: *mut u8) -> *mut Header {
+    chunk.map_addr(|address| address & !(PAGE_BYTES - 1)).cast()
+}
+
+#[derive(Default)]
+pub(crate) struct Arena {
+    /// For each class, the first of the pages that have a free chunk, or null.
+    with_room: [*mut Header; CLASS_BYTES.len()],
+    pages: Vec<usize>,
+    empty_pages: Vec<usize>,
+}
+
+// SAFETY: it owns its pages as a `Vec` owns its buffer, and changes them only through `&mut self`.
+unsafe impl Send for Arena {}
+unsafe impl Sync for Arena {}
+
+impl Arena {
+    /// The bytes of the pages that hold anything.
+    pub fn used_bytes(&self) -> usize {
+        (self.pages.len() - self.empty_pages.len()) * PAGE_BYTES
+    }
+
+    /// A chunk of at least so many bytes, which are not initialized.
+    #[inline]
+    pub(super) fn allocate(&mut self, bytes: usize) -> *mut u8 {
+        let class = class_of(bytes);
+        if self.with_room[class].is_null() {
+            self.add_page(class);
+        }
+        // SAFETY: a page with room has a header, and a free chunk that links to the next.
+        unsafe {
+            let page = &mut *self.with_room[class];
+            let chunk = page.free;
+            (page.free, page.used) = (chunk.cast::<*mut u8>().read(), page.used + 1);
+            if page.free.is_null() {
+                self.with_room[class] = page.next;
+            }
+            chunk
+        }
+    }
+
+    /// Changes an array's size from `before` to `after` bytes, either of which may be 0, and returns where it then is.
+    /// `copy` is given that address, which may be the old one, while both are valid.
+    ///
+    /// # Safety
+    /// Unless `before` is 0, `chunk` is this arena's and of that size.
+    #[inline]
+    pub(super) unsafe fn resize(
+        &mut self,
+        chunk: *mut u8,
+        before: usize,
+        after: usize,
+        copy: impl FnOnce(*mut u8),
+    ) -> *mut u8 {
+        let mut new = std::ptr::dangling_mut::<u64>().cast();
+        if after > 0 {
+            new =
+                if before > 0 && class_of(before) == class_of(after) { chunk } else { self.allocate(after) };
+            copy(new);
+        }
+        if before > 0 && new != chunk {
+            // SAFETY: the caller's promise.
+            unsafe { self.free(chunk, before) };
+        }
+        new
+    }
+
+    /// Starts loading what [`Self::resize`] would touch, apart from the old chunk.
+    #[inline]
+    pub(super) fn prefetch_resize(&self, chunk: *mut u8, before: usize, after: usize) {
+        prefetch(header_of(chunk));
+        prefetch(self.with_room[class_of(before)]);
+        prefetch(self.with_room[class_of(after)]);
+    }
+
+    /// # Safety
+    /// `chunk` is this arena's and of that size, and is not used again.
+    #[inline]
+    pub(super) unsafe fn free(&mut self, chunk: *mut u8, bytes: usize) {
+        let (page, first) = (header_of(chunk), &mut self.with_room[class_of(bytes)]);
+        // SAFETY: the chunk's page has a header, and is in its class's list just if it has a free chunk.
+        unsafe {
+            let Header { free, used, next, previous } = page.read();
+            chunk.cast::<*mut u8>().write(free);
+            ((*page).free, (*page).used) = (chunk, used - 1);
+            if free.is_null() {
+                // Only the first page may stay when it is empty, which spares a lone chunk a new page each time.
+                if let Some(&Header { used: 0, next, .. }) = first.as_ref() {
+                    self.empty_pages.push(std::mem::replace(first, next).addr());
+                }
+                if let Some(first) = first.as_mut() {
+                    first.previous = page;
+                }
+                (*page).next = std::mem::replace(first, page);
+            } else if used == 1 && page != *first {
+                (*previous).next = next;
+                if let Some(next) = next.as_mut() {
+                    next.previous = previous;
+                }
+                self.empty_pages.push(page.addr());
+            }
+        }
+    }
+
+    #[cold]
+    fn add_page(&mut self, class: usize) {
+        let address = self.empty_pages.pop().unwrap_or_else(|| *self.pages.push_mut(pages::take()));
+        let (page, bytes, mut free) =
+            (with_exposed_provenance_mut::<u8>(address), CLASS_BYTES[class], null_mut());
+        // SAFETY: the page is this arena's and unused, and the header and the chunks lie within it.
+        unsafe {
+            for nth in 1..=(PAGE_BYTES - size_of::<Header>()) / bytes {
+                let chunk = page.add(PAGE_BYTES - nth * bytes);
+                chunk.cast::<*mut u8>().write(std::mem::replace(&mut free, chunk));
+            }
+            page.cast::<Header>().write(Header { free, used: 0, next: null_mut(), previous: null_mut() });
+        }
+        self.with_room[class] = page.cast();
+    }
+}
+
+impl Drop for Arena {
+    fn drop(&mut self) {
+        // SAFETY: no container outlives its arena.
+        unsafe { pages::give_back(&self.pages) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn pages_that_empty_one_after_another_serve_other_sizes() {
+        let mut arena = Arena::default();
+        let chunks = Vec::from_iter((0..10_000).map(|_| arena.allocate(16)));
+        chunks.into_iter().for_each(|chunk| unsafe { arena.free(chunk, 16) });
+        assert_eq!(arena.used_bytes(), PAGE_BYTES);
+    }
+
+    #[test]
+    fn chunks_never_overlap_and_emptied_pages_serve_other_sizes() {
+        let (mut arena, mut random) = (Arena::default(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+        let mut live: Vec<(&mut [u8], u8)> = Vec::new();
+        for most in [24, 100, 700, CHUNK_BYTES_MAX] {
+            for target in [2_000_000 / most, 0] {
+                while live.len() != target {
+                    if live.is_empty() || random.random_bool(if target > 0 { 0.7 } else { 0.3 }) {
+                        let (bytes, fill) = (random.random_range(1..=most), random.random());
+                        let chunk = arena.allocate(bytes);
+                        unsafe { chunk.write_bytes(fill, bytes) };
+                        live.push((unsafe { std::slice::from_raw_parts_mut(chunk, bytes) }, fill));
+                    } else {
+                        let (chunk, fill) = live.swap_remove(random.random_range(0..live.len()));
+                        assert!(chunk.iter().all(|&byte| byte == fill));
+                        unsafe {
+                            arena.free(with_exposed_provenance_mut(chunk.as_ptr().addr()), chunk.len())
+                        };
+                    }
+                }
+            }
+            assert!(arena.used_bytes() <= CLASS_BYTES.len() * PAGE_BYTES, "{}", arena.used_bytes());
+        }
+        assert!(arena.pages.len() * PAGE_BYTES < 2_000_000, "{}", arena.pages.len());
+    }
+}
