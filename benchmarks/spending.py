@@ -25,7 +25,7 @@ def thread_times(pids: dict[str, int]) -> Times:
 
 
 def micros(spent: Times, transactions: float) -> dict[str, object]:
-    """For one transaction: each role's time, that of each kind of thread which matters, and each role's busiest thread."""
+    """For one transaction: the time of each role, each kind of thread that matters, and each role's busiest thread."""
     roles: Counter[str] = Counter()
     threads: Counter[str] = Counter()
     busiest: Counter[str] = Counter()

@@ -63,6 +63,18 @@ class Calls(ClusterTest):
         until(lambda: client.stage(first) == "final")
         self.assertIn("sequencer", {node.role for node in client.status().nodes})
 
+    def test_an_account_is_read_in_pages_or_for_some_assets(self) -> None:
+        txs: list[tx.Transaction] = [{"op": "open_accounts", "first": 70, "count": 1, "broker": 1}]
+        for asset in 73, 71, 72:
+            txs.append({"op": "list_asset", "asset": asset, "symbol": f"C{asset}", "kind": "cash"})
+            txs.append({"op": "issue", "asset": asset, "first": 70, "count": 1, "amount": asset})
+        self.client(0).submit(txs)
+        client = self.client()
+        first = client.query([70], latest=True, limit=2)
+        last = client.query([70], after_asset=first.next[70], limit=2)
+        self.assertEqual((first.accounts[70], last.accounts[70], last.next), ({71: 71, 72: 72}, {73: 73}, {}))
+        self.assertEqual(client.query([70], assets=[72]).accounts, {70: {72: 72}})
+
     def test_every_builder_makes_a_well_formed_transaction(self) -> None:
         txs = [
             tx.trade(buyer=10, seller=11, asset=9, quantity=1, price=1),

@@ -114,10 +114,14 @@ class Asset:
 
 @dataclass(frozen=True)
 class Balances:
-    """Some accounts after exactly `seq` transactions. `balances[account, asset]` is one amount."""
+    """Some accounts after exactly `seq` transactions. `balances[account, asset]` is one amount.
+
+    For each account that a `limit` cut short, `next` has the `after_asset` to go on with.
+    """
 
     seq: int
     accounts: dict[int, dict[int, int]]
+    next: dict[int, int] = field(default_factory=dict)
 
     def __getitem__(self, place: tuple[int, int]) -> int:
         account, asset = place
@@ -219,7 +223,8 @@ def asset(body: dict[str, Any]) -> Asset:
 
 def balances(body: dict[str, Any]) -> Balances:
     accounts = {held["account"]: _by_asset(held["balances"]) for held in body["accounts"]}
-    return Balances(int(body["seq"]), accounts)
+    cuts = {held["account"]: held["next"] for held in body["accounts"] if "next" in held}
+    return Balances(int(body["seq"]), accounts, cuts)
 
 
 def status(body: dict[str, Any]) -> Status:

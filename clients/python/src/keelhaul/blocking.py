@@ -121,9 +121,18 @@ class Client(BaseClient):
         """Opens a stream where it left off, or at number `next`. Nobody else may write to it meanwhile."""
         return Stream(self, _run(self._inner.stream(name, next=next)))
 
-    def query(self, accounts: Iterable[int], *, latest: bool = False) -> Balances:
+    def query(
+        self,
+        accounts: Iterable[int],
+        *,
+        latest: bool = False,
+        assets: Iterable[int] | None = None,
+        after_asset: int | None = None,
+        limit: int | None = None,
+    ) -> Balances:
         """Balances that include all that this client has written, or with `latest` all that anybody has."""
-        return _run(self._inner.query(list(accounts), latest=latest))
+        only = None if assets is None else list(assets)
+        return _run(self._inner.query(list(accounts), latest=latest, assets=only, after_asset=after_asset, limit=limit))
 
     def log(self, first: int = 1, *, generation: str | None = None) -> Iterator[Entry]:
         """This broker's entries, from `first` to the end of the log."""

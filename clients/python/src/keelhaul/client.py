@@ -68,13 +68,29 @@ class AsyncClient(BaseClient):
         position = await self._read(f"/v1/streams/{quote(name, safe='')}")
         return AsyncStream(self._gateways, name, int(position["next"]), may_repeat=False)
 
-    async def query(self, accounts: Iterable[int], *, latest: bool = False) -> Balances:
+    async def query(
+        self,
+        accounts: Iterable[int],
+        *,
+        latest: bool = False,
+        assets: Iterable[int] | None = None,
+        after_asset: int | None = None,
+        limit: int | None = None,
+    ) -> Balances:
         """Balances that include all that this client has written or queried, which needs no majority.
 
-        With `latest`, they include all that anybody was acknowledged.
+        With `latest`, they include all that anybody was acknowledged. `assets` reads only those. `limit` bounds the
+        balances of each account, and the answer's `next` has the `after_asset` to go on with.
         """
-        since = {} if latest else {"min_seq": self.seen}
-        balances = answers.balances(await self._read("/v1/query", {"accounts": list(accounts), **since}))
+        query = {
+            "accounts": list(accounts),
+            "min_seq": None if latest else self.seen,
+            "assets": None if assets is None else list(assets),
+            "after_asset": after_asset,
+            "limit": limit,
+        }
+        given = {name: value for name, value in query.items() if value is not None}
+        balances = answers.balances(await self._read("/v1/query", given))
         self._gateways.note(balances.seq)
         return balances
 
