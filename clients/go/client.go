@@ -85,6 +85,7 @@ func New(options Options) (*Client, error) {
 		}
 		// A late request should not have to wait for a handshake with the second gateway.
 		conn.Connect()
+		all.batchers = append(all.batchers, &batcher{gateways: all, gateway: len(all.conns)})
 		all.conns = append(all.conns, conn)
 	}
 	return client, nil

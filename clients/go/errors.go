@@ -7,8 +7,10 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"keelhaul.example/keelhaul/pb"
 )
@@ -44,6 +46,8 @@ type Error struct {
 	fits int
 	// The request's contents alone are at fault.
 	final bool
+	// The gateway, or something in between, does not know the call.
+	isUnimplemented bool
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("keelhaul: %v: %s: %s", e.kind, e.Code, e.Message) }
@@ -59,6 +63,11 @@ func (e *Error) isFault() bool { return e.kind == ErrOutcomeUnknown || e.Code ==
 
 // isFinal reports whether a refusal holds for every copy of the request, and not only for the one that was refused.
 func (e *Error) isFinal() bool { return e.final || e.Code == "expired" || e.Code == "id_conflict" }
+
+// blamesCall reports whether a call of several requests was refused for its own form, which says nothing of any of them.
+func (e *Error) blamesCall() bool {
+	return e.isUnimplemented || e.Code == "malformed" || e.Code == "too_large" || e.Code == "not_found"
+}
 
 // A code that is not listed here promises nothing.
 var refusals = []string{
@@ -77,16 +86,28 @@ func unavailable(message string) *Error {
 // failureOf reads a failed call's trailers. Its gRPC status would not do: UNAVAILABLE may be a broken connection too.
 func failureOf(err error, trailer metadata.MD) *Error {
 	text := func(name string) string { return append(trailer.Get(name), "")[0] }
-	number := func(name string) int { parsed, _ := strconv.Atoi(text(name)); return parsed }
-	failure := unknown(status.Convert(err).Message())
-	if code := text("keelhaul-code"); slices.Contains(refusals, code) {
-		failure.kind, failure.Code, failure.fits = ErrRefused, code, number("keelhaul-fits")
-		failure.final = text("keelhaul-final") == "true"
-		failure.RetryAfter = time.Duration(number("keelhaul-retry-after-ms")) * time.Millisecond
+	number := func(name string) uint64 { parsed, _ := strconv.ParseUint(text(name), 10, 64); return parsed }
+	failure := failureFrom(&pb.Error{
+		Code:         text("keelhaul-code"),
+		Message:      status.Convert(err).Message(),
+		Fits:         proto.Uint32(uint32(number("keelhaul-fits"))),
+		Final:        proto.Bool(text("keelhaul-final") == "true"),
+		RetryAfterMs: proto.Uint32(uint32(number("keelhaul-retry-after-ms"))),
+		Generation:   proto.String(text(generationHeader)),
+		KeptThrough:  proto.Uint64(number("keelhaul-kept-through")),
+	})
+	failure.isUnimplemented = status.Code(err) == codes.Unimplemented
+	return failure
+}
+
+func failureFrom(told *pb.Error) *Error {
+	failure := unknown(told.GetMessage())
+	if slices.Contains(refusals, told.GetCode()) {
+		failure.kind, failure.Code, failure.fits, failure.final = ErrRefused, told.Code, int(told.GetFits()), told.GetFinal()
+		failure.RetryAfter = time.Duration(told.GetRetryAfterMs()) * time.Millisecond
 	}
 	if failure.Code == "recovered" {
-		failure.Generation = text(generationHeader)
-		failure.KeptThrough, _ = strconv.ParseUint(text("keelhaul-kept-through"), 10, 64)
+		failure.Generation, failure.KeptThrough = told.GetGeneration(), told.GetKeptThrough()
 	}
 	return failure
 }

@@ -18,7 +18,7 @@ import (
 
 const (
 	// A request is late after twice the usual wait, but within these bounds.
-	lateMin, lateMax = 25 * time.Millisecond, time.Second
+	lateMin, lateMax = 10 * time.Millisecond, time.Second
 	// The pause after a refusal, unless the venue asks for a longer one. It doubles.
 	pauseMin, pauseMax = 20 * time.Millisecond, 500 * time.Millisecond
 	// A gateway answers within 5 s, and its feed says something every second.
@@ -29,8 +29,9 @@ const (
 
 // gateways is all the gateways. A call begins at the one that answered last.
 type gateways struct {
-	conns   []*grpc.ClientConn
-	options Options
+	conns    []*grpc.ClientConn
+	batchers []*batcher
+	options  Options
 
 	mu              sync.Mutex
 	preferred       int
@@ -72,10 +73,17 @@ func (g *gateways) do(ctx context.Context, c *call) *Error {
 	deadline, _ := ctx.Deadline()
 	outcomes, sentAt := make(chan outcome, len(g.conns)), map[int]time.Time{}
 	place, wait, last := g.first(), backoff{gateways: len(g.conns)}, unknown("no gateway answered in time")
+	payment := asPayment(c, outcomes)
+	if payment != nil {
+		defer payment.isOver.Store(true)
+	}
+	alarm := time.NewTimer(lateMax)
+	defer alarm.Stop()
 	for isHopeless := false; ctx.Err() == nil; {
 		var due <-chan time.Time
 		if !isHopeless && len(sentAt) < len(g.conns) && wait.until.Before(deadline) {
-			due = time.After(max(time.Until(wait.until), time.Until(g.lateAt(c, sentAt))))
+			alarm.Reset(max(time.Until(wait.until), time.Until(g.lateAt(c, sentAt))))
+			due = alarm.C
 		} else if len(sentAt) == 0 {
 			break
 		}
@@ -88,8 +96,12 @@ func (g *gateways) do(ctx context.Context, c *call) *Error {
 			for !sentAt[place].IsZero() {
 				place = (place + 1) % len(g.conns)
 			}
-			gateway, reply := place, c.reply.ProtoReflect().New().Interface()
-			copies.Go(func() { outcomes <- outcome{gateway, reply, g.exchange(ctx, gateway, c, reply)} })
+			if payment != nil {
+				g.batchers[place].add(payment)
+			} else {
+				gateway, reply := place, c.reply.ProtoReflect().New().Interface()
+				copies.Go(func() { outcomes <- outcome{gateway, reply, g.exchange(ctx, gateway, c, reply)} })
+			}
 			sentAt[place], place = time.Now(), (place+1)%len(g.conns)
 			c.unrefused++
 		case got := <-outcomes:
@@ -172,6 +184,9 @@ func (g *gateways) first() int {
 
 // lateAt says when to send another copy, if those under way stay silent. Each wait is twice the one before.
 func (g *gateways) lateAt(c *call, sentAt map[int]time.Time) time.Time {
+	if len(sentAt) == 0 {
+		return time.Time{}
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	oldest, patience := time.Now(), lateMax

@@ -1,19 +1,42 @@
 """Lets the conformance suite work the client. crates/cli/tests/clients/driver.rs describes the commands."""
 
+import asyncio
 import sys
 import threading
 from collections.abc import Iterator
 
-from keelhaul import Client, OutcomeUnknown, PartlyApplied, Refused, tx
+from keelhaul import AsyncClient, Client, OutcomeUnknown, PartlyApplied, Refused, tx
 
 path, seconds, on_overload = sys.argv[1:]
 client = Client.from_cluster_file(path, broker=1, timeout=float(seconds), retry_refusals=on_overload == "wait")
 printing = threading.Lock()
 
 
+async def crowd(callers: int, each: int, giver: int, taker: int) -> str:
+    paid = malformed = 0
+
+    async def pay(amount: int) -> None:
+        nonlocal paid, malformed
+        for _ in range(each):
+            try:
+                [result] = await shared.submit([tx.transfer(giver, taker, asset=1, amount=amount)])
+                paid += result.amount == amount
+            except Refused as refusal:
+                malformed += refusal.code == "malformed"
+
+    async with AsyncClient.from_cluster_file(path, broker=1, timeout=float(seconds)) as shared:
+        await asyncio.gather(*map(pay, range(callers)))
+    return f"{paid} {malformed}"
+
+
 def obey(command: str, *words: str) -> Iterator[str]:
     if command == "balance":
         yield str(client.query([int(words[0])])[int(words[0]), 1])
+    elif command == "crowd":
+        counts = asyncio.run(crowd(*map(int, words)))
+        # The crowd had a client of its own, whose writes this one is to read.
+        client.query([], latest=True)
+        yield counts
     elif command == "statement":
         pages = list(client.statement(int(words[0])))
         yield f"{len(pages)} {sum(len(page.lines) for page in pages)} {pages[-1].closing[1]}"

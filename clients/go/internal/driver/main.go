@@ -10,6 +10,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelhaul.example/keelhaul"
@@ -61,6 +63,24 @@ func obey(client *keelhaul.Client, command string, words []string, say func(...a
 			return err
 		}
 		say(reply.Accounts[0].Balances[1])
+	case "crowd":
+		var callers sync.WaitGroup
+		var paid, malformed atomic.Uint64
+		for amount := range number(words[0]) {
+			txs := []*pb.Transaction{keelhaul.Transfer(uint32(number(words[2])), uint32(number(words[3])), 1, amount)}
+			callers.Go(func() {
+				for range number(words[1]) {
+					var failure *keelhaul.Error
+					if reply, err := client.Submit(ctx, keelhaul.Request{Txs: txs}); err == nil && reply.Results[0].Amount == amount {
+						paid.Add(1)
+					} else if errors.As(err, &failure) && failure.Code == "malformed" {
+						malformed.Add(1)
+					}
+				}
+			})
+		}
+		callers.Wait()
+		say(paid.Load(), malformed.Load())
 	case "statement":
 		pages, lines, closing := 0, 0, uint64(0)
 		for page, err := range client.Statement(ctx, &pb.StatementRequest{Account: uint32(number(words[0]))}) {

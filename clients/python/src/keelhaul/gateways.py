@@ -1,13 +1,14 @@
 """Getting one request answered, by whichever gateway can. clients/README.md gives the rules that it follows."""
 
 import asyncio
+import copy
 import json
 import math
 import random
 import ssl
 import time
-from collections.abc import AsyncGenerator, Sequence
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, Coroutine, Sequence
+from contextlib import aclosing
 from dataclasses import dataclass
 from typing import Any
 
@@ -15,10 +16,12 @@ import aiohttp
 
 from . import answers, errors
 from .answers import Result
+from .batches import Batcher, is_payment
 from .errors import LASTING, OVERLOAD, PASSING, Error, OutcomeUnknown, Refused
+from .inbox import Alarms, Inbox
 
 # All times are in seconds. A request is late after twice the usual wait, but within these bounds.
-LATE_MIN, LATE_MAX = 0.025, 1.0
+LATE_MIN, LATE_MAX = 0.01, 1.0
 # Copies of one request get their results together, so one that is this much later is at a gateway that has failed.
 SIBLING_PATIENCE = 0.025
 # The pause after a refusal, unless the venue asks for a longer one. It doubles.
@@ -28,6 +31,10 @@ COPY_TIMEOUT = aiohttp.ClientTimeout(total=6, connect=5)
 FEED_TIMEOUT = aiohttp.ClientTimeout(total=None, connect=2.5, sock_read=2.5)
 # A gateway reads no longer body. Every request that it would take fits, so no client can have had a longer one applied.
 BODY_BYTES_MAX = 32 << 20
+# To each gateway. A feed keeps one, and a call that finds none free waits.
+CONNECTIONS_MAX = 256
+# These refuse a call of several requests for its own form, which says nothing of any of them.
+BLAME_THE_CALL = ("malformed", "too_large", "not_found")
 # Every answer names the venue's generation in this header. In a request it names that of `from` or `min_seq`.
 GENERATION = "Keelhaul-Generation"
 
@@ -38,11 +45,10 @@ BROKEN = (aiohttp.ClientError, asyncio.TimeoutError, ValueError, KeyError, TypeE
 # A fork shares its parent's connections. If its garbage collector closed them, the parent would stop hearing from them.
 _open_sessions: set[aiohttp.ClientSession] = set()
 
-# Which gateway a copy went to, and its answer or its `Error`.
-Outcome = tuple[int, Any]
+_encode = json.JSONEncoder(default=dict, separators=(",", ":")).encode
 
 
-@dataclass
+@dataclass(slots=True)
 class Request:
     """A call, of which several copies may be sent.
 
@@ -59,19 +65,37 @@ class Request:
     # How many copies got the results of an earlier one. On a stream it matters whether that one was ours.
     replays: int = 0
     is_on_stream: bool = False
+    # Whether it may share a call with others.
+    is_payment: bool = False
     # The generation in which its position in the sequence was learnt.
     generation: str | None = None
 
     @classmethod
     def submission(cls, body: dict[str, Any], *, was_sent: bool) -> "Request":
-        encoded = json.dumps(body, default=dict).encode()
+        encoded = _encode(body).encode()
         request = cls("/v1/transactions", encoded, is_submission=True, is_quick=True, unrefused=int(was_sent))
         request.is_on_stream = "stream" in body
+        request.is_payment = not (was_sent or request.is_on_stream or body["legs"]) and is_payment(body["txs"])
         return request
 
     @property
     def in_doubt(self) -> bool:
         return self.is_submission and self.unrefused > 0
+
+
+class Connections:
+    """What belongs to one event loop."""
+
+    def __init__(self, session: aiohttp.ClientSession, gateways: int) -> None:
+        self.session, self.alarms = session, Alarms()
+        self.batchers = [Batcher[tuple[Request, Inbox]]() for _ in range(gateways)]
+        self.calls: set[asyncio.Task[None]] = set()
+
+    def start(self, call: Coroutine[Any, Any, None]) -> None:
+        """A call whose copies lose is left to finish, since cancelling it would close its connection."""
+        task = asyncio.create_task(call)
+        self.calls.add(task)
+        task.add_done_callback(self.calls.discard)
 
 
 class Backoff:
@@ -101,16 +125,24 @@ async def _failure(response: aiohttp.ClientResponse) -> Error:
     return errors.from_body(json.loads(await response.read())["error"], response.headers.get("Retry-After", "0"))
 
 
-async def _original(request: Request, answer: Any, outcomes: asyncio.Queue[Outcome | None], siblings: int) -> Any:
+def _share(reply: Any, number: int) -> Any:
+    """One request's answer or `Error`, from the reply to a call of several."""
+    try:
+        outcome = reply["answers"][number]
+        return outcome.get("reply") or errors.from_body(outcome["error"], "0")
+    except (LookupError, AttributeError, *BROKEN) as cause:
+        return errors.unknown(f"the answer cannot be read: {cause!r}")
+
+
+async def _original(request: Request, answer: Any, inbox: Inbox, alarms: Alarms, siblings: int) -> Any:
     """If an answer is a replay, gives that of the copy which was applied, should that be one of those under way."""
     request.replays = int(answer.get("replayed", False))
-    with suppress(asyncio.TimeoutError):
-        while siblings > 0 and answer.get("replayed"):
-            outcome = await asyncio.wait_for(outcomes.get(), SIBLING_PATIENCE)
-            siblings -= outcome is not None
-            if outcome and not isinstance(outcome[1], Error):
-                answer = outcome[1]
-                request.replays += answer.get("replayed", False)
+    for _ in range(siblings):
+        if not answer.get("replayed") or not (outcome := await inbox.next(alarms, time.monotonic() + SIBLING_PATIENCE)):
+            break
+        if not isinstance(outcome[1], Error):
+            answer = outcome[1]
+            request.replays += answer.get("replayed", False)
     return answer
 
 
@@ -127,8 +159,7 @@ class Gateways:
         self._headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
         self._tls = ssl.create_default_context(cadata=ca) if ca else None
         # Connections belong to one event loop, and a forked process has a loop of its own.
-        self._sessions: dict[asyncio.AbstractEventLoop, aiohttp.ClientSession] = {}
-        self._copies: set[asyncio.Task[None]] = set()
+        self._connections: dict[asyncio.AbstractEventLoop, Connections] = {}
         self._preferred = random.randrange(len(urls))
         self._usual_wait = self._overloaded_until = 0.0
         self.seen = 0
@@ -152,47 +183,48 @@ class Gateways:
 
         It raises the last failure, and leaves it to the caller to ask whether the request is in doubt.
         """
-        outcomes: asyncio.Queue[Outcome | None] = asyncio.Queue()
+        connections, inbox = self._connect(), Inbox()
         sent_at: dict[int, float] = {}
         place, backoff = self._preferred, Backoff(len(self._urls))
-        last: Error = errors.unknown("no gateway answered in time")
-        while (now := time.monotonic()) < deadline:
-            send_at = max(backoff.until, self._late_at(request, sent_at))
-            if send_at <= now:
-                while place in sent_at:
-                    place = (place + 1) % len(self._urls)
-                self._send_copy(place, request, outcomes)
-                sent_at[place], place = now, (place + 1) % len(self._urls)
-                continue
-            if send_at >= deadline and not sent_at:
-                break
-            alarm = asyncio.get_running_loop().call_later(min(send_at, deadline) - now, outcomes.put_nowait, None)
-            outcome = await outcomes.get()
-            alarm.cancel()
-            if outcome is None:
-                continue
-            gateway, answer = outcome
-            began = sent_at.pop(gateway)
-            if not isinstance(answer, Error):
+        last: Error | None = None
+        try:
+            while (now := time.monotonic()) < deadline:
+                send_at = max(backoff.until, self._late_at(request, sent_at)) if sent_at else backoff.until
+                if send_at <= now:
+                    while place in sent_at:
+                        place = (place + 1) % len(self._urls)
+                    self._send_copy(connections, place, request, inbox)
+                    sent_at[place], place = now, (place + 1) % len(self._urls)
+                    continue
+                if send_at >= deadline and not sent_at:
+                    break
+                outcome = await inbox.next(connections.alarms, min(send_at, deadline))
+                if outcome is None:
+                    continue
+                gateway, answer = outcome
+                began = sent_at.pop(gateway)
+                if not isinstance(answer, Error):
+                    self._preferred = gateway
+                    if request.is_submission:
+                        self._usual_wait += (time.monotonic() - began - self._usual_wait) / 8
+                    if request.is_on_stream:
+                        return await _original(request, answer, inbox, connections.alarms, len(sent_at))
+                    return answer
+                last = answer if backoff.until < math.inf else last
+                if isinstance(answer, OutcomeUnknown) or answer.code == "unavailable":
+                    backoff.after_fault(answer.retry_after)
+                    continue
                 self._preferred = gateway
-                if request.is_submission:
-                    self._usual_wait += (time.monotonic() - began - self._usual_wait) / 8
-                if request.is_on_stream:
-                    return await _original(request, answer, outcomes, len(sent_at))
-                return answer
-            last = answer if backoff.until < math.inf else last
-            if isinstance(answer, OutcomeUnknown) or answer.code == "unavailable":
-                backoff.after_fault(answer.retry_after)
-                continue
-            self._preferred = gateway
-            if answer.code in OVERLOAD and (self._retry_refusals or request.in_doubt):
-                backoff.pause(answer.retry_after)
-            elif request.in_doubt and isinstance(answer, Refused) and not answer.is_final and not answer.fits:
-                # Sending more is useless, but a copy that is still under way may bring results.
-                backoff.until = math.inf
-            else:
-                raise answer
-        raise last
+                if answer.code in OVERLOAD and (self._retry_refusals or request.in_doubt):
+                    backoff.pause(answer.retry_after)
+                elif request.in_doubt and isinstance(answer, Refused) and not answer.is_final and not answer.fits:
+                    # Sending more is useless, but a copy that is still under way may bring results.
+                    backoff.until = math.inf
+                else:
+                    raise answer
+        finally:
+            inbox.is_open = False
+        raise last or errors.unknown("no gateway answered in time")
 
     async def feed(self, first: int, generation: str | None) -> AsyncGenerator[list[Any], None]:
         """Batches of entries without end, from one gateway after another. It fails if all fail for the timeout."""
@@ -215,42 +247,67 @@ class Gateways:
             place += 1
 
     async def close(self) -> None:
-        loop = asyncio.get_running_loop()
-        copies = [copy for copy in list(self._copies) if copy.get_loop() is loop]
-        for copy in copies:
-            copy.cancel()
-        await asyncio.gather(*copies, return_exceptions=True)
-        if session := self._sessions.pop(loop, None):
-            _open_sessions.discard(session)
-            await session.close()
+        if connections := self._connections.pop(asyncio.get_running_loop(), None):
+            for call in connections.calls:
+                call.cancel()
+            await asyncio.gather(*connections.calls, return_exceptions=True)
+            _open_sessions.discard(connections.session)
+            await connections.session.close()
 
     def _late_at(self, request: Request, sent_at: dict[int, float]) -> float:
         """When to send another copy, if those under way stay silent. Each wait is twice the one before."""
-        if len(sent_at) in (0, len(self._urls)):
-            return math.inf if sent_at else 0.0
+        if len(sent_at) == len(self._urls):
+            return math.inf
         may_hedge = request.is_quick and time.monotonic() >= self._overloaded_until
         patience = min(max(2 * self._usual_wait, LATE_MIN), LATE_MAX) if may_hedge else LATE_MAX
         return min(sent_at.values()) + patience * ((1 << len(sent_at)) - 1)
 
-    def _session(self) -> aiohttp.ClientSession:
+    def _connect(self) -> Connections:
         loop = asyncio.get_running_loop()
-        if loop not in self._sessions:
-            connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0)
-            self._sessions[loop] = aiohttp.ClientSession(connector=connector, headers=self._headers)
-            _open_sessions.add(self._sessions[loop])
-        return self._sessions[loop]
+        if loop not in self._connections:
+            connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0, limit_per_host=CONNECTIONS_MAX)
+            session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+            self._connections[loop] = Connections(session, len(self._urls))
+            _open_sessions.add(session)
+        return self._connections[loop]
 
-    def _send_copy(self, place: int, request: Request, outcomes: asyncio.Queue[Outcome | None]) -> None:
-        """A copy that loses is left to finish, since cancelling it would close its connection."""
-        session = self._session()
-
-        async def send() -> None:
-            outcomes.put_nowait((place, await self._exchange(session, self._urls[place], request)))
-
+    def _send_copy(self, connections: Connections, place: int, request: Request, inbox: Inbox) -> None:
         request.unrefused += 1
-        copy = asyncio.create_task(send())
-        self._copies.add(copy)
-        copy.add_done_callback(self._copies.discard)
+        if connections.session not in _open_sessions:
+            connections = self._connect()
+        if not request.is_payment:
+            connections.start(self._send_alone(connections.session, place, request, inbox))
+        elif connections.batchers[place].add((request, inbox)):
+            connections.start(self._send_batches(connections, place))
+
+    async def _send_alone(self, session: aiohttp.ClientSession, place: int, request: Request, inbox: Inbox) -> None:
+        self._deliver(place, request, inbox, await self._exchange(session, self._urls[place], request))
+
+    async def _send_batches(self, connections: Connections, place: int) -> None:
+        for gathered in connections.batchers[place].batches():
+            batch = [(request, inbox) for request, inbox in gathered if inbox.is_open]
+            if len(batch) == 1:
+                await self._send_alone(connections.session, place, *batch[0])
+            elif batch:
+                await self._send_together(connections, place, batch)
+
+    async def _send_together(self, connections: Connections, place: int, batch: list[tuple[Request, Inbox]]) -> None:
+        body = b'{"requests":[%b]}' % b",".join([request.body or b"" for request, _ in batch])
+        reply = await self._exchange(connections.session, self._urls[place], Request("/v1/submissions", body))
+        for number, (request, inbox) in enumerate(batch):
+            if not isinstance(reply, Error):
+                self._deliver(place, request, inbox, _share(reply, number))
+            elif reply.code in BLAME_THE_CALL:
+                connections.start(self._send_alone(connections.session, place, request, inbox))
+            else:
+                self._deliver(place, request, inbox, copy.copy(reply))
+
+    def _deliver(self, place: int, request: Request, inbox: Inbox, answer: Any) -> None:
+        if isinstance(answer, Refused):
+            request.unrefused -= 1
+            if answer.code in OVERLOAD:
+                self._overloaded_until = time.monotonic() + answer.retry_after + LATE_MAX
+        inbox.put(place, answer)
 
     async def _exchange(self, session: aiohttp.ClientSession, url: str, request: Request) -> Any:
         """Sends a request once, and returns the answer or the `Error`."""
@@ -270,10 +327,6 @@ class Gateways:
             answer = Refused("unavailable", f"cannot connect to {url}: {cause}")
         except BROKEN as cause:
             answer = errors.unknown(f"{url} did not answer: {cause!r}")
-        if isinstance(answer, Refused):
-            request.unrefused -= 1
-            if answer.code in OVERLOAD:
-                self._overloaded_until = time.monotonic() + answer.retry_after + LATE_MAX
         return answer
 
     def _note_generation(self, response: aiohttp.ClientResponse) -> None:
@@ -286,7 +339,7 @@ class Gateways:
     ) -> AsyncGenerator[tuple[list[Any], int, bool], None]:
         """One gateway's feed, until it fails: any entries, where to go on from, and whether that is the end."""
         try:
-            async with self._session().get(
+            async with self._connect().session.get(
                 f"{url}/v1/feed?from={first:d}", headers=_naming(generation), timeout=FEED_TIMEOUT
             ) as response:
                 self._note_generation(response)

@@ -1,7 +1,7 @@
 """Requests with ids, which are applied at most once however often, and from wherever, they are sent."""
 
 import hashlib
-import secrets
+import os
 import time
 from uuid import UUID
 
@@ -14,13 +14,14 @@ from .tx import Transaction
 
 def new_id() -> str:
     """A UUID of version 7. It holds the time, and the venue takes it for a minute, so make it just before sending."""
-    return _version_7((time.time_ns() // 1_000_000).to_bytes(6, "big"), secrets.token_bytes(10))
+    return _version_7((time.time_ns() // 1_000_000).to_bytes(6, "big"), os.urandom(10))
 
 
 def _version_7(moment: bytes, noise: bytes) -> str:
     octets = bytearray(moment + noise[:10])
     octets[6], octets[8] = 0x70 | octets[6] & 0x0F, 0x80 | octets[8] & 0x3F
-    return str(UUID(bytes=bytes(octets)))
+    text = octets.hex()
+    return f"{text[:8]}-{text[8:12]}-{text[12:16]}-{text[16:20]}-{text[20:]}"
 
 
 def _piece_id(id: str, offset: int) -> str:

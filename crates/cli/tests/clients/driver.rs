@@ -7,6 +7,7 @@
 //! | command | answers |
 //! |---|---|
 //! | `submit ID FROM TO AMOUNT...`, where `-` lets the client make the id; `resend` likewise | `ok SEQ...`, `replayed SEQ...`, `unknown ID`, `partly CODE COUNT` |
+//! | `crowd CALLERS EACH FROM TO`: caller N, from 0, pays N at once with the others, and EACH times | how many payments got their own amount, and how many `malformed` |
 //! | `try - FROM TO AMOUNT...`, a dry run | each status and its reason |
 //! | `balance ACCOUNT` | the amount |
 //! | `statement ACCOUNT` | the number of pages, the number of lines, and the closing balance |

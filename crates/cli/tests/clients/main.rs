@@ -1,5 +1,6 @@
 //! The conformance suite: what every client must do, shown for each language against clusters of real processes.
 
+mod crowds;
 mod driver;
 mod outages;
 #[path = "../common/programs.rs"]

@@ -25,6 +25,8 @@ use tonic::{Status, client::GrpcService, transport::Endpoint};
 use crate::venue::TIMEOUT;
 
 const SUBMIT: &str = "/keelhaul.v1.Keelhaul/Submit";
+/// The calls that carry several requests.
+const SHARED: [&str; 2] = ["/v1/submissions", "/keelhaul.v1.Keelhaul/SubmitEach"];
 /// Before each gRPC message come a flag and its length.
 const FRAME_HEAD_BYTES: usize = 5;
 
@@ -61,7 +63,7 @@ impl Relay {
                 return StatusCode::BAD_REQUEST.into_response();
             };
             let call = Call { gateway, head, body };
-            if !["/v1/transactions", SUBMIT].contains(&call.head.uri.path()) {
+            if ![["/v1/transactions", SUBMIT], SHARED].as_flattened().contains(&call.head.uri.path()) {
                 return call.deliver().await;
             }
             let (answer, answered) = oneshot::channel();
@@ -179,6 +181,10 @@ impl Call {
 }
 
 impl HeldCopy {
+    pub fn is_shared(&self) -> bool {
+        SHARED.contains(&self.call.head.uri.path())
+    }
+
     pub async fn pass(self) {
         _ = self.answer.send(self.call.deliver().await);
     }

@@ -53,6 +53,24 @@ async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(
                 }
             }
         }
+        ["crowd", callers, each, from, to] => {
+            let (mut running, each) = (JoinSet::new(), each.parse::<u64>().unwrap());
+            for amount in 0..callers.parse::<u64>().unwrap() {
+                let (client, payment) = (client.clone(), transfer(from, to, &amount.to_string()));
+                running.spawn(async move {
+                    let (mut paid, mut malformed) = (0, 0);
+                    for _ in 0..each {
+                        match client.submit([&payment].into_iter().collect()).await {
+                            Ok(results) => paid += u64::from(results[0].1.amount.0 == amount),
+                            Err(failure) => malformed += u64::from(failure.code.name() == "malformed"),
+                        }
+                    }
+                    (paid, malformed)
+                });
+            }
+            let (paid, malformed): (Vec<u64>, Vec<u64>) = running.join_all().await.into_iter().unzip();
+            say(format!("{} {}", paid.iter().sum::<u64>(), malformed.iter().sum::<u64>()));
+        }
         ["generation"] => say(client.generation().unwrap()),
         ["renew", generation] => say(client.renew_key(generation).await?.key.unwrap()),
         ["feed", from, ..] => {

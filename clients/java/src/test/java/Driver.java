@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import keelhaul.Client;
 import keelhaul.KeelhaulException;
 import keelhaul.Options;
@@ -41,9 +43,29 @@ public class Driver {
         System.exit(0);
     }
 
+    static String crowd(Client client, int[] numbers) throws InterruptedException {
+        LongAdder paid = new LongAdder(), malformed = new LongAdder();
+        var callers = IntStream.range(0, numbers[0]).mapToObj(amount -> new Thread(() -> {
+            for (int round = 0; round < numbers[1]; round++) {
+                try {
+                    var reply = client.submit(Request.of(Request.transfer(numbers[2], numbers[3], 1, amount)));
+                    paid.add(reply.getResults(0).getAmount() == amount ? 1 : 0);
+                } catch (KeelhaulException failure) {
+                    malformed.add(failure.code().equals("malformed") ? 1 : 0);
+                }
+            }
+        })).toList();
+        callers.forEach(Thread::start);
+        for (Thread caller : callers) {
+            caller.join();
+        }
+        return paid + " " + malformed;
+    }
+
     static void obey(Client client, String[] words, Consumer<Object> say) throws KeelhaulException, InterruptedException {
         switch (words[1]) {
             case "balance" -> say.accept(client.balances(Integer.valueOf(words[2])).getAccounts(0).getBalancesOrThrow(1));
+            case "crowd" -> say.accept(crowd(client, Arrays.stream(words).skip(2).mapToInt(Integer::parseInt).toArray()));
             case "statement" -> {
                 var pages = new ArrayList<Statement>();
                 client.statement(StatementRequest.newBuilder().setAccount(Integer.parseInt(words[2])).build(), pages::add);

@@ -1,6 +1,5 @@
 package keelhaul;
 
-import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import keelhaul.Gateways.Event;
 import keelhaul.v1.KeelhaulGrpc;
+import keelhaul.v1.SubmitReply;
 import keelhaul.v1.SubmitRequest;
 
 /** Gets one request answered, by whichever gateway can. clients/README.md gives the rules. Times are in nanoseconds. */
@@ -21,12 +21,12 @@ final class Call<Q, A> {
     /** A gateway reads no longer message. Every request that it would take fits, so no longer one was ever applied. */
     private static final int MESSAGE_BYTES_MAX = 8 << 20;
 
-    private record Copy(ClientCall<?, ?> call, long sentAt) {}
+    private record Copy(Runnable cancel, long sentAt) {}
 
     private final Gateways gateways;
     private final MethodDescriptor<Q, A> method;
     private final Q request;
-    private final boolean isSubmission;
+    private final boolean isSubmission, isPayment;
     private final BlockingQueue<Event<A>> events = new LinkedBlockingQueue<>();
     private final Map<Integer, Copy> underWay = new HashMap<>();
     /**
@@ -43,6 +43,7 @@ final class Call<Q, A> {
         this.method = method;
         this.request = request;
         isSubmission = request instanceof SubmitRequest submission && !submission.getDryRun();
+        isPayment = isSubmission && !wasSent && Batcher.takes((SubmitRequest) request);
         unrefused = wasSent ? 1 : 0;
     }
 
@@ -68,7 +69,7 @@ final class Call<Q, A> {
             failure = Failure.unknown("the thread was interrupted");
             return null;
         } finally {
-            underWay.values().forEach(copy -> copy.call().cancel("another copy was answered, or time ran out", null));
+            underWay.values().forEach(copy -> copy.cancel().run());
         }
     }
 
@@ -81,7 +82,7 @@ final class Call<Q, A> {
                     place = (place + 1) % gateways.count();
                 }
                 unrefused++;
-                underWay.put(place, new Copy(gateways.send(place, method, request, events::add), now));
+                underWay.put(place, new Copy(send(place), now));
                 place = (place + 1) % gateways.count();
                 continue;
             }
@@ -97,6 +98,16 @@ final class Call<Q, A> {
             }
         }
         return null;
+    }
+
+    /** Returns what cancels the copy. */
+    @SuppressWarnings("unchecked") // A payment's answer is a SubmitReply.
+    private Runnable send(int gateway) {
+        if (isPayment) {
+            return gateways.batchers.get(gateway).add((SubmitRequest) request, (Event<SubmitReply> it) -> events.add((Event<A>) it));
+        }
+        var call = gateways.send(gateway, method, request, events::add);
+        return () -> call.cancel("another copy was answered, or time ran out", null);
     }
 
     /** When to send another copy, if those under way stay silent. Each wait is twice the one before. */

@@ -21,12 +21,13 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import keelhaul.v1.RenewKeyRequest;
 
 /** A connection to each gateway, and what all calls learn of them together. Times are in nanoseconds. */
 final class Gateways {
     /** A request is late after twice the usual wait, but within these bounds. */
-    private static final long LATE_MIN = Duration.ofMillis(25).toNanos(), LATE_MAX = Duration.ofSeconds(1).toNanos();
+    private static final long LATE_MIN = Duration.ofMillis(10).toNanos(), LATE_MAX = Duration.ofSeconds(1).toNanos();
     /** A gateway answers within 5 s. */
     private static final long COPY_TIMEOUT_SECONDS = 6;
     /** A page of the log or of a statement is larger than gRPC takes by default. */
@@ -40,14 +41,17 @@ final class Gateways {
     final Options options;
     /** That of the last call that succeeded, or null. */
     volatile String generation;
+    final List<Batcher> batchers;
     private final List<ManagedChannel> channels;
     private final long origin = System.nanoTime();
-    private int preferred;
-    private long usualWait, overloadedUntil;
+    /** These only guide the choice of a gateway and a moment, so an update that is lost in a race does no harm. */
+    private volatile int preferred;
+    private volatile long usualWait, overloadedUntil;
 
     Gateways(Options options) {
         this.options = options;
         channels = options.gateways().stream().map(url -> dial(URI.create(url))).toList();
+        batchers = IntStream.range(0, channels.size()).mapToObj(gateway -> new Batcher(this, gateway)).toList();
         preferred = ThreadLocalRandom.current().nextInt(channels.size());
     }
 
@@ -156,16 +160,16 @@ final class Gateways {
     }
 
     /** The gateway that answered last. */
-    synchronized int preferred() {
+    int preferred() {
         return preferred;
     }
 
     /** How long a copy may be silent before another is sent. Second copies would only add to an overload. */
-    synchronized long patience(boolean isQuick) {
+    long patience(boolean isQuick) {
         return isQuick && now() >= overloadedUntil ? Math.min(Math.max(2 * usualWait, LATE_MIN), LATE_MAX) : LATE_MAX;
     }
 
-    synchronized void learn(Event<?> event, boolean isSubmission, long waited) {
+    void learn(Event<?> event, boolean isSubmission, long waited) {
         Failure failure = event.failure();
         if (failure == null && isSubmission) {
             usualWait += (waited - usualWait) / 8;

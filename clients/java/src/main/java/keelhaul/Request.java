@@ -19,6 +19,10 @@ import keelhaul.v1.Transfer;
  */
 public record Request(UUID id, List<Transaction> txs, boolean legs) {
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final int NOISE_BYTES = 10;
+    /** All threads share the source's lock, so each takes enough for several ids at a time. */
+    private static final ThreadLocal<ByteBuffer> NOISE =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocate(16 * NOISE_BYTES).limit(0));
 
     public Request {
         Objects.requireNonNull(id);
@@ -27,8 +31,12 @@ public record Request(UUID id, List<Transaction> txs, boolean legs) {
 
     /** A request with a new id. The venue takes an id for a minute, so make it just before sending. */
     public static Request of(List<Transaction> txs) {
-        byte[] noise = new byte[10];
-        RANDOM.nextBytes(noise);
+        ByteBuffer stock = NOISE.get();
+        if (!stock.hasRemaining()) {
+            RANDOM.nextBytes(stock.clear().array());
+        }
+        byte[] noise = new byte[NOISE_BYTES];
+        stock.get(noise);
         return new Request(version7(System.currentTimeMillis(), noise), txs, false);
     }
 
