@@ -177,8 +177,12 @@ def _legs(body: dict[str, Any]) -> tuple[Leg, ...] | None:
 
 
 def result(body: dict[str, Any], replayed: bool = False) -> Result:
-    outcome = int(body.get("seq", 0)), body["status"], int(body["amount"])
-    return Result(*outcome, legs=_legs(body), reason=body.get("reason"), replayed=replayed)
+    # The constructor of a frozen class takes twice as long.
+    made = object.__new__(Result)
+    fields = made.__dict__
+    fields["seq"], fields["status"], fields["amount"] = int(body.get("seq", 0)), body["status"], int(body["amount"])
+    fields["legs"], fields["reason"], fields["replayed"] = _legs(body), body.get("reason"), replayed
+    return made
 
 
 def results(reply: dict[str, Any]) -> list[Result]:

@@ -20,9 +20,10 @@ Copy = TypeVar("Copy")
 
 def is_payment(txs: Sequence[Transaction]) -> bool:
     """A request goes alone if it may be slow, and would hold the others up, or if it must not wait, as a freeze."""
-    if len(txs) > PAYMENT_TXS_MAX:
-        return False
-    return not [tx for tx in txs if not isinstance(tx, (dict, Mapping)) or tx.get("op") in GO_ALONE]
+    for tx in txs[:PAYMENT_TXS_MAX]:
+        if not isinstance(tx, (dict, Mapping)) or tx.get("op") in GO_ALONE:
+            return False
+    return len(txs) <= PAYMENT_TXS_MAX
 
 
 class Batcher(Generic[Copy]):

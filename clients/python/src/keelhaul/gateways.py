@@ -72,8 +72,9 @@ class Request:
 
     @classmethod
     def submission(cls, body: dict[str, Any], *, was_sent: bool) -> "Request":
-        encoded = _encode(body).encode()
-        request = cls("/v1/transactions", encoded, is_submission=True, is_quick=True, unrefused=int(was_sent))
+        request = cls("/v1/transactions", _encode(body).encode())
+        request.is_submission = request.is_quick = True
+        request.unrefused += was_sent
         request.is_on_stream = "stream" in body
         request.is_payment = not (was_sent or request.is_on_stream or body["legs"]) and is_payment(body["txs"])
         return request
@@ -189,7 +190,7 @@ class Gateways:
         last: Error | None = None
         try:
             while (now := time.monotonic()) < deadline:
-                send_at = max(backoff.until, self._late_at(request, sent_at)) if sent_at else backoff.until
+                send_at = max(backoff.until, self._late_at(request, sent_at, now)) if sent_at else backoff.until
                 if send_at <= now:
                     while place in sent_at:
                         place = (place + 1) % len(self._urls)
@@ -254,12 +255,15 @@ class Gateways:
             _open_sessions.discard(connections.session)
             await connections.session.close()
 
-    def _late_at(self, request: Request, sent_at: dict[int, float]) -> float:
+    def _late_at(self, request: Request, sent_at: dict[int, float], now: float) -> float:
         """When to send another copy, if those under way stay silent. Each wait is twice the one before."""
         if len(sent_at) == len(self._urls):
             return math.inf
-        may_hedge = request.is_quick and time.monotonic() >= self._overloaded_until
-        patience = min(max(2 * self._usual_wait, LATE_MIN), LATE_MAX) if may_hedge else LATE_MAX
+        patience = 2 * self._usual_wait
+        if not request.is_quick or now < self._overloaded_until or patience > LATE_MAX:
+            patience = LATE_MAX
+        elif patience < LATE_MIN:
+            patience = LATE_MIN
         return min(sent_at.values()) + patience * ((1 << len(sent_at)) - 1)
 
     def _connect(self) -> Connections:

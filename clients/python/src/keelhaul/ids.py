@@ -14,14 +14,12 @@ from .tx import Transaction
 
 def new_id() -> str:
     """A UUID of version 7. It holds the time, and the venue takes it for a minute, so make it just before sending."""
-    return _version_7((time.time_ns() // 1_000_000).to_bytes(6, "big"), os.urandom(10))
+    return _version_7("%012x" % (time.time_ns() // 1_000_000), os.urandom(10))
 
 
-def _version_7(moment: bytes, noise: bytes) -> str:
-    octets = bytearray(moment + noise[:10])
-    octets[6], octets[8] = 0x70 | octets[6] & 0x0F, 0x80 | octets[8] & 0x3F
-    text = octets.hex()
-    return f"{text[:8]}-{text[8:12]}-{text[12:16]}-{text[16:20]}-{text[20:]}"
+def _version_7(moment: str, noise: bytes) -> str:
+    text = noise.hex()
+    return f"{moment[:8]}-{moment[8:]}-7{text[1:4]}-{'89ab'[noise[2] >> 4 & 3]}{text[5:8]}-{text[8:20]}"
 
 
 def _piece_id(id: str, offset: int) -> str:
@@ -29,7 +27,7 @@ def _piece_id(id: str, offset: int) -> str:
     if offset == 0:
         return id
     whole = UUID(id).bytes
-    return _version_7(whole[:6], hashlib.sha256(whole + offset.to_bytes(4, "big")).digest())
+    return _version_7(whole[:6].hex(), hashlib.sha256(whole + offset.to_bytes(4, "big")).digest())
 
 
 async def submit(gateways: Gateways, id: str, txs: list[Transaction], legs: bool, *, was_sent: bool) -> list[Result]:
