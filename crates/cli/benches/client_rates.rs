@@ -31,7 +31,9 @@ async fn rate(client: &Driver, (callers, each): (u32, u32)) -> u32 {
 async fn main() {
     let (languages, venue) = (Language::all(), Venue::start(2, false));
     let amount = 1u64 << 50;
-    venue.submit(&[serde_json::json!({"op": "issue", "by": 0, "asset": 1, "first": 1, "count": 1, "amount": amount})]);
+    venue.submit(&[
+        serde_json::json!({"op": "issue", "by": 0, "asset": 1, "first": 1, "count": 1, "amount": amount}),
+    ]);
     println!("| callers | 32 | 512 | 2,000 |\n|---|---|---|---|");
     for &language in languages {
         let client = Driver::patient(language, &venue.manifest);
@@ -39,7 +41,8 @@ async fn main() {
         rate(&client, CROWDS[2]).await;
         print!("| {language:?} |");
         for crowd in CROWDS {
-            let mut rates = [rate(&client, crowd).await, rate(&client, crowd).await, rate(&client, crowd).await];
+            let mut rates =
+                [rate(&client, crowd).await, rate(&client, crowd).await, rate(&client, crowd).await];
             rates.sort_unstable();
             print!(" {} to {} |", rates[0], rates[2]);
         }

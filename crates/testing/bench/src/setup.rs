@@ -6,15 +6,14 @@
 use anyhow::Context;
 use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
-use keelhaul_clearing::{Packed, Seq, Status, Transaction};
+use keelhaul_clearing::{Operation, Packed, Packer, Seq, Status, Transaction};
 use keelhaul_client::{Client, Code, Stream};
 use keelhaul_manifest::Manifest;
 
 use crate::{PROGRESS_TIMEOUT, Source, as_venue, status};
 
-/// Even this many of the largest rules fit in one request.
-const REQUEST_TRANSACTIONS: usize = 80;
-/// One transaction can open 1,000 accounts, so this is already a million accounts' worth.
+/// A request is closed at this [`weight`].
+const REQUEST_WEIGHT: u32 = 16_000;
 const REQUESTS_IN_FLIGHT_MAX: usize = 12;
 
 /// What [`prepare`] found and did.
@@ -67,9 +66,27 @@ fn in_requests(
     mut transactions: impl Iterator<Item = Transaction>,
 ) -> impl Iterator<Item = Packed<Transaction>> {
     std::iter::from_fn(move || {
-        let request: Vec<_> = transactions.by_ref().take(REQUEST_TRANSACTIONS).collect();
-        (!request.is_empty()).then(|| request.iter().collect())
+        let (mut request, mut held) = (Packer::default(), 0);
+        while held < REQUEST_WEIGHT
+            && let Some(transaction) = transactions.next()
+        {
+            held += weight(&transaction);
+            request.push(&transaction);
+        }
+        (held > 0).then(|| request.take())
     })
+}
+
+/// In accounts that are written, and 16 more.
+fn weight(transaction: &Transaction) -> u32 {
+    match transaction.operation {
+        Operation::OpenAccounts { count, .. } | Operation::Issue { count, .. } => {
+            16 + count.min(REQUEST_WEIGHT)
+        }
+        // Even 80 of the largest rules fit in one request.
+        Operation::InstallRule { .. } => REQUEST_WEIGHT / 80,
+        _ => 16,
+    }
 }
 
 /// Returns how many were not `ok`.
