@@ -1,9 +1,9 @@
 //! Lists kept in their canonical encoding, so that nodes pass them on without decoding.
 
-use std::marker::PhantomData;
+use std::{cell::RefCell, marker::PhantomData};
 
-use bytes::{Buf, Bytes};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use bytes::{Buf, Bytes, BytesMut};
+use serde::{Deserialize, Deserializer, Serialize, de::{self, DeserializeOwned}};
 use smart_default::SmartDefault;
 
 use crate::Write;
@@ -12,13 +12,47 @@ const VARINT_BYTES_MAX: usize = 10;
 /// A buffer that one huge list made larger than this is cut down again.
 const KEPT_BYTES_MAX: usize = 1 << 20;
 
+/// Lists of up to so many bytes share a *slab*, which is freed with the last of them.
+const SHARED_BYTES_MAX: usize = 256;
+const SLAB_BYTES: usize = 4 << 10;
+
 /// Items in postcard, back to back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, SmartDefault)]
 #[serde(bound = "")]
 pub struct Packed<T> {
     count: u32,
+    #[serde(deserialize_with = "deserialize_shared")]
     bytes: Bytes,
     item: PhantomData<fn() -> T>,
+}
+
+/// A bundle has thousands of lists of one transaction, and an allocation for each would cost more than decoding it.
+fn deserialize_shared<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
+    struct Visitor;
+    thread_local!(static SLAB: RefCell<BytesMut> = RefCell::default());
+
+    impl de::Visitor<'_> for Visitor {
+        type Value = Bytes;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            formatter.write_str("bytes")
+        }
+
+        fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Bytes, E> {
+            if !(1..=SHARED_BYTES_MAX).contains(&bytes.len()) {
+                return Ok(Bytes::copy_from_slice(bytes));
+            }
+            SLAB.with_borrow_mut(|slab| {
+                if slab.capacity() < bytes.len() {
+                    *slab = BytesMut::with_capacity(SLAB_BYTES);
+                }
+                slab.extend_from_slice(bytes);
+                Ok(slab.split().freeze())
+            })
+        }
+    }
+
+    from.deserialize_byte_buf(Visitor)
 }
 
 impl<T> Packed<T> {
@@ -44,6 +78,12 @@ impl<T> Packed<T> {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.count == 0
+    }
+
+    /// Whether the encoding has these two bytes in a row. It needs no preparation, and so suits short lists.
+    pub fn contains_pair(&self, [first, second]: [u8; 2]) -> bool {
+        let pairs = self.bytes.iter().zip(self.bytes.get(1..).unwrap_or_default());
+        pairs.fold(false, |is_found, (&one, &next)| is_found | (one == first) & (next == second))
     }
 
     /// The encoding.
@@ -106,9 +146,14 @@ impl<T: Serialize> Packer<T> {
     /// Appends something that is encoded as an item is, such as a tuple of references to its parts.
     #[inline]
     pub fn push_alike(&mut self, item: &impl Serialize) {
-        postcard::serialize_with_flavor(item, Append(&mut self.bytes))
-            .expect("encoding into memory cannot fail");
+        Packer::encode_onto(&mut self.bytes, item);
         self.count += 1;
+    }
+
+    /// Appends an item to any buffer.
+    #[inline]
+    pub fn encode_onto(buffer: &mut Vec<u8>, item: &T) {
+        postcard::serialize_with_flavor(item, Append(buffer)).expect("encoding into memory cannot fail");
     }
 
     /// Appends a whole list without decoding it.

@@ -3,26 +3,28 @@
 
 use std::io;
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{Buf, BufMut};
+use keelhaul_clearing::Packer;
 use postcard::de_flavors::{Flavor, Slice};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Far above any message that a role sends. It bounds what one peer can make a node hold.
 pub const PAYLOAD_BYTES_MAX: usize = keelhaul_protocol::MESSAGE_BYTES_MAX;
 const HEADER_BYTES: usize = 8;
-/// A buffer that grew beyond this for one burst is given back once it is empty.
+/// A buffer that grew beyond this for one burst is cut down once it is empty.
 const KEPT_BYTES_MAX: usize = 2 << 20;
 
 /// A queue of frames, of which the first and the last may be partial.
 #[derive(Default)]
 pub struct Frames {
-    bytes: BytesMut,
-    grew_large: bool,
+    bytes: Vec<u8>,
+    /// How many of those are consumed.
+    start: usize,
 }
 
 impl Frames {
     pub fn bytes(&self) -> &[u8] {
-        &self.bytes
+        &self.bytes[self.start..]
     }
 
     pub fn extend(&mut self, bytes: &[u8]) {
@@ -31,10 +33,12 @@ impl Frames {
 
     /// Forgets the first `count` bytes.
     pub fn consume(&mut self, count: usize) {
-        self.grew_large |= self.bytes.len() > KEPT_BYTES_MAX;
-        self.bytes.advance(count);
-        if self.grew_large && self.bytes.is_empty() {
-            *self = Self::default();
+        self.start += count;
+        if self.start >= self.bytes().len() {
+            self.bytes.drain(..std::mem::take(&mut self.start));
+        }
+        if self.bytes.is_empty() {
+            self.bytes.shrink_to(KEPT_BYTES_MAX);
         }
     }
 
@@ -42,7 +46,7 @@ impl Frames {
     pub fn push(&mut self, value: &impl Serialize) -> Option<usize> {
         let start = self.bytes.len();
         self.bytes.put_bytes(0, HEADER_BYTES);
-        postcard::to_io(value, (&mut self.bytes).writer()).expect("encoding into memory cannot fail");
+        Packer::encode_onto(&mut self.bytes, value);
         let (mut header, payload) = self.bytes[start..].split_at_mut(HEADER_BYTES);
         if payload.len() > PAYLOAD_BYTES_MAX {
             tracing::error!(bytes = payload.len(), "dropped a message that is too large to send");
@@ -66,7 +70,7 @@ impl Frames {
         payload_bytes_max: usize,
         item_bytes_max: usize,
     ) -> io::Result<Option<postcard::Result<T>>> {
-        let Some((mut header, rest)) = self.bytes.split_at_checked(HEADER_BYTES) else { return Ok(None) };
+        let Some((mut header, rest)) = self.bytes().split_at_checked(HEADER_BYTES) else { return Ok(None) };
         let (length, checksum) = (header.get_u32_le() as usize, header.get_u32_le());
         if length > payload_bytes_max {
             return Err(invalid("a frame is too large"));

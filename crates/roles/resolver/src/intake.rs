@@ -47,21 +47,22 @@ struct Waiting {
     weight: usize,
     /// Once it is examined, who could have made each request.
     submitters: Vec<Submitter>,
-    /// And each request's transactions.
+    /// And its requests, as each job decoded them.
     decoded: Vec<Decoded>,
 }
 
 #[derive(Clone, Default)]
 struct Decoded {
     transactions: Vec<Transaction>,
-    demands: Demands,
+    /// How many of those each request has, and what it needs.
+    requests: Vec<(usize, Demands)>,
 }
 
 /// What a round of jobs admitted.
 #[derive(Default)]
 pub(crate) struct Taken {
     pub entries: Vec<NumberedEntry>,
-    /// The transactions of each of their requests that was given sequence numbers.
+    /// Their transactions that were given sequence numbers, in a few lists.
     pub transactions: Vec<Vec<Transaction>>,
 }
 
@@ -74,7 +75,7 @@ impl Intake {
     pub fn push(&mut self, entries: Vec<(LogIndex, LogEntry)>) {
         for (index, LogEntry { link, command }) in entries {
             let (weight, count) = (weight(&command), command.requests().len());
-            let (submitters, decoded) = (vec![Submitter::Nobody; count], vec![Decoded::default(); count]);
+            let (submitters, decoded) = (vec![Submitter::Nobody; count], Vec::new());
             self.weight += weight;
             self.received.push_back(Waiting { index, link, command, weight, submitters, decoded });
         }
@@ -105,14 +106,15 @@ impl Intake {
     ) -> Vec<Job<'a>> {
         let mut jobs = Vec::new();
         let examined = std::mem::take(&mut self.examined);
-        let (authorizer, unauthorized) = (&self.authorizer, &mut self.requests_unauthorized);
+        let (authorizer, unauthorized) = (&mut self.authorizer, &mut self.requests_unauthorized);
         let (fork, weight) = (&mut self.fork, examined.iter().map(|entry| entry.weight).sum());
         self.weight -= weight;
         let admit = move || {
             for Waiting { index, link, mut command, mut submitters, decoded, .. } in examined {
                 // A block may have brought the entry meanwhile.
                 if index == registry.position().index.next() {
-                    for (submitter, Decoded { demands, .. }) in submitters.iter_mut().zip(&decoded) {
+                    let requests = decoded.iter().flat_map(|part| &part.requests);
+for (submitter, (_, demands)) in submitters.iter_mut().zip(requests) {
                         *submitter = registry.within_level(*submitter, demands, *level);
                     }
                     *unauthorized += authorize(authorizer, &mut command, &submitters, registry);
@@ -135,15 +137,19 @@ impl Intake {
         for Waiting { command, weight, submitters, decoded, .. } in &mut self.examined {
             let (count, weight) = (submitters.len(), *weight);
             let length = (count * JOB_WEIGHT / weight).max(1);
-            let found = submitters.chunks_mut(length).zip(decoded.chunks_mut(length));
+            decoded.resize(count.div_ceil(length), Decoded::default());
+let found = submitters.chunks_mut(length).zip(decoded);
             for (requests, (submitters, decoded)) in command.requests().chunks(length).zip(found) {
                 jobs.push(Job::new(weight * requests.len() / count, move || {
-                    for ((request, submitter), decoded) in requests.iter().zip(submitters).zip(decoded) {
-                        decoded.transactions.reserve_exact(length_of(request));
+                    decoded.transactions.reserve_exact(requests.iter().map(length_of).sum());
+                    decoded.requests.reserve_exact(requests.len());
+                    for (request, submitter) in requests.iter().zip(submitters) {
+                        let (before, mut demands) = (decoded.transactions.len(), Demands::default());
                         *submitter = Submitter::of(request, |transaction| {
-                            decoded.demands.add(&transaction);
+                            demands.add(&transaction);
                             decoded.transactions.push(transaction);
                         });
+                        decoded.requests.push((decoded.transactions.len() - before, demands));
                     }
                 }));
             }
@@ -154,11 +160,23 @@ impl Intake {
 
 impl Taken {
     fn push(&mut self, entry: NumberedEntry, decoded: Vec<Decoded>, level: &mut FeatureLevel) {
-        let requests = decoded.into_iter().zip(entry.admitted.are_sequenced());
-        for (request, _) in requests.filter(|&(_, is_sequenced)| is_sequenced) {
-            *level = request.demands.raised.max(*level);
-            self.transactions.push(request.transactions);
+        let mut are_sequenced = entry.admitted.are_sequenced();
+        for Decoded { mut transactions, requests } in decoded {
+            let (mut read, mut kept) = (0, 0);
+            for ((length, demands), is_sequenced) in requests.into_iter().zip(&mut are_sequenced) {
+                if is_sequenced {
+                    *level = demands.raised.max(*level);
+                    if kept < read {
+                        (0..length).for_each(|place| transactions.swap(kept + place, read + place));
+                    }
+                    kept += length;
+                }
+                read += length;
+            }
+            transactions.truncate(kept);
+            self.transactions.push(transactions);
         }
+        drop(are_sequenced);
         self.entries.push(entry);
     }
 }

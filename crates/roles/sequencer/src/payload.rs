@@ -1,6 +1,7 @@
 //! An entry as the replicated log holds it: the two hashes of its link, and then its command.
 
 use bytes::Bytes;
+use keelhaul_clearing::Packer;
 use keelhaul_protocol::{
     Fatal,
     chain::{ChainHash, ChainKey, Link},
@@ -9,6 +10,8 @@ use keelhaul_protocol::{
 use keelhaul_replicated_log::Replica;
 
 const LINK_BYTES: usize = size_of::<Link>();
+/// What a request with an id takes, besides its transactions.
+const REQUEST_BYTES: usize = 58;
 
 /// The bytes of an entry that has its link already, as one has that is taken from a block.
 pub fn encode(link: Link, command: &Command) -> Bytes {
@@ -26,8 +29,10 @@ pub(crate) fn encode_next(
 }
 
 fn encode_with(command: &Command, link_of: impl FnOnce(&[u8]) -> Link) -> (Link, Bytes) {
-    let mut bytes =
-        postcard::to_extend(command, vec![0; LINK_BYTES]).expect("encoding into memory cannot fail");
+    let sizes = command.requests().iter().map(|request| REQUEST_BYTES + request.transaction_bytes());
+    let mut bytes = Vec::with_capacity(2 * LINK_BYTES + sizes.sum::<usize>());
+    bytes.resize(LINK_BYTES, 0);
+    Packer::encode_onto(&mut bytes, command);
     let link = link_of(&bytes[LINK_BYTES..]);
     bytes[..LINK_BYTES].copy_from_slice([link.previous.0, link.hash.0].as_flattened());
     (link, bytes.into())
