@@ -1,9 +1,10 @@
 //! What it costs to remember the ids of the close: 80,000 requests a second from 200 brokers, for 150 s.
 //!
-//!     cargo run --release -p id-tables -- sorted-pages|hash-buckets|one-hash-table [scattered]
+//!     cargo run --release -p id-tables -- sorted-pages|hash-buckets|one-hash-table [scattered|national]
 //!
 //! `sorted-pages` is the real registry, so its time includes the rest of the fold. With `scattered`, one broker chooses
-//! ids from all over the time in which they are taken. A copy is taken every 4 s and held until the next, as an archive
+//! ids from all over the time in which they are taken. `national` is 3,000 uneven brokers, at 200,000 a second or at the rate that follows it.
+//! A copy is taken every 4 s and held until the next, as an archive
 //! does for a checkpoint. Times are the thread's processor time, so that a busy machine matters little.
 
 use std::{
@@ -33,6 +34,7 @@ const PERIOD_MS: u64 = 4_096;
 type Key = (BrokerId, RequestId);
 
 trait Table: Clone + Default {
+    fn begin(&mut self) {}
     fn admit(&mut self, command: &Command);
 }
 
@@ -46,6 +48,10 @@ fn contents(command: &Command) -> (u64, impl Iterator<Item = Key>) {
 }
 
 impl Table for Registry {
+    fn begin(&mut self) {
+        self.switch_formats();
+    }
+
     fn admit(&mut self, command: &Command) {
         Registry::admit(self, self.position().index.next(), Default::default(), command).unwrap();
     }
@@ -89,22 +95,24 @@ fn timed(work: impl FnOnce()) -> Duration {
     now() - began
 }
 
-fn measure<T: Table>(is_scattered: bool) {
+fn measure<T: Table>(traffic: &str, ids_per_ms: usize) {
     let (mut table, mut copy, mut rng) = (T::default(), T::default(), rand::rng());
     let channel =
         Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
     let (mut total, mut longest, mut longest_copy) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
+    table.begin();
     for number in 0..RUN_MS {
         let now = START_MS + number;
         let request = |_| {
-            let (broker, age) = match is_scattered {
-                true => (1, rng.random_range(0..60_000)),
-                false => (rng.random_range(1..=200), rng.random_range(0..10)),
+            let (broker, age) = match traffic {
+                "scattered" => (1, rng.random_range(0..60_000)),
+                "national" => (3_000_f64.powf(rng.random()) as u16, rng.random_range(0..10)),
+                _ => (rng.random_range(1..=200), rng.random_range(0..10)),
             };
             let reference = Some(Reference::Id(BrokerId(broker), RequestId::new(now - age, rng.random())));
             Request::Submit { reference, transactions: Packed::from_parts(1, Default::default()), recall: None }
         };
-        let requests = (0..IDS_PER_MS).map(request).collect();
+        let requests = (0..ids_per_ms).map(request).collect();
         let bundle = Bundle { requests, time: Timestamp(now), ..Bundle::new(channel, number, []) };
         let command = Command::Bundle(bundle);
         let time = timed(|| table.admit(&command));
@@ -116,16 +124,17 @@ fn measure<T: Table>(is_scattered: bool) {
     drop(copy);
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let peak = status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default();
-    let each = total / (RUN_MS as u32 * IDS_PER_MS as u32);
+    let each = total / (RUN_MS as u32 * ids_per_ms as u32);
     println!("{each:?} an id; longest bundle {longest:.1?}; longest copy {longest_copy:.1?}; {peak}");
 }
 
 fn main() {
-    let is_scattered = std::env::args().nth(2).is_some();
+    let traffic = std::env::args().nth(2).unwrap_or_default();
+    let ids_per_ms = std::env::args().nth(3).map_or(IDS_PER_MS, |rate| rate.parse::<usize>().unwrap() / 1_000);
     match std::env::args().nth(1).as_deref() {
-        Some("sorted-pages") => measure::<Registry>(is_scattered),
-        Some("hash-buckets") => measure::<HashBuckets>(is_scattered),
-        Some("one-hash-table") => measure::<OneHashTable>(is_scattered),
+        Some("sorted-pages") => measure::<Registry>(&traffic, ids_per_ms),
+        Some("hash-buckets") => measure::<HashBuckets>(&traffic, ids_per_ms),
+        Some("one-hash-table") => measure::<OneHashTable>(&traffic, ids_per_ms),
         _ => eprintln!("say sorted-pages, hash-buckets or one-hash-table"),
     }
 }

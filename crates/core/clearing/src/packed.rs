@@ -3,7 +3,10 @@
 use std::{cell::RefCell, marker::PhantomData};
 
 use bytes::{Buf, Bytes, BytesMut};
-use serde::{Deserialize, Deserializer, Serialize, de::{self, DeserializeOwned}};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{self, DeserializeOwned},
+};
 use smart_default::SmartDefault;
 
 use crate::Write;

@@ -113,7 +113,7 @@ pub fn initial_venue_keys(initial_keys: &Keyring) -> Vec<Hash> {
 }
 
 /// Shows that a request came with an API key. It is a secret, and must not reach a node's log.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, derive_more::Debug)]
+#[derive(Clone, Copy, PartialEq, Eq, std::hash::Hash, Serialize, Deserialize, derive_more::Debug)]
 pub struct KeyProof(#[debug(skip)] Hash);
 
 impl KeyProof {

@@ -10,6 +10,8 @@ use keelhaul_protocol::{
     log::StreamId,
 };
 
+use rustc_hash::FxHashSet;
+
 use crate::{Registry, StreamKey};
 
 impl Registry {
@@ -17,7 +19,8 @@ impl Registry {
     pub fn stream_lengths(&self, reader: BrokerId, first_by: BrokerId) -> Vec<u64> {
         let owners = BTreeSet::from([reader, if reader == BrokerId::VENUE { first_by } else { reader }]);
         let streams = owners.into_iter().flat_map(|owner| self.streams.kept.range(StreamKey::all_of(owner)));
-        BTreeSet::from_iter(streams.map(|(_, kept)| kept.next - 1)).into_iter().collect()
+        let lengths = FxHashSet::from_iter(streams.map(|(_, kept)| kept.next - 1));
+        BTreeSet::from_iter(lengths).into_iter().collect()
     }
 
     /// The streams that have applied any of these files. A broker learns of the venue's only that they have, and only if

@@ -5,6 +5,8 @@
 //! again before it gives out sequence numbers. What it finds depends only on the log and on the keys that the cluster
 //! began with, so every resolver finds the same. Blocks hold the outcome, and whoever reads those checks nothing.
 
+use std::cell::RefCell;
+
 use keelhaul_clearing::{BrokerId, Demands, FeatureLevel, Packed, Transaction};
 use keelhaul_protocol::{
     Hash, Timestamp,
@@ -13,7 +15,9 @@ use keelhaul_protocol::{
     log::{Bundle, KeyChange, Reference, Request, STREAM_NAME_BYTES_MAX},
 };
 
-use crate::Registry;
+use rustc_hash::FxHashMap;
+
+use crate::{KEYS_MAX, Registry};
 
 /// Who could have made a request, judged by its contents alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +75,9 @@ pub struct Authorizer {
     epoch: Epoch,
     /// The id of the hold on renewals, if a recovery has left one.
     hold: Option<Hash>,
+    /// The id and any initial grant of the keys that were shown lately. A hash and a search would take longer than all
+    /// else that a request needs.
+    shown: RefCell<FxHashMap<KeyProof, (Hash, Option<KeyGrant>)>>,
 }
 
 impl Authorizer {
@@ -81,6 +88,7 @@ impl Authorizer {
             epoch: Epoch::of_keyring(&initial_keys),
             hold: initial_keys.iter().find(|(_, grant)| **grant == KeyGrant::HOLD).map(|(&id, _)| id),
             initial_keys,
+            shown: RefCell::default(),
         }
     }
 
@@ -111,9 +119,21 @@ impl Authorizer {
         registry: &Registry,
         now: Timestamp,
     ) -> bool {
-        let id = proof.key_id();
-        let grant = registry.key_change(&id).unwrap_or_else(|| self.initial_keys.get(&id).copied());
+        let known = self.shown.borrow().get(proof).copied();
+        let (id, initial) = known.unwrap_or_else(|| {
+            let id = proof.key_id();
+            (id, self.initial_keys.get(&id).copied())
+        });
+        let grant = registry.key_change(&id).unwrap_or(initial);
         let Some(grant) = grant.filter(|grant| !grant.has_expired(now)) else { return false };
+        // Only a true key is kept, so no gateway can choose proofs that collide.
+        if known.is_none() {
+            let mut shown = self.shown.borrow_mut();
+            if shown.len() == KEYS_MAX {
+                shown.clear();
+            }
+            shown.insert(*proof, (id, initial));
+        }
         let Submitter::Broker(broker) = submitter else { return false };
         if let Request::SetKey(change) = request {
             // The registry decides on the change by these two fields, which the gateway filled in.

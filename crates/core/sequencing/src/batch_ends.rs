@@ -66,5 +66,5 @@ const SET_DATE_PREFIX: [u8; 2] = [0, 8];
 
 /// To decode every request again would be slow, and a search for two bytes rules out nearly all.
 fn may_set_date(transactions: &Packed<Transaction>) -> bool {
-    memchr::memmem::find(transactions.bytes(), &SET_DATE_PREFIX).is_some()
+    transactions.contains_pair(SET_DATE_PREFIX)
 }

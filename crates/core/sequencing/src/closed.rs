@@ -3,31 +3,31 @@
 //! One bound would do if time only went forward. But a venue may run for a while in the future, until its operator sets
 //! it back, and that must not close all the ids in between.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{Formats, clocks::Skew};
 use serde::{Deserialize, Serialize};
 
-use crate::spans::Spans;
+use crate::{by_broker::ByBroker, spans::Spans};
 
 /// All earlier times are too old by the time that one is closed, so it may close these as well.
 pub(crate) const REACH_MS: u64 = Skew::PLAUSIBLE_MAX.as_millis() as u64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Closed(BTreeMap<BrokerId, Spans<16, REACH_MS>>);
+pub(crate) struct Closed(ByBroker<Spans<16, REACH_MS>>);
 
 impl Closed {
     pub fn contains(&self, broker: BrokerId, time: u64) -> bool {
-        self.0.get(&broker).is_some_and(|spans| spans.contains(time))
+        self.0.get(broker).is_some_and(|spans| spans.contains(time))
     }
 
     pub fn add(&mut self, broker: BrokerId, times: RangeInclusive<u64>, formats: Formats) {
-        self.0.entry(broker).or_default().add(times, formats);
+        self.0.or_default(broker).add(times, formats);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (BrokerId, RangeInclusive<u64>)> {
-        self.0.iter().flat_map(|(&broker, spans)| spans.iter().map(move |times| (broker, times)))
+        self.0.iter().flat_map(|(broker, spans)| spans.iter().map(move |times| (broker, times)))
     }
 }
 

@@ -81,8 +81,10 @@ impl ForgottenRuns {
     pub fn abandon(&mut self, owner: BrokerId) {
         self.0.remove((owner, Filter::UnmarkedRuns, 0));
         self.0.remove((owner, Filter::UnmarkedStreams, 0));
-        let words = self.0.range((owner, Filter::Unfinished, 0)..=(owner, Filter::Unfinished, u16::MAX));
-        Vec::from_iter(words).into_iter().for_each(|(place, _)| self.0.remove(place));
+        self.0
+            .remove_where((owner, Filter::Unfinished, 0)..=(owner, Filter::Unfinished, u16::MAX), |_, _| {
+                true
+            });
     }
 }
 

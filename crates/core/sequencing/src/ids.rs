@@ -6,10 +6,10 @@
 //! an entry of the log closes an id, and only a closed id is called too old.
 //!
 //! The close keeps five million ids alive. They lie in sorted pages, 16 bytes each, in one *bucket* for each broker
-//! and each few seconds of their own time. A bucket is dropped whole. Nothing is hashed, so there is no table to grow
+//! and each few seconds of their own time. A copy shares whole periods, and a period is dropped whole. No id is hashed, so there is no table to grow
 //! and no choice of ids makes a search slow.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
@@ -20,6 +20,7 @@ use keelhaul_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    by_broker::ByBroker,
     closed::Closed,
     paged_map::PagedMap,
     spans::Spans,
@@ -32,7 +33,10 @@ const IDS_SHARED: usize = 14 << 20;
 /// But it may always hold this many, which is over a quarter of the close, whatever five others have taken.
 const IDS_ASSURED: usize = 3 << 19;
 /// The most ids that are ever kept.
-pub const IDS_MAX: usize = 21 << 20;
+const IDS_MAX: usize = 21 << 20;
+/// Those three are 0.4's. From the switch on each is so many times as large, which is 1,300,000 requests a second if the
+/// largest broker has a quarter. Only the ids that there are take memory.
+const ROOM_SCALE: usize = 8;
 /// How much of the ids' own time one bucket covers.
 const PERIOD_MS: u64 = 4_096;
 /// Lost ids that were made no further apart than this count as one span.
@@ -46,7 +50,7 @@ pub(crate) type Suffix = [u32; 3];
 const _: () =
     assert!((1 << 16) % PERIOD_MS == 0, "a period lies within the 16 bits of time that a suffix has");
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Bucket {
     /// The first transaction of the request that began the bucket.
     pub base: Seq,
@@ -58,9 +62,11 @@ pub(crate) struct Bucket {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ids {
     #[serde(skip)]
-    pub buckets: BTreeMap<BucketKey, Bucket>,
+    periods: BTreeMap<u64, Arc<ByBroker<Arc<Bucket>>>>,
+    #[serde(skip)]
+    unfreed: Unfreed,
     /// How many ids each broker has in the buckets, and all of them together.
-    held: BTreeMap<BrokerId, usize>,
+    held: ByBroker<usize>,
     total: usize,
     /// For each broker, the times of the ids that have been forgotten or found too old.
     pub closed: Closed,
@@ -108,8 +114,8 @@ impl Ids {
 
     /// Why an id can never be taken for a new one, if so. It goes by no clock, so no later stamp can make it untrue.
     pub fn precedent(&self, broker: BrokerId, id: RequestId) -> Option<Precedent> {
-        let (key, suffix) = locate(broker, id);
-        if let Some(bucket) = self.buckets.get(&key)
+        let ((period, _), suffix) = locate(broker, id);
+        if let Some(bucket) = self.periods.get(&period).and_then(|buckets| buckets.get(broker))
             && let Some(offset) = bucket.offsets.get(suffix)
         {
             return Some(Precedent::Id { first: Seq(bucket.base.0 + u64::from(offset)) });
@@ -144,45 +150,109 @@ impl Ids {
     /// Remembers the id of a request that was sequenced, whatever the time. If there is no room, it is closed.
     pub fn assume(&mut self, broker: BrokerId, id: RequestId, first: Seq, formats: Formats) {
         let is_known = matches!(self.precedent(broker, id), Some(Precedent::Id { .. }));
-        if !is_known && self.take(broker, id, first).is_err() {
+        if !is_known && self.take(broker, id, first, formats).is_err() {
             self.closed.add(broker, id.made_at_ms()..=id.made_at_ms(), formats);
         }
     }
 
     /// Gives an id that has no precedent to the request whose transactions begin at `first`.
-    pub fn take(&mut self, broker: BrokerId, id: RequestId, first: Seq) -> Result<(), Disposition> {
-        let held = self.held.entry(broker).or_default();
-        if *held >= IDS_SHARED.saturating_sub(self.total).max(IDS_ASSURED) || self.total == IDS_MAX {
+    pub fn take(
+        &mut self,
+        broker: BrokerId,
+        id: RequestId,
+        first: Seq,
+        formats: Formats,
+    ) -> Result<(), Disposition> {
+        if !self.has_room(broker, formats) {
             return Err(Disposition::TooManyIds);
         }
         let (key, suffix) = locate(broker, id);
-        let bucket = self.buckets.entry(key).or_insert(Bucket { base: first, offsets: PagedMap::default() });
+        let bucket = self.bucket(key, first);
         // Only a clock that stands still for hours lets a bucket see so many transactions.
         let offset = u32::try_from(first.0 - bucket.base.0).map_err(|_| Disposition::TooManyIds)?;
         bucket.offsets.insert(suffix, offset);
-        *held += 1;
+        *self.held.or_default(broker) += 1;
         self.total += 1;
         Ok(())
     }
 
+    fn has_room(&mut self, broker: BrokerId, formats: Formats) -> bool {
+        let scale = if formats.is_old() { 1 } else { ROOM_SCALE };
+        let share = (scale * IDS_SHARED).saturating_sub(self.total).max(scale * IDS_ASSURED);
+        *self.held.or_default(broker) < share && self.total < scale * IDS_MAX
+    }
+
+    /// If the bucket is new, it gets this base.
+    pub fn bucket(&mut self, (period, broker): BucketKey, base: Seq) -> &mut Bucket {
+        let bucket = Arc::make_mut(Arc::make_mut(self.periods.entry(period).or_default()).or_default(broker));
+        if bucket.offsets.is_empty() {
+            bucket.base = base;
+        }
+        bucket
+    }
+
+    /// Takes all the buckets out, in order.
+    pub fn take_buckets(&mut self) -> impl Iterator<Item = (BucketKey, Bucket)> + use<> {
+        std::mem::take(&mut self.periods).into_iter().flat_map(|(period, buckets)| {
+            Vec::from_iter(buckets.iter().map(|(broker, bucket)| ((period, broker), Bucket::clone(bucket))))
+        })
+    }
+
     /// Drops the buckets whose ids are all too old to be taken.
     pub fn forget_old(&mut self, now: Now, formats: Formats) {
-        while let Some(oldest) = self.buckets.first_entry()
-            && (oldest.key().0 + 1) * PERIOD_MS + AGE_MAX_MS <= now.earliest
+        while let Some(oldest) = self.periods.first_entry()
+            && (oldest.key() + 1) * PERIOD_MS + AGE_MAX_MS <= now.earliest
         {
-            let ((period, broker), bucket) = oldest.remove_entry();
+            let (period, buckets) = oldest.remove_entry();
             let (first, last) = (period * PERIOD_MS, (period + 1) * PERIOD_MS - 1);
-            self.closed.add(broker, first..=last, formats);
             if formats.is_old() {
                 self.traded.add(first, last);
             }
-            let count = bucket.offsets.len();
-            *self.held.get_mut(&broker).expect("every id is counted") -= count;
-            self.total -= count;
+            for (broker, bucket) in buckets.iter() {
+                self.closed.add(broker, first..=last, formats);
+                *self.held.or_default(broker) -= bucket.offsets.len();
+                self.total -= bucket.offsets.len();
+                self.unfreed.0.push(bucket.clone());
+            }
         }
-        assert_eq!(self.total == 0, self.buckets.is_empty(), "every id is counted");
+        self.unfreed.free_some();
+        assert_eq!(self.total == 0, self.periods.is_empty(), "every id is counted");
     }
 }
+
+/// Buckets that are forgotten. To free a whole period's at once would stall the thread. They are no part of the state.
+#[derive(Debug, Default)]
+struct Unfreed(Vec<Arc<Bucket>>);
+
+impl Unfreed {
+    /// More than a bundle can add.
+    const IDS_FREED: usize = 1 << 16;
+    /// Freeing a bucket takes at least as long as freeing so many ids.
+    const BUCKET_WEIGHT: usize = 1 << 10;
+
+    fn free_some(&mut self) {
+        let mut freed = 0;
+        // However many small buckets a bundle makes, they cannot pile up.
+        let wanted = Self::IDS_FREED.max(self.0.len() / 32 * Self::BUCKET_WEIGHT);
+        while let Some(bucket) = self.0.pop_if(|_| freed < wanted) {
+            freed += Self::BUCKET_WEIGHT + bucket.offsets.len();
+        }
+    }
+}
+
+impl Clone for Unfreed {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl PartialEq for Unfreed {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for Unfreed {}
 
 #[cfg(test)]
 mod tests {
@@ -190,12 +260,22 @@ mod tests {
 
     fn take(ids: &mut Ids, broker: u16) -> bool {
         let count = ids.len() as u64;
-        ids.take(BrokerId(broker), RequestId::new(0, count.into()), Seq(count)).is_ok()
+        ids.take(BrokerId(broker), RequestId::new(0, count.into()), Seq(count), Formats::V0_4).is_ok()
     }
 
     /// Whether 200 brokers get the ids of the close, of which the largest uses a quarter.
     fn takes_the_close(ids: &mut Ids) -> bool {
         (0..5_500_000_u32).all(|turn| take(ids, if turn % 4 == 0 { 10 } else { 11 + (turn % 199) as u16 }))
+    }
+
+    #[test]
+    fn with_the_switch_there_is_room_for_over_a_million_requests_a_second() {
+        let total = 1_200_000 * (AGE_MAX_MS + PERIOD_MS) as usize / 1_000;
+        let mut ids = Ids { total, ..Ids::default() };
+        *ids.held.or_default(BrokerId(1)) = total / 4;
+        assert!(ids.has_room(BrokerId(1), Formats::V0_5) && !ids.has_room(BrokerId(1), Formats::V0_4));
+        ids.total = ROOM_SCALE * IDS_MAX;
+        assert!(!ids.has_room(BrokerId(2), Formats::V0_5));
     }
 
     #[test]

@@ -38,7 +38,7 @@ impl Registry {
         if change.grant.is_some() && Epoch::of_id(&change.author) < Epoch::of_id(&change.key) {
             return self.renew_key(change);
         }
-        if change.grant != LASTING && self.lasting_venue_keys(change).eq([&change.key]) {
+        if change.grant != LASTING && self.lasting_venue_keys(change).eq([change.key]) {
             return Disposition::LastVenueKey;
         }
         // There is always room to revoke a key, and to add the one without which the venue cannot revoke its last.
@@ -57,7 +57,7 @@ impl Registry {
     pub(crate) fn revoke_family(&mut self, key: Hash) {
         self.change_key(key, None);
         let relatives = self.keys.range(family(&key)).filter(|(_, grant)| grant.is_some());
-        for id in Vec::from_iter(relatives.map(|(&id, _)| id)) {
+        for id in Vec::from_iter(relatives.map(|(id, _)| id)) {
             self.change_key(id, None);
         }
     }
@@ -68,7 +68,7 @@ impl Registry {
         if self
             .keys
             .range(family(&change.key))
-            .any(|(id, grant)| grant.is_none() || Epoch::of_id(id) == epoch)
+            .any(|(id, grant)| grant.is_none() || Epoch::of_id(&id) == epoch)
         {
             return Disposition::AuthorRevoked;
         }
@@ -76,9 +76,9 @@ impl Registry {
         Disposition::KeySet
     }
 
-    fn lasting_venue_keys<'a>(&'a self, change: &'a KeyChange) -> impl Iterator<Item = &'a Hash> {
-        let unchanged = change.initial_venue_keys.iter().filter(|key| !self.keys.contains_key(*key));
-        let added = self.keys.iter().filter(|(_, grant)| **grant == LASTING).map(|(key, _)| key);
+    fn lasting_venue_keys(&self, change: &KeyChange) -> impl Iterator<Item = Hash> {
+        let unchanged = change.initial_venue_keys.iter().copied().filter(|&key| self.keys.get(key).is_none());
+        let added = self.keys.iter().filter(|(_, grant)| *grant == LASTING).map(|(key, _)| key);
         unchanged.chain(added.filter(|key| Epoch::of_id(key) == Epoch::of_id(&change.author)))
     }
 
@@ -112,7 +112,7 @@ impl Registry {
     }
 
     fn standing_keys(&self) -> impl Iterator<Item = (Hash, Option<KeyGrant>)> {
-        self.keys.iter().map(|(id, &grant)| (*id, self.as_it_stands(id, grant)))
+        self.keys.iter().map(|(id, grant)| (id, self.as_it_stands(&id, grant)))
     }
 
     /// Grants or revokes a key, with no check.
@@ -142,7 +142,7 @@ impl Registry {
             expired
                 .iter()
                 .take(EXPIRED_KEYS_SHOWN)
-                .map(|&(_, id)| (id, self.as_it_stands(&id, self.keys[&id]))),
+                .map(|&(_, id)| (id, self.as_it_stands(&id, self.keys.get(id).flatten()))),
         );
         changes
     }

@@ -8,6 +8,7 @@ mod annex;
 mod applied_files;
 mod authorization;
 mod batch_ends;
+mod by_broker;
 mod channels;
 mod closed;
 mod doubtful_runs;
@@ -43,7 +44,6 @@ pub use crate::annex::{Annex, AnnexKey, BROKER_CHANGES_MAX};
 pub use crate::authorization::{Authorizer, Submitter};
 pub use crate::batch_ends::Sealed;
 pub use crate::file_runs::FILE_RUNS_MAX;
-pub use crate::ids::IDS_MAX;
 pub use crate::keys::{EXPIRED_KEYS_SHOWN, KEYS_MAX};
 pub use crate::recovery::Bridge;
 pub use crate::streams::{STREAMS_KEPT, StreamKey, simulate_streams_kept};
@@ -52,6 +52,7 @@ use crate::{
     channels::Channels,
     file_runs::FileRuns,
     ids::{Ids, Now},
+    paged_map::PagedMap,
     streams::{Kept, Streams},
 };
 
@@ -118,7 +119,7 @@ pub struct Registry {
     ids: Ids,
     /// Not serialized with the rest, since a checkpoint holds it in pages.
     #[serde(skip)]
-    keys: BTreeMap<Hash, Option<KeyGrant>>,
+    keys: PagedMap<Hash, Option<KeyGrant>>,
     keys_version: u64,
     /// The time by which keys expire. Unlike the log's, it follows the venue's time when that is set back.
     key_time: Timestamp,
@@ -238,7 +239,9 @@ impl Registry {
                     Ok(()) if doubts.may_have_refused(broker, id, is_orphan) => {
                         unless_halted.and(Err(Disposition::IdInDispute))
                     }
-                    verdict => unless_halted.and(verdict).and_then(|()| self.ids.take(broker, id, first)),
+                    verdict => unless_halted
+                        .and(verdict)
+                        .and_then(|()| self.ids.take(broker, id, first, self.formats)),
                 }?;
                 Ok(None)
             }
@@ -279,7 +282,7 @@ impl Registry {
     }
 
     fn keep_recalled(&mut self, key: StreamKey, kept: Kept) {
-        self.streams.keep(key, kept);
+        self.streams.keep(key, kept, self.formats);
         if self.streams.orphans.are_before(key.broker(), kept.last_used) {
             self.streams.orphans.note_used(key, kept.next);
         }
@@ -295,7 +298,7 @@ impl Registry {
         transactions: &Packed<Transaction>,
     ) {
         let (before, count) = (self.position.seq, transactions.len() as u64);
-        self.streams.keep(key, Kept { next: number + count, last_used: Seq(before.0 + count) });
+        self.streams.keep(key, Kept { next: number + count, last_used: Seq(before.0 + count) }, self.formats);
         self.streams.orphans.note_used(key, number);
         self.draft()
             .into_iter()
@@ -388,11 +391,11 @@ impl Registry {
 
     /// Each key that was ever set: its id, and its grant unless it is revoked.
     pub fn keys(&self) -> Vec<(Hash, Option<KeyGrant>)> {
-        self.keys.iter().map(|(&id, &grant)| (id, grant)).collect()
+        self.keys.iter().collect()
     }
 
     /// What a key was last set to, if it ever was.
     fn key_change(&self, id: &Hash) -> Option<Option<KeyGrant>> {
-        self.keys.get(id).map(|&grant| self.as_it_stands(id, grant))
+        self.keys.get(*id).map(|grant| self.as_it_stands(id, grant))
     }
 }

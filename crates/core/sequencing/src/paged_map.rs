@@ -4,96 +4,128 @@
 //! may hold millions of streams and ids. So the entries lie in shared pages, and a page is copied only when one of its
 //! holders changes it.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc};
 
-/// A page that grows beyond this is split in two. Copying one, or inserting into it, takes under a microsecond.
+/// A full page is split before it grows. Copying one, or inserting into it, takes under a microsecond.
 const PAGE_ENTRIES_MAX: usize = 512;
 /// A page grows by this many entries at a time, since doubling would waste a third of the memory.
-const PAGE_GROWTH_ENTRIES: usize = 32;
+const PAGE_GROWTH_ENTRIES: usize = 64;
 
 #[derive(Clone, Debug)]
 pub(crate) struct PagedMap<K, V> {
-    /// Each page holds the entries from its key up to the next page's.
-    pages: BTreeMap<K, Arc<Vec<(K, V)>>>,
+    /// Each page holds the entries from its key up to the next page's. The first holds all earlier ones too.
+    pages: Vec<(K, Page<K, V>)>,
+    len: usize,
 }
+
+type Page<K, V> = Arc<Vec<(K, V)>>;
 
 impl<K, V> Default for PagedMap<K, V> {
     fn default() -> Self {
-        Self { pages: BTreeMap::new() }
+        Self { pages: Vec::new(), len: 0 }
     }
 }
 
-impl<K: Copy + Ord + Default, V: Copy> PagedMap<K, V> {
+impl<K: Copy + Ord, V: Copy> PagedMap<K, V> {
+    fn page_of(&self, key: K) -> usize {
+        search(&self.pages, key).unwrap_or_else(|next| next.saturating_sub(1))
+    }
+
     pub fn get(&self, key: K) -> Option<V> {
-        let (_, page) = self.pages.range(..=key).next_back()?;
+        let (_, page) = self.pages.get(self.page_of(key))?;
         Some(page[search(page, key).ok()?].1)
     }
 
-    /// Adds or replaces an entry. The default key must be the least of all keys.
+    /// Adds or replaces an entry.
     pub fn insert(&mut self, key: K, value: V) {
         if self.pages.is_empty() {
-            self.pages.insert(K::default(), Arc::default());
+            self.pages.push((key, Arc::default()));
         }
-        let (_, page) = self.pages.range_mut(..=key).next_back().expect("the first page has the least key");
+        let (number, last) = (self.page_of(key), self.pages.len() - 1);
+        let (start, page) = &mut self.pages[number];
+        *start = key.min(*start);
         let page = Arc::make_mut(page);
         match search(page, key) {
             Ok(place) => page[place].1 = value,
+            Err(place) if page.len() == PAGE_ENTRIES_MAX => {
+                // Keys that come nearly in order leave nearly full pages behind them, with room for stragglers.
+                let in_order = PAGE_ENTRIES_MAX - PAGE_GROWTH_ENTRIES / 2;
+                let kept = if number == last && place > in_order { in_order } else { PAGE_ENTRIES_MAX / 2 };
+                let mut upper = Vec::with_capacity(if kept == in_order { PAGE_ENTRIES_MAX } else { 0 });
+                upper.extend(page.drain(kept..));
+                page.shrink_to(kept + PAGE_GROWTH_ENTRIES);
+                self.pages.insert(number + 1, (upper[0].0, Arc::new(upper)));
+                self.insert(key, value);
+            }
             Err(place) => {
                 if page.len() == page.capacity() {
-                    page.reserve_exact(PAGE_GROWTH_ENTRIES);
+                    page.reserve_exact(page.len().clamp(4, PAGE_GROWTH_ENTRIES));
                 }
                 page.insert(place, (key, value));
+                self.len += 1;
             }
-        }
-        if page.len() > PAGE_ENTRIES_MAX {
-            let upper = page.split_off(page.len() / 2);
-            page.shrink_to_fit();
-            self.pages.insert(upper[0].0, Arc::new(upper));
         }
     }
 
     pub fn remove(&mut self, key: K) {
-        let Some((&start, page)) = self.pages.range_mut(..=key).next_back() else { return };
-        let Ok(place) = search(page, key) else { return };
-        let page = Arc::make_mut(page);
-        page.remove(place);
-        if page.is_empty() && start != K::default() {
-            self.pages.remove(&start);
-        } else if 2 * page.len() < page.capacity() {
-            page.shrink_to_fit();
-        }
+        self.remove_where(key..=key, |_, _| true);
+    }
+
+    /// Removes the entries in a range that are `unwanted`, in one pass.
+    pub fn remove_where(&mut self, keys: RangeInclusive<K>, unwanted: impl Fn(K, V) -> bool) {
+        let goes = |(key, value): &(K, V)| unwanted(*key, *value) && keys.contains(key);
+        let pages = self.page_of(*keys.start())..self.pages.len().min(self.page_of(*keys.end()) + 1);
+        let emptied = self.pages.extract_if(pages, |(_, page)| {
+            if page.iter().any(goes) {
+                let rest = Vec::from_iter(page.iter().copied().filter(|entry| !goes(entry)));
+                self.len -= page.len() - rest.len();
+                *page = Arc::new(rest);
+            }
+            page.is_empty()
+        });
+        emptied.for_each(drop);
     }
 
     pub fn range(&self, keys: RangeInclusive<K>) -> impl Iterator<Item = (K, V)> {
-        let start = self.pages.range(..=keys.start()).next_back().map_or(K::default(), |(&start, _)| start);
-        let entries = self.pages.range(start..=*keys.end()).flat_map(|(_, page)| page.iter().copied());
-        entries.filter(move |(key, _)| keys.contains(key))
+        let pages = self.pages.iter().take(self.page_of(*keys.end()) + 1).skip(self.page_of(*keys.start()));
+        pages.flat_map(move |(_, page)| {
+            let start = page.partition_point(|(key, _)| key < keys.start());
+            page[start..page.partition_point(|(key, _)| key <= keys.end())].iter().copied()
+        })
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (K, V)> {
+        self.pages.iter().flat_map(|(_, page)| page.iter().copied())
     }
 
     pub fn len(&self) -> usize {
-        self.pages.values().map(|page| page.len()).sum()
+        self.len
     }
 
     pub fn is_empty(&self) -> bool {
-        self.pages.is_empty()
+        self.len == 0
     }
 
     pub fn into_entries(self) -> impl Iterator<Item = (K, V)> {
-        self.pages.into_values().flat_map(|page| (0..page.len()).map(move |place| page[place]))
+        self.pages.into_iter().flat_map(|(_, page)| (0..page.len()).map(move |place| page[place]))
     }
 }
 
-/// A new id is nearly always among the latest, so the page's end is searched first, which spares the cache misses.
-fn search<K: Copy + Ord, V>(page: &[(K, V)], key: K) -> Result<usize, usize> {
-    let start = page.len().checked_sub(4).filter(|&start| page[start].0 <= key).unwrap_or(0);
-    let found = page[start..].binary_search_by_key(&key, |&(key, _)| key);
+/// A new id is nearly always among the latest, so the end is searched first, which spares the cache misses.
+fn search<K: Copy + Ord, V>(entries: &[(K, V)], key: K) -> Result<usize, usize> {
+    let near = |count| entries.len().checked_sub(count).filter(|&start| entries[start].0 <= key);
+    let start = [1, 16].into_iter().find_map(near).unwrap_or(0);
+    let found = entries[start..].binary_search_by_key(&key, |&(key, _)| key);
     found.map(|place| start + place).map_err(|place| start + place)
 }
 
 /// Where pages were split depends on the order of insertion, so only the entries are compared.
 impl<K: PartialEq, V: PartialEq> PartialEq for PagedMap<K, V> {
     fn eq(&self, other: &Self) -> bool {
-        self.pages.values().flat_map(|page| page.iter()).eq(other.pages.values().flat_map(|page| page.iter()))
+        self.pages
+            .iter()
+            .flat_map(|(_, page)| page.iter())
+            .eq(other.pages.iter().flat_map(|(_, page)| page.iter()))
     }
 }
 
@@ -101,10 +133,10 @@ impl<K: Eq, V: Eq> Eq for PagedMap<K, V> {}
 
 #[test]
 fn it_behaves_as_a_plain_map_and_leaves_its_copies_alone() {
-    let (mut paged, mut plain) = (PagedMap::default(), BTreeMap::new());
+    let (mut paged, mut plain) = (PagedMap::default(), std::collections::BTreeMap::new());
     let mut copies = Vec::new();
     for step in 0..40_000u64 {
-        let key = step * step % 9_973;
+        let key = if step % 3 == 0 { step ^ 21 } else { step * step % 9_973 };
         paged.insert(key, step);
         plain.insert(key, step);
         assert_eq!(paged.get(key / 2), plain.get(&(key / 2)).copied());
@@ -112,6 +144,7 @@ fn it_behaves_as_a_plain_map_and_leaves_its_copies_alone() {
             let keys = key..=key + step / 10;
             let within = Vec::from_iter(plain.extract_if(keys.clone(), |_, _| true));
             assert_eq!(Vec::from_iter(paged.range(keys.clone())), within);
+            paged.remove_where(keys.clone(), |_, value| value % 2 == 0);
             keys.for_each(|key| paged.remove(key));
             copies.push((paged.clone(), plain.clone()));
         }

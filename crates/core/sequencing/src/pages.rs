@@ -52,15 +52,14 @@ enum Page {
 impl Registry {
     /// Encodes it, a page at a time.
     pub fn into_pages(mut self) -> impl Iterator<Item = Bytes> + Send {
-        let keys = in_pages(std::mem::take(&mut self.keys).into_iter());
+        let keys = in_pages(std::mem::take(&mut self.keys).into_entries());
         let runs = std::mem::take(&mut self.file_runs.lists).into_iter();
         let forgotten = in_pages(std::mem::take(&mut self.file_runs.forgotten.0).into_entries());
         let lost = in_pages(std::mem::take(&mut self.file_runs.lost).into_iter());
         let streams = in_pages(std::mem::take(&mut self.streams.kept).into_entries());
-        let ids =
-            std::mem::take(&mut self.ids.buckets).into_iter().flat_map(|(key, Bucket { base, offsets })| {
-                in_pages(offsets.into_entries()).map(move |offsets| Page::Ids(key, base, offsets))
-            });
+        let ids = self.ids.take_buckets().flat_map(|(key, Bucket { base, offsets })| {
+            in_pages(offsets.into_entries()).map(move |offsets| Page::Ids(key, base, offsets))
+        });
         let orphans = in_pages(std::mem::take(&mut self.streams.orphans.words).into_entries());
         let opened = in_pages(std::mem::take(&mut self.streams.opened).into_entries());
         let uses = in_pages(std::mem::take(&mut self.streams.orphans.uses).into_entries());
@@ -97,7 +96,7 @@ impl Registry {
             Page::Changes(changes) => self.draft.annex.changes.extend(changes),
             Page::RecentStreams(broker, list) => _ = self.draft.recent.lists.insert(broker, list.into()),
             Page::Holes(holes) => self.streams.holes.extend(holes),
-            Page::Keys(keys) => self.keys.extend(keys),
+            Page::Keys(keys) => keys.into_iter().for_each(|(id, grant)| self.keys.insert(id, grant)),
             Page::FileRuns(broker, runs) => _ = self.file_runs.lists.insert(broker, runs.into()),
             Page::ForgottenRuns(words) => {
                 words.into_iter().for_each(|(place, word)| self.file_runs.forgotten.0.insert(place, word))
@@ -107,8 +106,7 @@ impl Registry {
                 streams.into_iter().for_each(|(key, kept)| self.streams.kept.insert(key, kept))
             }
             Page::Ids(key, base, offsets) => {
-                let bucket =
-                    self.ids.buckets.entry(key).or_insert(Bucket { base, offsets: Default::default() });
+                let bucket = self.ids.bucket(key, base);
                 offsets.into_iter().for_each(|(suffix, offset)| bucket.offsets.insert(suffix, offset));
             }
             Page::Orphans(words) => {

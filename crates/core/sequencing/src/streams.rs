@@ -11,13 +11,20 @@
 use std::{cell::Cell, collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_clearing::{BrokerId, Seq};
-use keelhaul_protocol::log::{Recall, StreamId};
+use keelhaul_protocol::{
+    Formats,
+    log::{Recall, StreamId},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{paged_map::PagedMap, v0_4::Orphans};
 
 /// How many of one broker's streams are kept. With one more, the half that has been idle longest is forgotten.
 pub const STREAMS_KEPT: u32 = 65_536;
+
+/// Once all brokers together keep so many times that, which is 130 MB, each has room for only [`STREAMS_ASSURED`].
+const CROWD: usize = 64;
+const STREAMS_ASSURED: u32 = 1_024;
 
 thread_local!(static ROOM: Cell<u32> = const { Cell::new(STREAMS_KEPT) });
 
@@ -178,9 +185,11 @@ impl Streams {
         holes.last_hiding_names = holes.last_hiding_names.max(hides_names.then_some(last));
     }
 
-    pub fn keep(&mut self, key: StreamKey, kept: Kept) {
+    pub fn keep(&mut self, key: StreamKey, kept: Kept, formats: Formats) {
         if !self.kept.get(key).is_some_and(Kept::is_in_history) {
-            if self.owners.entry(key.broker()).or_default().count >= ROOM.get() {
+            let is_crowded = !formats.is_old() && self.kept.len() >= CROWD * ROOM.get() as usize;
+            let room = if is_crowded { ROOM.get().min(STREAMS_ASSURED) } else { ROOM.get() };
+            if self.owners.entry(key.broker()).or_default().count >= room {
                 self.forget_idle_half(key.broker());
             }
             self.owners.entry(key.broker()).or_default().count += 1;
@@ -190,15 +199,19 @@ impl Streams {
 
     fn forget_idle_half(&mut self, broker: BrokerId) {
         let streams = self.kept.range(StreamKey::all_of(broker)).filter(|(_, kept)| kept.is_in_history());
-        let mut streams: Vec<_> = streams.map(|(key, kept)| (kept.last_used, key)).collect();
-        let half = streams.len().div_ceil(2);
-        streams.select_nth_unstable(half - 1);
-        let owner = self.owners.entry(broker).or_default();
-        for &(last_used, key) in &streams[..half] {
-            *owner =
-                Owner { count: owner.count - 1, forgotten_through: owner.forgotten_through.max(last_used) };
-            self.kept.remove(key);
-            self.orphans.uses.remove(key);
+        let mut ages = Vec::from_iter(streams.map(|(key, kept)| (kept.last_used, key)));
+        let half = ages.len().div_ceil(2);
+        let last = *ages.select_nth_unstable(half - 1).1;
+        self.kept.remove_where(StreamKey::all_of(broker), |key, kept| {
+            kept.is_in_history() && (kept.last_used, key) <= last
+        });
+        if !self.orphans.uses.is_empty() {
+            ages[..half].iter().for_each(|&(_, key)| self.orphans.uses.remove(key));
         }
+        let owner = self.owners.entry(broker).or_default();
+        *owner = Owner {
+            count: owner.count - half as u32,
+            forgotten_through: owner.forgotten_through.max(last.0),
+        };
     }
 }

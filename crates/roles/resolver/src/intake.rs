@@ -114,7 +114,7 @@ impl Intake {
                 // A block may have brought the entry meanwhile.
                 if index == registry.position().index.next() {
                     let requests = decoded.iter().flat_map(|part| &part.requests);
-for (submitter, (_, demands)) in submitters.iter_mut().zip(requests) {
+                    for (submitter, (_, demands)) in submitters.iter_mut().zip(requests) {
                         *submitter = registry.within_level(*submitter, demands, *level);
                     }
                     *unauthorized += authorize(authorizer, &mut command, &submitters, registry);
@@ -138,7 +138,7 @@ for (submitter, (_, demands)) in submitters.iter_mut().zip(requests) {
             let (count, weight) = (submitters.len(), *weight);
             let length = (count * JOB_WEIGHT / weight).max(1);
             decoded.resize(count.div_ceil(length), Decoded::default());
-let found = submitters.chunks_mut(length).zip(decoded);
+            let found = submitters.chunks_mut(length).zip(decoded);
             for (requests, (submitters, decoded)) in command.requests().chunks(length).zip(found) {
                 jobs.push(Job::new(weight * requests.len() / count, move || {
                     decoded.transactions.reserve_exact(requests.iter().map(length_of).sum());

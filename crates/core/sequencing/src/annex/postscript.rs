@@ -42,7 +42,7 @@ impl Registry {
     pub fn restore_closure(&mut self, closure: Closure) -> bool {
         match closure {
             Closure::Ids(broker, first, last) => self.ids.closed.add(broker, first..=last, self.formats),
-            Closure::Key(id) if self.keys.get(&id) == Some(&None) => {}
+            Closure::Key(id) if self.keys.get(id) == Some(None) => {}
             Closure::Key(id) => {
                 self.revoke_family(id);
                 return true;
