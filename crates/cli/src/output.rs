@@ -120,6 +120,11 @@ impl<'a> Output<'a> {
         Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file), draft: Some((draft, target)) })
     }
 
+    /// Where its draft is, if it has one.
+    pub fn folder(&self) -> Option<&Path> {
+        self.draft.as_ref()?.1.parent()
+    }
+
     /// Puts the complete file in its place.
     pub fn finish(self) -> anyhow::Result<()> {
         let Some((draft, target)) = self.draft else { return Ok(()) };

@@ -1,5 +1,7 @@
 //! `keelhaul export`: one consistent prefix of the sequence, as a file.
 
+mod balances;
+
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
@@ -50,15 +52,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let mut last = Seq(args.freshness.query(&client, &[]).await?.seq);
         let mut output = Output::replace(&args.out)?;
         if matches!(args.what, What::Balances | What::Reserved) {
-            let balances;
-            (last, balances) = if args.what == What::Reserved {
-                client.reserved(last).await?
-            } else {
-                client.balances(last).await?
-            };
-            output.write_all(balances, |out, ((account, asset), amount)| {
-                files::write_balance(out, account, asset, amount)
-            })?;
+            last =
+                balances::export(&client, last, args.what == What::Reserved, &args.out, &mut output).await?;
         } else if args.what == What::Legs {
             export_legs(&client, last, &mut output).await?;
         } else {

@@ -74,6 +74,11 @@ impl Workers {
         Self { count, scheduler, size_min: 1, backlog: 0 }
     }
 
+    /// Whether they belong to a simulation, in which no thread may be started.
+    pub fn are_simulated(&self) -> bool {
+        matches!(self.scheduler, Scheduler::Simulated(_))
+    }
+
     /// How many there are.
     pub fn count(&self) -> usize {
         self.count.get()

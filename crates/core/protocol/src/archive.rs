@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash, Shard,
     chain::{ChainHash, Link},
+    checkpoint::{CheckpointId, Page},
     history::{ExecutedBundle, Move, Particulars, Statement, StatementQuery},
     log::{Command, LogIndex, Recall, Reference, Request, StreamId},
     settlement::{BatchNumber, Header},
@@ -78,7 +79,7 @@ pub struct Delta {
     pub writes: Packed<Write>,
 }
 
-/// A page of a checkpoint, which is always taken at the seal of a batch whose root is known.
+/// A page of a checkpoint, in the form of 0.4. A checkpoint is always taken at the seal of a batch whose root is known.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckpointPage {
     /// Which checkpoint this is. If it is not the one asked for, that one is gone and this is page 0.
@@ -238,6 +239,10 @@ pub enum ArchiveFile {
     History(LogIndex),
     /// Every finished header.
     Headers,
+    /// The writes of the segment that follows this entry, sorted by section.
+    Layer(LogIndex),
+    /// The registry at this entry.
+    Registry(LogIndex),
 }
 
 /// To or from an archive.
@@ -272,4 +277,8 @@ pub enum ArchiveMessage {
     LookupResult { id: u64, result: LookupResult },
     /// To gateways, resolvers and the other archives, every 100 ms, and less often to executors.
     Status(Box<ArchiveStatus>),
+    /// Asks for a page of a checkpoint of which a [`Page`] has come. Several may be asked for at once.
+    GetPage { shard: Shard, checkpoint: CheckpointId, number: u32 },
+    /// A page, for that shard. After the switch of formats, it also answers `GetCheckpoint` from a node that can read it.
+    Page(Shard, Box<Page>),
 }

@@ -6,6 +6,7 @@
 
 pub mod archive;
 pub mod chain;
+pub mod checkpoint;
 pub mod clocks;
 pub mod file_runs;
 mod formats;

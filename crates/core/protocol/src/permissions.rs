@@ -169,8 +169,12 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::GetBlocks { .. } | ArchiveMessage::Blocks(_) => {
             link.is(&[Resolver, Archive], &[Resolver, Archive])
         }
-        ArchiveMessage::GetCheckpoint { .. } => link.is(&[Gateway, Resolver, Executor], &[Archive]),
-        ArchiveMessage::Checkpoint(..) => link.is(&[Archive], &[Gateway, Resolver, Executor]),
+        ArchiveMessage::GetCheckpoint { .. } | ArchiveMessage::GetPage { .. } => {
+            link.is(&[Gateway, Resolver, Executor], &[Archive])
+        }
+        ArchiveMessage::Checkpoint(..) | ArchiveMessage::Page(..) => {
+            link.is(&[Archive], &[Gateway, Resolver, Executor])
+        }
         ArchiveMessage::GetDeltas { .. } => link.is(&[Gateway, Executor], &[Archive]),
         ArchiveMessage::Deltas { .. } => link.is(&[Archive], &[Gateway, Executor]),
         ArchiveMessage::Roots(_) => link.is(&[Executor], &[Archive]),

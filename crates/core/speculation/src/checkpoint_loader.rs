@@ -1,61 +1,192 @@
-//! Fetching a checkpoint from an archive, a page at a time.
+//! Fetching a checkpoint from an archive, and building the state while its pages come.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, io, time::Duration};
 
+use keelhaul_image::{Builder, Piece, Section, core_count, memory_shortage};
 use keelhaul_protocol::{
-    Io, NodeId, ReplicaClient, Shard, Time,
+    Io, NodeId, ReplicaClient, Report, Shard, Time,
     archive::{ArchiveMessage, CheckpointPage, Position},
+    checkpoint::{CheckpointId, FIRST_PAGE_IN_ANY_FORM, Page},
 };
+use keelhaul_sequencing::Registry;
+use keelhaul_state::State;
 
 /// Long enough for an archive that is serving every executor at once.
 const PAGE_TIMEOUT: Duration = Duration::from_millis(500);
-/// Another archive's checkpoint is another checkpoint, so one that is half read is asked for this many more times.
+/// Another archive's checkpoint is likely another checkpoint, so one that is half read is asked for this many more times.
 const SILENCES_MAX: u32 = 3;
+/// The pages on their way to a reader of the whole state, which fill half of a link's queue. Shards share as many.
+const WINDOW_PAGES: u32 = 8;
 
-/// Asks for the pages of one checkpoint in order, and moves to the next archive when one is silent.
-#[derive(Debug)]
+/// What a checkpoint held.
+pub struct Loaded {
+    /// The shard and the catalog.
+    pub state: State,
+    /// It is empty unless the shard is the whole state.
+    pub registry: Registry,
+    /// Where in the log they stand.
+    pub position: Position,
+}
+
+/// The checkpoint that is being read.
+struct Reading {
+    source: NodeId,
+    checkpoint: CheckpointId,
+    /// Whether it comes as 0.4 sends it, a page at a time.
+    is_old: bool,
+    /// The first page that has not been taken in, the first that has not been asked for, and how many there are.
+    next: u32,
+    unasked: u32,
+    count: u32,
+    /// Pages that have overtaken the next.
+    early: BTreeMap<u32, Page>,
+    builder: Builder,
+    registry: Registry,
+    shortage: Option<String>,
+}
+
+/// Asks for the pages of one checkpoint, and moves to the next archive when one is silent.
 pub struct CheckpointLoader {
     shard: Shard,
     archives: ReplicaClient,
-    /// The checkpoint being read, and the page that comes next.
-    reading: Option<(Position, u32)>,
-    /// Requests in a row that went unanswered.
+    reading: Option<Reading>,
+    /// When what was last asked for is overdue, unless a page has come since.
+    deadline: Option<Time>,
+    /// Deadlines in a row that passed.
     silences: u32,
+    /// When a page was last taken in.
+    pub progressed_at: Time,
+    /// Whether it must start no thread, and not look at the machine.
+    pub is_simulated: bool,
 }
 
 impl CheckpointLoader {
     /// A loader that will ask the chosen archive first.
-    pub fn new(shard: Shard, mut archives: ReplicaClient) -> Self {
-        archives.timeout = PAGE_TIMEOUT;
-        archives.ask_again_at(Time::ZERO);
-        Self { shard, archives, reading: None, silences: 0 }
+    pub fn new(shard: Shard, archives: ReplicaClient, is_simulated: bool, now: Time) -> Self {
+        Self { shard, archives, reading: None, deadline: None, silences: 0, progressed_at: now, is_simulated }
     }
 
-    /// Asks for the next page if that is due, and says when it will be due again.
+    /// Asks for more pages if that is due, and says when it will be due again.
     pub fn poll(&mut self, io: &mut dyn Io) -> Time {
-        if self.archives.is_overdue(io.now()) {
-            self.silences += 1;
-            if self.reading.is_some() && self.silences <= SILENCES_MAX {
-                self.archives.ask_again_at(Time::ZERO);
-            } else {
-                self.reading = None;
-            }
+        let (now, shard) = (io.now(), self.shard);
+        match self.deadline {
+            Some(deadline) if now < deadline => return deadline,
+            Some(_) => self.note_silence(now),
+            None => {}
         }
-        let (index, page) = self.reading.map_or((None, 0), |(position, page)| (Some(position.index), page));
-        self.archives.poll(io, |_| ArchiveMessage::GetCheckpoint { shard: self.shard, index, page })
+        let requests = match &mut self.reading {
+            None => vec![ArchiveMessage::GetCheckpoint { shard, index: None, page: FIRST_PAGE_IN_ANY_FORM }],
+            Some(Reading { is_old: true, checkpoint, next, .. }) => {
+                vec![ArchiveMessage::GetCheckpoint { shard, index: Some(checkpoint.index), page: *next }]
+            }
+            Some(Reading { checkpoint, next, unasked, count, early, .. }) => {
+                let end = (*next + (WINDOW_PAGES / u32::from(shard.count)).max(2)).min(*count);
+                let wanted =
+                    (std::mem::replace(unasked, end).max(*next)..end).filter(|it| !early.contains_key(it));
+                wanted
+                    .map(|number| ArchiveMessage::GetPage { shard, checkpoint: *checkpoint, number })
+                    .collect()
+            }
+        };
+        requests.into_iter().for_each(|request| io.send_each(self.archives.current(), request));
+        *self.deadline.insert(now + PAGE_TIMEOUT)
     }
 
-    /// Whether to apply this page. Page 0 means that whatever was loaded so far must be dropped first.
-    pub fn accepts(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage) -> bool {
-        let expected = match self.reading {
-            Some((reading, next)) if reading == page.position => next,
-            _ => 0,
-        };
-        let accepted = Some(from) == self.archives.current() && shard == self.shard && page.page == expected;
-        if accepted {
-            (self.reading, self.silences) = (Some((page.position, expected + 1)), 0);
-            self.archives.ask_again_at(Time::ZERO);
+    fn note_silence(&mut self, now: Time) {
+        self.silences += 1;
+        if self.reading.is_none() || self.silences > SILENCES_MAX {
+            self.archives.avoid_current(now);
+            self.reading.take_if(|reading| reading.is_old);
         }
-        accepted
+        self.reading.iter_mut().for_each(|reading| reading.unasked = 0);
+    }
+
+    /// Takes in a message if it is a page that is wanted. After the last it hands over what was loaded.
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        message: ArchiveMessage,
+        now: Time,
+    ) -> io::Result<Option<Loaded>> {
+        let (shard, page, is_old) = match message {
+            ArchiveMessage::Page(shard, page) => (shard, *page, false),
+            ArchiveMessage::Checkpoint(shard, page) => (shard, modernized(page), true),
+            _ => return Ok(None),
+        };
+        if Some(from) != self.archives.current() || shard != self.shard {
+            return Ok(None);
+        }
+        let is_same = |it: &Reading| (it.checkpoint, it.is_old) == (page.checkpoint, is_old);
+        if page.number == 0 && !self.reading.as_ref().is_some_and(is_same) {
+            // An archive drops a checkpoint that is being read only if it is short of room, and then it would again.
+            if self.reading.take().is_some_and(|dropped| dropped.source == from && dropped.next > 1) {
+                self.archives.avoid_current(now);
+                self.deadline = None;
+                return Ok(None);
+            }
+            self.reading = Some(self.begin(from, &page, is_old));
+        }
+        let Some(reading) = self.reading.as_mut().filter(|it| is_same(it) && page.number >= it.next) else {
+            return Ok(None);
+        };
+        let position = page.position;
+        reading.early.insert(page.number, page);
+        while let Some(Page { count, pieces, registry, .. }) = reading.early.remove(&reading.next) {
+            pieces.into_iter().try_for_each(|(section, piece)| reading.builder.push(section, piece))?;
+            registry
+                .iter()
+                .try_for_each(|page| reading.registry.load_page(page))
+                .map_err(io::Error::other)?;
+            (reading.next, reading.count, reading.source) = (reading.next + 1, count, from);
+            (self.deadline, self.silences, self.progressed_at) = (None, 0, now);
+        }
+        let Some(Reading { builder, registry, .. }) = self.reading.take_if(|it| it.next == it.count) else {
+            return Ok(None);
+        };
+        Ok(Some(Loaded { state: builder.finish()?, registry, position }))
+    }
+
+    fn begin(&self, source: NodeId, first: &Page, is_old: bool) -> Reading {
+        let Page { checkpoint, count, memory_bytes, position, .. } = *first;
+        tracing::info!(%source, seq = position.seq.0, memory_bytes, "loading a checkpoint");
+        // The estimate is rough, so it tries all the same.
+        let shortage = if self.is_simulated { None } else { memory_shortage(memory_bytes) };
+        shortage.iter().for_each(|shortage| tracing::error!("{shortage}"));
+        Reading {
+            source,
+            checkpoint,
+            is_old,
+            next: 0,
+            unasked: 0,
+            count,
+            early: BTreeMap::new(),
+            builder: Builder::new(self.shard, if self.is_simulated { 0 } else { core_count() }),
+            registry: Registry::default(),
+            shortage,
+        }
+    }
+
+    /// Adds how far it has come to a node's report.
+    pub fn report(&self, report: Report) -> Report {
+        let Some(Reading { next, count, shortage, .. }) = &self.reading else { return report };
+        report.not_ready_if(shortage.is_some(), shortage.as_deref().unwrap_or_default()).gauge(
+            "loaded_percent",
+            "How much of the checkpoint that it is loading has come.",
+            u64::from(*next) * 100 / u64::from(*count),
+        )
+    }
+}
+
+/// A page of 0.4 mixes the sections. The catalog is built in the whole shard's state, so any write can go there.
+fn modernized(CheckpointPage { position, page, last, writes, registry }: CheckpointPage) -> Page {
+    Page {
+        checkpoint: CheckpointId { index: position.index, layout: 0 },
+        in_place_of: None,
+        position,
+        number: page,
+        count: page.saturating_add(if last { 1 } else { 2 }),
+        memory_bytes: 0,
+        pieces: vec![(Section::Catalog, Piece::Writes(writes))],
+        registry,
     }
 }

@@ -16,7 +16,10 @@ mod checkpoint_loader;
 use keelhaul_clearing::View;
 use keelhaul_protocol::speculation::{Cell, Key};
 
-pub use self::{access_patterns::AccessPatterns, checkpoint_loader::CheckpointLoader};
+pub use self::{
+    access_patterns::AccessPatterns,
+    checkpoint_loader::{CheckpointLoader, Loaded},
+};
 
 /// What a key holds in a view.
 pub fn read_cell(view: &impl View, (account, asset): Key) -> Cell {

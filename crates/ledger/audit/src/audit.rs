@@ -224,7 +224,8 @@ impl<'a> Audit<'a> {
     /// Writes a file to resume from. Call it straight after a step that ends a batch.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         assert_eq!(self.auditor.first_batch.0, 1, "the file vouches for every batch before it");
-        let bytes = state_file::encode(&self.auditor, self.auditor.serial.state().writes().collect());
+        let sections = Vec::from_iter(keelhaul_image::Section::of(keelhaul_clearing::Shard::WHOLE));
+        let bytes = state_file::encode(&self.auditor, state_file::pieces(&self.auditor, &sections));
         let draft = path.with_added_extension("new");
         fs::File::create(&draft)
             .and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()))

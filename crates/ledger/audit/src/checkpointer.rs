@@ -2,10 +2,11 @@
 //!
 //! The file can always be made again from the ledger. So no failure to read or write it stops the referee.
 
-use std::{io, ops::Range};
+use std::io;
 
-use keelhaul_clearing::{PARTITIONS, Packer, Seq, Write};
+use keelhaul_clearing::{Seq, Shard};
 use keelhaul_disk::Disk;
+use keelhaul_image::{Piece, Section};
 use keelhaul_protocol::ledger::EntryRef;
 
 use crate::{auditor::Auditor, state_file};
@@ -14,18 +15,27 @@ const FILE: &str = "verified";
 const DRAFT: &str = "verified.new";
 /// A checkpoint is due after one transaction for so many bytes of the last, so its cost is in proportion to the work.
 const BYTES_PER_TRANSACTION: u64 = 32;
+/// But a restart never has to execute more than this many again.
+const INTERVAL_TRANSACTIONS_MAX: u64 = 16_000_000;
+const SECTIONS_AT_ONCE: usize = 8;
+const STEP_WEIGHT: u64 = 256 << 10;
+
+fn due_after(auditor: &Auditor, state_bytes: u64) -> Seq {
+    Seq(auditor.verified.seq.0 + (state_bytes / BYTES_PER_TRANSACTION).min(INTERVAL_TRANSACTIONS_MAX))
+}
 
 pub(crate) struct Checkpointer {
     disk: Box<dyn Disk>,
     due: Seq,
-    /// The partitions that are yet to be encoded, and those that are.
-    draft: Option<(Range<u16>, Packer<Write>)>,
+    /// The sections that are yet to be encoded, and the pieces of those that are.
+    sections: Vec<Section>,
+    pieces: Vec<(Section, Piece)>,
     pub saved_count: u64,
 }
 
 impl Checkpointer {
     pub fn new(disk: Box<dyn Disk>) -> Self {
-        Self { disk, due: Seq(0), draft: None, saved_count: 0 }
+        Self { disk, due: Seq(0), sections: Vec::new(), pieces: Vec::new(), saved_count: 0 }
     }
 
     /// The auditor that was last saved, and the last entry that it had read.
@@ -40,7 +50,7 @@ impl Checkpointer {
             tracing::warn!("its checkpoint is damaged: verifying from the first batch");
             return None;
         };
-        self.due = Seq(saved.0.verified.seq.0 + bytes.len() as u64 / BYTES_PER_TRANSACTION);
+        self.due = due_after(&saved.0, bytes.len() as u64);
         Some(saved)
     }
 
@@ -52,27 +62,27 @@ impl Checkpointer {
     /// Begins a checkpoint, if one is due. The auditor must have just ended a batch.
     pub fn begin_if_due(&mut self, auditor: &Auditor) {
         if auditor.verified.seq >= self.due {
-            let mut writes = Packer::default();
-            auditor.serial.state().catalog_writes().for_each(|write| writes.push(&write));
-            self.draft = Some((0..PARTITIONS, writes));
+            self.sections = Section::of(Shard::WHOLE).collect();
         }
     }
 
     /// Does a short part of a checkpoint that has begun. While this says yes, the auditor must stand still.
     pub fn step(&mut self, auditor: &Auditor) -> bool {
-        const STEP_BYTES: usize = 256 << 10;
-        let Some((partitions, writes)) = &mut self.draft else { return false };
-        let goal = writes.size_bytes() + STEP_BYTES;
-        for partition in partitions {
-            let of_partition = auditor.serial.state().partition_writes(partition);
-            of_partition.for_each(|write| writes.push_write(&write));
-            if writes.size_bytes() >= goal {
+        if self.sections.is_empty() {
+            return false;
+        }
+        let mut weight = 0;
+        while !self.sections.is_empty() {
+            if weight >= STEP_WEIGHT {
                 return true;
             }
+            let sections = Vec::from_iter(self.sections.drain(..SECTIONS_AT_ONCE.min(self.sections.len())));
+            self.pieces.extend(
+                state_file::pieces(auditor, &sections).into_iter().inspect(|it| weight += it.1.weight()),
+            );
         }
-        let bytes = state_file::encode(auditor, writes.take());
-        self.draft = None;
-        self.due = Seq(auditor.verified.seq.0 + bytes.len() as u64 / BYTES_PER_TRANSACTION);
+        self.due = due_after(auditor, self.pieces.iter().map(|(_, piece)| piece.weight()).sum());
+        let bytes = state_file::encode(auditor, std::mem::take(&mut self.pieces));
         match self.write(&bytes) {
             Ok(()) => self.saved_count += 1,
             Err(error) => {

@@ -3,10 +3,11 @@
 //! The codec's model is not saved. It is rebuilt by decoding from the start of the segment, which is much
 //! quicker than executing.
 
-use keelhaul_clearing::{Packed, Shard, Write};
+use keelhaul_clearing::{Packed, Packer, Shard, Write};
+use keelhaul_image::{Builder, Piece, Section, core_count, pieces_of, side_by_side, writes_in};
 use keelhaul_ledger_format::{BatchEnd, ChainState};
 use keelhaul_protocol::{ledger::EntryRef, settlement::GenerationName};
-use keelhaul_state::{Serial, State};
+use keelhaul_state::Serial;
 
 use crate::{
     auditor::Auditor,
@@ -19,19 +20,39 @@ type Contents = (ReaderState, EntryRef, BatchEnd, Packed<Write>);
 /// What follows that, except in a file of 0.4: the fold's generation, whether it is signed, and how much it has skipped.
 type Fold = (GenerationName, bool, u64);
 
+const SHARED_WRITES_MIN: usize = 10_000;
 /// The checksum is keyed by this, so a file of another version reads as damaged.
-const FORMAT: &str = "keelhaul audit state 2";
+const FORMAT: &str = "keelhaul audit state 3";
+/// A file of 0.4 has its state as writes. A later one has none there, and ends with the pieces of an image.
+const FORMAT_OF_WRITES: &str = "keelhaul audit state 2";
 
-/// The file of an auditor that has just ended a batch, and whose state these writes rebuild.
-pub(crate) fn encode(auditor: &Auditor, writes: Packed<Write>) -> Vec<u8> {
+/// The pieces of some sections of an auditor's state.
+pub(crate) fn pieces(auditor: &Auditor, sections: &[Section]) -> Vec<(Section, Piece)> {
+    let state = auditor.serial.state();
+    // A small state would not repay the threads.
+    let threads = if state.partition_writes(0).nth(SHARED_WRITES_MIN).is_some() { core_count() } else { 1 };
+    let of_section =
+        |&section: &Section| pieces_of(state, section).into_iter().map(move |piece| (section, piece));
+    side_by_side(sections, threads, of_section).flatten().collect()
+}
+
+/// The file of an auditor that has just ended a batch, and whose state these pieces rebuild.
+pub(crate) fn encode(auditor: &Auditor, mut pieces: Vec<(Section, Piece)>) -> Vec<u8> {
     let Auditor { reader, verified, .. } = auditor;
+    // Until the chain is signed, 0.4 may be put back.
+    let (format, mut writes) =
+        (if reader.state.chain.is_signed { FORMAT } else { FORMAT_OF_WRITES }, Packer::default());
+    if format == FORMAT_OF_WRITES {
+        pieces.drain(..).for_each(|(_, piece)| writes.append(&writes_in(&piece).expect("it was just made")));
+    }
+    let writes = writes.take();
     let contents: Contents = (reader.segment_start.clone(), reader.state.link, *verified, writes);
     let ChainState { generation, is_signed, skipped_count, .. } = reader.segment_start.chain;
     let fold: Fold = (generation, is_signed, skipped_count);
-    let mut bytes = postcard::to_extend(&(contents, fold), vec![0; blake3::OUT_LEN])
+    let mut bytes = postcard::to_extend(&(contents, fold, pieces), vec![0; blake3::OUT_LEN])
         .expect("encoding into memory cannot fail");
     let (checksum, contents) = bytes.split_at_mut(blake3::OUT_LEN);
-    checksum.copy_from_slice(&blake3::derive_key(FORMAT, contents));
+    checksum.copy_from_slice(&blake3::derive_key(format, contents));
     bytes
 }
 
@@ -40,13 +61,20 @@ pub(crate) fn encode(auditor: &Auditor, writes: Packed<Write>) -> Vec<u8> {
 pub(crate) fn decode(bytes: &[u8]) -> Option<(Auditor, EntryRef)> {
     let ((mut segment_start, last_read, verified, writes), rest) = bytes
         .split_first_chunk()
-        .filter(|(checksum, contents)| **checksum == blake3::derive_key(FORMAT, contents))
+        .filter(|(checksum, contents)| {
+            [FORMAT, FORMAT_OF_WRITES].iter().any(|format| **checksum == blake3::derive_key(format, contents))
+        })
         .and_then(|(_, contents)| postcard::take_from_bytes::<Contents>(contents).ok())?;
     let chain = &mut segment_start.chain;
-    (chain.generation, chain.is_signed, chain.skipped_count) =
-        postcard::from_bytes::<Fold>(rest).unwrap_or_default();
-    let mut state = State::genesis(Shard::WHOLE);
-    state.apply_all(writes.iter());
+    let (fold, rest) = postcard::take_from_bytes::<Fold>(rest).unwrap_or_default();
+    (chain.generation, chain.is_signed, chain.skipped_count) = fold;
+    let mut builder = Builder::new(Shard::WHOLE, core_count());
+    builder.push_writes(&writes).ok()?;
+    if writes.is_empty() {
+        let pieces = postcard::from_bytes::<Vec<(Section, Piece)>>(rest).ok()?;
+        pieces.into_iter().try_for_each(|(section, piece)| builder.push(section, piece)).ok()?;
+    }
+    let state = builder.finish().ok()?;
     let reader = Reader::new(segment_start);
     Some((Auditor::resume(reader, Serial::resume(state), verified), last_read))
 }

@@ -14,7 +14,9 @@ mod writer;
 
 use std::io;
 
+use bytes::Bytes;
 use keelhaul_clearing::{Packed, Write};
+use keelhaul_image::{Census, Piece, Section};
 pub use manifest::{Manifest, Part};
 use serde::{Deserialize, Serialize};
 pub use source::{SnapshotSource, read_chunks, read_state, retain};
@@ -32,6 +34,33 @@ pub enum Chunk {
     Catalog(Packed<Write>),
     /// Writes that rebuild some accounts of one partition.
     Partition(u16, Packed<Write>),
+    /// Some accounts of one partition, compressed. Only its rows are then left for writes.
+    Accounts(u16, Census, Bytes),
+}
+
+impl Chunk {
+    /// The one that holds a piece of a section's image.
+    pub fn of(section: Section, piece: Piece) -> Self {
+        match (section, piece) {
+            (Section::Catalog, Piece::Writes(writes)) => Self::Catalog(writes),
+            (Section::Partition(number), Piece::Writes(writes)) => Self::Partition(number, writes),
+            (Section::Partition(number), Piece::Accounts(census, bytes)) => {
+                Self::Accounts(number, census, bytes)
+            }
+            (Section::Catalog, Piece::Accounts(..)) => unreachable!("accounts are of a partition"),
+        }
+    }
+
+    /// The piece that it holds.
+    pub fn into_piece(self) -> (Section, Piece) {
+        match self {
+            Self::Catalog(writes) => (Section::Catalog, Piece::Writes(writes)),
+            Self::Partition(number, writes) => (Section::Partition(number), Piece::Writes(writes)),
+            Self::Accounts(number, census, bytes) => {
+                (Section::Partition(number), Piece::Accounts(census, bytes))
+            }
+        }
+    }
 }
 
 fn invalid(reason: impl std::fmt::Display) -> io::Error {

@@ -3,13 +3,13 @@
 use std::io;
 
 use bytes::Bytes;
-use keelhaul_clearing::{Amount, Authority, Packer, Shard, View, Write};
+use keelhaul_image::{Builder, Piece, core_count, side_by_side};
 use keelhaul_protocol::settlement::{BatchNumber, Header};
 use keelhaul_state::State;
-use keelhaul_store::{Fault, Object, SharedStore, Store, VenueStore, if_intact};
+use keelhaul_store::{Fault, Object, PARALLEL_CALLS, SharedStore, Store, VenueStore, if_intact};
 
 use crate::{
-    Chunk, Manifest, PART_BYTES, PART_BYTES_MAX, Part, invalid,
+    Chunk, Manifest, PART_BYTES_MAX, Part, invalid,
     manifest::{MANIFESTS_FOLDER, batch_of, manifest_folders, manifest_key, part_key, parts_folder},
 };
 
@@ -62,50 +62,20 @@ pub fn read_chunks(source: &dyn SnapshotSource, batch: BatchNumber, part: &Part)
 }
 
 /// The state that a snapshot holds. It is for the caller to check its root.
-///
-/// A root is made from what a state shows of itself. So the snapshot must be, byte for byte, the writes that its own
-/// state gives back. Then nothing went into the state that the root does not see, and one root has one snapshot.
 pub fn read_state(source: &dyn SnapshotSource, manifest: &Manifest) -> io::Result<State> {
-    let (mut state, mut taken) = (State::genesis(Shard::WHOLE), blake3::Hasher::new());
-    for part in &manifest.state {
-        for chunk in read_chunks(source, manifest.batch(), part)? {
-            let (Chunk::Catalog(writes) | Chunk::Partition(_, writes)) = chunk;
-            taken.update(writes.bytes());
-            if !writes.decodes_all(|write| is_sound(&write, &state).then(|| state.apply(&write)).is_some()) {
-                return Err(invalid("it holds a write that no snapshot has"));
+    let mut builder = Builder::distrustful(core_count());
+    for chunks in
+        side_by_side(&manifest.state, PARALLEL_CALLS, |part| read_chunks(source, manifest.batch(), part))
+    {
+        for (section, piece) in chunks?.into_iter().map(Chunk::into_piece) {
+            match piece {
+                Piece::Writes(writes) => builder.push_writes(&writes),
+                Piece::Accounts(..) => builder.push(section, piece),
             }
+            .map_err(invalid)?;
         }
     }
-    let (mut given, mut packer) = (blake3::Hasher::new(), Packer::default());
-    for write in state.writes() {
-        packer.push_write(&write);
-        if packer.size_bytes() >= PART_BYTES {
-            given.update(packer.take().bytes());
-        }
-    }
-    if given.update(packer.take().bytes()).finalize() != taken.finalize() {
-        return Err(invalid("it is not in the canonical form: a write is missing, repeated or out of order"));
-    }
-    Ok(state)
-}
-
-/// Whether a write can be applied without a panic or unbounded work, and has no field that the root leaves out.
-fn is_sound(write: &Write, state: &State) -> bool {
-    match write {
-        Write::Accounts { count, .. } => *count == 1,
-        Write::Balance { account, amount, .. } => state.account(*account).is_some() && *amount <= Amount::MAX,
-        Write::Authority { account, record: Some(record), .. } => {
-            let is_unused = **record == Authority::new(record.band_bps, record.limit);
-            state.account(*account).is_some() && (record.limit.is_some() || is_unused)
-        }
-        Write::Asset { record, .. } => u8::try_from(record.listing.symbol.0.len()).is_ok(),
-        Write::Row(row) => {
-            row.is_well_formed()
-                && (!row.key.table.is_by_account() || state.account(row.key.home()).is_some())
-        }
-        Write::Rule { .. } | Write::Date(_) | Write::DateLimit(_) | Write::FeatureLevel(_) => true,
-        Write::Credit { .. } | Write::Authority { record: None, .. } => false,
-    }
+    builder.finish().map_err(invalid)
 }
 
 /// Sets aside the snapshots whose manifests are damaged, or whose headers are not wanted.

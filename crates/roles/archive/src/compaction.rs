@@ -1,40 +1,48 @@
 //! The *compactor* makes a checkpoint from the one before and the writes since, in the background.
 //!
-//! The archive never holds the whole state. A *pass* reads all the new writes and keeps those of as many
-//! partitions as fit in memory. Then each of those partitions in turn is loaded, brought up to date and
-//! written out. One that nothing touched is copied as it is.
+//! It sorts each new segment's writes by section, into a *layer*. Most checkpoints are no more than the last one, those
+//! layers and the registry. Once the layers are heavy enough they are merged into a new image, a few sections at a time,
+//! so the archive never holds the whole state.
 //!
 //! All that it reads is durable and never changes, and nobody reads what it writes until there is a manifest.
 
 use std::{io, time::Duration};
 
-use keelhaul_clearing::{AccountId, PARTITIONS, Packed, Packer, Shard, Write};
+use keelhaul_clearing::{PARTITIONS, Packed, Packer, Shard};
 use keelhaul_disk::{Task, pause};
-use keelhaul_protocol::{Time, archive::Position};
+use keelhaul_image::{Piece, Section, Split, in_pieces, writes_in};
+use keelhaul_protocol::{
+    Time,
+    archive::{ArchiveFile, Position},
+};
 use keelhaul_sequencing::Registry;
-use keelhaul_state::State;
 
 use crate::{
     files::Files,
     records::ReadError,
     scrub::PAUSE,
     storage::{
-        SYNC_BYTES, Storage,
-        checkpoint::{Manifest, Section},
+        Storage,
+        checkpoint::{Chunk, ChunkFile, Contents, Manifest, merged},
         segment::Segment,
-        split::Split,
     },
 };
 
-/// About 12,000 writes, which a reader applies in under a millisecond.
-const CHUNK_BYTES: usize = 128 << 10;
-/// A checkpoint waits until the blocks since the last are this many times as large as that one was, so that its cost is
-/// in proportion to the traffic.
-const BLOCKS_PER_STATE: u64 = 3;
-/// But it never waits for more than this, which bounds the disk and a restart's work.
+/// A chunk of a layer ends once it has this size.
+const CHUNK_BYTES: usize = 256 << 10;
+/// A checkpoint waits until the blocks since the last are this many times as large as what it must write again, so that
+/// its cost is in proportion to the traffic.
+const BLOCKS_PER_REWRITE: u64 = 3;
+/// But it never waits for more than this, which bounds a restart's work.
 const BLOCK_BYTES_MAX: u64 = 512 << 20;
-/// A step writes this many partitions, which is as long as the archive waits if it has to give a checkpoint up.
-const STEP_PARTITIONS: u16 = 64;
+/// Layers are merged once the image weighs only this many times as much. By then they are a third of a loader's work.
+const IMAGE_PER_LAYERS: u64 = 4;
+/// A layer's writes to the catalog count this many times, as every executor applies them all, on one thread.
+const CATALOG_WEIGHT: u64 = 8;
+/// A step merges this many sections, which is as long as the archive waits if it has to give a checkpoint up.
+const STEP_SECTIONS: usize = 65;
+/// Enough to merge 200,000,000 accounts in a few seconds.
+const THREADS_MAX: usize = 4;
 
 /// Makes one checkpoint after another.
 pub(crate) struct Compactor {
@@ -64,6 +72,9 @@ impl Compactor {
         is_urgent: bool,
         now: Time,
     ) -> Result<Option<Manifest>, ReadError> {
+        // It stops yielding long before the brake would slow the venue down for it.
+        let behind = storage.position().seq.0 - storage.checkpoints.newest.position.seq.0;
+        self.task.set_late(behind > storage.settings.unrooted_max);
         let Some(made) = self.task.poll(now) else {
             let has_rested =
                 storage.checkpoints.replaced_at.is_none_or(|at| now >= at + storage.settings.grace());
@@ -90,134 +101,119 @@ impl Compactor {
         let ready_count = storage.candidates.partition_point(|registry| is_ready(registry.position()));
         let Some(passed_count) = ready_count.checked_sub(1) else { return };
         storage.candidates.drain(..passed_count);
-        let (base, end) = (&storage.checkpoints.newest, storage.candidates[0].position());
-        let covered = base.position.index..end.index;
-        let segments = || storage.finished.iter().filter(|segment| covered.contains(&segment.start.index));
+        let (base, registry) = (&storage.checkpoints.newest, &storage.candidates[0]);
+        let end = registry.position();
+        let [first, last] =
+            [base.position, end].map(|at| storage.finished.partition_point(|it| it.start.index < at.index));
+        let segments = || storage.finished.range(first..last.max(first));
         let block_bytes: u64 = segments().map(Segment::block_bytes).sum();
+        let rewritten_bytes =
+            if registry.formats().is_old() { base.state().end } else { storage.checkpoints.registry_bytes };
         let is_due = is_urgent
-            || block_bytes >= (base.state().end * BLOCKS_PER_STATE).min(BLOCK_BYTES_MAX)
+            || block_bytes >= (rewritten_bytes * BLOCKS_PER_REWRITE).min(BLOCK_BYTES_MAX)
             || end.batch.0 - base.position.batch.0 >= storage.settings.segment_batches;
-        if is_due && !covered.is_empty() {
-            let writes_bytes: u64 = segments().map(|segment| segment.end.writes_offset).sum();
-            let pass_count = writes_bytes.div_ceil(storage.settings.compaction_bytes.max(1)).max(1);
-            let (segments, registry) = (segments().cloned().collect(), storage.candidates[0].clone());
-            self.task.start(compact(base.clone(), segments, registry, pass_count as usize, files.share()));
+        if is_due && first < last {
+            let (segments, threads) = (segments().cloned().collect(), merging_threads(storage, files));
+            self.task.start(compact(base.clone(), segments, registry.clone(), threads, files.share()));
         }
     }
 }
 
-/// Writes the state file after some segments, which lead from the checkpoint `base` to the registry's position.
+/// How many sections of the newest checkpoint may be merged at once.
+pub(crate) fn merging_threads(storage: &Storage, files: &Files) -> usize {
+    let section_bytes = storage.checkpoints.newest.size_bytes() / u64::from(PARTITIONS);
+    let affordable = (storage.settings.compaction_bytes / section_bytes.max(1)) as usize;
+    // A thread is started for each section, which a light one would not repay.
+    let is_heavy = storage.checkpoints.weight / u64::from(PARTITIONS) > CHUNK_BYTES as u64;
+    if is_heavy && !files.disk.is_simulated() {
+        affordable.min(keelhaul_image::core_count() / 2).clamp(1, THREADS_MAX)
+    } else {
+        1
+    }
+}
+
+/// Whether the checkpoint after this one should have an image of its own.
+fn needs_image(base: &Manifest) -> bool {
+    let weight = |it: &Chunk| match it.contents {
+        Contents::Catalog => it.weight() * CATALOG_WEIGHT,
+        Contents::Partition(_) | Contents::Accounts(..) => it.weight(),
+        Contents::Registry => 0,
+    };
+    let layers_weight: u64 = base.later.iter().flat_map(|file| &file.chunks).map(weight).sum();
+    // The start of the log has no image, and one of 0.4 has only writes.
+    layers_weight * IMAGE_PER_LAYERS >= base.weight()
+        || !base.chunks.iter().any(|chunk| matches!(chunk.contents, Contents::Accounts(..)))
+}
+
+/// Writes the files of the checkpoint after some segments, which lead from `base` to the registry's position.
 async fn compact(
-    base: Manifest,
+    mut base: Manifest,
     segments: Vec<Segment>,
     registry: Registry,
-    pass_count: usize,
+    threads: usize,
     mut files: Files,
 ) -> Result<Manifest, ReadError> {
-    let (mut made, mut synced_bytes) = (Manifest { position: registry.position(), ..Manifest::default() }, 0);
-    let sections: Vec<_> = Section::of_state().collect();
-    for pass in sections.chunks(sections.len().div_ceil(pass_count)) {
-        for (&section, new) in pass.iter().zip(gather(&segments, pass, &mut files)?) {
-            fold(&base, section, &new, &mut made, &mut files)?;
-            if made.state().end >= synced_bytes + SYNC_BYTES {
-                synced_bytes = made.state().end;
-                files.sync(made.state().file)?;
-            }
-            if matches!(section, Section::Partition(number) if number % STEP_PARTITIONS == STEP_PARTITIONS / 2)
-            {
-                pause(Duration::ZERO).await;
+    let (position, is_old) = (registry.position(), registry.formats().is_old());
+    let has_image = is_old || needs_image(&base);
+    for segment in &segments {
+        base.later.push(write_layer(segment, &mut files)?);
+    }
+    let name = if has_image { ArchiveFile::State } else { ArchiveFile::Registry };
+    let mut last = ChunkFile::new(name(position.index));
+    for step in if has_image { base.sections() } else { Vec::new() }.chunks(STEP_SECTIONS) {
+        pause(Duration::ZERO).await;
+        for image in merged(step, threads, &files) {
+            let (section, pieces) = image?;
+            let pieces = if is_old { as_writes(&pieces)? } else { pieces };
+            pieces.iter().try_for_each(|piece| last.push_piece(section, piece, &mut files))?;
+        }
+    }
+    last.push_registry(registry.into_pages(), &mut files)?;
+    files.sync(last.file)?;
+    if has_image {
+        return Ok(Manifest { position, chunks: last.chunks, ..Manifest::default() });
+    }
+    base.later.push(last);
+    base.later.retain(|it| it.file != ArchiveFile::Registry(base.position.index));
+    Ok(Manifest { position, ..base })
+}
+
+/// Sorts a segment's writes by section, and makes that durable.
+fn write_layer(segment: &Segment, files: &mut Files) -> Result<ChunkFile, ReadError> {
+    let (mut layer, mut after) =
+        (ChunkFile::new(ArchiveFile::Layer(segment.start.index)), segment.start.index);
+    let mut gathered = Vec::from_iter(Section::of(Shard::WHOLE).map(|section| (section, Packer::default())));
+    while after < segment.end.position.index {
+        let changes = segment.changes_after(files, after)?;
+        after = changes.last().expect("the segment's end lies ahead").end.index;
+        let split = Split::new(changes.iter().map(|change| &change.writes), PARTITIONS);
+        let full_bytes = if after < segment.end.position.index { CHUNK_BYTES } else { 1 };
+        for (section, writes) in &mut gathered {
+            writes.append(split.of(*section));
+            if writes.size_bytes() >= full_bytes {
+                layer.push_piece(*section, &Piece::Writes(writes.take()), files)?;
             }
         }
     }
-    write_registry(&mut made, registry, &mut files)?;
-    Ok(made)
+    files.sync(layer.file)?;
+    Ok(layer)
 }
 
-/// The segments' writes to each of some sections.
-fn gather(
-    segments: &[Segment],
-    sections: &[Section],
-    files: &mut Files,
-) -> Result<Vec<Vec<Packed<Write>>>, ReadError> {
-    let mut gathered = vec![Vec::new(); sections.len()];
-    for segment in segments {
-        let mut after = segment.start.index;
-        while after < segment.end.position.index {
-            let changes = segment.changes_after(files, after)?;
-            after = changes.last().expect("the segment's end lies ahead").end.index;
-            let split = Split::new(&changes, PARTITIONS);
-            for (section, new) in sections.iter().zip(&mut gathered) {
-                let writes =
-                    section.partition().map_or(&split.catalog, |number| &split.shards[usize::from(number)]);
-                // A copy has no spare capacity, which would otherwise be half of a pass's memory.
-                new.extend((!writes.is_empty()).then(|| Packed::concat([writes].into_iter())));
-            }
-        }
-    }
-    Ok(gathered)
-}
-
-/// Adds a section of the checkpoint `base` to the one that is being `made`, with its new writes applied.
-fn fold(
-    base: &Manifest,
-    section: Section,
-    new: &[Packed<Write>],
-    made: &mut Manifest,
-    files: &mut Files,
-) -> Result<(), ReadError> {
-    let old = base.chunks.iter().filter(|chunk| chunk.section == section);
-    let old = old.map(|chunk| base.read(files, chunk)).collect::<Result<Vec<Packed<Write>>, _>>()?;
-    // A snapshot has one form, which lists what the state holds from the start even if nothing touched it.
-    let is_in_genesis = section.partition().is_none_or(|number| number == AccountId::FEES.partition());
-    if new.is_empty() && !(old.is_empty() && is_in_genesis) {
-        return Ok(old.iter().try_for_each(|writes| made.append(files, section, writes))?);
-    }
-    let mut state = State::genesis(Shard { index: section.partition().unwrap_or(0), count: PARTITIONS });
-    old.iter().chain(new).for_each(|writes| state.apply_all(writes.iter()));
-    Ok(write_section(made, &state, section, files)?)
-}
-
-/// A chunk ends before an account. Only the catalog or a huge account is cut elsewhere.
-fn write_section(made: &mut Manifest, state: &State, section: Section, files: &mut Files) -> io::Result<()> {
-    let mut packer = Packer::default();
-    let push = |write: Write| {
-        let size_max = if matches!(write, Write::Accounts { .. }) { CHUNK_BYTES } else { 2 * CHUNK_BYTES };
-        let full = (packer.size_bytes() >= size_max).then(|| packer.take_copy());
-        packer.push_write(&write);
-        full.map_or(Ok(()), |writes| made.append(files, section, &writes))
-    };
-    match section.partition() {
-        None => state.catalog_writes().try_for_each(push)?,
-        Some(number) => state.partition_writes(number).try_for_each(push)?,
-    }
-    if packer.count() > 0 { made.append(files, section, &packer.take()) } else { Ok(()) }
-}
-
-/// Ends a state file, and makes it durable.
-fn write_registry(made: &mut Manifest, registry: Registry, files: &mut Files) -> io::Result<()> {
-    registry.into_pages().try_for_each(|page| made.append(files, Section::Registry, &page))?;
-    files.sync(made.state().file)
-}
-
-/// Writes the state file of a checkpoint that has no chunks yet, from a state that is all in memory.
-pub(crate) fn write_whole(
-    made: &mut Manifest,
-    state: &State,
-    registry: Registry,
-    files: &mut Files,
-) -> io::Result<()> {
-    Section::of_state().try_for_each(|section| write_section(made, state, section, files))?;
-    write_registry(made, registry, files)
+/// An image in the form of 0.4.
+fn as_writes(pieces: &[Piece]) -> io::Result<Vec<Piece>> {
+    let lists = pieces.iter().map(writes_in).collect::<io::Result<Vec<_>>>()?;
+    Ok(in_pieces(lists.iter().flat_map(Packed::iter)))
 }
 
 #[test]
 fn giving_up_does_not_hide_a_failed_sync() {
     let disk = keelhaul_disk::SimulatedDisk::new();
-    let (mut files, mut made) = (Files::new(Box::new(disk.clone())), Manifest::default());
+    let (mut files, mut made) = (Files::new(Box::new(disk.clone())), ChunkFile::new(ArchiveFile::Headers));
     let mut compactor = Compactor::new(&files);
     disk.fail_syncs(true);
-    compactor
-        .task
-        .start(async move { Ok(write_registry(&mut made, Registry::default(), &mut files).map(|()| made)?) });
+    compactor.task.start(async move {
+        made.push_registry(Registry::default().into_pages(), &mut files)?;
+        Ok(files.sync(made.file).map(|()| Manifest::default())?)
+    });
     assert!(compactor.abandon().is_err());
 }

@@ -54,6 +54,8 @@ pub(crate) fn name(file: ArchiveFile) -> String {
         ArchiveFile::State(index) => numbered("state", index),
         ArchiveFile::Writes(index) => numbered("writes", index),
         ArchiveFile::History(index) => numbered("history", index),
+        ArchiveFile::Layer(index) => numbered("layer", index),
+        ArchiveFile::Registry(index) => numbered("registry", index),
         ArchiveFile::Headers => "headers".to_owned(),
     }
 }

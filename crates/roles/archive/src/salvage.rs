@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelhaul_clearing::{Packed, Packer, Seq, Shard, Transaction, Unopened, View, Write};
+use keelhaul_clearing::{Packed, Packer, Seq, Transaction, Unopened, View};
 use keelhaul_disk::{Disk, SimulatedDisk, record};
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
@@ -31,7 +31,7 @@ use crate::{
     records::{self, ReadError},
     storage::{
         batches::Batch,
-        checkpoint::{MANIFEST, Manifest, Section},
+        checkpoint::{MANIFEST, Manifest},
         segment::HistoryRecord,
     },
 };
@@ -102,7 +102,11 @@ impl Remains {
             let manifest = files.load::<Manifest>(name)?;
             manifest.iter().filter_map(|it| it.batch).for_each(|batch| remains.take_batch(batch, name));
             match manifest {
-                Some(manifest) if files.is_intact(manifest.state())? => {
+                Some(manifest)
+                    if manifest
+                        .extents()
+                        .try_fold(true, |all, it| files.is_intact(it).map(|it| all && it))? =>
+                {
                     remains.checkpoints.push(manifest.position)
                 }
                 _ => remains.flaws.push(format!("the checkpoint of {name} is damaged")),
@@ -118,12 +122,13 @@ impl Remains {
         Ok(remains)
     }
 
-    /// Looks for signs in a file of writes, or in a state file that has lost its manifest.
+    /// Looks for signs in a file of writes, or in a registry that has lost its manifest.
     fn note_file(&mut self, kind: &str, index: LogIndex, files: &mut Files) -> io::Result<()> {
-        let (writes, state) = (ArchiveFile::Writes(index), ArchiveFile::State(index));
+        let writes = ArchiveFile::Writes(index);
+        let state = if kind == "state" { ArchiveFile::State(index) } else { ArchiveFile::Registry(index) };
         if kind == "writes" {
             self.note_writes(writes, 0, &read_whole(files, writes)?, &records::name(writes));
-        } else if kind == "state"
+        } else if matches!(kind, "state" | "registry")
             && index > self.end.index
             && self.checkpoints.iter().all(|it| it.index < index)
         {
@@ -218,7 +223,10 @@ impl Remains {
                 (backup::download_snapshot(store, position.index, &mut scratch)?, &mut scratch)
             }
         };
-        match manifest.map(|manifest| read_checkpoint(&manifest, files)) {
+        let read = |it: Manifest| {
+            Ok((it.read_state(keelhaul_image::core_count(), files)?, it.read_registry(files)?))
+        };
+        match manifest.map(read) {
             None | Some(Err(ReadError::Damaged(_))) => Ok(None),
             Some(Err(ReadError::Fatal(error))) => Err(error),
             Some(Ok(checkpoint)) => Ok(Some(checkpoint)),
@@ -261,14 +269,6 @@ pub(crate) fn span_of(records: &[HistoryRecord]) -> Option<(Seq, Position)> {
 
 fn read_whole(files: &mut Files, file: ArchiveFile) -> io::Result<Vec<u8>> {
     keelhaul_disk::or_missing(files.disk.read(&records::name(file), 0, usize::MAX))
-}
-
-fn read_checkpoint(manifest: &Manifest, files: &mut Files) -> Result<(State, Registry), ReadError> {
-    let mut state = State::genesis(Shard::WHOLE);
-    for chunk in manifest.chunks.iter().filter(|chunk| chunk.section != Section::Registry) {
-        state.apply_all(manifest.read::<Packed<Write>>(files, chunk)?.iter());
-    }
-    Ok((state, manifest.read_registry(files)?))
 }
 
 /// The value of each intact record in bytes that were read at `offset`, and whether sizes alone led to it.

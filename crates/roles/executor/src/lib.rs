@@ -122,8 +122,8 @@ impl Executor {
             self.root_publisher.hear(from, io.now());
         }
         match message {
-            ArchiveMessage::Checkpoint(shard, page) => {
-                self.shard_follower.on_page(from, shard, &page, io.now())
+            ArchiveMessage::Checkpoint(..) | ArchiveMessage::Page(..) => {
+                self.shard_follower.on_page(from, message, io.now())?
             }
             // An archive that is itself behind does not know where the head is.
             ArchiveMessage::Status(status) if status.is_current => {
@@ -265,7 +265,8 @@ impl Node for Executor {
     fn report(&self) -> Report {
         let (counts, held) = (&self.context.counts, self.shard_follower.loaded());
         let is_current = self.catch_up.is_current();
-        Report::healthy()
+        self.shard_follower
+            .report()
             .not_ready_if(held.is_none(), "it is loading its shard from an archive")
             .not_ready_if(!is_current && self.catch_up.is_behind(), "it is behind the archives")
             .not_ready_if(!is_current, "it hears no archive that keeps up with the log")

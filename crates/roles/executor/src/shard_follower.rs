@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use keelhaul_protocol::{
-    Io, NodeId, ReplicaClient, Shard, Time,
-    archive::{ArchiveMessage, CheckpointPage, Delta},
+    Fatal, Io, NodeId, ReplicaClient, Report, Shard, Time,
+    archive::{ArchiveMessage, Delta},
     chain::Fork,
     log::LogIndex,
 };
-use keelhaul_speculation::CheckpointLoader;
+use keelhaul_speculation::{CheckpointLoader, Loaded};
 
 use super::versioned_shard::VersionedShard;
 
@@ -40,7 +40,7 @@ impl ShardFollower {
         archives.timeout = DELTA_TIMEOUT;
         archives.ask_again_at(Time::ZERO);
         Self {
-            loader: Some(CheckpointLoader::new(shard, archives.clone())),
+            loader: Some(CheckpointLoader::new(shard, archives.clone(), true, Time::ZERO)),
             preferred: archives.current(),
             pin: None,
             archives,
@@ -77,20 +77,23 @@ impl ShardFollower {
         self.loader.is_none().then_some(&mut self.shard)
     }
 
-    pub fn on_page(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage, now: Time) {
-        if !self.loader.as_mut().is_some_and(|loader| loader.accepts(from, shard, page)) {
-            return;
-        }
-        self.fed_at = now;
-        if page.page == 0 {
-            self.shard = VersionedShard::new(shard, page.position, self.is_simulated);
-        }
-        self.shard.load(page.writes.iter());
-        if page.last {
-            tracing::info!(shard = shard.index, seq = page.position.seq.0, "loaded a checkpoint");
+    pub fn on_page(&mut self, from: NodeId, page: ArchiveMessage, now: Time) -> Result<(), Fatal> {
+        let Some(loader) = &mut self.loader else { return Ok(()) };
+        loader.is_simulated = self.is_simulated;
+        let loaded = loader.receive(from, page, now)?;
+        self.fed_at = self.fed_at.max(loader.progressed_at);
+        if let Some(Loaded { state, position, .. }) = loaded {
+            tracing::info!(shard = state.shard().index, seq = position.seq.0, "loaded a checkpoint");
+            self.shard = VersionedShard::new(state.shard(), position, self.is_simulated);
+            self.shard.load(state.writes());
             (self.loader, self.pin) = (None, Some((from, now)));
             self.archives.choose(from);
         }
+        Ok(())
+    }
+
+    pub fn report(&self) -> Report {
+        self.loader.iter().fold(Report::healthy(), |report, loader| loader.report(report))
     }
 
     pub fn on_deltas(

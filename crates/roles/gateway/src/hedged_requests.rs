@@ -10,13 +10,13 @@ use std::{
 
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
 use keelhaul_protocol::{
-    Io, Message, NodeId, Role, Shard, Time, Topology,
+    Io, Message, NodeId, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup},
     log::LogIndex,
     results::{Read, ResultMessage},
 };
 
-use crate::state_export::StateCursor;
+use crate::state_export::{StateCursor, state_request};
 
 /// Several times what a small answer takes.
 const HEDGE: Duration = Duration::from_millis(20);
@@ -73,7 +73,6 @@ impl Query {
     }
 
     fn message(&self, id: u64) -> Message {
-        let shard = Shard::WHOLE;
         Message::Archive(match *self {
             Self::Read { reader, ref read, min_seq, min_index } => {
                 return Message::Results(ResultMessage::Read {
@@ -86,11 +85,7 @@ impl Query {
             }
             Self::Lookup(ref lookup) => ArchiveMessage::Lookup { id, lookup: lookup.clone() },
             Self::Proof(account, asset) => ArchiveMessage::GetProof { id, account, asset },
-            Self::State(None) => ArchiveMessage::GetCheckpoint { shard, index: None, page: 0 },
-            Self::State(Some(StateCursor::Checkpoint { index, page })) => {
-                ArchiveMessage::GetCheckpoint { shard, index: Some(index), page }
-            }
-            Self::State(Some(StateCursor::Deltas(after))) => ArchiveMessage::GetDeltas { shard, after },
+            Self::State(cursor) => state_request(cursor),
         })
     }
 }
@@ -165,7 +160,8 @@ impl<Continuation> HedgedRequests<Continuation> {
     ) {
         let id = self.last_id.unwrap_or_else(|| io.random()).wrapping_add(1);
         self.last_id = Some(id);
-        let start = *self.answered_last.entry(query.role()).or_insert(id as u16);
+        let pinned_at = if let Query::State(Some(cursor)) = query { cursor.archive() } else { None };
+        let start = pinned_at.unwrap_or(*self.answered_last.entry(query.role()).or_insert(id as u16));
         if let Some((reader, size)) = query.charge() {
             *self.charges.entry(reader).or_default() += size;
         }

@@ -2,7 +2,9 @@
 
 use keelhaul_clearing::{Packed, Packer, Seq, Write};
 use keelhaul_protocol::{
-    archive::{CheckpointPage, Delta},
+    Shard,
+    archive::{ArchiveMessage, CheckpointPage, Delta},
+    checkpoint::{CheckpointId, FIRST_PAGE_IN_ANY_FORM, Page},
     log::LogIndex,
 };
 use serde::{Deserialize, Serialize};
@@ -11,10 +13,24 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
 pub enum StateCursor {
-    /// A page of the checkpoint that was taken at `index`.
+    /// Before the switch of formats: a page of the checkpoint that was taken at `index`.
     Checkpoint { index: LogIndex, page: u32 },
-    /// The changes after this entry.
+    /// Likewise, the changes after this entry.
     Deltas(LogIndex),
+    /// A page of a checkpoint, and the archive that has pinned it.
+    Page { archive: u16, checkpoint: CheckpointId, number: u32 },
+    /// The changes after an entry, and the archive that has pinned them.
+    Changes { archive: u16, after: LogIndex },
+}
+
+impl StateCursor {
+    /// The archive to ask first. Any other may have another checkpoint, and then the reading starts over.
+    pub(crate) fn archive(self) -> Option<u16> {
+        match self {
+            Self::Page { archive, .. } | Self::Changes { archive, .. } => Some(archive),
+            Self::Checkpoint { .. } | Self::Deltas(_) => None,
+        }
+    }
 }
 
 /// A piece of the state.
@@ -30,8 +46,69 @@ pub struct StatePage {
     pub next: Option<StateCursor>,
 }
 
-/// What an archive's page means to a reader at `cursor`, if anything.
-pub(crate) fn checkpoint_page(cursor: Option<StateCursor>, page: &CheckpointPage) -> Option<StatePage> {
+/// What to ask an archive on behalf of a reader at `cursor`.
+pub(crate) fn state_request(cursor: Option<StateCursor>) -> ArchiveMessage {
+    let shard = Shard::WHOLE;
+    match cursor {
+        None => ArchiveMessage::GetCheckpoint { shard, index: None, page: FIRST_PAGE_IN_ANY_FORM },
+        Some(StateCursor::Checkpoint { index, page }) => {
+            ArchiveMessage::GetCheckpoint { shard, index: Some(index), page }
+        }
+        Some(StateCursor::Page { checkpoint, number, .. }) => {
+            ArchiveMessage::GetPage { shard, checkpoint, number }
+        }
+        Some(StateCursor::Deltas(after) | StateCursor::Changes { after, .. }) => {
+            ArchiveMessage::GetDeltas { shard, after }
+        }
+    }
+}
+
+/// What an archive's answer means to a reader at `cursor`, if anything.
+pub(crate) fn state_page(
+    cursor: Option<StateCursor>,
+    archive: u16,
+    answer: &ArchiveMessage,
+) -> Option<StatePage> {
+    match (answer, cursor) {
+        (ArchiveMessage::Page(_, page), _) => page_of_pieces(cursor, archive, page),
+        (ArchiveMessage::Checkpoint(_, page), _) => checkpoint_page(cursor, page),
+        (ArchiveMessage::Deltas { after, deltas, .. }, Some(StateCursor::Deltas(wanted)))
+            if wanted == *after =>
+        {
+            Some(delta_page(deltas, StateCursor::Deltas))
+        }
+        (ArchiveMessage::Deltas { after, deltas, .. }, Some(StateCursor::Changes { after: wanted, .. }))
+            if wanted == *after =>
+        {
+            Some(delta_page(deltas, |after| StateCursor::Changes { archive, after }))
+        }
+        _ => None,
+    }
+}
+
+fn page_of_pieces(cursor: Option<StateCursor>, archive: u16, page: &Page) -> Option<StatePage> {
+    let Page { checkpoint, number, position, in_place_of, .. } = *page;
+    let restart = match cursor {
+        Some(StateCursor::Page { checkpoint: wanted, number: next, .. })
+            if (wanted, next) == (checkpoint, number) =>
+        {
+            false
+        }
+        Some(StateCursor::Page { checkpoint: wanted, .. }) if Some(wanted) == in_place_of => true,
+        Some(StateCursor::Checkpoint { .. }) | None if number == 0 => true,
+        _ => return None,
+    };
+    let writes: Vec<_> =
+        page.pieces.iter().map(|(_, it)| keelhaul_image::writes_in(it).ok()).collect::<Option<_>>()?;
+    let seq = (number >= page.count - 1).then_some(position.seq);
+    let next = match seq {
+        Some(_) => StateCursor::Changes { archive, after: position.index },
+        None => StateCursor::Page { archive, checkpoint, number: number + 1 },
+    };
+    Some(StatePage { restart, writes: Packed::concat(writes.iter()), seq, next: Some(next) })
+}
+
+fn checkpoint_page(cursor: Option<StateCursor>, page: &CheckpointPage) -> Option<StatePage> {
     let index = page.position.index;
     let at = |page| StateCursor::Checkpoint { index, page };
     let restart = match cursor {
@@ -46,10 +123,10 @@ pub(crate) fn checkpoint_page(cursor: Option<StateCursor>, page: &CheckpointPage
 }
 
 /// No deltas at all means that they are gone, and the reading starts over.
-pub(crate) fn delta_page(deltas: &[Delta]) -> StatePage {
+fn delta_page(deltas: &[Delta], cursor_after: impl Fn(LogIndex) -> StateCursor) -> StatePage {
     let Some(last) = deltas.last() else { return StatePage { restart: true, ..StatePage::default() } };
     let mut writes = Packer::default();
     deltas.iter().for_each(|delta| writes.append(&delta.writes));
-    let next = Some(StateCursor::Deltas(last.end.index));
+    let next = Some(cursor_after(last.end.index));
     StatePage { restart: false, writes: writes.take(), seq: Some(last.end.seq), next }
 }

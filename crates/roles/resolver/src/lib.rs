@@ -38,19 +38,18 @@ mod read_service;
 mod recent_requests;
 mod rule_list;
 mod settings;
-mod state_loader;
 mod subscription;
 mod turn;
 mod usage_meter;
 mod validator;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use keelhaul_engine::Engine;
 pub use keelhaul_engine::Workers;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology, VenueClock,
-    archive::{ArchiveMessage, CheckpointPage},
+    archive::ArchiveMessage,
     chain::another_history,
     keys::Keyring,
     log::{LogIndex, LogMessage},
@@ -59,6 +58,7 @@ use keelhaul_protocol::{
     timing::CatchUp,
 };
 use keelhaul_sequencing::Registry;
+use keelhaul_speculation::Loaded;
 use keelhaul_state::{PREFETCH_BATCH, State};
 
 pub use self::settings::{Reads, Reruns, Settings};
@@ -73,11 +73,13 @@ use self::{
     intake::Intake,
     pipeline::Pipeline,
     read_service::{PendingRead, ReadService},
-    state_loader::StateLoader,
     subscription::Subscription,
     turn::{Readiness, Timers},
     validator::Validator,
 };
+
+/// A reload is given up after this long without a page, by when every archive has been asked.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The resolver role.
 pub struct Resolver {
@@ -119,7 +121,7 @@ impl Resolver {
             id,
             topology: topology.clone(),
             settings,
-            readiness: Readiness::Loading(Box::new(StateLoader::new(archives, Time::ZERO))),
+            readiness: Readiness::loading(archives, &workers, Time::ZERO),
             catch_up: CatchUp::default(),
             archive_watch: ArchiveWatch::new(id, topology),
             timers: Timers::default(),
@@ -143,32 +145,35 @@ impl Resolver {
         tracing::warn!(%archive, cause, finished = self.pipeline.finished().0, "loading the state afresh");
         let mut archives = ReplicaClient::new(self.id, Role::Archive, &self.topology);
         archives.choose(archive);
-        self.readiness = Readiness::Loading(Box::new(StateLoader::new(archives, now)));
+        self.readiness = Readiness::loading(archives, &self.validator.engine.workers, now);
         self.entry_timer = EntryTimer::default();
         self.dispatcher.forget();
         self.validator.forget();
         self.read_service.forget();
     }
 
-    fn on_page(&mut self, from: NodeId, shard: Shard, page: &CheckpointPage, now: Time) {
-        let Readiness::Loading(loader) = &mut self.readiness else { return };
-        if let Some((state, registry)) = loader.on_page(from, shard, page, now) {
+    fn on_page(&mut self, from: NodeId, page: ArchiveMessage, now: Time) -> Result<(), Fatal> {
+        let Readiness::Loading(loader) = &mut self.readiness else { return Ok(()) };
+        if let Some(Loaded { state, registry, position }) = loader.receive(from, page, now)? {
+            assert_eq!(registry.position(), position, "a checkpoint's parts are of one moment");
             let is_continued =
                 |(archive, status)| archive == from && self.archive_watch.log_continues_from(&status, now);
-            if page.position.index < self.pipeline.finished()
+            if position.index < self.pipeline.finished()
                 && !self.block_fetcher.archives(now).any(is_continued)
             {
-                return self.keep_state("the log does not continue from that archive's checkpoint");
+                self.keep_state("the log does not continue from that archive's checkpoint");
+                return Ok(());
             }
-            tracing::info!(seq = page.position.seq.0, "loaded a checkpoint");
+            tracing::info!(seq = position.seq.0, "loaded a checkpoint");
             self.catch_up = CatchUp::default();
             self.block_fetcher.pinned_at = Some(from);
             self.intake.clear();
             self.validator.engine.restart();
             self.pipeline = Pipeline::new(state, registry);
-            self.block_buffer = BlockBuffer::new(page.position.index);
+            self.block_buffer = BlockBuffer::new(position.index);
             self.readiness = Readiness::CatchingUp(None);
         }
+        Ok(())
     }
 
     /// Gives a reload up, and goes on with the state that it had.
@@ -200,7 +205,7 @@ impl Resolver {
     fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, now: Time) -> Result<(), Fatal> {
         match message {
             ArchiveMessage::Status(status) => self.block_fetcher.on_archive_status(from, *status, now),
-            ArchiveMessage::Checkpoint(shard, page) => self.on_page(from, shard, &page, now),
+            ArchiveMessage::Checkpoint(..) | ArchiveMessage::Page(..) => self.on_page(from, message, now)?,
             _ if !self.is_loaded() => {}
             ArchiveMessage::GetBlocks { after } => self.block_buffer.want(from, after),
             ArchiveMessage::Blocks(blocks) if blocks.is_empty() => {
@@ -324,7 +329,8 @@ impl Node for Resolver {
         self.clock.ask(self.topology.of(Role::Sequencer), io);
         Ok(match &mut self.readiness {
             Readiness::Loading(loader)
-                if loader.has_stalled(io.now()) && self.pipeline.finished() > LogIndex(0) =>
+                if io.now() > loader.progressed_at + STALL_TIMEOUT
+                    && self.pipeline.finished() > LogIndex(0) =>
             {
                 self.keep_state("no archive sends its checkpoint");
                 io.now()
@@ -347,7 +353,11 @@ impl Node for Resolver {
 
     fn report(&self) -> Report {
         let executions = self.validator.executions() + self.dispatcher.speculated_again();
-        let report = Report::healthy()
+        let report = match &self.readiness {
+            Readiness::Loading(loader) => loader.report(Report::healthy()),
+            _ => Report::healthy(),
+        };
+        let report = report
             .not_ready_if(!self.is_loaded(), "it is loading the state from an archive")
             .not_ready_if(!self.is_current(), "it is catching up with the log")
             .not_ready_if(

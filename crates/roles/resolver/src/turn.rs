@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use keelhaul_clearing::{FeatureLevel, Seq, TooOld, View};
 use keelhaul_protocol::{
-    Io, Role, Time,
+    Io, ReplicaClient, Role, Shard, Time,
     log::{Command, LogIndex, Reference, Request},
     results::{Disposition, Holdup, Progress, ResultMessage},
     speculation::{Heartbeat, SpeculationMessage},
     timing::{self, Periodic},
 };
 use keelhaul_sequencing::Admitted;
+use keelhaul_speculation::CheckpointLoader;
 
-use super::{Resolver, entry::NumberedEntry, holdups::EntryTimes, state_loader::StateLoader};
+use super::{Resolver, Workers, entry::NumberedEntry, holdups::EntryTimes};
 
 /// Messages wait this long at most, or for one rule. Every turn costs a system call for each busy link.
 const WORK_SLICE: Duration = Duration::from_millis(2);
@@ -27,10 +28,16 @@ const WAITING_TRANSACTIONS_MAX: u64 = 1_000_000;
 const WAITING_ENTRIES_MAX: u64 = 50_000;
 
 pub(crate) enum Readiness {
-    Loading(Box<StateLoader>),
+    Loading(Box<CheckpointLoader>),
     /// It serves no gateway yet. It holds the end of the log that it is trying to reach, and when it began to.
     CatchingUp(Option<(LogIndex, Time)>),
     Current,
+}
+
+impl Readiness {
+    pub fn loading(archives: ReplicaClient, workers: &Workers, now: Time) -> Self {
+        Self::Loading(Box::new(CheckpointLoader::new(Shard::WHOLE, archives, workers.are_simulated(), now)))
+    }
 }
 
 #[derive(smart_default::SmartDefault)]

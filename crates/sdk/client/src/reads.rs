@@ -216,17 +216,32 @@ impl Client {
         min_seq: Seq,
         apply: impl Fn(&mut Amounts, Write),
     ) -> Result<(Seq, Amounts), Failure> {
-        let (mut balances, mut cursor) = (BTreeMap::new(), Bytes::new());
-        loop {
-            let page =
-                call!(self, SLOW_CALL_HEDGE_DELAY, get_state, rpc::StateRequest { cursor: cursor.clone() })?;
-            if page.restart {
-                balances.clear();
+        let mut amounts = BTreeMap::new();
+        let take = |is_restart, writes: Packed<Write>| {
+            if is_restart {
+                amounts.clear();
             }
-            Packed::from_parts(page.count, page.writes).iter().for_each(|write| apply(&mut balances, write));
+            writes.iter().for_each(|write| apply(&mut amounts, write));
+            Ok::<_, Failure>(())
+        };
+        let seq = self.read_state(min_seq, take).await?;
+        amounts.retain(|_, amount| amount.0 > 0);
+        Ok((seq, amounts))
+    }
+
+    /// For the venue: gives `take` the writes that rebuild the state, a page at a time, each with whether all earlier ones
+    /// are void. In the end they stand after exactly the returned number of transactions, which is at least `min_seq`.
+    pub async fn read_state<E: From<Failure>>(
+        &self,
+        min_seq: Seq,
+        mut take: impl FnMut(bool, Packed<Write>) -> Result<(), E>,
+    ) -> Result<Seq, E> {
+        let mut cursor = Bytes::new();
+        loop {
+            let page = call!(self, SLOW_CALL_HEDGE_DELAY, get_state, rpc::StateRequest { cursor })?;
+            take(page.restart, Packed::from_parts(page.count, page.writes))?;
             if let Some(seq) = page.seq.map(Seq).filter(|&seq| seq >= min_seq) {
-                balances.retain(|_, amount| amount.0 > 0);
-                return Ok((seq, balances));
+                return Ok(seq);
             }
             cursor = page.cursor;
         }

@@ -192,6 +192,7 @@ impl Archive {
             ArchiveMessage::GetBlocks { .. }
             | ArchiveMessage::GetDeltas { .. }
             | ArchiveMessage::GetCheckpoint { .. }
+            | ArchiveMessage::GetPage { .. }
             | ArchiveMessage::Lookup { .. } => self.server.enqueue(from, message, io.now()),
             _ => {}
         }
@@ -261,7 +262,7 @@ impl Archive {
     fn release(&mut self, now: Time, io: &mut dyn Io) -> Result<(), Fatal> {
         // A slow reader must not keep the venue refusing for want of room.
         let grace = if self.disk_watch.is_low() { Duration::ZERO } else { self.storage.settings.grace() };
-        if self.storage.checkpoints.retire(grace, now) {
+        if self.storage.checkpoints.retire(grace, self.backup.checkpoint_in_use(), now) {
             self.storage.sweep(&mut self.files)?;
         }
         if !self.release_timer.due(now) {
@@ -392,8 +393,8 @@ impl Archive {
         let is_urgent = self.needs_snapshot(now);
         let made = self.compactor.advance(&mut self.storage, &mut self.files, is_urgent, now);
         if let Some(manifest) = self.tolerate(made)?.flatten() {
-            let (seq, bytes) = (manifest.position.seq.0, manifest.state().end);
-            tracing::info!(seq, bytes, "made a checkpoint");
+            let (seq, bytes) = (manifest.position.seq.0, manifest.size_bytes());
+            tracing::info!(seq, bytes, layers = manifest.later.len().saturating_sub(1), "made a checkpoint");
             self.storage.checkpoints.replace(manifest, now);
             self.checkpoint_count += 1;
         }
@@ -519,7 +520,7 @@ impl Node for Archive {
                 "The entry of the log at the newest checkpoint.",
                 checkpoint.position.index.0,
             )
-            .gauge("checkpoint_bytes", "Size of the newest checkpoint.", checkpoint.state().end)
+            .gauge("checkpoint_bytes", "Size of the newest checkpoint.", checkpoint.size_bytes())
             .counter("checkpoints_total", "Checkpoints written.", self.checkpoint_count)
             .counter(
                 "roots_contradicted_total",

@@ -142,6 +142,11 @@ impl Backup {
         self.lag = self.waiting.front().map_or(Duration::ZERO, |&(_, since)| now - since);
     }
 
+    /// The checkpoint from which a snapshot may be being made.
+    pub fn checkpoint_in_use(&self) -> Option<LogIndex> {
+        self.snapshots.in_use
+    }
+
     /// Has the checkpoint at this entry stored as a snapshot, due or not.
     pub fn hasten_snapshot(&mut self, checkpoint: LogIndex) {
         self.snapshots.hasten(checkpoint);

@@ -5,8 +5,9 @@
 
 use std::{collections::BTreeSet, io};
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Seq, Shard};
 use keelhaul_disk::{Disk, SimulatedDisk};
+use keelhaul_image::{Section, core_count, pieces_of, side_by_side};
 use keelhaul_protocol::{
     Time, Timestamp,
     archive::{BackupEnd, Position},
@@ -16,7 +17,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_sequencing::Registry;
 use keelhaul_state::State;
-use keelhaul_store::{VenueStore, in_parallel};
+use keelhaul_store::{Store, VenueStore, in_parallel};
 
 use super::{
     layout::{self, Place},
@@ -24,13 +25,11 @@ use super::{
     upload::add_piece,
 };
 use crate::{
-    compaction,
     files::Files,
     records,
     settings::Settings,
     storage::{
         batches::{self, Batch},
-        checkpoint::Manifest,
         segment::{HistoryRecord, Segment, Tail, WritesRecord},
     },
 };
@@ -148,9 +147,10 @@ impl NewBackup {
         self.upload_segments()?;
         layout::mark_start(&*self.store.backup(), self.start.index)?;
         registry.restart_at(position);
-        let mut checkpoint = Manifest { position, batch: Some(batch), ..Manifest::default() };
-        compaction::write_whole(&mut checkpoint, state, registry, &mut self.files)?;
-        Snapshot::upload(&self.store, &checkpoint, &mut self.files)?;
+        let sections = Vec::from_iter(Section::of(Shard::WHOLE));
+        let threads = if self.store.is_simulated() { 1 } else { core_count() };
+        let images = side_by_side(&sections, threads, |&section| Ok((section, pieces_of(state, section))));
+        Snapshot::put(&self.store, (position, batch), images, registry.into_pages().map(Ok))?;
         Ok(position)
     }
 }

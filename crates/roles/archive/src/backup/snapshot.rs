@@ -12,7 +12,11 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use keelhaul_protocol::{archive::Position, log::LogIndex};
+use keelhaul_image::{Piece, Section};
+use keelhaul_protocol::{
+    archive::{ArchiveFile, Position},
+    log::LogIndex,
+};
 use keelhaul_snapshot::{self as public, PART_BYTES, SnapshotSource};
 use keelhaul_store::{SharedStore, Store, VenueStore, if_intact, in_parallel};
 use serde::{Deserialize, Serialize};
@@ -22,7 +26,7 @@ use crate::{
     files::Files,
     storage::{
         batches::Batch,
-        checkpoint::{Manifest, Section},
+        checkpoint::{ChunkFile, Manifest, merged},
     },
 };
 
@@ -103,65 +107,78 @@ impl Snapshot {
         })
     }
 
-    /// Writes the very state file that it was made from, and gives that checkpoint's manifest, without any history.
+    /// Writes the state file that an archive makes at that entry, and gives that checkpoint's manifest, without any history.
     /// There is none if a part is missing or damaged.
     pub(super) fn download(
         &self,
         store: &VenueStore,
         files: &mut Files,
     ) -> Result<Option<Manifest>, JobError> {
-        let mut manifest = Manifest {
+        let mut state = ChunkFile::new(ArchiveFile::State(self.position.index));
+        for part in in_parallel(store, &self.parts, |part| self.read(store, part)) {
+            let Some((chunks, pages)) = part? else { return Ok(None) };
+            for (section, piece) in chunks.into_iter().map(public::Chunk::into_piece) {
+                state.push_piece(section, &piece, files).map_err(JobError::Fatal)?;
+            }
+            state.push_registry(pages, files).map_err(JobError::Fatal)?;
+        }
+        files.sync(state.file).map_err(JobError::Fatal)?;
+        Ok(Some(Manifest {
             position: self.position,
             batch: Some(self.batch),
             // A poster's first report puts this right. Until then, the brake on the backlog stays off.
             published_bytes: self.batch.total_bytes,
+            chunks: state.chunks,
             ..Manifest::default()
-        };
-        for part in in_parallel(store, &self.parts, |part| self.read(store, part)) {
-            let Some(contents) = part? else { return Ok(None) };
-            append(&mut manifest, contents, files).map_err(JobError::Fatal)?;
-        }
-        files.sync(manifest.state().file).map_err(JobError::Fatal)?;
-        Ok(Some(manifest))
+        }))
     }
 
-    /// Stores a checkpoint, which must be from after the first batch.
-    pub fn upload(store: &VenueStore, checkpoint: &Manifest, files: &mut Files) -> io::Result<()> {
-        let (position, batch) = (checkpoint.position, checkpoint.batch.expect("it follows a batch"));
-        let (mut state, mut registry) =
-            (public::Writer::new(public::Manifest::new(batch.header)), Vec::new());
-        for chunks in
-            checkpoint.chunks.chunk_by(|a, b| a.offset / PART_BYTES as u64 == b.offset / PART_BYTES as u64)
-        {
-            let mut pages = Vec::<Bytes>::new();
-            for chunk in chunks {
-                match chunk.section {
-                    Section::Catalog => {
-                        state.push(store, &public::Chunk::Catalog(checkpoint.read(files, chunk)?))?
-                    }
-                    Section::Partition(number) => state
-                        .push(store, &public::Chunk::Partition(number, checkpoint.read(files, chunk)?))?,
-                    Section::Registry => pages.push(checkpoint.read(files, chunk)?),
-                }
-            }
-            if !pages.is_empty() {
-                let object = layout::encode(&pages)?;
+    /// Stores a checkpoint, which must be from after the first batch. Its layers are merged in on the way.
+    pub fn upload(
+        store: &VenueStore,
+        checkpoint: &Manifest,
+        threads: usize,
+        files: &mut Files,
+    ) -> io::Result<()> {
+        let (sections, mut own) = (checkpoint.sections(), files.share());
+        let images: Box<dyn Iterator<Item = _>> = if checkpoint.later.is_empty() {
+            Box::new(sections.iter().map(move |(section, chunks)| {
+                Ok((
+                    *section,
+                    chunks.iter().map(|chunk| chunk.read_piece(&mut own)).collect::<Result<_, _>>()?,
+                ))
+            }))
+        } else {
+            Box::new(merged(&sections, threads, files))
+        };
+        let registry = checkpoint.registry().map(|page| Ok(page.read(files)?));
+        let batch = checkpoint.batch.expect("it follows a batch");
+        Self::put(store, (checkpoint.position, batch), images.map(|image| Ok(image?)), registry)
+    }
+
+    /// Stores the image of each section, and the registry's pages.
+    pub fn put(
+        store: &VenueStore,
+        (position, batch): (Position, Batch),
+        images: impl Iterator<Item = io::Result<(Section, Vec<Piece>)>>,
+        registry: impl Iterator<Item = io::Result<Bytes>>,
+    ) -> io::Result<()> {
+        let (mut state, mut keys) = (public::Writer::new(public::Manifest::new(batch.header)), Vec::new());
+        for image in images {
+            let (section, pieces) = image?;
+            pieces.into_iter().try_for_each(|piece| state.push(store, &public::Chunk::of(section, piece)))?;
+        }
+        let (mut registry, mut pages) = (registry.peekable(), Vec::new());
+        while let Some(page) = registry.next() {
+            pages.push(page?);
+            if registry.peek().is_none() || pages.iter().map(Bytes::len).sum::<usize>() >= PART_BYTES {
+                let object = layout::encode(&std::mem::take(&mut pages))?;
                 let key = format!("{REGISTRY_FOLDER}/{:020}-{}", position.index.0, blake3::hash(&object));
                 store.backup().put(&key, object)?;
-                registry.push(Part::Registry(key));
+                keys.push(Part::Registry(key));
             }
         }
-        let parts = state.finish(store)?.state.into_iter().map(Part::State).chain(registry).collect();
+        let parts = state.finish(store)?.state.into_iter().map(Part::State).chain(keys).collect();
         store.backup().put(&key(position.index), layout::encode(&Self { position, batch, parts })?)
     }
-}
-
-fn append(manifest: &mut Manifest, (chunks, pages): Contents, files: &mut Files) -> io::Result<()> {
-    chunks.iter().try_for_each(|chunk| match chunk {
-        public::Chunk::Catalog(writes) => manifest.append(files, Section::Catalog, writes),
-        public::Chunk::Partition(number, writes) => {
-            manifest.append(files, Section::Partition(*number), writes)
-        }
-    })?;
-    pages.iter().try_for_each(|page| manifest.append(files, Section::Registry, page))
 }

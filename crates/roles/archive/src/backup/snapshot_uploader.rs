@@ -14,11 +14,9 @@ use keelhaul_store::{Store, VenueStore};
 
 use super::snapshot::Snapshot;
 use crate::{
+    compaction::merging_threads,
     files::Files,
-    storage::{
-        Storage,
-        checkpoint::{Manifest, Section},
-    },
+    storage::{Storage, checkpoint::Manifest},
 };
 
 /// A snapshot is due after one transaction for each this many bytes of the state.
@@ -33,9 +31,7 @@ const INTERVAL_ENTRIES: u64 = 1_000_000;
 /// How many intervals lie between a snapshot, or else the start of the log, and a checkpoint.
 fn intervals_between(last: Option<&Snapshot>, checkpoint: &Manifest) -> u64 {
     let (before, bytes_before) = last.map(|last| (last.position, last.batch.total_bytes)).unwrap_or_default();
-    // The registry grows with the rate of requests, and must not put snapshots off just when they are needed most.
-    let registry = checkpoint.chunks.iter().find(|chunk| chunk.section == Section::Registry);
-    let (position, state_bytes) = (checkpoint.position, registry.map_or(1, |first| first.offset.max(1)));
+    let (position, state_bytes) = (checkpoint.position, checkpoint.weight().max(1));
     let replayed = position.seq.0.saturating_sub(before.seq.0);
     let by_transactions =
         (replayed * BYTES_PER_TRANSACTION / state_bytes).max(replayed / INTERVAL_TRANSACTIONS);
@@ -54,6 +50,8 @@ pub(crate) struct SnapshotUploader {
     task: Task<io::Result<(Position, bool)>>,
     /// The last checkpoint that was uploaded, is being uploaded or was not due.
     considered: LogIndex,
+    /// The checkpoint that the task reads.
+    pub in_use: Option<LogIndex>,
     /// The newest snapshot that it has seen in the store.
     pub newest: Position,
     /// A snapshot that is damaged, until a fresh one is stored.
@@ -75,6 +73,7 @@ impl SnapshotUploader {
             store,
             task,
             considered,
+            in_use: None,
             newest,
             damaged,
             wanted,
@@ -99,7 +98,7 @@ impl SnapshotUploader {
 
     /// Takes in the job's result, if it has one.
     pub fn poll(&mut self, now: Time) {
-        match self.task.poll(now) {
+        match self.task.poll(now).inspect(|_| self.in_use = None) {
             None => {}
             Some(Ok((newest, is_own))) => {
                 self.newest = newest;
@@ -132,7 +131,7 @@ impl SnapshotUploader {
         let (checkpoint, index) = (&storage.checkpoints.newest, storage.checkpoints.newest.position.index);
         let is_new = checkpoint.batch.is_some() && index > self.considered;
         if !self.task.is_busy() && may_upload && is_new && now >= self.retry_at {
-            self.considered = index;
+            (self.considered, self.in_use) = (index, Some(index));
             // An earlier snapshot is of no use: it is damaged, it frees too little, or the archive lacks the blocks that follow it.
             let replaced = self.damaged.filter(|&damaged| damaged <= index);
             let useful_from = replaced
@@ -140,8 +139,7 @@ impl SnapshotUploader {
                 .max(storage.writes_floor)
                 .max(self.wanted.min(index));
             let (store, checkpoint) = (self.store.clone(), checkpoint.clone());
-            // A real disk keeps the file open, so the upload goes on even if the checkpoint is replaced meanwhile.
-            let mut files = files.share();
+            let (threads, mut files) = (merging_threads(storage, files), files.share());
             self.task.start(async move {
                 let newest =
                     Snapshot::list(&*store.backup())?.into_iter().find(|&taken_at| taken_at <= index);
@@ -152,7 +150,8 @@ impl SnapshotUploader {
                 {
                     return Ok((position, false));
                 }
-                Snapshot::upload(&store, &checkpoint, &mut files).map(|()| (checkpoint.position, true))
+                Snapshot::upload(&store, &checkpoint, threads, &mut files)
+                    .map(|()| (checkpoint.position, true))
             });
         }
         self.task.due(now)
@@ -167,10 +166,10 @@ impl SnapshotUploader {
 
 #[test]
 fn no_state_is_so_large_that_a_recovery_must_execute_without_end() {
-    use crate::storage::checkpoint::Chunk;
+    use crate::storage::checkpoint::{Chunk, Contents};
     for state_bytes in [1 << 20, 1 << 30, 1 << 40] {
         let position = Position { seq: keelhaul_clearing::Seq(20_000_000), ..Position::default() };
-        let chunks = vec![Chunk { section: Section::Registry, offset: state_bytes, end: state_bytes + 1 }];
+        let chunks = vec![Chunk { contents: Contents::Catalog, offset: 0, end: state_bytes }];
         assert!(intervals_between(None, &Manifest { position, chunks, ..Manifest::default() }) > 0);
     }
 }

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use keelhaul_clearing::{Packer, Shard};
+use keelhaul_image::Split;
 use keelhaul_protocol::{
     archive::{Delta, Position},
     chain::ChainHash,
@@ -17,7 +18,7 @@ use crate::{
     files::Files,
     reader,
     records::ReadError,
-    storage::{Storage, segment::WritesRecord, split::Split},
+    storage::{Storage, segment::WritesRecord},
 };
 
 /// Half a second of writes at the top rate.
@@ -91,7 +92,11 @@ impl DeltaCache {
         }
         let range = |changes: &[WritesRecord]| {
             let end = changes.last().expect("the entry has a successor").end;
-            SplitRange { previous: changes[0].previous, end, split: Split::new(changes, count) }
+            SplitRange {
+                previous: changes[0].previous,
+                end,
+                split: Split::new(changes.iter().map(|it| &it.writes), count),
+            }
         };
         Ok([&changes[..]].into_iter().chain(later.chunks(1)).map(range).collect())
     }

@@ -24,6 +24,8 @@ use keelhaul_protocol::{
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Room in each queue for all the requests that a dead gateway's brokers repeat at once.
 const QUEUED_MAX: usize = 16_384;
+/// So many consecutive pages that one node has asked for can wait at once.
+const PAGES_MAX: u32 = 16;
 
 /// Whom a queue is for.
 #[derive(Clone, Copy, PartialEq)]
@@ -87,16 +89,22 @@ pub(crate) struct RequestQueues {
 impl RequestQueues {
     /// Queues a request. Lookups aside, a node's request replaces its last of that kind.
     pub fn take(&mut self, from: NodeId, request: ArchiveMessage, now: Time) {
-        let kind = discriminant(&request);
+        let kind = |request: &ArchiveMessage| {
+            let place =
+                if let ArchiveMessage::GetPage { number, .. } = request { number % PAGES_MAX } else { 0 };
+            (discriminant(request), place)
+        };
         match request {
-            ArchiveMessage::GetDeltas { shard, .. } | ArchiveMessage::GetCheckpoint { shard, .. }
+            ArchiveMessage::GetDeltas { shard, .. }
+            | ArchiveMessage::GetCheckpoint { shard, .. }
+            | ArchiveMessage::GetPage { shard, .. }
                 if shard.index >= shard.count || shard.count > PARTITIONS =>
             {
                 return;
             }
             ArchiveMessage::Lookup { .. } => {}
             _ => self.queues[Priority::Cluster as usize]
-                .retain(|old| (old.from, discriminant(&old.request)) != (from, kind)),
+                .retain(|old| (old.from, kind(&old.request)) != (from, kind(&request))),
         }
         let until = now + REQUEST_TIMEOUT;
         self.line_up(PendingRequest { from, request, until, turn: 0, deltas: Vec::new() }, now);

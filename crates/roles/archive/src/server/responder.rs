@@ -5,13 +5,20 @@ use keelhaul_history::Historian;
 use keelhaul_protocol::{
     Io, NodeId, Role, Time,
     archive::{ArchiveMessage, Delta, Lookup, LookupResult},
+    checkpoint::{CheckpointId, Page},
     log::{LogIndex, Reference},
     results::Precedent,
     settlement::BatchNumber,
 };
 
 use super::{delta_cache::DeltaCache, request_queue::PendingRequest};
-use crate::{files::Files, reader, records::ReadError, root_collector::RootCollector, storage::Storage};
+use crate::{
+    files::Files,
+    reader,
+    records::ReadError,
+    root_collector::RootCollector,
+    storage::{Storage, pages::Measure},
+};
 
 /// How much is read for requests before other work has its turn.
 pub(super) const SLICE_BYTES: u64 = 256 << 10;
@@ -60,7 +67,12 @@ impl Responder<'_> {
                     deltas: std::mem::take(&mut pending.deltas),
                 })
             }
-            ArchiveMessage::GetCheckpoint { shard, index, page } => self.page(shard, index, page, now)?,
+            ArchiveMessage::GetCheckpoint { shard, index, page } => {
+                self.page_of_any_form(pending.from, shard, index, page, now)?
+            }
+            ArchiveMessage::GetPage { shard, checkpoint, number } => {
+                self.page(pending.from, shard, Some((checkpoint, number)), now)?
+            }
             ArchiveMessage::Lookup { id, ref lookup } => {
                 self.look_up(lookup, pending, io)?.map(|result| ArchiveMessage::LookupResult { id, result })
             }
@@ -96,21 +108,54 @@ impl Responder<'_> {
         Ok(true)
     }
 
+    /// The page that was asked for, or else the first of the newest checkpoint.
     fn page(
         &mut self,
+        reader: NodeId,
         shard: Shard,
-        index: Option<LogIndex>,
-        page: u32,
+        asked: Option<(CheckpointId, u32)>,
         now: Time,
     ) -> Answer<ArchiveMessage> {
         let checkpoints = &mut self.storage.checkpoints;
-        let asked = index.and_then(|index| checkpoints.pin(index, now));
-        let page = match asked {
-            Some(manifest) => manifest.page(self.files, shard, page)?,
-            None if self.is_refilling => return Ok(None),
-            None => checkpoints.newest.page(self.files, shard, 0)?,
+        let measure = if reader.role == Role::Gateway { Measure::AsWrites } else { Measure::AsStored };
+        let page = if let Some((id, number)) = asked
+            && let Some(pages) =
+                checkpoints.pin(id.index, shard, measure, now).filter(|it| it.checkpoint == id)
+        {
+            Some(pages.read(number, self.files)?)
+        } else {
+            let pages = checkpoints.pin(checkpoints.newest.position.index, shard, measure, now);
+            let first = pages.filter(|_| !self.is_refilling).map(|pages| pages.read(0, self.files));
+            first.transpose()?.map(|first| Page { in_place_of: asked.map(|(id, _)| id), ..first })
         };
-        Ok(Some(ArchiveMessage::Checkpoint(shard, page)))
+        Ok(page.map(|page| ArchiveMessage::Page(shard, Box::new(page))))
+    }
+
+    /// The same for the request of 0.4, with which every reader begins. After the switch only a reader of 0.4 begins in
+    /// that form, in which two archives' pages may differ. It learns from them that it is too old.
+    fn page_of_any_form(
+        &mut self,
+        reader: NodeId,
+        shard: Shard,
+        index: Option<LogIndex>,
+        number: u32,
+        now: Time,
+    ) -> Answer<ArchiveMessage> {
+        let checkpoints = &mut self.storage.checkpoints;
+        let page = match index.and_then(|index| checkpoints.pin(index, shard, Measure::AsWrites, now)) {
+            Some(pages) => Some(pages.read_as_writes(number, self.files)?),
+            None if !self.storage.registry.formats().is_old() && number > 0 => {
+                return self.page(reader, shard, None, now);
+            }
+            None => {
+                let pages = checkpoints.pin(checkpoints.newest.position.index, shard, Measure::AsWrites, now);
+                pages
+                    .filter(|_| !self.is_refilling)
+                    .map(|pages| pages.read_as_writes(0, self.files))
+                    .transpose()?
+            }
+        };
+        Ok(page.map(|page| ArchiveMessage::Checkpoint(shard, page)))
     }
 
     /// While a peer or the store is known to have more, "there is none" is not said.

@@ -5,24 +5,36 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_protocol::{Time, log::LogIndex};
+use keelhaul_protocol::{Shard, Time, log::LogIndex};
 
-use super::checkpoint::Manifest;
+use super::{
+    checkpoint::Manifest,
+    pages::{Measure, Pages},
+};
+
+/// Enough for every shard of two checkpoints.
+const PAGINGS_MAX: usize = 600;
 
 /// The checkpoints on disk.
 pub(crate) struct Checkpoints {
     pub newest: Manifest,
-    /// When that took the place of another.
+    /// Its [weight](Manifest::weight) and the size of its registry, which take too long to add up in every turn.
+    pub weight: u64,
+    pub registry_bytes: u64,
+    /// When it took the place of another.
     pub replaced_at: Option<Time>,
     /// Earlier ones, oldest first, each with when it was last read or else replaced.
     replaced: Vec<(Manifest, Time)>,
     /// The start of each segment from which somebody follows the log, and when that last happened.
     followed: BTreeMap<LogIndex, Time>,
+    pagings: BTreeMap<(LogIndex, Shard, Measure), Pages>,
 }
 
 impl Checkpoints {
     pub fn new(newest: Manifest) -> Self {
-        Self { newest, replaced_at: None, replaced: Vec::new(), followed: BTreeMap::new() }
+        let (weight, registry_bytes) = (newest.weight(), newest.registry().map(|it| it.1.size_bytes()).sum());
+        let (replaced_at, replaced, followed, pagings) = Default::default();
+        Self { newest, weight, registry_bytes, replaced_at, replaced, followed, pagings }
     }
 
     /// Newest first.
@@ -37,18 +49,28 @@ impl Checkpoints {
     }
 
     pub fn replace(&mut self, manifest: Manifest, now: Time) {
-        self.replaced.push((std::mem::replace(&mut self.newest, manifest), now));
-        self.replaced_at = Some(now);
+        let Self { newest, weight, registry_bytes, .. } = Self::new(manifest);
+        self.replaced.push((std::mem::replace(&mut self.newest, newest), now));
+        (self.weight, self.registry_bytes, self.replaced_at) = (weight, registry_bytes, Some(now));
     }
 
-    /// Pins the checkpoint at an entry, if it is still there.
-    pub fn pin(&mut self, index: LogIndex, now: Time) -> Option<&Manifest> {
-        let Some((manifest, used_at)) = self.replaced.iter_mut().find(|(it, _)| it.position.index == index)
-        else {
-            return Some(&self.newest).filter(|newest| newest.position.index == index);
+    /// Pins the checkpoint at an entry, if it is still there, and gives a shard's pages of it.
+    pub fn pin(&mut self, index: LogIndex, shard: Shard, measure: Measure, now: Time) -> Option<&Pages> {
+        let manifest = match self.replaced.iter_mut().find(|(it, _)| it.position.index == index) {
+            Some((manifest, used_at)) => {
+                *used_at = now;
+                manifest
+            }
+            None => Some(&self.newest).filter(|newest| newest.position.index == index)?,
         };
-        *used_at = now;
-        Some(manifest)
+        if self.pagings.len() > PAGINGS_MAX {
+            self.pagings.clear();
+        }
+        Some(
+            self.pagings
+                .entry((index, shard, measure))
+                .or_insert_with(|| Pages::new(manifest, shard, measure)),
+        )
     }
 
     /// Pins the blocks from the start of a segment on.
@@ -56,9 +78,18 @@ impl Checkpoints {
         self.followed.insert(segment, now);
     }
 
-    /// Forgets what nobody has read for this long, and says whether that was any checkpoint.
-    pub fn retire(&mut self, grace: Duration, now: Time) -> bool {
+    /// Forgets what nobody has read for this long, but for a checkpoint that is being `uploaded`, and says whether that was
+    /// any checkpoint.
+    pub fn retire(&mut self, grace: Duration, uploaded: Option<LogIndex>, now: Time) -> bool {
         self.followed.retain(|_, used_at| now < *used_at + grace);
-        self.replaced.extract_if(.., |(_, used_at)| now >= *used_at + grace).count() > 0
+        let count = self.replaced.len();
+        self.replaced.retain(|(manifest, used_at)| {
+            let is_kept = now < *used_at + grace || Some(manifest.position.index) == uploaded;
+            if !is_kept {
+                self.pagings.retain(|&(index, ..), _| index != manifest.position.index);
+            }
+            is_kept
+        });
+        self.replaced.len() < count
     }
 }

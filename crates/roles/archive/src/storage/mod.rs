@@ -1,8 +1,8 @@
 //! Everything that the archive holds: a checkpoint, the blocks before and after it, and the batches.
 //!
 //! Blocks are kept in stretches, each a `segment`, and the one that is still growing is the *tail*. The *floor* is
-//! where the history that is still kept begins. `batches` makes each batch's header, and `split` sorts writes by
-//! shard.
+//! where the history that is still kept begins. `batches` makes each batch's header, and `checkpoints` keeps what
+//! other nodes are reading.
 //!
 //! A restart loads the newest checkpoint's manifest and takes in the later blocks again, from its own
 //! files, up to the first that is missing or damaged. The rest is fetched like any new block.
@@ -12,11 +12,15 @@ mod batch_ends;
 pub(crate) mod batches;
 pub(crate) mod checkpoint;
 mod checkpoints;
+pub(crate) mod pages;
 mod root_votes;
 pub(crate) mod segment;
-pub(crate) mod split;
 
-use std::{collections::VecDeque, io, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
@@ -244,7 +248,7 @@ impl Storage {
         let is_quicker = || {
             let later = self.finished.iter().rev().take_while(|it| it.end.position.index > after);
             let covered = later.filter(|it| it.start.index < newest.position.index);
-            covered.map(Segment::block_bytes).sum::<u64>() * CHECKPOINT_ADVANTAGE < newest.state().end
+            covered.map(Segment::block_bytes).sum::<u64>() * CHECKPOINT_ADVANTAGE < self.checkpoints.weight
         };
         let is_admitted =
             after >= self.checkpoints.needed_after() || (after >= self.writes_floor && is_quicker());
@@ -268,7 +272,7 @@ impl Storage {
     /// Every file that should be on the disk, the most needed first.
     pub fn inventory(&self) -> impl Iterator<Item = Extent> {
         let writes = self.segments().filter(|segment| segment.start.index >= self.writes_floor);
-        let states = self.checkpoints.all().map(Manifest::state);
+        let states = self.checkpoints.all().flat_map(Manifest::extents);
         let history = self.segments().rev().map(Segment::history);
         states
             .chain(writes.map(|segment| segment.changes(0)))
@@ -412,12 +416,15 @@ impl Storage {
 
     /// Deletes the files that a checkpoint or pruning has left behind.
     pub fn sweep(&self, files: &mut Files) -> io::Result<()> {
+        let of_checkpoints =
+            self.checkpoints.all().flat_map(Manifest::extents).map(|it| records::name(it.file));
+        let kept = BTreeSet::from_iter(of_checkpoints.chain(self.checkpoints.all().map(Manifest::name)));
         for name in files.disk.list()? {
             let Some((kind, index)) = records::parse_name(&name) else { continue };
             let floor = match kind {
                 "history" => self.floor().index,
                 "writes" => self.writes_floor,
-                _ if self.checkpoints.all().any(|kept| kept.position.index == index) => continue,
+                _ if kept.contains(&name) => continue,
                 _ => self.checkpoints.newest.position.index,
             };
             if index < floor {

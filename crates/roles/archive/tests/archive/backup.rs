@@ -45,18 +45,23 @@ fn nothing_is_anchored_pruned_or_released_beyond_the_backup() {
     rig.play(300);
     rig.world.run_for(A_WHILE);
     let backed_up = rig.position();
+    // After the switch a poster is given no header at all.
+    let is_switched = crate::SWITCH_AT.is_some();
     rig.store.set_condition(Condition::Away);
     rig.play_out();
     settle_everything(&mut rig);
     for index in ARCHIVES {
-        assert!((1..=backed_up.seq.0).contains(&anchorable_seq(&mut rig, index)));
+        assert!(is_switched || (1..=backed_up.seq.0).contains(&anchorable_seq(&mut rig, index)));
         assert!(rig.metric(index, "pruned_seq") <= backed_up.seq.0);
         assert!(rig.released(index).is_some_and(|released| released <= backed_up.index));
     }
 
     rig.store.set_condition(Condition::Healthy);
     rig.world.run_for(A_WHILE);
-    assert!(ARCHIVES.into_iter().all(|index| anchorable_seq(&mut rig, index) == rig.position().seq.0));
+    assert!(
+        is_switched
+            || ARCHIVES.into_iter().all(|index| anchorable_seq(&mut rig, index) == rig.position().seq.0)
+    );
 }
 
 #[test]

@@ -33,6 +33,9 @@ use crate::{
     script::Script,
 };
 
+/// These logs keep the formats of 0.4. The tests in `switched.rs` change them on the way.
+const SWITCH_AT: Option<u64> = None;
+
 #[test]
 fn every_archive_answers_for_all_that_it_was_given() {
     for settings in [Settings::default(), Settings::small()] {

@@ -89,6 +89,10 @@ impl Rig {
             let report = self.world.report(crate::rig::archive(next));
             let has_it =
                 report.is_some_and(|report| report.metric("checkpoint_index") == page.position.index.0);
+            // After the switch, two at the same entry may have other images, which this request cannot name.
+            let has_it = has_it
+                && (crate::SWITCH_AT.is_none()
+                    || self.metric(next, "checkpoint_bytes") == self.metric(archive, "checkpoint_bytes"));
             page =
                 self.page(if has_it { next } else { archive }, shard, Some(page.position.index), number)?;
         }

@@ -60,6 +60,7 @@ impl Script {
         for index in (1..=length).map(LogIndex) {
             let command = match rng.random_range(0..20) {
                 _ if index.0 == length => Command::Seal,
+                _ if Some(index.0) == crate::SWITCH_AT => Command::SwitchFormats,
                 0 | 1 => Command::Seal,
                 2 => Command::Nothing,
                 // A bundle that its gateway sent twice.
@@ -110,7 +111,8 @@ impl Script {
                 .get(chosen)
                 .map(|used| Reference::Stream(stream(chosen), used.len() as u64 + slip));
             let transactions = (0..rng.random_range(1..8)).map(|_| Transaction {
-                by: BrokerId(rng.random()),
+                // After the switch the venue's would end a batch, which only seals do here.
+                by: BrokerId(rng.random::<u16>().max(crate::SWITCH_AT.is_some().into())),
                 operation: Operation::SetDate { date: Date(rng.random::<u32>() % Date::MAX.0) },
             });
             Request::Submit { reference, transactions: transactions.collect(), recall: None }

@@ -16,7 +16,7 @@ use super::{Continuation, Gateway, PROBE_PERIOD, deduplication::without_lookup, 
 use crate::{
     call::Reply,
     hedged_requests::Query,
-    state_export::{StateCursor, StatePage, checkpoint_page, delta_page},
+    state_export::{StateCursor, StatePage, state_page},
 };
 
 /// After this long, a query for the keys or for the times of calls is given up and made anew.
@@ -203,13 +203,8 @@ impl<Ticket> Gateway<Ticket> {
                 }
             }
             ArchiveMessage::Proof { id, batch, path } => self.pass_on(id, from, Reply::Path(batch, path)),
-            ArchiveMessage::Checkpoint(_, page) => {
-                self.pass_on_state(from, |cursor| checkpoint_page(cursor, &page));
-            }
-            ArchiveMessage::Deltas { after, deltas, .. } => {
-                self.pass_on_state(from, |cursor| {
-                    (cursor == Some(StateCursor::Deltas(after))).then(|| delta_page(&deltas))
-                });
+            ArchiveMessage::Checkpoint(..) | ArchiveMessage::Page(..) | ArchiveMessage::Deltas { .. } => {
+                self.pass_on_state(from, |cursor| state_page(cursor, from.index, &message));
             }
             _ => {}
         }

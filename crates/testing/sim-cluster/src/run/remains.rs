@@ -171,7 +171,10 @@ impl Wreck {
         let last_piece = traces.contains(&Trace::LastPiece).then(|| self.last_key("backup/0/pieces"));
         self.lose_late_objects(|key| is_named(key) || last_piece.as_deref() == Some(key));
         let is_flipped = traces.contains(&Trace::HistoryBehindDamage) && !is_named("history-");
-        self.lose_files(|name| is_named(name) || is_flipped && name.starts_with("history-"));
+        // A checkpoint without an image of its own has the end of its state file, the registry, under that name.
+        self.lose_files(|name| {
+            is_named(&name.replace("registry-", "state-")) || is_flipped && name.starts_with("history-")
+        });
         let disk = &self.run.cluster.drive(ARCHIVE).disk;
         for name in disk.list().unwrap().iter().filter(|name| is_flipped && name.starts_with("history-")) {
             disk.flip_bit_in(name, 9);

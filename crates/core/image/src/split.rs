@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{AccountId, AssetId, Packed, Packer, Shard, Write};
 
-use super::segment::WritesRecord;
+use crate::Section;
 
 /// Balances set lately are looked up in a table of this many places, which stays in the cache. Two that
 /// share a place only miss a saving.
@@ -11,19 +11,21 @@ const RECENT_BITS: u32 = 11;
 const BALANCE_TAG: u8 = 0;
 
 /// Writes, divided. Each list keeps the log's order, and no list depends on another.
-pub(crate) struct Split {
+pub struct Split {
+    /// Those that every shard needs.
     pub catalog: Packed<Write>,
+    /// Each shard's own.
     pub shards: Vec<Packed<Write>>,
 }
 
 impl Split {
     /// Divides the writes of consecutive blocks among `count` shards. Most balances that a later one
     /// replaces are left out, so a hot account costs one write.
-    pub fn new(changes: &[WritesRecord], count: u16) -> Self {
+    pub fn new<'a>(blocks: impl IntoIterator<Item = &'a Packed<Write>>, count: u16) -> Self {
         let mut splitter = Splitter::new(count);
-        splitter.balances.reserve(changes.iter().map(|change| change.writes.len()).sum());
-        for change in changes {
-            let mut rest = &change.writes.bytes()[..];
+        for writes in blocks {
+            splitter.balances.reserve(writes.len());
+            let mut rest = &writes.bytes()[..];
             while !rest.is_empty() {
                 rest = splitter.split_first(rest).expect("a packed list holds whole items");
             }
@@ -35,6 +37,15 @@ impl Split {
         }
     }
 
+    /// A section's writes, if there is a shard for each partition.
+    pub fn of(&self, section: Section) -> &Packed<Write> {
+        match section {
+            Section::Catalog => &self.catalog,
+            Section::Partition(number) => &self.shards[usize::from(number)],
+        }
+    }
+
+    /// The size of them all.
     pub fn size_bytes(&self) -> usize {
         self.shards.iter().chain([&self.catalog]).map(|writes| writes.bytes().len()).sum()
     }
@@ -182,10 +193,7 @@ mod tests {
         let credit =
             |first, count| Write::Credit { first: AccountId(first), count, asset, amount: Amount(9) };
         let writes = [balance(1), balance(2), credit(10, 10), balance(3), balance(4)].iter().collect();
-        let split = Split::new(
-            &[WritesRecord { end: Default::default(), previous: Default::default(), sealed: false, writes }],
-            2,
-        );
+        let split = Split::new([&writes], 2);
         let shards: Vec<Vec<_>> = split.shards.iter().map(|writes| writes.iter().collect()).collect();
         assert_eq!(shards, [vec![credit(10, 6)], vec![balance(2), credit(16, 4), balance(4)]]);
     }

@@ -1,0 +1,29 @@
+//! The state as bytes, a [`Section`] at a time.
+//!
+//! A section is a list of [`Piece`]s. Its *image* is the one list that equal states give, and any writes may follow
+//! that. [`Split`] sorts writes by section, [`merge`] makes an image of any list without building a state, and a
+//! [`Builder`] makes a state of all the sections, on several threads. A [`Spool`] lists a state's balances without
+//! holding them in memory. docs/internals/checkpoints.md has the format.
+
+mod accounts;
+mod builder;
+mod memory;
+mod merge;
+mod split;
+mod spool;
+mod threads;
+
+use std::io;
+
+pub use accounts::writes_in;
+pub use builder::Builder;
+pub use keelhaul_protocol::checkpoint::{Census, Piece, Section};
+pub use memory::memory_shortage;
+pub use merge::{in_pieces, merge, pieces_of};
+pub use split::Split;
+pub use spool::Spool;
+pub use threads::{core_count, side_by_side};
+
+fn malformed(reason: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
+}

@@ -1,0 +1,36 @@
+//! Telling an operator that a state will not fit, before the kernel ends the process without a word.
+
+use std::{fs, path::Path};
+
+const MIB: u64 = 1 << 20;
+
+/// What to tell the operator, if this process cannot have so many bytes beside those that it holds.
+pub fn memory_shortage(added_bytes: u64) -> Option<String> {
+    let held_bytes = number_after("VmRSS:", "/proc/self/status")? << 10;
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let of_group = |group| number_after("", Path::new("/sys/fs/cgroup").join(group).join("memory.max"));
+    let limits =
+        Path::new(group).ancestors().map(|group| (of_group(group), "its control group allows")).chain([
+            (number_after("MemTotal:", "/proc/meminfo").map(|kib| kib << 10), "the machine has"),
+            (number_after("Max data size", "/proc/self/limits"), "`ulimit -d` allows"),
+        ]);
+    let (limit_bytes, source) = limits.filter_map(|(bytes, source)| Some((bytes?, source))).min()?;
+    let needed_bytes = held_bytes.saturating_add(added_bytes);
+    let (needed, limit) = (needed_bytes.div_ceil(MIB), limit_bytes / MIB);
+    (needed_bytes > limit_bytes)
+        .then(|| format!("it needs about {needed} MiB of memory, but {source} only {limit} MiB"))
+}
+
+/// The first number in the line of a file that begins with a label. There is none for "max" or "unlimited".
+fn number_after(label: &str, path: impl AsRef<Path>) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_state_that_no_machine_could_hold_is_named_with_its_size() {
+    assert_eq!(memory_shortage(MIB), None);
+    assert!(memory_shortage(5_000_000_000 * MIB).unwrap().starts_with("it needs about 50000"));
+}
