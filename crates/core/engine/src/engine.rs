@@ -81,6 +81,8 @@ pub struct Engine {
     /// The balances that most calls of that round read.
     contended: Vec<Key>,
     totals: Totals,
+    /// How many of the state's rules the compiler has been given.
+    prepared_rules: usize,
 }
 
 impl Engine {
@@ -98,12 +100,13 @@ impl Engine {
             last_round_runs: 0,
             contended: Vec::new(),
             totals: Totals::default(),
+            prepared_rules: 0,
         }
     }
 
     /// Forgets what it has not yet packed, so that it can go on from another state.
     pub fn restart(&mut self) {
-        self.journal = Journal::default();
+        (self.journal, self.prepared_rules) = (Journal::default(), 0);
     }
 
     /// What it has done so far.
@@ -164,7 +167,8 @@ impl Engine {
 
     /// Has newly installed rules compiled before they are called. It should be called several times a second.
     pub fn prepare_rules(&mut self, state: &State) {
-        self.worker_states.iter_mut().for_each(|worker| worker.runner.prepare(state.catalog().rules()));
+        let new = state.catalog().rules_from(self.prepared_rules);
+        keelhaul_rule_engine::prepare(new.map(|(_, module)| module).inspect(|_| self.prepared_rules += 1));
     }
 
     /// Finishes a run by applying the writes that another node has packed for it. All that the engine has executed

@@ -145,7 +145,7 @@ pub type Cell = Option<(Account, Amount)>;
 pub struct ExecutorStatus {
     /// What it holds, or is loading.
     pub shard: Shard,
-    /// The last transaction whose writes it has, once it has loaded a checkpoint.
+    /// The last transaction whose writes it has, once it has loaded a checkpoint and is ready for chunks.
     pub head: Option<Seq>,
     /// Whether the archives have stopped feeding it, so that it makes no more roots for its shard.
     pub is_stalled: bool,

@@ -1,31 +1,31 @@
-//! Has rules compiled one at a time in the background, so that no call ever waits for the compiler.
+//! Has rules compiled in the background, the busiest first, so that no call ever waits for the compiler.
 //!
 //! Whether a rule has been compiled yet changes how long a call takes, and nothing else.
 
 use std::{
-    collections::VecDeque,
-    sync::{Arc, LazyLock, OnceLock, mpsc},
+    sync::{Arc, LazyLock, Mutex, MutexGuard, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use keelhaul_rules::{Module, ModuleHash};
+use keelhaul_rules::Module;
 use tracing::warn;
 
 use crate::{
+    cache::{self, Rule},
     isolation,
     native::Code,
     program::{Program, Signature},
     step::{Kind, Step},
-    watchdog,
 };
 
 /// A module heavier than this is never compiled. See journal/running-rules.md for what the worst take.
 pub(crate) const WEIGHT_MAX: u64 = 100_000;
-/// Rules that find the queue full ask again later.
-const QUEUE_MAX: usize = 64;
-/// The latest results are kept for other runners in the process that want the same modules.
-const REMEMBERED_MAX: usize = 32;
-/// A runner counts a rule's memory by its program, so native code may be only so many times as large, besides its headers.
+/// A rule that was not prepared is compiled once it has been interpreted for this much cost for each unit of its weight. By
+/// then it has taken about as long as compiling will, so rules that are seldom called cannot keep the compiler busy.
+const COST_PER_WEIGHT: u64 = 500;
+/// It uses half of the machine's cores, up to so many.
+const THREADS_MAX: usize = 4;
+/// Native code may be only so many times as large as its program, besides its headers.
 const CODE_GROWTH_MAX: usize = 8;
 const CODE_BYTES_MIN: usize = 256 << 10;
 /// A machine may be out of processes or files for a moment.
@@ -34,44 +34,92 @@ const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 /// Four times the default, as the compiler's depth on strange code is not ours to bound.
 const THREAD_STACK_BYTES: usize = 8 << 20;
 
-/// Filled when the compiler is done: with `None` if it could not compile the module.
-pub(crate) type Ticket = Arc<OnceLock<Option<Code>>>;
-
-struct Compilation {
-    module: Module,
-    program: Arc<Program>,
-    ticket: Ticket,
+struct Queue {
+    /// Modules that are yet to be lowered.
+    installed: Vec<Module>,
+    requested: Vec<Arc<Rule>>,
+    /// Each ends when it finds no work.
+    threads: usize,
 }
 
-static QUEUE: LazyLock<mpsc::SyncSender<Compilation>> = LazyLock::new(|| {
-    let (sender, compilations) = mpsc::sync_channel(QUEUE_MAX);
-    let thread = std::thread::Builder::new().name("rule-compiler".into()).stack_size(THREAD_STACK_BYTES);
-    thread.spawn(|| serve(compilations)).expect("the process can start a thread");
-    sender
-});
-
-/// Asks for a module to be compiled, unless the queue is full.
-pub(crate) fn request(module: &Module, program: &Arc<Program>) -> Option<Ticket> {
-    let ticket = Ticket::default();
-    let compilation =
-        Compilation { module: module.clone(), program: program.clone(), ticket: ticket.clone() };
-    QUEUE.try_send(compilation).ok().map(|()| ticket)
+fn queue() -> MutexGuard<'static, Queue> {
+    static QUEUE: Mutex<Queue> =
+        Mutex::new(Queue { installed: Vec::new(), requested: Vec::new(), threads: 0 });
+    QUEUE.lock().expect("nothing panics with the lock")
 }
 
-fn serve(compilations: mpsc::Receiver<Compilation>) {
-    let mut remembered = VecDeque::<(ModuleHash, Option<Code>)>::new();
-    for Compilation { module, program, ticket } in compilations {
-        let known = remembered.iter().position(|(known, _)| *known == module.hash());
-        let known = known.and_then(|index| remembered.remove(index));
-        let (hash, code) = known.unwrap_or_else(|| (module.hash(), compile(&module, &program)));
-        ticket.get_or_init(|| code.clone());
-        remembered.truncate(REMEMBERED_MAX - 1);
-        remembered.push_front((hash, code));
+/// Has rules compiled before they are called. An interpreted call takes twenty times as long, which a busy cluster cannot
+/// afford even for a moment. It returns at once.
+pub fn prepare<'a>(installed: impl Iterator<Item = &'a Module>) {
+    let mut queue = queue();
+    queue.installed.extend(installed.cloned());
+    queue.add_thread();
+}
+
+/// Whether any rule is still to be compiled.
+pub fn is_compiling() -> bool {
+    queue().threads > 0
+}
+
+pub(crate) fn on_interpreted(rule: &Arc<Rule>, cost: u64) {
+    if rule.interpreted.fetch_add(cost, Relaxed) + cost >= rule.weight * COST_PER_WEIGHT {
+        request(rule);
+    }
+}
+
+pub(crate) fn request(rule: &Arc<Rule>) {
+    if rule.code.get().is_none() {
+        let mut queue = queue();
+        queue.requested.extend((!rule.is_requested.swap(true, Relaxed)).then(|| rule.clone()));
+        queue.add_thread();
+    }
+}
+
+impl Queue {
+    fn add_thread(&mut self) {
+        static CORES: LazyLock<usize> =
+            LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+        if self.threads
+            < (self.installed.len() + self.requested.len()).min(CORES.div_ceil(2)).min(THREADS_MAX)
+        {
+            let thread =
+                std::thread::Builder::new().name("rule-compiler".into()).stack_size(THREAD_STACK_BYTES);
+            // If the machine has no thread to spare, the next request tries again.
+            self.threads += usize::from(thread.spawn(serve).is_ok());
+        }
+    }
+
+    fn take_busiest(&mut self) -> Option<Arc<Rule>> {
+        let places = 0..self.requested.len();
+        let place = places.max_by_key(|&place| self.requested[place].interpreted.load(Relaxed))?;
+        Some(self.requested.swap_remove(place))
+    }
+}
+
+fn serve() {
+    loop {
+        let mut queue = queue();
+        if let Some(module) = queue.installed.pop() {
+            drop(queue);
+            if cache::has_room() {
+                request(&cache::get(&module));
+            }
+        } else if let Some(rule) = queue.take_busiest() {
+            drop(queue);
+            // Nobody holds one that was evicted meanwhile.
+            if Arc::strong_count(&rule) > 1 {
+                rule.code.get_or_init(|| compile(&rule));
+            }
+        } else {
+            queue.threads -= 1;
+            return;
+        }
     }
 }
 
 #[expect(unsafe_code, reason = "native code comes from another process")]
-fn compile(module: &Module, program: &Program) -> Option<Code> {
+fn compile(rule: &Rule) -> Option<Code> {
+    let Rule { module, program, .. } = rule;
     let images = program.memory_bytes() + program.table_elements * size_of::<usize>();
     let bytes_max = CODE_BYTES_MIN + images + CODE_GROWTH_MAX * program.size_bytes();
     let mut delay = RETRY_DELAY_MIN;
@@ -85,8 +133,9 @@ fn compile(module: &Module, program: &Program) -> Option<Code> {
         std::thread::sleep(delay);
         delay = RETRY_DELAY_MAX.min(2 * delay);
     };
+    cache::grow(rule, compiled.as_ref().map_or(0, Vec::len));
     // SAFETY: this same program made it, and it came whole, through a pipe that nobody else holds.
-    let load = |compiled: Vec<u8>| unsafe { Code::load(&compiled, watchdog::must_watch(program)) };
+    let load = |compiled: Vec<u8>| unsafe { Code::load(&compiled, program) };
     let code = compiled.and_then(|compiled| load(compiled).map_err(|error| error.to_string()));
     let bytes = module.wasm().len();
     code.inspect_err(|cause| warn!(bytes, cause, "a rule could not be compiled, so it is interpreted")).ok()

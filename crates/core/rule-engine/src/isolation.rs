@@ -13,7 +13,7 @@ use std::{
 use keelhaul_rules::Module;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{lower, meter, native, watchdog};
+use crate::{lower, native};
 
 /// Several times what the heaviest module takes that is light enough to be compiled, and not hostile.
 const MEMORY_BYTES_MAX: u64 = 256 << 20;
@@ -51,9 +51,7 @@ pub fn serve_compilation() -> io::Result<()> {
 }
 
 fn compile_here(wasm: &[u8]) -> Result<Vec<u8>, String> {
-    let program = lower::module(wasm);
-    let metered = meter::rewrite(wasm, &program).expect("the module was parsed before");
-    native::compile(&metered, watchdog::must_watch(&program)).map_err(|error| error.to_string())
+    native::compile(wasm, &lower::module(wasm)).map_err(|error| error.to_string())
 }
 
 /// A module's native code, or why it has none of at most `bytes_max`. An outer error is the machine's, and may pass.

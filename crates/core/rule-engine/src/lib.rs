@@ -8,22 +8,27 @@
 //! - *Native code* comes from a copy of the module that has been rewritten to count for itself.
 //!
 //! A [`Runner`] interprets a rule until it has been compiled in the background, which begins when it is
-//! [prepared](Runner::prepare) or has proved busy. A module
+//! [prepared](prepare) or has proved busy. A module
 //! that would cost the compiler too much, or that it fails on, is interpreted for ever. So is one whose native code
 //! turns out to take longer than its cost allows.
 
+mod cache;
 mod compiler;
 mod interpreter;
 mod isolation;
+mod leaves;
 mod lower;
 mod meter;
 mod native;
 mod program;
 mod runner;
+mod sandbox;
 mod space;
 mod step;
+mod unpaid;
 mod watchdog;
 
+pub use compiler::{is_compiling, prepare};
 pub use isolation::{COMPILER_ENVIRONMENT, compile_in_children, serve_compilation};
 use keelhaul_rules::{Arguments, Failure, Host, InvalidRule, Returned};
 pub use runner::Runner;

@@ -24,7 +24,7 @@ pub(crate) struct Segment<T> {
 }
 
 /// A memory's size, with the contract's cap applied.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Pages {
     pub initial: u64,
     pub max: u64,

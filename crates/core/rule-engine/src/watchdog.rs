@@ -7,6 +7,7 @@
 //!
 //! Time is sampled, not read from a clock. A thread ticks, and a call is charged one tick for each that it notices.
 //! A call that loses its core for long notices only one, so a busy machine does not make an honest rule look slow.
+//! Code that need not be stopped in mid-call does without the thread: it reads the clock, and is charged a tick at most.
 
 use std::{
     sync::{
@@ -14,27 +15,15 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread::{self, Thread},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use keelhaul_rules::worst_case_time;
 use wasmtime::Engine;
 
-use crate::program::Program;
-
 const TICK: Duration = Duration::from_millis(2);
 /// A short call that happens to meet a tick is charged a whole one, so a rule may run ahead of its cost by a few.
 const CREDIT_MAX: Duration = TICK.saturating_mul(3);
-
-/// A compiler can do work that is not paid for only with what lies in a loop, which it may hoist, or in a frame,
-/// which it may move about at a branch. With no more than this in any function, the slowest rule that the search
-/// found stays within `worst_case_time`.
-const UNWATCHED_WORK_MAX: usize = 96;
-
-/// Whether a rule's native code must be made so that it can be stopped in the middle of a call.
-pub(crate) fn must_watch(program: &Program) -> bool {
-    program.bodies.iter().any(|body| body.looped_instructions + body.height_max > UNWATCHED_WORK_MAX)
-}
 
 /// Advances an engine's epoch, which native code looks at in every loop and function.
 pub(crate) struct Ticker {
@@ -75,17 +64,20 @@ impl Ticker {
 /// The time that one call has taken, and may take.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Stopwatch {
-    last_tick: u64,
+    /// That of a watched call, and the last tick that it noticed.
+    ticker: Option<(&'static Ticker, u64)>,
+    /// When an unwatched call began.
+    began: Option<Instant>,
     taken: Duration,
     allowed: Duration,
 }
 
 impl Stopwatch {
     /// Notices any tick since it last looked, and says whether the call may go on.
-    pub fn has_time(&mut self, ticker: &Ticker) -> bool {
-        let tick = ticker.now();
-        if std::mem::replace(&mut self.last_tick, tick) != tick {
-            self.taken += TICK;
+    pub fn has_time(&mut self) -> bool {
+        if let Some((ticker, last_tick)) = &mut self.ticker {
+            let tick = ticker.now();
+            self.taken += TICK * u32::from(std::mem::replace(last_tick, tick) != tick);
         }
         self.taken <= self.allowed
     }
@@ -106,18 +98,24 @@ impl TimeBudget {
         self.credit.is_none()
     }
 
-    pub fn begin_call(&self, cost_max: u32, ticker: &Ticker) -> Stopwatch {
+    pub fn begin_call(&self, cost_max: u32, ticker: Option<&'static Ticker>) -> Stopwatch {
         let allowed = self.credit.unwrap_or_default() + worst_case_time(cost_max);
-        Stopwatch { last_tick: ticker.now(), taken: Duration::ZERO, allowed }
+        let began = ticker.is_none().then(Instant::now);
+        Stopwatch {
+            ticker: ticker.map(|ticker| (ticker, ticker.now())),
+            began,
+            taken: Duration::ZERO,
+            allowed,
+        }
     }
 
     /// Sets a call's time against what it turned out to cost.
-    pub fn end_call(&mut self, mut stopwatch: Stopwatch, cost: u32, ticker: &Ticker) {
+    pub fn end_call(&mut self, mut stopwatch: Stopwatch, cost: u32) {
         // Making an instance and putting its memory back happen outside the rule's code, which notices no tick then.
-        stopwatch.has_time(ticker);
+        stopwatch.has_time();
+        let taken = stopwatch.began.map_or(stopwatch.taken, |began| began.elapsed().min(TICK));
         let earned = self.credit.map(|credit| credit + worst_case_time(cost));
-        self.credit = earned
-            .and_then(|credit| credit.checked_sub(stopwatch.taken))
-            .map(|credit| credit.min(CREDIT_MAX));
+        self.credit =
+            earned.and_then(|credit| credit.checked_sub(taken)).map(|credit| credit.min(CREDIT_MAX));
     }
 }

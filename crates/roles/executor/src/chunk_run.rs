@@ -1,9 +1,9 @@
 //! One chunk on its way through an executor: fetch what did not come with it, run, and fetch again for
 //! whatever missed.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use keelhaul_clearing::{Movement, Operation, Packed, Row, RuleId, Seq, Transaction, call_rules, execute};
+use keelhaul_clearing::{Movement, Operation, Packed, Row, RuleId, Seq, Transaction, call_rules};
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
     speculation::{Cell, Chunk, ChunkHeader, Key, SpeculationMessage, Trace, Traces},
@@ -11,11 +11,13 @@ use keelhaul_protocol::{
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::HostCall;
 use keelhaul_speculation::AccessPatterns;
+use keelhaul_state::Catalog;
 use rustc_hash::FxHashSet;
 
 use super::{
-    speculative_view::{KnownState, SpeculativeView, Tracer},
+    speculative_view::{KnownState, Miss, Scratch, SpeculativeView, Tracer},
     versioned_shard::VersionedShard,
+    workers::Workers,
 };
 
 /// A rule that follows one read to the next may miss every time. After this many it is left to the resolver.
@@ -24,14 +26,35 @@ const PASSES_MAX: u8 = 4;
 const FETCH_TIMEOUT: Duration = Duration::from_millis(12);
 /// By now the resolver has had the work done elsewhere.
 const RUN_TIMEOUT: Duration = Duration::from_secs(5);
+/// A slice is longer when more threads must be woken for it, up to this many times.
+const SLICES_MAX: usize = 3;
 
 /// What all of an executor's chunk runs share.
 #[derive(Default)]
 pub(crate) struct RunContext {
-    pub runner: Runner,
+    pub workers: Workers<Worker>,
     pub access_patterns: AccessPatterns,
     pub next_fetch: u64,
     pub counts: Counts,
+}
+
+/// One thread's means, and what it has found in the present slice. It is aligned so that no two share a cache line.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct Worker {
+    runner: Runner,
+    scratch: Scratch,
+    traces: Vec<Trace>,
+    missed: Vec<Missed>,
+    rule_cost: u64,
+    second_runs: u32,
+}
+
+/// A transaction that read what was not there, and must run again.
+struct Missed {
+    place: usize,
+    rules: Vec<RuleId>,
+    misses: Vec<Miss>,
 }
 
 #[derive(Default)]
@@ -53,9 +76,10 @@ pub(crate) struct ChunkRun {
     doubts: FxHashSet<HostCall>,
     sources: Vec<NodeId>,
     expires: Time,
-    /// What this pass has yet to run, last first.
-    todo: Vec<(Seq, Transaction)>,
-    /// What the next pass will: the transactions that missed, among the changes to the catalog.
+    /// This pass's transactions, and the places of those that it has yet to run.
+    transactions: Vec<(Seq, Transaction)>,
+    todo: Range<usize>,
+    /// Those that missed, for the next pass.
     again: Vec<(Seq, Transaction)>,
     passes: u8,
     wanted: FxHashSet<Key>,
@@ -85,32 +109,37 @@ impl ChunkRun {
             // The resolver holds every shard, so it can stand in for them all.
             sources: if chunk.sources.is_empty() { vec![chunk.header.resolver] } else { chunk.sources },
             expires: io.now() + RUN_TIMEOUT,
-            todo: Vec::new(),
-            again: chunk.transactions.iter().collect(),
+            transactions: Vec::new(),
+            todo: 0..0,
+            again: Vec::with_capacity(chunk.transactions.len()),
             passes: 0,
             wanted: FxHashSet::default(),
-            known: KnownState::default(),
+            known: KnownState::with_capacity(chunk.predictions.len()),
             fetches: BTreeMap::new(),
             hedge_at: Time::ZERO,
-            traces: Vec::new(),
+            traces: Vec::with_capacity(chunk.transactions.len()),
             busy: Duration::ZERO,
             repeated: 0,
         };
-        for (_, transaction) in &run.again {
-            if let Operation::InstallRule { rule, module } = &transaction.operation {
-                held.install_early(*rule, module);
+        for (seq, transaction) in chunk.transactions.iter() {
+            match &transaction.operation {
+                Operation::InstallRule { rule, module } => held.install_early(*rule, module),
+                operation if operation.may_call_rules() => run.again.push((seq, transaction)),
+                _ if seq > held.head().seq => run.known.change(seq, &transaction, held.catalog()),
+                _ => {}
             }
         }
+        run.predictions.iter().for_each(|&(_, key, cell)| run.known.insert(key, cell));
         run.known.rows.extend(rows.iter().map(|row| (row.key, row.value)));
         let mut predict = |movement: &Movement| {
             let rule = held.catalog().asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
-            context.access_patterns.predict(rule, movement, |key| _ = run.wanted.insert(key));
+            context.access_patterns.predict(rule, movement, |key| {
+                if !run.known.has(key) {
+                    run.wanted.insert(key);
+                }
+            });
         };
         run.again.iter().for_each(|(_, it)| it.for_each_call(|key| run.known.row(key), &mut predict));
-        for &(_, key, cell) in &run.predictions {
-            run.wanted.remove(&key);
-            run.known.insert(key, cell);
-        }
         run.begin_pass(held, context, io);
         run
     }
@@ -118,8 +147,7 @@ impl ChunkRun {
     /// Reads the wanted keys: at once from this executor's own shard, and in one message from each other.
     fn begin_pass(&mut self, held: &VersionedShard, context: &mut RunContext, io: &mut dyn Io) {
         self.passes += 1;
-        self.todo.extend(self.again.drain(..).rev());
-        self.known.rewind();
+        (self.todo, self.transactions) = (0..self.again.len(), std::mem::take(&mut self.again));
         let mut remote: BTreeMap<NodeId, Vec<Key>> = BTreeMap::new();
         for key in self.wanted.drain() {
             if held.shard().contains(key.0) {
@@ -182,15 +210,29 @@ impl ChunkRun {
         context: &mut RunContext,
         io: &mut dyn Io,
     ) -> bool {
-        let began = io.now();
-        let mut spent = Duration::ZERO;
-        while spent < slice
-            && let Some((seq, transaction)) = self.todo.pop()
-        {
-            self.run_one(seq, transaction, held, context);
+        let cost_left = self.header.cost / u64::from(self.header.count.max(1))
+            * self.todo.len().min(self.header.count as usize) as u64;
+        let (threads, mut todo) = (context.workers.count_for(cost_left), self.todo.clone());
+        let (began, mut spent, catalog) = (io.now(), Duration::ZERO, held.catalog());
+        let has_time = || {
             spent = io.now() - began;
+            spent < slice * threads.min(SLICES_MAX) as u32
+        };
+        context.workers.share(
+            threads,
+            &mut todo,
+            |worker, place| self.run_one(place, catalog, worker),
+            has_time,
+        );
+        context.counts.speculated += (todo.start - self.todo.start) as u64;
+        (self.todo, self.busy) = (todo, self.busy + spent);
+        for worker in &mut context.workers.each[..threads] {
+            self.traces.append(&mut worker.traces);
+            context.counts.rule_cost += std::mem::take(&mut worker.rule_cost);
+            context.counts.missed += worker.missed.len() as u64;
+            self.repeated += std::mem::take(&mut worker.second_runs) + worker.missed.len() as u32;
+            worker.missed.drain(..).for_each(|missed| self.retry(missed, &mut context.access_patterns));
         }
-        self.busy += spent;
         if !self.todo.is_empty() {
             return false;
         }
@@ -198,8 +240,9 @@ impl ChunkRun {
             self.begin_pass(held, context, io);
             return false;
         }
-        self.traces.sort_by_key(|trace| trace.seq);
-        let (traces, busy_us) = (self.traces.iter().collect(), self.busy.as_micros() as u32);
+        let mut in_order = Vec::from_iter(&self.traces);
+        in_order.sort_by_key(|trace| trace.seq);
+        let (traces, busy_us) = (in_order.into_iter().collect(), self.busy.as_micros() as u32);
         let done = Traces { header: self.header, traces, busy_us, repeated: self.repeated };
         for &resolver in &self.audience {
             io.send(resolver, SpeculationMessage::Traces(done.clone()).into());
@@ -207,49 +250,37 @@ impl ChunkRun {
         true
     }
 
-    fn run_one(
-        &mut self,
-        seq: Seq,
-        transaction: Transaction,
-        held: &VersionedShard,
-        context: &mut RunContext,
-    ) {
-        let is_change = !transaction.operation.may_call_rules();
-        if is_change && seq <= held.head().seq {
-            return;
-        }
+    fn run_one(&self, place: usize, catalog: &Catalog, worker: &mut Worker) {
+        let Worker { runner, scratch, traces, missed, rule_cost, second_runs } = worker;
+        let (&(seq, ref transaction), kept) = (&self.transactions[place], traces.len());
         let later = &self.predictions[self.predictions.partition_point(|&(it, ..)| it < seq)..];
-        for &(_, key, cell) in later.iter().take_while(|&&(it, ..)| it == seq) {
-            self.known.correct(key, cell);
+        let own = later.iter().take_while(|&&(it, ..)| it == seq).map(|&(_, key, cell)| (key, cell));
+        let mut view = SpeculativeView::new(catalog, &self.known, seq, own, scratch);
+        call_rules(
+            transaction,
+            &mut view,
+            &mut Tracer { runner, seq, doubts: &self.doubts, second_runs, traces },
+        );
+        *rule_cost += traces[kept..].iter().map(|trace| trace.cost).sum::<u64>();
+        let misses = view.into_misses();
+        if !misses.is_empty() && self.passes < PASSES_MAX {
+            missed.push(Missed {
+                place,
+                rules: traces.drain(kept..).map(|trace| trace.rule).collect(),
+                misses,
+            });
         }
-        let kept = self.traces.len();
-        let mut speculative_view = SpeculativeView::new(held.catalog(), &mut self.known);
-        let (runner, doubts, traces) = (&mut context.runner, &self.doubts, &mut self.traces);
-        let mut tracer = Tracer { runner, seq, doubts, second_runs: &mut self.repeated, traces };
-        if is_change {
-            execute(&transaction, &mut speculative_view, &mut tracer);
-            return self.again.push((seq, transaction));
-        }
-        call_rules(&transaction, &mut speculative_view, &mut tracer);
-        let misses = speculative_view.finish();
-        context.counts.speculated += 1;
-        context.counts.rule_cost += self.traces[kept..].iter().map(|trace| trace.cost).sum::<u64>();
-        if misses.is_empty() || self.passes == PASSES_MAX {
-            return;
-        }
-        let mut first = None;
+    }
+
+    fn retry(&mut self, Missed { place, rules, misses }: Missed, access_patterns: &mut AccessPatterns) {
+        let (mut first, (_, transaction)) = (None, &self.transactions[place]);
         transaction.for_each_call(|key| self.known.row(key), |&movement| _ = first.get_or_insert(movement));
         let Some(movement) = &first else { return };
         for (account, asset) in misses {
             let key = (account, asset.unwrap_or(movement.asset()));
             self.wanted.insert(key);
-            self.traces[kept..]
-                .iter()
-                .for_each(|trace| context.access_patterns.learn(trace.rule, movement, key));
+            rules.iter().for_each(|&rule| access_patterns.learn(rule, movement, key));
         }
-        context.counts.missed += 1;
-        self.repeated += 1;
-        self.traces.truncate(kept);
-        self.again.push((seq, transaction));
+        self.again.push(self.transactions[place].clone());
     }
 }

@@ -1,4 +1,4 @@
-//! The executor: one core that speculates, serves its shard to the others, and hashes it at each seal.
+//! The executor, which speculates, serves its shard to the others, and hashes it at each seal.
 //!
 //! Each chunk becomes a `chunk_run`, which runs its rules on a `speculative_view` of the state. The executor holds one
 //! `versioned_shard`, which the `shard_follower` keeps current from an archive. The `root_publisher` hands out the
@@ -11,8 +11,10 @@ mod speculative_view;
 #[cfg(test)]
 mod tests;
 mod versioned_shard;
+mod warm_up;
+mod workers;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, num::NonZero, time::Duration};
 
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology,
@@ -26,6 +28,8 @@ use self::{
     chunk_run::{ChunkRun, RunContext},
     root_publisher::RootPublisher,
     shard_follower::ShardFollower,
+    warm_up::WarmUp,
+    workers::Workers,
 };
 
 /// Other executors' reads wait this long at most, or for one rule.
@@ -48,6 +52,7 @@ pub struct Executor {
     catch_up: CatchUp<Position>,
     runs: VecDeque<ChunkRun>,
     context: RunContext,
+    warm_up: WarmUp,
     status: Periodic,
     rebalance: Periodic,
 }
@@ -63,6 +68,7 @@ impl Executor {
             catch_up: CatchUp::default(),
             runs: VecDeque::new(),
             context: RunContext::default(),
+            warm_up: WarmUp::default(),
             status: Periodic::new(timing::EXECUTOR_HEARTBEAT_PERIOD),
             rebalance: Periodic::new(REBALANCE_PERIOD),
         }
@@ -73,6 +79,14 @@ impl Executor {
     pub fn with_hashing_thread(mut self) -> Self {
         self.shard_follower.is_simulated = false;
         self
+    }
+
+    /// Has large chunks run on all the cores that this process may use, up to 8.
+    pub fn with_rule_threads(mut self) -> std::io::Result<Self> {
+        const CORES_MAX: NonZero<usize> = NonZero::new(8).unwrap();
+        let cores = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
+        self.context.workers = Workers::new(cores.min(CORES_MAX))?;
+        Ok(self)
     }
 
     fn reload(&mut self, shard: Shard) {
@@ -231,16 +245,15 @@ impl Node for Executor {
         if self.status.due(now) {
             let is_stalled =
                 !self.catch_up.is_current() && now > self.shard_follower.fed_at + HEALTHY_LAG_MAX;
-            let head = self.shard_follower.loaded().map(|held| held.head().seq);
+            let held = self.shard_follower.loaded();
+            self.warm_up.review(held.map(|held| held.catalog()), self.shard_follower.is_simulated, now);
+            let head = held.filter(|_| self.warm_up.is_done()).map(|held| held.head().seq);
             let status = SpeculationMessage::ExecutorStatus(ExecutorStatus {
                 shard: self.shard_follower.shard(),
                 head,
                 is_stalled,
             });
             self.resolvers.iter().for_each(|&resolver| io.send(resolver, status.clone().into()));
-            if let Some(held) = self.shard_follower.loaded() {
-                self.context.runner.prepare(held.catalog().rules());
-            }
         }
         if self.rebalance.due(now) {
             self.shard_follower.return_to_preferred();
@@ -268,6 +281,7 @@ impl Node for Executor {
         self.shard_follower
             .report()
             .not_ready_if(held.is_none(), "it is loading its shard from an archive")
+            .not_ready_if(!self.warm_up.is_done(), "it is compiling the rules")
             .not_ready_if(!is_current && self.catch_up.is_behind(), "it is behind the archives")
             .not_ready_if(!is_current, "it hears no archive that keeps up with the log")
             .gauge("shard", "The shard of the state that it holds.", self.shard_follower.shard().index)

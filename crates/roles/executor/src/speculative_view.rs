@@ -11,7 +11,7 @@ use std::{cell::RefCell, collections::BTreeMap};
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RowKey,
-    RowValue, RuleId, Rules, Seq, View, Write,
+    RowValue, RuleId, Rules, Seq, Transaction, View, Write, execute,
 };
 use keelhaul_protocol::speculation::{Cell, Key, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
@@ -19,18 +19,33 @@ use keelhaul_rules::{Arguments, HostCall, Module, Run, Verdict};
 use keelhaul_state::Catalog;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-/// What a chunk knows beyond the catalog.
+/// A missed account, with the asset if it was a balance that was wanted.
+pub(crate) type Miss = (AccountId, Option<AssetId>);
+
+/// What a chunk knows beyond the catalog. Its transactions only read it, so they can run in any order.
 #[derive(Default)]
 pub(crate) struct KnownState {
     accounts: FxHashMap<AccountId, Option<Account>>,
     balances: FxHashMap<Key, Amount>,
-    assets: FxHashMap<AssetId, Asset>,
-    date: Option<Date>,
+    /// What each of the changes that came with the chunk has made of an asset or the date, in order.
+    assets: FxHashMap<AssetId, Vec<(Seq, Asset)>>,
+    dates: Vec<(Seq, Date)>,
     /// The rows that came with the chunk. Any other is taken not to exist.
     pub rows: BTreeMap<RowKey, RowValue>,
 }
 
 impl KnownState {
+    pub fn with_capacity(keys: usize) -> Self {
+        let mut known = Self::default();
+        known.accounts.reserve(keys);
+        known.balances.reserve(keys);
+        known
+    }
+
+    pub fn has(&self, key: Key) -> bool {
+        self.balances.contains_key(&key)
+    }
+
     pub fn row(&self, key: RowKey) -> Option<&[u8]> {
         self.rows.get(&key).map(|value| &**value)
     }
@@ -40,47 +55,74 @@ impl KnownState {
         self.balances.entry(key).or_insert(cell.map_or(Amount(0), |(_, amount)| amount));
     }
 
-    /// Takes the resolver's prediction in place of an earlier value.
-    pub fn correct(&mut self, key: Key, cell: Cell) {
-        self.balances.remove(&key);
-        self.insert(key, cell);
+    /// Executes a change to the catalog, for the transactions after it to see.
+    pub fn change(&mut self, seq: Seq, transaction: &Transaction, catalog: &Catalog) {
+        let mut scratch = Scratch::default();
+        let mut view = SpeculativeView::new(catalog, self, seq, std::iter::empty(), &mut scratch);
+        execute(transaction, &mut view, &mut Runner::new());
+        match view.written {
+            Some(Write::Asset { asset, record }) => {
+                self.assets.entry(asset).or_default().push((seq, *record))
+            }
+            Some(Write::Date(date)) => self.dates.push((seq, date)),
+            _ => {}
+        }
     }
+}
 
-    /// Forgets the chunk's changes to the catalog, before its transactions are gone through again.
-    pub fn rewind(&mut self) {
-        self.assets.clear();
-        self.date = None;
-    }
+fn last_before<T>(versions: &[(Seq, T)], seq: Seq) -> Option<&T> {
+    versions[..versions.partition_point(|&(it, _)| it < seq)].last().map(|(_, value)| value)
+}
+
+/// What only one transaction sees. It is kept for the next, to spare allocations.
+#[derive(Default)]
+pub(crate) struct Scratch {
+    /// The resolver's predictions for it, and its legs.
+    balances: FxHashMap<Key, Amount>,
+    /// The balances that it changed, as they were.
+    undo: Vec<(Key, Amount)>,
 }
 
 pub(crate) struct SpeculativeView<'a> {
     catalog: &'a Catalog,
-    known: &'a mut KnownState,
-    /// Missed accounts, with the asset if it was a balance that was wanted.
-    misses: RefCell<Vec<(AccountId, Option<AssetId>)>>,
-    /// The balances that this transaction changed, as they were.
-    undo: Vec<(Key, Amount)>,
+    known: &'a KnownState,
+    seq: Seq,
+    own: &'a mut Scratch,
+    misses: RefCell<Vec<Miss>>,
+    written: Option<Write>,
 }
 
 impl<'a> SpeculativeView<'a> {
-    pub fn new(catalog: &'a Catalog, known: &'a mut KnownState) -> Self {
-        Self { catalog, known, misses: RefCell::default(), undo: Vec::new() }
+    pub fn new(
+        catalog: &'a Catalog,
+        known: &'a KnownState,
+        seq: Seq,
+        predictions: impl Iterator<Item = (Key, Cell)>,
+        own: &'a mut Scratch,
+    ) -> Self {
+        own.undo.clear();
+        own.balances.clear();
+        own.balances
+            .extend(predictions.map(|(key, cell)| (key, cell.map_or(Amount(0), |(_, amount)| amount))));
+        Self { catalog, known, seq, own, misses: RefCell::default(), written: None }
     }
 
-    /// Ends a transaction, takes back its legs, and returns its misses.
-    pub fn finish(self) -> Vec<(AccountId, Option<AssetId>)> {
-        self.known.balances.extend(self.undo.into_iter().rev());
+    pub fn into_misses(self) -> Vec<Miss> {
         self.misses.into_inner()
     }
 
+    fn known_balance(&self, key: Key) -> Option<Amount> {
+        self.own.balances.get(&key).or_else(|| self.known.balances.get(&key)).copied()
+    }
+
     fn shift(&mut self, from: Key, to: Key, amount: Amount) {
-        if self.known.balances.get(&from).is_some_and(|&held| held < amount) {
+        if self.known_balance(from).is_some_and(|held| held < amount) {
             return;
         }
         for (key, change) in [(from, -(amount.0 as i64)), (to, amount.0 as i64)] {
-            if let Some(held) = self.known.balances.get_mut(&key) {
-                self.undo.push((key, *held));
-                *held = Amount(held.0.saturating_add_signed(change)).min(Amount::MAX);
+            if let Some(held) = self.known_balance(key) {
+                self.own.undo.push((key, held));
+                self.own.balances.insert(key, Amount(held.0.saturating_add_signed(change)).min(Amount::MAX));
             }
         }
     }
@@ -88,11 +130,12 @@ impl<'a> SpeculativeView<'a> {
 
 impl View for SpeculativeView<'_> {
     fn date(&self) -> Date {
-        self.known.date.unwrap_or_else(|| self.catalog.date())
+        last_before(&self.known.dates, self.seq).copied().unwrap_or_else(|| self.catalog.date())
     }
 
     fn asset(&self, asset: AssetId) -> Option<&Asset> {
-        self.known.assets.get(&asset).or_else(|| self.catalog.asset(asset))
+        let changed = self.known.assets.get(&asset).and_then(|versions| last_before(versions, self.seq));
+        changed.or_else(|| self.catalog.asset(asset))
     }
 
     fn date_limit(&self) -> u16 {
@@ -131,7 +174,7 @@ impl View for SpeculativeView<'_> {
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
-        self.known.balances.get(&(account, asset)).copied().unwrap_or_else(|| {
+        self.known_balance((account, asset)).unwrap_or_else(|| {
             self.misses.borrow_mut().push((account, Some(asset)));
             Amount(0)
         })
@@ -146,15 +189,11 @@ impl View for SpeculativeView<'_> {
 
     /// Legs are only ever taken back all together, so the first call takes back them all.
     fn undo_leg(&mut self, _: Leg) {
-        self.known.balances.extend(self.undo.drain(..).rev());
+        self.own.balances.extend(self.own.undo.drain(..).rev());
     }
 
     fn write(&mut self, write: Write) {
-        match write {
-            Write::Asset { asset, record } => drop(self.known.assets.insert(asset, *record)),
-            Write::Date(date) => self.known.date = Some(date),
-            _ => {}
-        }
+        self.written = Some(write);
     }
 }
 

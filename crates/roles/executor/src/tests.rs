@@ -142,10 +142,11 @@ fn a_job_ends_with_the_shard_that_it_began_on() {
     // With so slow a clock, each turn runs one transaction.
     let (mut executor, mut io) = (executor(), TestIo { step: SPECULATION_SLICE, ..TestIo::default() });
     load(&mut executor, Shard::WHOLE, venue(), &mut io);
-    executor
-        .receive(RESOLVER, SpeculationMessage::Chunk(chunk(1, &calls_to_a_rule())).into(), &mut io)
-        .unwrap();
+    let [set_rule, call] = calls_to_a_rule();
+    let chunk = chunk(1, &[set_rule, call.clone(), call]);
+    executor.receive(RESOLVER, SpeculationMessage::Chunk(chunk).into(), &mut io).unwrap();
     executor.advance(&mut io).unwrap();
+    assert_eq!((executor.runs.len(), executor.context.counts.speculated), (1, 1));
 
     // The new shard's checkpoint is from before the rule was installed.
     let shard = Shard { index: 0, count: 2 };

@@ -102,7 +102,9 @@ fn call(runner: &mut Runner, module: &Module, cost_max: u32) -> Duration {
 
 /// The best of a few, as whatever else the machine does can only add to it.
 fn first_call(module: &Module, cost_max: u32) -> Duration {
-    (0..5).map(|_| call(&mut Runner::new(), module, cost_max)).min().expect("there were five")
+    // The process remembers each module, so each call gets a copy with another custom section.
+    let copy = |number: u8| Module::new([&module.wasm()[..], b"\0\x02\0", &[number]].concat().into());
+    (0..5).map(|number| call(&mut Runner::new(), &copy(number), cost_max + 4)).min().expect("there were five")
 }
 
 fn measure(module: &Module, cost: u32) -> Timing {

@@ -79,11 +79,20 @@ pub fn slow_to_run() -> Vec<(&'static str, Module)> {
 
 /// Rules whose native code does work that the rule never pays for.
 pub fn slow_once_compiled() -> Vec<(&'static str, Module)> {
-    let hoisted = |code: String| {
+    let hoisted_beside = |paid: String, code: String| {
         let skipped = format!("(if {NEVER} (then (global.set 0 (local.get $x) {code})))");
-        let turn = format!("{STIR} (loop {skipped} (br_if 0 (i64.eqz (local.get 1))))");
+        let turn = format!("{STIR} (loop {paid} {skipped} (br_if 0 (i64.eqz (local.get 1))))");
         endless("(global (mut i64) (i64.const 0))", &turn)
     };
+    let hoisted = |code| hoisted_beside(String::new(), code);
+    // These are paid for, and take no time.
+    let ballast = |cost: usize| "(drop (local.get $x))".repeat(cost / 2);
+    let leaf = format!(
+        "(global (mut i64) (i64.const 0)) (func $f (param i64 i64) (if {NEVER} (then (global.set 0 (local.get 1) {}))))",
+        "(i64.clz) (i64.popcnt)".repeat(110)
+    );
+    let inlined: String =
+        (0..7).map(|n| format!("(call $f (local.get 0) (i64.add (local.get $x) (i64.const {n})))")).collect();
     let fill: String =
         (9..=400).map(|n| format!("(local.set {n} (i64.rotl (local.get $x) (i64.const {n})))")).collect();
     let rotate: String = (9..400).map(|n| format!("(local.set {n} (local.get {}))", n + 1)).collect();
@@ -96,6 +105,21 @@ pub fn slow_once_compiled() -> Vec<(&'static str, Module)> {
     vec![
         ("free loops in a row", endless("", &"(loop)".repeat(5000))),
         ("as much hoisting as goes unwatched", hoisted("(i64.clz) (i64.popcnt)".repeat(30))),
+        (
+            "as much hoisting as is paid for",
+            hoisted_beside(ballast(400), "(i64.clz) (i64.popcnt)".repeat(1150)),
+        ),
+        (
+            "paid hoisting of divisions",
+            hoisted_beside(ballast(400), "(i64.rem_s (i64.const 1000003))".repeat(700)),
+        ),
+        (
+            "hoisting from inlined calls",
+            endless(
+                &leaf,
+                &format!("{STIR} (loop {} {inlined} (br_if 0 (i64.eqz (local.get 1))))", "(nop)".repeat(99)),
+            ),
+        ),
         ("code that the compiler hoists", hoisted("(i64.popcnt (i64.mul (local.get $x)))".repeat(5000))),
         ("locals that the compiler shuffles", module("(memory 1)", &shuffle)),
     ]

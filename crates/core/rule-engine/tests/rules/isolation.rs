@@ -2,6 +2,8 @@
 
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::Verdict;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
 
 use crate::{Both, arguments, module};
 
@@ -54,10 +56,47 @@ fn the_table_and_the_segments_start_afresh() {
 }
 
 #[test]
+fn rules_that_share_a_memory_see_nothing_of_each_other() {
+    // Each sums its whole memory, then changes it, and traps if `$n` is 0.
+    let sum = "(local $at i32) (local $sum i64)
+        (loop (local.set $sum (i64.add (local.get $sum) (i64.load32_u (local.get $at))))
+          (br_if 0 (i32.lt_u (local.tee $at (i32.add (local.get $at) (i32.const 4))) (i32.shl (memory.size) (i32.const 16)))))";
+    let changes = [
+        "",
+        "(i64.store (i32.const 4092) (i64.const -1)) (i32.store8 (i32.const 65535) (i32.const 1))",
+        "(memory.fill (i32.const 3) (i32.const 9) (i32.const 60000))",
+        "(i32.store (i32.const 8) (memory.grow (i32.wrap_i64 (i64.shr_u (local.get $n) (i64.const 1)))))",
+        "(drop (i32.load (i32.const 65536)))",
+    ];
+    let mut modules = Vec::new();
+    for (change, pages) in changes.iter().flat_map(|change| ["1", "1 1", "2"].map(|pages| (change, pages))) {
+        // In one page, the last segment does not fit, after the first has been written.
+        for offset in [0, 4095, 30_000, 65_535] {
+            let fields = format!(
+                r#"(memory {pages}) (data (i32.const {}) "a") (data (i32.const {offset}) "bc")"#,
+                offset / 2
+            );
+            modules.push(module(
+                &fields,
+                &format!("{sum} {change} (i64.div_u (local.get $sum) (local.get $n))"),
+            ));
+        }
+    }
+    let mut rule = Both::new(modules[0].clone());
+    assert!(modules.iter().all(|module| rule.runner.compile(module)));
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..1000 {
+        rule.module = modules.choose(&mut random).unwrap().clone();
+        rule.call_answering(&arguments(random.random_range(0..3)), 0);
+    }
+}
+
+#[test]
 fn more_rules_than_the_cache_holds_each_give_their_own_verdict() {
-    let modules: Vec<_> = (0..200).map(|id| module("(memory 16)", &format!("(i64.const {id})"))).collect();
+    let modules = Vec::from_iter((0..12_000).map(|id| module("", &format!("(i64.const {id})"))));
     let mut runner = Runner::new();
-    for id in (0..200).chain(0..200) {
+    for id in (0..12_000).chain(0..12_000) {
+        assert!(id % 1000 != 0 || runner.compile(&modules[id as usize]));
         let run = runner.run(id, &modules[id as usize], &arguments(0), &mut |_| None);
         assert_eq!(run.verdict, Verdict::Charge(id.into()));
     }

@@ -63,9 +63,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             process
                 .host(move || Ok(Resolver::new(id, &topology, settings, keys, settings.threads()?)), no_api)
         }
-        Role::Executor => {
-            process.host(move || Ok(Executor::new(id, &topology).with_hashing_thread()), no_api)
-        }
+        Role::Executor => process
+            .host(move || Executor::new(id, &topology).with_hashing_thread().with_rule_threads(), no_api),
         Role::Archive => {
             let (settings, disk) = (config.settings()?, data.patient_disk()?);
             let store = config.open_store()?;

@@ -1,0 +1,117 @@
+//! Whether a compiler could make a rule do much work that it does not pay for, so that the watchdog must be able to stop it.
+//!
+//! It can hoist code out of a loop, from a branch that is never taken, and it can move a frame's values about wherever paths
+//! join. So one round of a loop, or one call of a function, does at worst *all* that lies within it. If even the cheapest way
+//! through pays for that, no call can run away.
+
+use wasmparser::{FunctionBody, Operator, Parser, Payload};
+
+use crate::{
+    meter,
+    program::{Body, Program},
+    step::Step,
+};
+
+/// With no more than this in any function's loops and frame, the slowest rule that the search found stays within
+/// `worst_case_time`, whatever it pays.
+const SMALL_WORK_MAX: usize = 96;
+/// Work is counted in moves between registers and the stack, which take up to a quarter of a nanosecond.
+const INSTRUCTION_MOVES: u64 = 4;
+/// What a unit of cost pays for: half of the time that it may take.
+const UNIT_MOVES: u64 = 24;
+const UNREACHED: u64 = u64::MAX;
+
+/// Whether a module has too little to hide work in, as long as none of it is inlined.
+pub(crate) fn is_small(program: &Program) -> bool {
+    program.bodies.iter().all(|body| body.looped_instructions + body.height_max <= SMALL_WORK_MAX)
+}
+
+/// Whether every loop and function of a metered module pays for the most that it can do.
+pub(crate) fn is_all_paid(metered: &[u8], program: &Program) -> wasmparser::Result<bool> {
+    let is_entry_called =
+        program.steps.iter().any(|step| matches!(step, &Step::Call(it) if it == program.check))
+            || program.elements.iter().any(|segment| segment.items.contains(&Some(program.check)));
+    let mut bodies = program.bodies.iter().zip(program.imports.len() as u32..);
+    for payload in Parser::new(0).parse_all(metered) {
+        if let Payload::CodeSectionEntry(code) = payload?
+            && let Some((body, function)) = bodies.next()
+        {
+            let runs_once = function == program.check && !is_entry_called;
+            if !is_paid(&code, body, if runs_once { program.module_bytes as u64 } else { 0 })? {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}
+
+/// A block that is open. Each cost is the least with which that place can be reached from the function's start.
+struct Block {
+    /// For a loop, the cost and the work at its top.
+    top: Option<(u64, u64)>,
+    /// Of the branches to its label.
+    branched: u64,
+    /// For an `if`, of the way round its first arm.
+    skipped: u64,
+}
+
+fn is_paid(code: &FunctionBody<'_>, body: &Body, prepaid: u64) -> wasmparser::Result<bool> {
+    use Operator::*;
+    let declared: u32 = code.get_locals_reader()?.into_iter().flatten().map(|(count, _)| count).sum();
+    let frame = (body.parameters + declared as usize + body.height_max - body.locals) as u64;
+    let operators = code.get_operators_reader()?.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let block = |top, skipped| self::Block { top, branched: UNREACHED, skipped };
+    let (mut open, mut cost, mut work) = (vec![block(None, UNREACHED)], prepaid, 0);
+    for (place, operator) in operators.iter().enumerate() {
+        if let [LocalGet { local_index }, I64Const { value }, I64Sub, ..] = operators[place..]
+            && local_index == meter::fuel_local(body.locals as u32)
+        {
+            cost = cost.saturating_add(value.cast_unsigned());
+        }
+        let innermost = open.len() - 1;
+        let mut branch = |depth: u32| {
+            let target = &mut open[innermost - depth as usize];
+            target.branched = target.branched.min(cost);
+        };
+        match operator {
+            Block { .. } => open.push(block(None, UNREACHED)),
+            Loop { .. } => open.push(block(Some((cost, work)), UNREACHED)),
+            If { .. } => open.push(block(None, cost)),
+            Br { relative_depth } | BrIf { relative_depth } => branch(*relative_depth),
+            BrTable { targets } => targets.targets().flatten().chain([targets.default()]).for_each(branch),
+            Return => branch(innermost as u32),
+            Else => {
+                branch(0);
+                cost = std::mem::replace(&mut open[innermost].skipped, UNREACHED);
+            }
+            End => {
+                let self::Block { top, branched, skipped } = open.remove(innermost);
+                let ways_in = [cost, skipped].into_iter().filter(|&it| it != UNREACHED).count();
+                work += if branched != UNREACHED || ways_in > 1 { frame } else { 0 };
+                match top {
+                    Some(_) if branched == UNREACHED => {}
+                    Some((cost, before)) if work - before > (branched - cost) * UNIT_MOVES => {
+                        return Ok(false);
+                    }
+                    Some(_) => {}
+                    None => cost = cost.min(branched).min(skipped),
+                }
+            }
+            _ => {}
+        }
+        if matches!(operator, Br { .. } | BrTable { .. } | Return | Unreachable) {
+            cost = UNREACHED;
+        }
+        work += match operator {
+            LocalGet { .. } | LocalSet { .. } | LocalTee { .. } | I32Const { .. } | I64Const { .. } => 1,
+            Block { .. } | Loop { .. } | Else | End | Nop | Drop | Unreachable => 0,
+            // One by a constant cannot trap, so it may be hoisted, and becomes several instructions.
+            _ if Step::computing(operator).and_then(Step::kind) == Some(crate::step::Kind::Division) => {
+                3 * INSTRUCTION_MOVES
+            }
+            _ => INSTRUCTION_MOVES,
+        };
+    }
+    // A function that never returns is entered no more often than there are frames.
+    Ok(work <= cost.saturating_mul(UNIT_MOVES))
+}
