@@ -39,6 +39,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let files = args.public_certificate.zip(args.public_key);
     let public_certificate = files.map(|(chain_file, key_file)| PublicCertificate { chain_file, key_file });
+    let has_chosen_shards = args.options.shards.is_some();
     let plan =
         keelhaul_node::init(&args.machines, &args.dir, &Options { public_certificate, ..args.options })?;
     for node in plan.manifest().nodes {
@@ -55,6 +56,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if plan.may_need_activation() {
         say!("0.4 began this venue, so no sequencer or ledger joins or leaves before `keelhaul activate 2`.");
+    }
+    if let Some(shards) = plan.better_shards().filter(|_| !has_chosen_shards) {
+        say!("Each shard has four copies or more. With `--shards {shards}`, which takes a stop of all nodes, each executor holds and hashes less.");
     }
     if let Err(weakness) = plan.check_sites() {
         remark!("keelhaul: warning: {weakness:#}");

@@ -13,10 +13,12 @@ use super::{Plan, count};
 use crate::config::PublicCertificate;
 
 const DEFAULT_SLOT_MS: u64 = 12_000;
-/// A chunk's reads cost a message for each shard, so beyond this many, executors become copies instead.
-const DEFAULT_SHARDS_MAX: u16 = 16;
 /// So that a shard survives the loss of any one executor.
 const DEFAULT_COPIES_MIN: u16 = 2;
+
+fn default_shards(executors: u16) -> u16 {
+    (executors / DEFAULT_COPIES_MIN).clamp(1, keelhaul_clearing::PARTITIONS)
+}
 
 /// Changes to a plan. Whatever is left out stays as it was, or else has its default.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -24,7 +26,7 @@ pub struct Options {
     /// The first port on each machine; each node takes two [default: 7400 for `init`, and otherwise any that are free]
     #[arg(long, value_name = "PORT")]
     pub base_port: Option<u16>,
-    /// How many shards the executors divide the accounts into [default: half the executors, at most 16]
+    /// How many shards the executors divide the accounts into [default: half the executors, at most 256]
     #[arg(long, value_name = "N")]
     pub shards: Option<u16>,
     /// The base ledger's slot, which also sets its latency and the batch period [default: 12000]
@@ -85,7 +87,12 @@ impl Plan {
 
     /// The number of shards if it is settled, or else the default for so many executors.
     pub(super) fn shards_for(&self, executors: u16) -> u16 {
-        self.shards.unwrap_or((executors / DEFAULT_COPIES_MIN).clamp(1, DEFAULT_SHARDS_MAX))
+        self.shards.unwrap_or(default_shards(executors))
+    }
+
+    /// The default number of shards, if so many executors have been added that it is at least twice the settled one.
+    pub fn better_shards(&self) -> Option<u16> {
+        Some(default_shards(count(&self.members, Role::Executor))).filter(|&better| better >= 2 * self.shards())
     }
 
     pub(super) fn slot_ms(&self) -> u64 {
