@@ -141,6 +141,7 @@ impl Executor {
             }
             // An archive that is itself behind does not know where the head is.
             ArchiveMessage::Status(status) if status.is_current => {
+                self.shard_follower.rooted = status.rooted;
                 self.catch_up.hear(status.stored, io.now())
             }
             ArchiveMessage::Deltas { shard, after, deltas } => {

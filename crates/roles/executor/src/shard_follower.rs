@@ -7,8 +7,10 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, Delta},
     chain::Fork,
     log::LogIndex,
+    settlement::BatchNumber,
 };
 use keelhaul_speculation::{CheckpointLoader, Loaded};
+use keelhaul_state::State;
 
 use super::versioned_shard::VersionedShard;
 
@@ -29,6 +31,8 @@ pub(crate) struct ShardFollower {
     pin: Option<(NodeId, Time)>,
     loader: Option<CheckpointLoader>,
     shard: VersionedShard,
+    /// The last batch that an archive said has its root.
+    pub rooted: BatchNumber,
     /// When a page or a delta last came.
     pub fed_at: Time,
     /// Whether its shards are hashed without a thread.
@@ -44,7 +48,8 @@ impl ShardFollower {
             preferred: archives.current(),
             pin: None,
             archives,
-            shard: VersionedShard::new(shard, Default::default(), true),
+            shard: VersionedShard::new(State::genesis(shard), Default::default(), BatchNumber(0), true),
+            rooted: BatchNumber(0),
             fed_at: Time::ZERO,
             is_simulated: true,
         }
@@ -84,8 +89,7 @@ impl ShardFollower {
         self.fed_at = self.fed_at.max(loader.progressed_at);
         if let Some(Loaded { state, position, .. }) = loaded {
             tracing::info!(shard = state.shard().index, seq = position.seq.0, "loaded a checkpoint");
-            self.shard = VersionedShard::new(state.shard(), position, self.is_simulated);
-            self.shard.load(state.writes());
+            self.shard = VersionedShard::new(state, position, self.rooted, self.is_simulated);
             (self.loader, self.pin) = (None, Some((from, now)));
             self.archives.choose(from);
         }
@@ -104,7 +108,7 @@ impl ShardFollower {
         deltas: &[Delta],
         now: Time,
     ) -> Result<(), Fork> {
-        if self.loaded().is_none_or(|held| (held.shard(), held.head().index) != (shard, after)) {
+        if self.loaded().is_none_or(|held| (held.shard(), held.received().index) != (shard, after)) {
             return Ok(());
         }
         if deltas.is_empty() {
@@ -121,7 +125,7 @@ impl ShardFollower {
             return Ok(());
         }
         for delta in deltas {
-            let head = self.shard.head();
+            let head = self.shard.received();
             head.hash.ensure_same(delta.previous, head.index)?;
             self.shard.push(delta, now);
         }
@@ -148,7 +152,7 @@ impl ShardFollower {
         if let Some(loader) = &mut self.loader {
             return loader.poll(io);
         }
-        let (shard, after) = (self.shard(), self.shard.head().index);
+        let (shard, after) = (self.shard(), self.shard.received().index);
         if self.shard.is_full() {
             if let Some((archive, _)) = self.pin.filter(|&(_, at)| io.now() >= at + PIN_PERIOD) {
                 io.send(archive, ArchiveMessage::GetDeltas { shard, after }.into());

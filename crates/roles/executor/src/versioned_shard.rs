@@ -1,13 +1,15 @@
 //! One shard's multi-version state.
 //!
-//! Recent writes wait in a queue, where the balances that hash alike are *chained* newest first, so a reader
-//! gets the last value from before its own transaction. As they age they are folded into the *base*, which
-//! stops at every seal to be hashed in the background. So hashing sees a still picture while reads keep moving. Nothing is ever
-//! unlinked: a chain ends where it leads out of the queue.
+//! Deltas wait in a *backlog*, still encoded, and each is read twice. It is *noted* at once: its changes to the catalog take
+//! effect, and its balances become [versions](Versions). As it ages it is *folded* into the *base*, which stops at every
+//! seal to be hashed in the background. So hashing sees a still picture while reads keep moving. Both readings go in
+//! slices, between which rules run.
 
-use std::{collections::VecDeque, hash::BuildHasher, sync::Arc, time::Duration};
+mod versions;
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, RuleId, Seq, Write};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use keelhaul_clearing::{AccountId, AssetId, Packed, RuleId, Seq, Write};
 use keelhaul_disk::Task;
 use keelhaul_protocol::{
     Shard, Time,
@@ -17,35 +19,35 @@ use keelhaul_protocol::{
 };
 use keelhaul_rules::Module;
 use keelhaul_state::{Catalog, Commitment, PartitionPath, State};
-use rustc_hash::FxBuildHasher;
+
+use versions::Versions;
 
 /// How long a version stays apart: longer than any chunk is in flight.
 const VERSION_RETENTION: Duration = Duration::from_millis(150);
-/// Past this many waiting writes, none waits for its age and no more are asked for.
-const QUEUE_MAX: usize = 200_000;
-/// Balances folded in one turn, which take a tenth of a millisecond.
+/// Past this many waiting writes, which take some 25 MB, no more are asked for.
+const BACKLOG_MAX: usize = 2_000_000;
+/// Past this many, none waits for its age, and for each as many again a turn takes one more slice.
+const BACKLOG_STEP: usize = 200_000;
+/// Balances folded in one slice, which take under a tenth of a millisecond.
 const FOLD_BALANCES: usize = 800;
+/// Writes noted in one slice, which take as long.
+const NOTE_WRITES: usize = 3000;
 /// How soon the end of a hash is noticed while other batches wait. A small one takes far less than a task's usual poll.
 const BEHIND_POLL_PERIOD: Duration = Duration::from_millis(1);
-/// Their heads stay in the cache, and even a full queue has only six versions in each.
-const CHAINS: usize = 1 << 15;
 
-/// A write's place among all that were ever queued, from 1.
-type Slot = u64;
-
-struct Version {
-    write: Write,
-    /// It is the value after this transaction.
-    seq: Seq,
-    /// The next in its chain.
-    older: Slot,
+/// A delta in the backlog.
+struct Waiting {
+    end: Position,
+    came_at: Time,
+    is_urgent: bool,
+    to_note: Packed<Write>,
+    to_fold: Packed<Write>,
 }
 
-/// The end of one delta in the queue.
-struct Mark {
-    slot: Slot,
-    position: Position,
-    fold_at: Time,
+impl Waiting {
+    fn fold_at(&self) -> Time {
+        if self.is_urgent { self.came_at } else { self.came_at + VERSION_RETENTION }
+    }
 }
 
 pub(crate) struct VersionedShard {
@@ -59,13 +61,16 @@ pub(crate) struct VersionedShard {
     seal: Position,
     /// Where the checkpoint stands that it was loaded from.
     loaded_at: Position,
+    /// Earlier batches have their roots already, so it passes their seals without hashing.
+    first_hashed: BatchNumber,
     phase: Phase,
+    /// The end of the last delta that is noted.
     head: Position,
-    queue: VecDeque<Version>,
-    front: Slot,
-    /// The head of each chain.
-    newest: Vec<Slot>,
-    marks: VecDeque<Mark>,
+    noted: VecDeque<Waiting>,
+    unnoted: VecDeque<Waiting>,
+    /// The writes of both that are yet to be folded.
+    backlog: usize,
+    versions: Versions,
     /// The date, assets and rules as of `head`, and any later rules that a resolver has sent. It is never hashed.
     catalog: Catalog,
 }
@@ -81,50 +86,63 @@ enum Phase {
 }
 
 impl VersionedShard {
-    /// An empty shard, to be filled from the checkpoint at `position`.
-    pub fn new(shard: Shard, position: Position, is_simulated: bool) -> Self {
-        // An executor is of no use until it has hashed its checkpoint.
+    /// A shard from the checkpoint at `position`. It is hashed from nothing once it has caught up with the batch `rooted`.
+    pub fn new(state: State, position: Position, rooted: BatchNumber, is_simulated: bool) -> Self {
+        // A shard has only one copy that votes until this one is hashed.
         let mut hasher = Task::new("hasher", is_simulated);
         hasher.set_late(true);
+        let shard = state.shard();
         Self {
             shard,
-            base: Arc::new(State::genesis(shard)),
+            catalog: state.catalog().clone(),
+            base: Arc::new(state),
             commitment: Some(Commitment::new(shard)),
             hasher,
             seal: position,
             loaded_at: position,
-            phase: Phase::Hashing { due: Time::ZERO },
+            first_hashed: rooted,
+            phase: if position.batch < rooted { Phase::Folding } else { Phase::Hashing { due: Time::ZERO } },
             head: position,
-            queue: VecDeque::new(),
-            front: 1,
-            newest: vec![0; CHAINS],
-            marks: VecDeque::new(),
-            catalog: Catalog::default(),
+            noted: VecDeque::new(),
+            unnoted: VecDeque::new(),
+            backlog: 0,
+            versions: Versions::default(),
         }
-    }
-
-    /// Takes some writes of the checkpoint.
-    pub fn load(&mut self, writes: impl Iterator<Item = Write>) {
-        apply(&mut self.base, &mut self.commitment, writes.inspect(|write| self.catalog.apply(write)));
     }
 
     /// Takes the next delta.
-    pub fn push(&mut self, delta: &Delta, now: Time) {
-        let mut fold_at = now + VERSION_RETENTION;
-        for write in delta.writes.iter() {
-            let (slot, mut older) = (self.end(), 0);
-            match write {
-                Write::Balance { account, asset, .. } => {
-                    older = std::mem::replace(&mut self.newest[chain((account, asset))], slot);
+    pub fn push(&mut self, Delta { end, writes, .. }: &Delta, now: Time) {
+        let (to_note, to_fold) = (writes.clone(), writes.clone());
+        self.unnoted.push_back(Waiting { end: *end, came_at: now, is_urgent: false, to_note, to_fold });
+        self.backlog += writes.len();
+    }
+
+    fn note(&mut self) {
+        let mut budget = NOTE_WRITES * self.slices();
+        while let Some(delta) = self.unnoted.front_mut() {
+            let count = delta.to_note.len().min(budget);
+            budget -= count;
+            for write in std::iter::from_fn(|| delta.to_note.pop_front()).take(count) {
+                match write {
+                    Write::Balance { account, asset, amount } => {
+                        self.versions.push((account, asset), amount, delta.end.seq);
+                    }
+                    // These have no versions, and show once they are in the base.
+                    Write::Credit { .. } | Write::Accounts { .. } => delta.is_urgent = true,
+                    _ => self.catalog.apply(&write),
                 }
-                // These have no versions, and show once they are in the base.
-                Write::Credit { .. } | Write::Accounts { .. } => fold_at = now,
-                _ => self.catalog.apply(&write),
             }
-            self.queue.push_back(Version { write, seq: delta.end.seq, older });
+            if !delta.to_note.is_empty() {
+                return;
+            }
+            self.head = delta.end;
+            self.noted.extend(self.unnoted.pop_front());
         }
-        self.marks.push_back(Mark { slot: self.end(), position: delta.end, fold_at });
-        self.head = delta.end;
+    }
+
+    /// How many slices a turn takes. With a fixed number, long rules could keep it behind for ever.
+    fn slices(&self) -> usize {
+        1 + self.backlog / BACKLOG_STEP
     }
 
     /// Takes a rule that the log is certain to install, before the delta that has it.
@@ -136,10 +154,6 @@ impl VersionedShard {
         }
     }
 
-    fn end(&self) -> Slot {
-        self.front + self.queue.len() as Slot
-    }
-
     pub fn shard(&self) -> Shard {
         self.shard
     }
@@ -149,6 +163,12 @@ impl VersionedShard {
         self.seal == self.loaded_at
     }
 
+    /// The end of the last delta that it was given.
+    pub fn received(&self) -> Position {
+        self.unnoted.back().map_or(self.head, |delta| delta.end)
+    }
+
+    /// How far its catalog and its reads have come.
     pub fn head(&self) -> Position {
         self.head
     }
@@ -158,41 +178,34 @@ impl VersionedShard {
     }
 
     pub fn is_full(&self) -> bool {
-        self.queue.len() > QUEUE_MAX
+        self.backlog > BACKLOG_MAX
     }
 
     /// The newest value from before transaction `before`, or the oldest that is left.
     pub fn read(&self, key: Key, before: Seq) -> Cell {
         let (record, folded) = keelhaul_speculation::read_cell(&*self.base, key)?;
-        Some((record, self.version(key, before).unwrap_or(folded)))
-    }
-
-    fn version(&self, key: Key, before: Seq) -> Option<Amount> {
-        let mut slot = self.newest[chain(key)];
-        loop {
-            let version = &self.queue[slot.checked_sub(self.front)? as usize];
-            match version.write {
-                Write::Balance { account, asset, amount }
-                    if (account, asset) == key && version.seq < before =>
-                {
-                    return Some(amount);
-                }
-                _ => slot = version.older,
-            }
-        }
+        Some((record, self.versions.get(key, before).unwrap_or(folded)))
     }
 
     /// When [`Self::work`] next has something to do.
     pub fn next_work(&self) -> Option<Time> {
+        if self.unnoted.is_empty() { self.next_work_on_base() } else { Some(Time::ZERO) }
+    }
+
+    fn next_work_on_base(&self) -> Option<Time> {
         match self.phase {
             Phase::Hashing { due } => Some(due),
-            _ if self.is_full() => Some(Time::ZERO),
-            _ => self.marks.front().map(|mark| mark.fold_at),
+            _ if self.backlog > BACKLOG_STEP => Some(Time::ZERO),
+            _ => self.noted.front().map(Waiting::fold_at),
         }
     }
 
-    /// Folds some writes or sees to the hashing, and gives the roots if that finished a batch.
+    /// Notes or folds some writes or sees to the hashing, and gives the roots if that finished a batch.
     pub fn work(&mut self, now: Time) -> Option<ShardRoots> {
+        if !self.unnoted.is_empty() {
+            self.note();
+            self.next_work_on_base().filter(|&due| due <= now)?;
+        }
         if !matches!(self.phase, Phase::Hashing { .. }) {
             self.fold();
             return None;
@@ -205,7 +218,7 @@ impl VersionedShard {
             });
         }
         self.commitment = self.hasher.poll(now);
-        let is_behind = self.head.batch.0 > self.seal.batch.0 + 1;
+        let is_behind = self.received().batch.0 > self.seal.batch.0 + 1;
         self.hasher.set_late(is_behind || self.is_full());
         let due = if is_behind { now + BEHIND_POLL_PERIOD } else { self.hasher.due(now) };
         self.phase = if self.hasher.is_busy() { Phase::Hashing { due } } else { Phase::Hashed };
@@ -215,39 +228,30 @@ impl VersionedShard {
     }
 
     fn fold(&mut self) {
-        let Some(mark) = self.marks.front() else { return };
-        let mut spent = 0;
-        let affordable = self.queue.range(..(mark.slot - self.front) as usize).take_while(|version| {
-            let within_budget = spent < FOLD_BALANCES;
-            spent += self.weight(&version.write);
-            within_budget
-        });
-        let count = affordable.count();
-        if count > 0 {
-            apply(
-                &mut self.base,
-                &mut self.commitment,
-                self.queue.drain(..count).map(|version| version.write),
-            );
-            (self.front, self.phase) = (self.front + count as Slot, Phase::Folding);
+        let mut budget = FOLD_BALANCES * self.slices();
+        let Some(delta) = self.noted.front_mut() else { return };
+        if !delta.to_fold.is_empty() {
+            let writes = std::iter::from_fn(|| {
+                let write = if budget > 0 { delta.to_fold.pop_front()? } else { return None };
+                budget = budget.saturating_sub(weight(&write, self.shard));
+                self.backlog -= 1;
+                Some(write)
+            });
+let (base, commitment) = Arc::get_mut(&mut self.base).zip(self.commitment.as_mut()).expect("the hasher is idle");
+base.apply_all(writes.inspect(|write| commitment.touch(write)));
+            self.phase = Phase::Folding;
         }
-        if self.front < mark.slot {
+        if !delta.to_fold.is_empty() {
             return;
         }
-        if mark.position.batch > self.seal.batch {
-            (self.seal, self.phase) = (mark.position, Phase::Hashing { due: mark.fold_at });
-        }
-        self.marks.pop_front();
-    }
-
-    /// The cost of folding a write, in balances.
-    fn weight(&self, write: &Write) -> usize {
-        match *write {
-            Write::Credit { count, .. } | Write::Accounts { count, .. } => {
-                1 + count as usize / usize::from(self.shard.count) / 4
+        self.versions.forget_through(delta.end.seq);
+        if delta.end.batch > self.seal.batch {
+            self.seal = delta.end;
+            if self.seal.batch >= self.first_hashed {
+                self.phase = Phase::Hashing { due: delta.fold_at() };
             }
-            _ => 1,
         }
+        self.noted.pop_front();
     }
 
     /// A balance's path as of the last seal, while the base still stands there.
@@ -260,28 +264,24 @@ impl VersionedShard {
         assert_eq!(self.commitment.is_none(), self.hasher.is_busy());
         assert!(self.commitment.is_some() || matches!(self.phase, Phase::Hashing { .. }));
         assert!(self.loaded_at.index <= self.seal.index && self.seal.index <= self.head.index);
-        assert!(
-            self.marks.front().is_none_or(|oldest| oldest.slot >= self.front),
-            "no delta is folded past its end"
-        );
-        let last = self.marks.back().map_or((self.front, self.head), |mark| (mark.slot, mark.position));
-        assert_eq!(last, (self.end(), self.head), "every queued write belongs to a delta");
-        assert!(!self.marks.is_empty() || self.seal.batch == self.head.batch, "the base stops at every seal");
+        let waiting = self.noted.iter().chain(&self.unnoted);
+        assert_eq!(self.backlog, waiting.map(|delta| delta.to_fold.len()).sum::<usize>());
+        assert!(self.noted.back().is_none_or(|delta| delta.end == self.head));
+        assert!(!self.noted.is_empty() || self.seal.batch == self.head.batch, "the base stops at every seal");
     }
 }
 
-fn apply(base: &mut Arc<State>, commitment: &mut Option<Commitment>, writes: impl Iterator<Item = Write>) {
-    let (base, commitment) = Arc::get_mut(base).zip(commitment.as_mut()).expect("the hasher is idle");
-    base.apply_all(writes.inspect(|write| commitment.touch(write)));
-}
-
-fn chain(key: Key) -> usize {
-    FxBuildHasher.hash_one(key) as usize % CHAINS
+/// The cost of folding a write, in balances.
+fn weight(write: &Write, shard: Shard) -> usize {
+    match *write {
+        Write::Credit { count, .. } | Write::Accounts { count, .. } => 1 + count as usize / usize::from(shard.count) / 4,
+        _ => 1,
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_clearing::Account;
+    use keelhaul_clearing::{Account, Amount};
 
     use super::*;
 
@@ -293,11 +293,17 @@ mod tests {
         Delta { previous: Default::default(), end, writes: [write].iter().collect() }
     }
 
+    fn just_loaded() -> VersionedShard {
+let mut state = State::genesis(Shard::WHOLE);
+state.apply(&Write::Accounts { first: KEY.0, count: 1, record: Account::default() });
+VersionedShard::new(state, Position::default(), BatchNumber(0), true)
+    }
+
     fn shard_after(deltas: &[Delta]) -> VersionedShard {
-        let mut versions = VersionedShard::new(Shard::WHOLE, Position::default(), true);
-        versions.load([Write::Accounts { first: KEY.0, count: 1, record: Account::default() }].into_iter());
+        let mut versions = just_loaded();
         while versions.work(Time::ZERO).is_none() {}
         deltas.iter().for_each(|delta| versions.push(delta, Time::ZERO));
+        versions.note();
         versions
     }
 
@@ -322,7 +328,7 @@ mod tests {
     /// At a low priority, an executor that is behind would never catch up on full cores.
     #[test]
     fn hashing_yields_to_other_work_only_while_it_keeps_up() {
-        assert!(VersionedShard::new(Shard::WHOLE, Position::default(), true).hasher.is_late());
+        assert!(just_loaded().hasher.is_late());
         let mut versions = shard_after(&Vec::from_iter((1..=5).map(|batch| delta(batch, batch, batch))));
         let mut is_late_after_next_batch = |()| {
             while versions.work(Time::ZERO).is_none() {}
@@ -331,18 +337,37 @@ mod tests {
         assert_eq!([(); 5].map(&mut is_late_after_next_batch), [true, true, true, false, false]);
 
         let burst =
-            (0..=QUEUE_MAX).map(|_| Write::Balance { account: KEY.0, asset: KEY.1, amount: Amount(7) });
+            (0..=BACKLOG_MAX).map(|_| Write::Balance { account: KEY.0, asset: KEY.1, amount: Amount(7) });
         versions.push(&delta(6, 6, 6), Time::ZERO);
         versions.push(&Delta { writes: burst.collect(), ..delta(7, 6, 7) }, Time::ZERO);
         while versions.work(Time::ZERO).is_none() {}
-        assert!(versions.hasher.is_late(), "a full queue takes no more deltas, so it never holds two seals");
+        assert!(versions.hasher.is_late(), "a full backlog takes no more deltas, so it never holds two seals");
     }
 
     #[test]
-    fn balances_that_share_a_chain_are_told_apart() {
-        let mut others = (2..).map(|asset| (KEY.0, AssetId(asset)));
-        let other = others.find(|&other| chain(other) == chain(KEY)).unwrap();
-        assert_eq!(shard_after(&[delta(10, 0, 100)]).read(other, Seq(11)).unwrap().1, Amount(0));
+    fn one_that_catches_up_hashes_first_at_the_last_batch_that_has_a_root_and_gives_the_same_roots() {
+        let deltas = Vec::from_iter((1..=5).map(|batch| delta(batch, batch, batch)));
+        let all_roots = |mut versions: VersionedShard| {
+            let steps = std::iter::from_fn(|| versions.next_work().map(|_| versions.work(Time::ZERO)));
+            Vec::from_iter(steps.flatten())
+        };
+        let state = State::clone(&shard_after(&[]).base);
+        let mut late = VersionedShard::new(state, Position::default(), BatchNumber(4), true);
+        deltas.iter().for_each(|delta| late.push(delta, Time::ZERO));
+        assert!(late.prove(KEY.0, KEY.1).is_none());
+        assert_eq!(all_roots(late), all_roots(shard_after(&deltas))[3..]);
+    }
+
+    #[test]
+    fn a_large_delta_is_taken_in_slices_and_shows_while_the_base_is_being_hashed() {
+        let mut versions = shard_after(&[delta(1, 1, 1)]);
+        versions.work(Time::ZERO);
+        let count = 100 * NOTE_WRITES as u64;
+        let writes = (1..=count).map(|amount| Write::Balance { account: KEY.0, asset: KEY.1, amount: Amount(amount) });
+        versions.push(&Delta { writes: writes.collect(), ..delta(2, 1, 0) }, Time::ZERO);
+        let turns = std::iter::from_fn(|| (versions.head().seq < Seq(2)).then(|| versions.note())).count();
+        assert!(turns >= 50 && matches!(versions.phase, Phase::Hashing { .. }));
+        assert_eq!(versions.read(KEY, Seq(3)).unwrap().1, Amount(count));
     }
 
     #[test]
