@@ -58,7 +58,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         say!("0.4 began this venue, so no sequencer or ledger joins or leaves before `keelhaul activate 2`.");
     }
     if let Some(shards) = plan.better_shards().filter(|_| !has_chosen_shards) {
-        say!("Each shard has four copies or more. With `--shards {shards}`, which takes a stop of all nodes, each executor holds and hashes less.");
+        say!(
+            "Each shard has four copies or more. With `--shards {shards}`, which takes a stop of all nodes, each executor holds and hashes less."
+        );
     }
     if let Err(weakness) = plan.check_sites() {
         remark!("keelhaul: warning: {weakness:#}");

@@ -6,7 +6,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_rule_engine::Runner;
 
-use crate::{BalanceProof, Commitment, Hash, PREFETCH_BATCH, Recording, State, state_root};
+use crate::{BalanceProof, Commitment, Hash, Recording, State, state_root};
 
 /// The whole state, with what it takes to execute on it and to hash it. It hashes only when asked.
 pub struct Serial {
@@ -58,8 +58,9 @@ impl Serial {
     /// Runs the next transactions. This is quicker than one by one, as it fetches their accounts ahead.
     pub fn execute_all(&mut self, transactions: &[Transaction]) -> Vec<Outcome> {
         let mut outcomes = Vec::with_capacity(transactions.len());
-        for batch in transactions.chunks(PREFETCH_BATCH) {
-            self.state.prefetch_for(batch);
+        while outcomes.len() < transactions.len() {
+            let rest = &transactions[outcomes.len()..];
+            let batch = &rest[..self.state.prepare(rest)];
             outcomes.extend(batch.iter().map(|transaction| self.execute(transaction)));
         }
         outcomes

@@ -129,6 +129,7 @@ impl ShardFollower {
             head.hash.ensure_same(delta.previous, head.index)?;
             self.shard.push(delta, now);
         }
+        self.shard.note();
         let bytes: usize = deltas.iter().map(|delta| delta.writes.bytes().len()).sum();
         self.archives.ask_again_at(if bytes > BEHIND_BYTES { now } else { now + DELTA_PERIOD });
         self.fed_at = now;

@@ -117,7 +117,8 @@ impl VersionedShard {
         self.backlog += writes.len();
     }
 
-    fn note(&mut self) {
+    /// Notes one turn's worth of writes, which at ordinary rates is all.
+    pub fn note(&mut self) {
         let mut budget = NOTE_WRITES * self.slices();
         while let Some(delta) = self.unnoted.front_mut() {
             let count = delta.to_note.len().min(budget);
@@ -237,8 +238,9 @@ impl VersionedShard {
                 self.backlog -= 1;
                 Some(write)
             });
-let (base, commitment) = Arc::get_mut(&mut self.base).zip(self.commitment.as_mut()).expect("the hasher is idle");
-base.apply_all(writes.inspect(|write| commitment.touch(write)));
+            let (base, commitment) =
+                Arc::get_mut(&mut self.base).zip(self.commitment.as_mut()).expect("the hasher is idle");
+            base.apply_all(writes.inspect(|write| commitment.touch(write)));
             self.phase = Phase::Folding;
         }
         if !delta.to_fold.is_empty() {
@@ -274,7 +276,9 @@ base.apply_all(writes.inspect(|write| commitment.touch(write)));
 /// The cost of folding a write, in balances.
 fn weight(write: &Write, shard: Shard) -> usize {
     match *write {
-        Write::Credit { count, .. } | Write::Accounts { count, .. } => 1 + count as usize / usize::from(shard.count) / 4,
+        Write::Credit { count, .. } | Write::Accounts { count, .. } => {
+            1 + count as usize / usize::from(shard.count) / 4
+        }
         _ => 1,
     }
 }
@@ -294,9 +298,9 @@ mod tests {
     }
 
     fn just_loaded() -> VersionedShard {
-let mut state = State::genesis(Shard::WHOLE);
-state.apply(&Write::Accounts { first: KEY.0, count: 1, record: Account::default() });
-VersionedShard::new(state, Position::default(), BatchNumber(0), true)
+        let mut state = State::genesis(Shard::WHOLE);
+        state.apply(&Write::Accounts { first: KEY.0, count: 1, record: Account::default() });
+        VersionedShard::new(state, Position::default(), BatchNumber(0), true)
     }
 
     fn shard_after(deltas: &[Delta]) -> VersionedShard {
@@ -341,7 +345,10 @@ VersionedShard::new(state, Position::default(), BatchNumber(0), true)
         versions.push(&delta(6, 6, 6), Time::ZERO);
         versions.push(&Delta { writes: burst.collect(), ..delta(7, 6, 7) }, Time::ZERO);
         while versions.work(Time::ZERO).is_none() {}
-        assert!(versions.hasher.is_late(), "a full backlog takes no more deltas, so it never holds two seals");
+        assert!(
+            versions.hasher.is_late(),
+            "a full backlog takes no more deltas, so it never holds two seals"
+        );
     }
 
     #[test]
@@ -363,7 +370,8 @@ VersionedShard::new(state, Position::default(), BatchNumber(0), true)
         let mut versions = shard_after(&[delta(1, 1, 1)]);
         versions.work(Time::ZERO);
         let count = 100 * NOTE_WRITES as u64;
-        let writes = (1..=count).map(|amount| Write::Balance { account: KEY.0, asset: KEY.1, amount: Amount(amount) });
+        let writes =
+            (1..=count).map(|amount| Write::Balance { account: KEY.0, asset: KEY.1, amount: Amount(amount) });
         versions.push(&Delta { writes: writes.collect(), ..delta(2, 1, 0) }, Time::ZERO);
         let turns = std::iter::from_fn(|| (versions.head().seq < Seq(2)).then(|| versions.note())).count();
         assert!(turns >= 50 && matches!(versions.phase, Phase::Hashing { .. }));

@@ -99,7 +99,6 @@ impl Leaves {
             self.stale.take().into_iter().map(|key| (AccountId((key >> 32) as u32), key as u32)),
         );
         let mut accounts = Vec::new();
-        let mut sorted = (None, Vec::new());
         for batch in stale.chunks(PREFETCH_BATCH) {
             state.prefetch_balances(batch.iter().map(|&(account, asset)| (account, AssetId(asset))));
             self.forest
@@ -107,11 +106,7 @@ impl Leaves {
             for run in batch.chunk_by(|one, next| one.0 == next.0) {
                 let (account, assets) = (run[0].0, Vec::from_iter(run.iter().map(|&(_, asset)| asset)));
                 let (tree, holder) = (self.wide[&account], state.holder(account).expect("it was written to"));
-                if sorted.0 != Some(account) {
-                    sorted = (Some(account), balances_from(holder, 0).collect());
-                }
-                let from = |first| sorted.1[sorted.1.partition_point(|it| it.0 < first)..].iter().copied();
-                self.forest.refresh(tree, &assets, from, lanes);
+                self.forest.refresh(tree, &assets, |first| balances_from(holder, first), lanes);
                 accounts.push((account, tree));
             }
         }

@@ -76,6 +76,9 @@ fn balances_that_share_a_chain_are_told_apart_and_only_the_latest_are_kept() {
     let count = VERSIONS_MAX as u32 + 10;
     (0..count).for_each(|asset| versions.push(key(asset), Amount(asset.into()), Seq(1)));
     for asset in 0..count + 10 {
-        assert_eq!(versions.get(key(asset), Seq(2)), (10..count).contains(&asset).then_some(Amount(asset.into())));
+        assert_eq!(
+            versions.get(key(asset), Seq(2)),
+            (10..count).contains(&asset).then_some(Amount(asset.into()))
+        );
     }
 }

@@ -92,7 +92,8 @@ impl Plan {
 
     /// The default number of shards, if so many executors have been added that it is at least twice the settled one.
     pub fn better_shards(&self) -> Option<u16> {
-        Some(default_shards(count(&self.members, Role::Executor))).filter(|&better| better >= 2 * self.shards())
+        Some(default_shards(count(&self.members, Role::Executor)))
+            .filter(|&better| better >= 2 * self.shards())
     }
 
     pub(super) fn slot_ms(&self) -> u64 {

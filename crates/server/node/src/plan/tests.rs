@@ -394,7 +394,7 @@ fn a_plan_that_would_stop_with_one_site_is_refused() {
         (
             "[01-32].west",
             "[01-08].west",
-            "losing site east would stop the venue: it has every copy of shard 8",
+            "losing site east would stop the venue: it has every copy of shard 0 of 20",
         ),
         ("site=west  gateway", "gateway", "front1.west.example.com has no site"),
         ("site=west  gateway", "site=west site=east gateway", "is in site west already"),
