@@ -20,6 +20,16 @@ const ASSETS_WORK: Work = Work::ReadingLatest(usize::MAX);
 /// An account may hold every asset, and have given every broker its authority.
 const ACCOUNT_WORK: Work = Work::ReadingLatest(128);
 
+/// Makes an answer of so many items. A large one is made on another thread, since payments pass through this one.
+pub(super) async fn build<T: Send + 'static>(
+    caller: &Caller,
+    item_count: usize,
+    make: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+) -> Result<T, Failure> {
+    const QUICK_ITEMS_MAX: usize = 1_000;
+    if item_count <= QUICK_ITEMS_MAX { make() } else { Box::pin(caller.quota.compute(make)).await }
+}
+
 pub(super) fn by_asset(balances: &[(AssetId, Amount)]) -> BTreeMap<u32, u64> {
     balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect()
 }
@@ -108,14 +118,18 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
         amount: line.amount,
         counterparty: line.counterparty.map(|account| account.0),
     };
-    Ok(rpc::Statement {
-        from: page.from.0,
-        to: page.to.0,
-        opening: by_asset(&page.opening),
-        lines: page.lines.iter().map(line).collect(),
-        closing: by_asset(&page.closing),
-        next: stops_early.then_some(page.to.0 + 1).or(resumes.map(|seq| seq.0)),
+    let item_count = page.lines.len() + (page.opening.len() + page.closing.len()) / 4;
+    build(caller, item_count, move || {
+        Ok(rpc::Statement {
+            from: page.from.0,
+            to: page.to.0,
+            opening: by_asset(&page.opening),
+            lines: page.lines.iter().map(line).collect(),
+            closing: by_asset(&page.closing),
+            next: stops_early.then_some(page.to.0 + 1).or(resumes.map(|seq| seq.0)),
+        })
     })
+    .await
 }
 
 pub async fn account(
@@ -130,6 +144,8 @@ pub async fn account(
         *found.unwrap_account().expect("an account is never closed");
     // It may have moved in between.
     ensure_carries(caller, holdings.record.broker, account)?;
+    let item_count = holdings.balances.len() / 4;
+    let balances = build(caller, item_count, move || Ok(by_asset(&holdings.balances))).await?;
     let authorities = authorities.into_iter().map(|(broker, authority)| rpc::AuthorityRecord {
         broker: broker.0.into(),
         band_bps: authority.band_bps.into(),
@@ -143,7 +159,7 @@ pub async fn account(
         class: holdings.record.class.into(),
         frozen: holdings.record.frozen,
         authorities: authorities.collect(),
-        balances: by_asset(&holdings.balances),
+        balances,
     })
 }
 
@@ -164,9 +180,12 @@ pub async fn assets(caller: &Caller, request: rpc::AssetsRequest) -> Result<rpc:
     let read = Read::AssetsFrom { first: AssetId(request.from), limit: PAGE_ASSETS + 1 };
     let (seq, found) = service.read(read, None).await?;
     let mut assets = found.into_assets().map(typed::asset_record);
-    Ok(rpc::AssetsReply {
-        seq: seq.0,
-        assets: assets.by_ref().take(PAGE_ASSETS as usize).collect(),
-        next: assets.next().map(|record| record.asset),
+    build(caller, assets.len(), move || {
+        Ok(rpc::AssetsReply {
+            seq: seq.0,
+            assets: assets.by_ref().take(PAGE_ASSETS as usize).collect(),
+            next: assets.next().map(|record| record.asset),
+        })
     })
+    .await
 }

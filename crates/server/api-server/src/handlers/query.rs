@@ -10,7 +10,10 @@ use keelhaul_protocol::{
     },
 };
 
-use super::{books::by_asset, reads::not_carried};
+use super::{
+    books::{build, by_asset},
+    reads::not_carried,
+};
 use crate::{broker_quota::Work, caller::Caller};
 
 const QUERY_ACCOUNTS_MAX: usize = 10_000;
@@ -57,19 +60,21 @@ pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::Q
         (_, ReadResult::TooLarge) => return Err(too_large(broker)),
         (seq, found) => (seq, query.pages(found)),
     };
-    let mut balances_shown = 0;
-    let show = |account| {
-        let page = &pages[query.accounts.partition_point(|other| other.0 < account)];
+    let place = |&account: &u32| (account, query.accounts.partition_point(|other| other.0 < account));
+    let places = Vec::from_iter(request.accounts.iter().map(place));
+    // An account may be named many times.
+    let balance_count: usize = places.iter().map(|&(_, place)| pages[place].balances.len()).sum();
+    if balance_count > balances_max(broker) {
+        return Err(too_large(broker));
+    }
+    // A balance is two numbers, in a map.
+    caller.expect_items(balance_count / 4)?;
+    let item_count = places.len() + balance_count / 4;
+    let show = move |(account, place): (u32, usize)| {
+        let page = &pages[place];
         if broker != BrokerId::VENUE && page.record.is_none_or(|record| record.broker != broker) {
             return Err(not_carried(account));
         }
-        // An account may be named many times.
-        balances_shown += page.balances.len();
-        if balances_shown > balances_max(broker) {
-            return Err(too_large(broker));
-        }
-        // A balance is two numbers, in a map.
-        caller.expect_items(page.balances.len() / 4)?;
         Ok(rpc::AccountBalances {
             account,
             balances: by_asset(&page.balances),
@@ -77,6 +82,6 @@ pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::Q
             next: page.balances.last().filter(|_| page.has_more).map(|(asset, _)| asset.0),
         })
     };
-    let accounts = request.accounts.into_iter().map(show).collect::<Result<_, _>>()?;
+    let accounts = build(caller, item_count, move || places.into_iter().map(show).collect()).await?;
     Ok(rpc::QueryReply { seq: seq.0, accounts })
 }
