@@ -9,9 +9,11 @@ use serde::{
 };
 use smart_default::SmartDefault;
 
-use crate::Write;
+use crate::{Outcome, Write};
 
 const VARINT_BYTES_MAX: usize = 10;
+/// The first number whose varint is longer than a word.
+const SHORT_VARINT_END: u64 = 1 << 56;
 /// A buffer that one huge list made larger than this is cut down again.
 const KEPT_BYTES_MAX: usize = 1 << 20;
 
@@ -230,29 +232,52 @@ impl Packer<Write> {
     pub fn push_write(&mut self, write: &Write) {
         const BALANCE_VARIANT: u8 = 0;
         match *write {
-            Write::Balance { account, asset, amount } if amount.0 < 1 << 56 => {
-                self.bytes.push(BALANCE_VARIANT);
-                self.push_varint(account.0.into());
-                self.push_varint(asset.0.into());
-                self.push_varint(amount.0);
-                self.count += 1;
+            Write::Balance { account, asset, amount } if amount.0 < SHORT_VARINT_END => {
+                self.push_numbers(BALANCE_VARIANT, [account.0.into(), asset.0.into(), amount.0]);
             }
             _ => self.push(write),
         }
     }
+}
 
-    /// Spreads 56 bits over eight bytes, and keeps those needed, all but the last with the high bit set.
+impl Packer<Outcome> {
+    /// As [`Packer::push`], in the same bytes, but quicker.
     #[inline]
-    fn push_varint(&mut self, value: u64) {
-        let halves = (value & 0x0fff_ffff) | (value >> 28 << 32);
-        let quarters = (halves & 0x0000_3fff_0000_3fff) | (halves & 0x0fff_c000_0fff_c000) << 2;
-        let bytes = (quarters & 0x007f_007f_007f_007f) | (quarters & 0x3f80_3f80_3f80_3f80) << 1;
-        let last = (bytes | 1).ilog2() / 8;
-        let continuations = 0x8080_8080_8080_8080 & ((1 << (8 * last)) - 1);
-        let end = self.bytes.len() + last as usize + 1;
-        self.bytes.extend_from_slice(&(bytes | continuations).to_le_bytes());
-        self.bytes.truncate(end);
+    pub fn push_outcome(&mut self, outcome: Outcome) {
+        match outcome.amount.0 {
+            amount @ ..SHORT_VARINT_END => self.push_numbers(outcome.status as u8, [amount]),
+            _ => self.push(&outcome),
+        }
     }
+}
+
+impl<T> Packer<T> {
+    /// Appends an item that is a variant's number and up to three varints, without branching on their lengths.
+    #[inline]
+    fn push_numbers<const N: usize>(&mut self, variant: u8, numbers: [u64; N]) {
+        const ROOM: usize = 32;
+        let (start, mut length) = (self.bytes.len(), 1);
+        self.bytes.extend_from_slice(&[variant; ROOM]);
+        let room: &mut [u8; ROOM] = self.bytes.last_chunk_mut().expect("it was just added");
+        for number in numbers {
+            let (bytes, used) = short_varint(number);
+            room[length..length + bytes.len()].copy_from_slice(&bytes);
+            length += used;
+        }
+        self.bytes.truncate(start + length);
+        self.count += 1;
+    }
+}
+
+/// Spreads 56 bits over eight bytes, and says how many are needed. All but the last of those have the high bit set.
+#[inline]
+fn short_varint(value: u64) -> ([u8; 8], usize) {
+    let halves = (value & 0x0fff_ffff) | (value >> 28 << 32);
+    let quarters = (halves & 0x0000_3fff_0000_3fff) | (halves & 0x0fff_c000_0fff_c000) << 2;
+    let bytes = (quarters & 0x007f_007f_007f_007f) | (quarters & 0x3f80_3f80_3f80_3f80) << 1;
+    let last = (bytes | 1).ilog2() / 8;
+    let continuations = 0x8080_8080_8080_8080 & ((1 << (8 * last)) - 1);
+    ((bytes | continuations).to_le_bytes(), last as usize + 1)
 }
 
 impl<T: Serialize, Item: std::borrow::Borrow<T>> FromIterator<Item> for Packed<T> {
@@ -268,7 +293,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{AccountId, Amount, AssetId};
+    use crate::{AccountId, Amount, AssetId, Status};
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(5_000))]
@@ -280,6 +305,17 @@ mod tests {
             let mut packer = Packer::default();
             packer.push_write(&write);
             prop_assert_eq!(packer.take(), [write].iter().collect());
+        }
+
+        #[test]
+        fn an_outcome_of_any_status_and_width_is_packed_as_postcard_would(
+            status in prop::sample::select(<Status as strum::VariantArray>::VARIANTS),
+            bits: u64,
+            shift in 0..64u32,
+        ) {
+            let (outcome, mut packer) = (Outcome { status, amount: Amount(bits >> shift) }, Packer::default());
+            packer.push_outcome(outcome);
+            prop_assert_eq!(packer.take(), [outcome].iter().collect());
         }
     }
 }

@@ -241,15 +241,15 @@ impl Journal {
         let (mut start, mut new_date) = (self.start_of(piece.transactions.start), None);
         let mut rare = self.rare[start.rare as usize..].iter();
         for (place, (outcome, end)) in (piece.first_place..).zip(&self.outcomes[piece.transactions.clone()]) {
-            packers.outcomes.push(outcome);
+            packers.outcomes.push_outcome(*outcome);
             let effects = &self.effects[start.effects as usize..end.effects as usize];
             let mut new_entries = 0;
             for effect in effects {
                 match *effect {
                     Effect::Leg { from, to, asset, left, reached, new_balances } => {
                         new_entries += i32::from(new_balances);
-                        packers.writes.push(&Write::Balance { account: from, asset, amount: left });
-                        packers.writes.push(&Write::Balance { account: to, asset, amount: reached });
+                        packers.writes.push_balance(from, asset, left);
+                        packers.writes.push_balance(to, asset, reached);
                     }
                     Effect::Charge(charge) => packers.details.push(&(place, Detail::Charge(charge))),
                     Effect::Rare => match rare.next().expect("each rare effect is in both lists") {

@@ -14,7 +14,10 @@ const WAITING_MAX: usize = 4096;
 #[derive(Debug, smart_default::SmartDefault)]
 pub struct WriteCoalescer {
     packed: Packer<Write>,
-    waiting: Vec<(AccountId, AssetId, Amount)>,
+    /// Only the first `waiting_count` mean anything.
+    #[default(Box::new([Default::default(); _]))]
+    waiting: Box<[(AccountId, AssetId, Amount); WAITING_MAX]>,
+    waiting_count: usize,
     /// By a balance's hash, where in `waiting` one with that hash was last put. It is never cleared.
     #[default(Box::new([0; _]))]
     places: Box<[u16; 1 << TABLE_BITS]>,
@@ -30,12 +33,12 @@ impl WriteCoalescer {
     /// Starts again, as somebody else has finished the list. Returns how many of that list's writes are
     /// made already. The others may be made again or for the first time, to the same effect.
     pub fn abandon(&mut self) -> usize {
-        self.waiting.clear();
+        self.waiting_count = 0;
         self.packed.take_copy().len()
     }
 
     fn pack(&mut self) {
-        for (account, asset, amount) in self.waiting.drain(..) {
+        for &(account, asset, amount) in &self.waiting[..std::mem::take(&mut self.waiting_count)] {
             self.packed.push_write(&Write::Balance { account, asset, amount });
         }
     }
@@ -48,17 +51,21 @@ impl WriteCoalescer {
             self.pack();
             return self.packed.push(write);
         };
-        if self.waiting.len() == WAITING_MAX {
+        self.push_balance(account, asset, amount);
+    }
+
+    /// The same for a [`Write::Balance`].
+    #[inline]
+    pub fn push_balance(&mut self, account: AccountId, asset: AssetId, amount: Amount) {
+        if self.waiting_count == WAITING_MAX {
             self.pack();
         }
-        let place = &mut self.places[hash(account, asset)];
-        match self.waiting.get_mut(usize::from(*place)) {
-            Some(earlier) if (earlier.0, earlier.1) == (account, asset) => earlier.2 = amount,
-            _ => {
-                *place = self.waiting.len() as u16;
-                self.waiting.push((account, asset, amount));
-            }
-        }
+        let (place, count) = (&mut self.places[hash(account, asset)], self.waiting_count);
+        let earlier = self.waiting[usize::from(*place)];
+        let is_repeat = (usize::from(*place) < count) & (earlier.0 == account) & (earlier.1 == asset);
+        *place = std::hint::select_unpredictable(is_repeat, *place, count as u16);
+        self.waiting[usize::from(*place)] = (account, asset, amount);
+        self.waiting_count += usize::from(!is_repeat);
     }
 }
 

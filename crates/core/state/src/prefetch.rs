@@ -1,28 +1,80 @@
 //! Loading what a batch of work will touch into the cache, before that work begins.
 //!
-//! A cache miss by itself takes about 330 ns on a virtual machine, and 15 ns among many. A balance is at least four misses deep,
+//! A cache miss by itself takes about 330 ns on a virtual machine, and 10 ns among many. A balance is at least four misses deep,
 //! so a whole batch goes down together: first to the rows that it names, then to the assets, the accounts, and what those hold.
 
 use keelhaul_clearing::{
-    AccountId, AssetId, BrokerId, Lifecycle, Reach, Record, RowKey, RuleId, Table, Touch, Transaction, View,
-    Write,
+    AccountId, Amount, AssetId, Authority, BrokerId, Lifecycle, Reach, Record, RowKey, RuleId, Table, Touch, Transaction, View, Write,
 };
 
 use crate::{
     State,
     holder::{Balances, Flag, Holder, Slot},
-    memory::{Found, Tree, Trie, prefetch, prefetch_whole},
+    memory::{Found, Resizes, Tree, Trie, prefetch, prefetch_whole},
     partition::place_of,
-    shortcuts::Shortcuts,
     state::runs,
 };
 
 /// How many transactions or balances to prefetch at once: enough to keep the memory busy, and few enough to
 /// stay in the cache.
 pub const PREFETCH_BATCH: usize = 64;
+static TUNE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TUNE").map_or(64, |it| it.parse().unwrap()));
 
-/// Balances to search for, each in its account's tree.
-type Searches<'a> = Vec<(&'a Balances, AssetId, AccountId)>;
+impl State {
+    /// Gets ready to execute the first of `transactions`, and returns for how many of them it did. This is quicker
+    /// than [`Self::prefetch_for`], as it remembers where their balances are.
+    pub fn prepare(&mut self, transactions: &[Transaction]) -> usize {
+        let (mut steps, most) = (0, *TUNE);
+        let has_room = |transaction: &&Transaction| {
+            let before = steps;
+            steps += transaction.operation.steps() as usize;
+            before < most
+        };
+        let batch = &transactions[..transactions.iter().take_while(has_room).count()];
+        self.note(Batch::of_transactions(self, batch.iter()).load());
+        batch.len()
+    }
+
+    /// Gets ready to make a batch of writes.
+    pub(crate) fn prepare_writes(&mut self, writes: &[Write]) {
+        self.note(Batch::of_writes(self, writes).load());
+    }
+
+    /// Starts loading what a batch of about [`PREFETCH_BATCH`] transactions will touch.
+    pub fn prefetch_for<'a>(&self, transactions: impl IntoIterator<Item = &'a Transaction>) {
+        Batch::of_transactions(self, Vec::from_iter(transactions).iter().copied()).load();
+    }
+
+    /// Starts loading about [`PREFETCH_BATCH`] balances and their neighbours, with their accounts' records.
+    pub fn prefetch_balances(&self, balances: impl Iterator<Item = (AccountId, AssetId)>) {
+        let searches = self.slots(balances).map(|(slot, asset)| (&slot.balances, asset, ()));
+        Tree::find_all(searches.collect(), |found, _, ()| found.prefetch_neighbours());
+    }
+
+    /// Starts loading the records of about [`PREFETCH_BATCH`] accounts, and all the balances of those that have few.
+    pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId>) {
+        Tree::prefetch_nodes(&Vec::from_iter(self.slots(accounts.map(|account| (account, ()))).map(|(slot, ())| &slot.balances)));
+    }
+
+    /// Starts loading the records of about [`PREFETCH_BATCH`] assets.
+    pub fn prefetch_assets(&self, assets: impl Iterator<Item = AssetId>) {
+        self.catalog().directory().get_all(assets.map(|asset| (asset.0, ())));
+    }
+
+    #[expect(unsafe_code, reason = "the addresses outlive the search")]
+    fn note(&mut self, Loaded { balances, authorities }: Loaded) {
+        // SAFETY: they were just found in this state, every change of which keeps the shortcuts right.
+        unsafe {
+            balances.into_iter().for_each(|(account, asset, it)| self.shortcuts.balances.note(account, asset.0, it));
+            authorities.into_iter().for_each(|(account, broker, it)| self.shortcuts.authorities.note(account, broker.0.into(), it));
+        }
+    }
+
+    #[inline]
+    fn slots<Tag>(&self, accounts: impl Iterator<Item = (AccountId, Tag)>) -> impl ExactSizeIterator<Item = (&Slot, Tag)> {
+        Trie::get_all(accounts.filter_map(|(account, tag)| Some((self.partition_of(account)?.accounts(), place_of(account), tag))))
+    }
+}
 
 /// An account, with the first `count` of `assets`, and the authority of `trader`.
 #[derive(Clone, Copy)]
@@ -33,235 +85,178 @@ struct Wanted {
     trader: BrokerId,
 }
 
-impl Wanted {
-    #[inline]
-    fn balance(account: AccountId, asset: AssetId) -> Self {
-        Self { account, assets: [asset; 2], count: 1, trader: BrokerId::VENUE }
-    }
+/// What is yet to be loaded.
+struct Batch<'a> {
+    state: &'a State,
+    accounts: Vec<Wanted>,
+    authorities: Vec<(AccountId, BrokerId)>,
+    rows: Vec<RowKey>,
+    /// What needs no search.
+    addresses: Vec<*const u8>,
+    resizes: Resizes<'a>,
 }
 
-impl State {
-    /// Gets ready to execute the first of `transactions`, and returns for how many of them it did. This is quicker
-    /// than [`Self::prefetch_for`], as it remembers where their balances are.
-    pub fn prepare(&mut self, transactions: &[Transaction]) -> usize {
-        let mut steps = 0;
-        let has_room = |transaction: &&Transaction| {
-            let before = steps;
-            steps += transaction.operation.steps() as usize;
-            before < PREFETCH_BATCH
-        };
-        let batch = &transactions[..transactions.iter().take_while(has_room).count()];
-        self.find_and_note(|state, known| state.approach(batch, known));
-        batch.len()
+/// Where things were found.
+struct Loaded {
+    balances: Vec<(AccountId, AssetId, *mut Amount)>,
+    authorities: Vec<(AccountId, BrokerId, *mut Authority)>,
+}
+
+impl<'a> Batch<'a> {
+    fn new(state: &'a State, size: usize) -> Self {
+        Self {
+            state,
+            accounts: Vec::with_capacity(4 * size),
+            authorities: Vec::with_capacity(2 * size),
+            rows: Vec::new(),
+            addresses: Vec::with_capacity(4 * size),
+            resizes: Resizes::default(),
+        }
     }
 
-    /// Gets ready to make a batch of writes.
-    pub(crate) fn prepare_writes(&mut self, writes: &[Write]) {
-        self.find_and_note(|state, known| {
-            let mut balances = Vec::with_capacity(writes.len());
-            let (mut accounts, mut authorities, mut assets, mut rows) =
-                (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-            for write in writes {
-                match *write {
-                    Write::Balance { account, asset, .. } => match known.get(account, asset) {
-                        Some(amount) => prefetch(amount),
-                        None => balances.push((account, asset)),
-                    },
-                    Write::Credit { first, count, .. } | Write::Accounts { first, count, .. } => {
-                        accounts.extend(runs(state.shard(), first, count).map(|(first, _)| first));
-                    }
-                    Write::Authority { account, broker, .. } => authorities.push((account, broker)),
-                    Write::Asset { asset, .. } => assets.push(asset),
-                    Write::Row(ref row) => rows.push(row.key),
-                    Write::Rule { .. } | Write::Date(_) | Write::DateLimit(_) | Write::FeatureLevel(_) => {}
+    fn of_writes(state: &'a State, writes: &[Write]) -> Self {
+        let (mut batch, mut owners, mut assets) = (Self::new(state, writes.len() / 4), Vec::new(), Vec::new());
+        for write in writes {
+            match *write {
+                Write::Balance { account, asset, .. } => batch.want_balance(account, asset),
+                Write::Credit { first, count, asset, .. } => {
+                    runs(state.shard(), first, count).for_each(|(first, _)| batch.want_balance(first, asset));
+                }
+                Write::Accounts { first, count, .. } => owners.extend(runs(state.shard(), first, count).map(|run| run.0)),
+                Write::Authority { account, broker, .. } => batch.want_authority(account, broker),
+                Write::Asset { asset, .. } => assets.push(asset),
+                Write::Row(ref row) => owners.push(batch.rows.push_mut(row.key).home()),
+                Write::Rule { .. } | Write::Date(_) | Write::DateLimit(_) | Write::FeatureLevel(_) => {}
+            }
+        }
+        _ = state.slots(owners.into_iter().map(|owner| (owner, ())));
+        state.prefetch_assets(assets.into_iter());
+        batch
+    }
+
+    /// Loads the named rows and the assets, which say what is wanted of the accounts.
+    fn of_transactions<'t>(state: &'a State, transactions: impl ExactSizeIterator<Item = &'t Transaction> + Clone) -> Self {
+        let (mut batch, mut touches) = (Self::new(state, transactions.len()), Vec::with_capacity(2 * transactions.len()));
+        transactions.clone().for_each(|transaction| transaction.for_each_named_row(|key| batch.rows.push(key)));
+        batch.load_rows();
+        for transaction in transactions {
+            transaction.for_each_touch(|key| state.row(key), |touch| match touch.reach {
+                Reach::Accounts => batch.want(touch, [touch.asset; 2], 0),
+                _ => touches.push(touch),
+            });
+        }
+        let mut fees_cash = None;
+        for (record, &(mut touch)) in state.catalog().directory().get_all(touches.iter().map(|touch| (touch.asset.0, touch))) {
+            let Touch { accounts: [one, other], asset, reach, .. } = touch;
+            let (mut assets, mut count) = ([asset; 2], u8::from(reach >= Reach::Balances));
+            if one == other && reach < Reach::Cash {
+                // The venue's operations copy the record, which counts one more user of its symbol.
+                batch.addresses.push(record.listing.symbol.0.as_ptr().wrapping_sub(2 * size_of::<usize>()));
+            }
+            if let Some(security) = &record.listing.security {
+                (assets[1], count) = (security.cash, count + u8::from(reach >= Reach::Cash));
+                if reach == Reach::Issuer {
+                    touch.accounts[1] = security.issuer;
+                } else if record.rule != RuleId::NONE && count > 0 {
+                    batch.want_balance(security.issuer, security.cash);
+                }
+                if fees_cash.replace(security.cash) != Some(security.cash) {
+                    batch.want_balance(AccountId::FEES, security.cash);
+                }
+                if state.uses(Table::Lifecycle) && batch.rows.last() != Some(&Lifecycle::key(asset)) {
+                    batch.rows.push(Lifecycle::key(asset));
                 }
             }
-            state.prefetch_accounts(accounts.into_iter());
-            state.prefetch_authorities(authorities);
-            state.prefetch_assets(assets.into_iter());
-            state.prefetch_rows_with_owners(rows);
-            state.searches(balances.into_iter())
-        });
-    }
-
-    /// Starts loading what a batch of about [`PREFETCH_BATCH`] transactions will touch.
-    pub fn prefetch_for<'a>(&self, transactions: impl IntoIterator<Item = &'a Transaction>) {
-        let transactions = Vec::from_iter(transactions);
-        let searches = self.approach(transactions.iter().copied(), &Shortcuts::default());
-        Tree::find_all(searches, |found, _, account| _ = self.value_or_make_way(&found, account));
-    }
-
-    /// Starts loading about [`PREFETCH_BATCH`] balances and their neighbours, with their accounts' records.
-    pub fn prefetch_balances(&self, balances: impl Iterator<Item = (AccountId, AssetId)>) {
-        Tree::find_all(self.searches(balances), |found, _, _| found.prefetch_neighbours());
-    }
-
-    /// Starts loading the records of about [`PREFETCH_BATCH`] accounts, and all the balances of those that have few.
-    pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId>) {
-        self.slots(accounts.map(|account| (account, ())))
-            .iter()
-            .for_each(|(slot, ())| slot.balances.prefetch_node());
-    }
-
-    /// Starts loading the records of about [`PREFETCH_BATCH`] assets.
-    pub fn prefetch_assets(&self, assets: impl Iterator<Item = AssetId>) {
-        self.catalog().directory().get_all(assets.map(|asset| (asset.0, ())));
-    }
-
-    #[inline]
-    #[expect(unsafe_code, reason = "the addresses that it notes outlive the search")]
-    fn find_and_note(&mut self, searches: impl for<'a> FnOnce(&'a Self, &Shortcuts) -> Searches<'a>) {
-        let mut shortcuts = std::mem::take(&mut self.shortcuts);
-        Tree::find_all(searches(self, &shortcuts), |found, asset, account| {
-            if let Some(amount) = self.value_or_make_way(&found, account) {
-                // SAFETY: it was found in this state, every change of which keeps the shortcuts right.
-                unsafe { shortcuts.note(account, asset, amount) };
-            }
-        });
-        self.shortcuts = shortcuts;
-    }
-
-    /// What is not there is probably about to be added, so this starts loading what that takes.
-    #[inline]
-    fn value_or_make_way<K: Copy + Ord, V>(
-        &self,
-        found: &Found<'_, K, V>,
-        owner: AccountId,
-    ) -> Option<*mut V> {
-        if found.value.is_none() {
-            found.prefetch_insertion(self.partition_of(owner)?.arena());
+            batch.want(touch, assets, count);
         }
-        found.value
+        batch
     }
 
     #[inline]
-    fn slots<Tag>(&self, accounts: impl Iterator<Item = (AccountId, Tag)>) -> Vec<(&Slot, Tag)> {
-        Trie::get_all(accounts.filter_map(|(account, tag)| {
-            Some((self.partition_of(account)?.accounts(), place_of(account), tag))
-        }))
+    fn want(&mut self, Touch { accounts: [one, other], trader, .. }: Touch, assets: [AssetId; 2], count: u8) {
+        self.accounts.push(Wanted { account: one, assets, count, trader });
+        if other != one {
+            self.accounts.push(Wanted { account: other, assets, count, trader });
+        }
     }
 
     #[inline]
-    fn searches(&self, balances: impl Iterator<Item = (AccountId, AssetId)>) -> Searches<'_> {
-        let slots = self.slots(balances.map(|balance| (balance.0, balance)));
-        slots.into_iter().map(|(slot, (account, asset))| (&slot.balances, asset, account)).collect()
+    fn want_balance(&mut self, account: AccountId, asset: AssetId) {
+        match self.state.shortcuts.balances.get(account, asset.0) {
+            Some(amount) => self.addresses.push(std::ptr::from_ref(amount).cast()),
+            None => self.accounts.push(Wanted { account, assets: [asset; 2], count: 1, trader: BrokerId::VENUE }),
+        }
     }
 
-    /// Starts loading all but the balances, and returns those whose addresses are not `known`.
-    fn approach<'a>(
-        &self,
-        transactions: impl IntoIterator<Item = &'a Transaction> + Clone,
-        known: &Shortcuts,
-    ) -> Searches<'_> {
-        let (mut rows, mut authorities) = (Vec::new(), Vec::with_capacity(PREFETCH_BATCH));
-        transactions
-            .clone()
-            .into_iter()
-            .for_each(|transaction| transaction.for_each_named_row(|key| rows.push(key)));
-        self.prefetch_rows_with_owners(std::mem::take(&mut rows));
+    #[inline]
+    fn want_authority(&mut self, account: AccountId, broker: BrokerId) {
+        if self.state.shortcuts.authorities.get(account, broker.0.into()).is_none() {
+            self.authorities.push((account, broker));
+        }
+    }
 
-        let wanted = self.wanted_by(transactions, &mut rows);
+    fn load(mut self) -> Loaded {
+        let searches = self.load_accounts();
+        let mut balances = Vec::with_capacity(searches.len());
+        Tree::find_all(searches, |found, asset, account| match found.value {
+            Some(amount) => balances.push((account, asset, amount)),
+            None => self.expect_resize(&found, account),
+        });
+        let authorities = self.load_authorities();
+        self.load_rows();
+        self.addresses.into_iter().for_each(prefetch);
+        self.resizes.prefetch();
+        Loaded { balances, authorities }
+    }
+
+    /// Returns the balances to search for.
+    fn load_accounts(&mut self) -> Vec<(&'a Balances, AssetId, AccountId)> {
+        let (state, wanted) = (self.state, std::mem::take(&mut self.accounts));
         let mut searches = Vec::with_capacity(2 * wanted.len());
-        for (slot, &Wanted { account, ref assets, count, trader }) in
-            self.slots(wanted.iter().map(|it| (it.account, it)))
-        {
-            for &asset in &assets[..count.into()] {
-                match known.get(account, asset) {
-                    Some(amount) => prefetch(amount),
+        for (slot, index) in state.slots(wanted.iter().map(|it| it.account).zip(0..u32::MAX)) {
+            let Wanted { account, ref assets, count, trader } = wanted[index as usize];
+            let assets = &assets[..count.into()];
+            for &asset in assets {
+                // Only wide accounts are busy enough to be known already, and slow enough to search.
+                match slot.balances.is_tall().then(|| state.shortcuts.balances.get(account, asset.0)).flatten() {
+                    Some(amount) => self.addresses.push(std::ptr::from_ref(amount).cast()),
                     None => searches.push((&slot.balances, asset, account)),
                 }
-                if slot.has(Flag::ANY_ROWS) {
-                    let may_exist = |key: &RowKey| Flag::rows(key.table).is_some_and(|flag| slot.has(flag));
-                    rows.extend(RowKey::beside_balance(account, asset).into_iter().filter(may_exist));
-                }
+            }
+            if slot.has(Flag::ANY_ROWS) {
+                let keys = assets.iter().flat_map(|&asset| RowKey::beside_balance(account, asset));
+                self.rows.extend(keys.filter(|key| Flag::rows(key.table).is_some_and(|flag| slot.has(flag))));
             }
             if slot.has(Flag::AUTHORITIES) && !trader.carries(Holder(slot).record()) {
-                authorities.push((account, trader));
+                self.want_authority(account, trader);
             }
         }
-        self.prefetch_authorities(authorities);
-        self.prefetch_rows(rows.into_iter());
         searches
     }
 
-    /// Loads the assets, which say what is wanted of the accounts, and adds the assets' own rows to `rows`.
+    fn load_authorities(&self) -> Vec<(AccountId, BrokerId, *mut Authority)> {
+        let givers = self.authorities.iter().filter_map(|it| Some((self.state.partition_of(it.0)?.authorities(), place_of(it.0), it)));
+        let searches = Trie::get_all(givers).map(|(given, &(account, broker))| (given, broker, account));
+        let mut records = Vec::with_capacity(searches.len());
+        Tree::find_all(searches.collect(), |found, broker, account| {
+            records.extend(found.value.inspect(|&record| prefetch_whole(record)).map(|record| (account, broker, record)));
+        });
+        records
+    }
+
+    fn load_rows(&mut self) {
+        let (state, keys) = (self.state, std::mem::take(&mut self.rows));
+        let owners = keys.iter().filter_map(|key| Some((state.partition_of(key.home())?.rows(key.table)?, place_of(key.home()), key)));
+        let searches = Trie::get_all(owners).map(|(rows, &key)| (rows, key.into(), key.home()));
+        // A row that is there may be about to be removed, which touches as much as adding one.
+        Tree::find_all(searches.collect(), |found, _, owner| self.expect_resize(&found, owner));
+    }
+
+    /// What is not there is probably about to be added.
     #[inline]
-    fn wanted_by<'a>(
-        &self,
-        transactions: impl IntoIterator<Item = &'a Transaction>,
-        rows: &mut Vec<RowKey>,
-    ) -> Vec<Wanted> {
-        let (mut touches, mut wanted) =
-            (Vec::with_capacity(2 * PREFETCH_BATCH), Vec::with_capacity(4 * PREFETCH_BATCH));
-        let want = |wanted: &mut Vec<_>, [one, other]: [AccountId; 2], assets, count, trader| {
-            wanted.push(Wanted { account: one, assets, count, trader });
-            if other != one {
-                wanted.push(Wanted { account: other, assets, count, trader });
-            }
-        };
-        for transaction in transactions {
-            transaction.for_each_touch(
-                |key| self.row(key),
-                |touch| match touch.reach {
-                    Reach::Accounts => want(&mut wanted, touch.accounts, [touch.asset; 2], 0, touch.trader),
-                    _ => touches.push(touch),
-                },
-            );
+    fn expect_resize<K: Copy + Ord, V>(&mut self, found: &Found<'_, K, V>, owner: AccountId) {
+        if let Some(partition) = self.state.partition_of(owner) {
+            found.prefetch_insertion(partition.arena(), &mut self.resizes);
         }
-        let mut fees_cash = None;
-        for (record, touch) in
-            self.catalog().directory().get_all(touches.iter().map(|touch| (touch.asset.0, touch)))
-        {
-            let &Touch { mut accounts, asset, reach, trader } = touch;
-            let (mut assets, mut count) = ([asset; 2], u8::from(reach >= Reach::Balances));
-            if accounts[0] == accounts[1] && reach < Reach::Cash {
-                // The venue's operations copy the record, which counts one more user of its symbol.
-                prefetch(record.listing.symbol.0.as_ptr().wrapping_sub(2 * size_of::<usize>()));
-            }
-            if let Some(security) = &record.listing.security {
-                if reach >= Reach::Cash {
-                    (assets[1], count) = (security.cash, 2);
-                }
-                if reach == Reach::Issuer {
-                    accounts[1] = security.issuer;
-                } else if record.rule != RuleId::NONE && count > 0 {
-                    wanted.push(Wanted::balance(security.issuer, security.cash));
-                }
-                if fees_cash.replace(security.cash) != Some(security.cash) {
-                    wanted.push(Wanted::balance(AccountId::FEES, security.cash));
-                }
-                if self.uses(Table::Lifecycle) && rows.last() != Some(&Lifecycle::key(asset)) {
-                    rows.push(Lifecycle::key(asset));
-                }
-            }
-            want(&mut wanted, accounts, assets, count, trader);
-        }
-        wanted
-    }
-
-    fn prefetch_authorities(&self, authorities: Vec<(AccountId, BrokerId)>) {
-        let givers = authorities.into_iter().filter_map(|(account, broker)| {
-            Some((self.partition_of(account)?.authorities(), place_of(account), broker))
-        });
-        let searches = Trie::get_all(givers).into_iter().map(|(given, broker)| (given, broker, ()));
-        Tree::find_all(searches.collect(), |found, _, ()| {
-            found.value.into_iter().for_each(|record| prefetch_whole(record))
-        });
-    }
-
-    fn prefetch_rows_with_owners(&self, keys: Vec<RowKey>) {
-        self.slots(keys.iter().map(|key| (key.home(), ())));
-        self.prefetch_rows(keys.into_iter());
-    }
-
-    fn prefetch_rows(&self, keys: impl Iterator<Item = RowKey>) {
-        let owners = keys.filter_map(|key| {
-            Some((self.partition_of(key.home())?.rows(key.table)?, place_of(key.home()), key))
-        });
-        let searches = Trie::get_all(owners).into_iter().map(|(rows, key)| (rows, key.into(), key.home()));
-        Tree::find_all(searches.collect(), |found, _, owner| {
-            // A row that is there may be about to be removed, which touches the same.
-            self.partition_of(owner).inspect(|partition| found.prefetch_insertion(partition.arena()));
-        });
     }
 }

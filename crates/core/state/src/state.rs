@@ -86,7 +86,7 @@ impl State {
                     .for_each(|(first, count)| self.partition_mut(first).set_records(first, count, record));
             }
             Write::Authority { account, broker, ref record } if shard.contains(account) => {
-                self.partition_mut(account).set_authority(account, broker, record.as_deref().copied());
+                self.set_authority(account, broker, record.as_deref().copied());
             }
             Write::Row(ref row) if shard.contains(row.key.home()) => {
                 self.used_tables |= 1 << row.key.table as u32;
@@ -275,7 +275,7 @@ impl State {
         asset: AssetId,
         change: impl Fn(u64) -> Option<u64>,
     ) -> Option<Amount> {
-        if let Some(held) = self.shortcuts.get_mut(account, asset)
+        if let Some(held) = self.shortcuts.balances.get_mut(account, asset.0)
             && let amount @ 1.. = change(held.0)?
         {
             *held = Amount(amount);
@@ -293,9 +293,18 @@ impl State {
     ) -> Option<Amount> {
         let (amount, has_moved) = self.partition_mut(account).update(account, asset, change)?;
         if has_moved {
-            self.shortcuts.forget(account);
+            self.shortcuts.balances.forget(account);
         }
         Some(amount)
+    }
+
+    fn set_authority(&mut self, account: AccountId, broker: BrokerId, record: Option<Authority>) {
+        if let Some((known, record)) = self.shortcuts.authorities.get_mut(account, broker.0.into()).zip(record) {
+            *known = record;
+        } else {
+            self.shortcuts.authorities.forget(account);
+            self.partition_mut(account).set_authority(account, broker, record);
+        }
     }
 
     #[inline]
@@ -395,8 +404,9 @@ impl View for State {
         self.holder(account).map(Holder::record)
     }
 
+    #[inline]
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
-        self.given_by(account)?.get(broker).copied()
+        self.shortcuts.authorities.get(account, broker.0.into()).or_else(|| self.given_by(account)?.get(broker)).copied()
     }
 
     fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
@@ -415,7 +425,7 @@ impl View for State {
     #[inline]
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
         let searched = || self.holder(account).map_or(Amount(0), |holder| holder.balance(asset));
-        self.shortcuts.get(account, asset).copied().unwrap_or_else(searched)
+        self.shortcuts.balances.get(account, asset.0).copied().unwrap_or_else(searched)
     }
 
     #[inline]

@@ -35,14 +35,14 @@ impl Bounds {
     }
 }
 
-/// Counts a trade that has settled against each limit that it relied on. `undo` gets the writes that take it back.
-#[cold]
+/// Counts a trade that has settled against each limit that it relied on. `replaced` is shown each authority as it was.
+#[inline(never)]
 pub(super) fn count_against_limits(
     trade: &Movement,
     due: Amount,
     by: BrokerId,
     view: &mut impl View,
-    undo: &mut Vec<Write>,
+    mut replaced: impl FnMut(AccountId, Authority),
 ) {
     let date = view.date();
     for account in trade.accounts() {
@@ -55,8 +55,11 @@ pub(super) fn count_against_limits(
         };
         let used = Amount(before.used(date).0 + due.0);
         assert!(used <= limit, "a trade settles only within its authorities' limits");
-        let write = |record| Write::Authority { account, broker: by, record: Some(Box::new(record)) };
-        view.write(write(Authority { last_used: (date, used), ..before }));
-        undo.push(write(before));
+        put_authority(view, account, by, Authority { last_used: (date, used), ..before });
+        replaced(account, before);
     }
+}
+
+pub(super) fn put_authority(view: &mut impl View, account: AccountId, broker: BrokerId, record: Authority) {
+    view.write(Write::Authority { account, broker, record: Some(Box::new(record)) });
 }

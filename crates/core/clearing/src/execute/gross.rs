@@ -1,8 +1,10 @@
 //! Step 7 of movements, alone or in a group: each leg in turn must be covered.
 
+use smallvec::SmallVec;
+
 use super::{
     Done, Stop,
-    authorities::count_against_limits,
+    authorities::{count_against_limits, put_authority},
     entitlements,
     movement::{self, Plan},
 };
@@ -18,7 +20,7 @@ pub(super) fn settle_one<V: View>(
     let mut plan = Plan::new();
     settle(movement, by, view, rules, &mut plan)?;
     if plan.is_limited {
-        count_against_limits(movement, plan.amount, by, view, &mut Vec::new());
+        count_against_limits(movement, plan.amount, by, view, |_, _| {});
     }
     if plan.has_event {
         entitlements::keep_after(view, plan.legs());
@@ -33,20 +35,20 @@ pub(super) fn settle_group<V: View>(
     rules: &mut impl Rules<V>,
 ) -> Result<Done, Stop> {
     let mut members = Vec::with_capacity(movements.len());
-    let mut applied = Vec::with_capacity(movements.len() * Plan::LEGS_MAX);
-    let (mut earlier_authorities, mut has_event) = (Vec::new(), false);
+    let mut applied = SmallVec::<[Leg; 4 * Plan::LEGS_MAX]>::new();
+    let (mut earlier_authorities, mut has_event) = (SmallVec::<[_; 4]>::new(), false);
     for movement in movements {
         let mut plan = Plan::new();
         settle(movement, by, view, rules, &mut plan).map_err(|stop| {
             undo(&applied, view);
-            earlier_authorities.drain(..).rev().for_each(|write| view.write(write));
+            earlier_authorities.drain(..).rev().for_each(|(account, before)| put_authority(view, account, by, before));
             stop.at_member(members.len())
         })?;
         members.push((plan.amount, plan.charge));
         applied.extend_from_slice(plan.legs());
         has_event |= plan.has_event;
         if plan.is_limited {
-            count_against_limits(movement, plan.amount, by, view, &mut earlier_authorities);
+            count_against_limits(movement, plan.amount, by, view, |account, before| earlier_authorities.push((account, before)));
         }
     }
     if has_event {

@@ -7,7 +7,7 @@ use std::ptr::{null_mut, with_exposed_provenance_mut};
 
 use super::{
     pages::{self, PAGE_BYTES},
-    prefetch,
+    prefetch, prefetch_all,
 };
 
 /// The small ones fit 1 to 8 balances, and the large ones fill a page.
@@ -111,14 +111,6 @@ impl Arena {
         new
     }
 
-    /// Starts loading what [`Self::resize`] would touch, apart from the old chunk.
-    #[inline]
-    pub(super) fn prefetch_resize(&self, chunk: *mut u8, before: usize, after: usize) {
-        prefetch(header_of(chunk));
-        prefetch(self.with_room[class_of(before)]);
-        prefetch(self.with_room[class_of(after)]);
-    }
-
     /// # Safety
     /// `chunk` is this arena's and of that size, and is not used again.
     #[inline]
@@ -162,6 +154,30 @@ impl Arena {
             page.cast::<Header>().write(Header { free, used: 0, next: null_mut(), previous: null_mut() });
         }
         self.with_room[class] = page.cast();
+    }
+}
+
+/// The size classes from which chunks are about to be taken, or to which they will be given back.
+#[derive(Default)]
+pub(crate) struct Resizes<'a>(Vec<&'a *mut Header>);
+
+impl<'a> Resizes<'a> {
+    /// Notes a likely call of [`Arena::resize`].
+    #[inline]
+    pub(super) fn expect(&mut self, arena: &'a Arena, chunk: *mut u8, before: usize, after: usize) {
+        if class_of(before) != class_of(after) || before == 0 {
+            prefetch(header_of(chunk));
+            self.0.extend([before, after].map(|bytes| &arena.with_room[class_of(bytes)]));
+        }
+    }
+
+    /// Starts loading the pages that those calls will touch.
+    pub fn prefetch(self) {
+        prefetch_all(self.0.iter().copied());
+        // SAFETY: a page with room has a header, and its arena is borrowed.
+        let pages = self.0.iter().filter_map(|page| unsafe { page.as_ref() });
+        prefetch_all(pages.clone());
+        pages.for_each(|page| prefetch(page.free));
     }
 }
 

@@ -1,10 +1,12 @@
 //! A sorted map from ids of 32 bits to large records, of which none is ever removed.
 
-use std::{fmt, ptr::NonNull};
+use std::{fmt, ptr::{NonNull, with_exposed_provenance}, sync::atomic::{AtomicUsize, Ordering::Relaxed}};
 
-use super::{Arena, Trie, arena::ALIGNMENT, prefetch_whole};
+use super::{Arena, Trie, arena::ALIGNMENT, prefetch_all, prefetch_whole};
 
 const PLACE_BITS: u32 = 24;
+/// Tries of fewer records stay in the cache.
+const RECENT_FROM_RECORDS: usize = 256;
 
 /// A record in a chunk of its own. It is `None` only while it is being added.
 struct Boxed<T>(Option<NonNull<T>>);
@@ -31,6 +33,9 @@ pub(crate) struct Directory<T> {
     /// By an id's highest 8 bits, as far as any is in use.
     tries: Vec<Trie<Boxed<T>>>,
     len: usize,
+    /// Records never move, so those that were found lately are found again in one step. Half of an id's hash chooses an entry, which
+    /// is 0 or the record's address and the other half. The table is empty while there are few records.
+    recent: Box<[AtomicUsize]>,
     arena: Box<Arena>,
 }
 
@@ -46,16 +51,48 @@ impl<T> Directory<T> {
 
     #[inline]
     pub fn get(&self, id: u32) -> Option<&T> {
-        self.trie(id)?.get(id)?.get()
+        self.recall(id).or_else(|| self.search(id))
     }
 
-    /// Looks up many ids together, as [`Trie::get_all`] does, and starts loading the records.
+    #[inline(never)]
+    fn search(&self, id: u32) -> Option<&T> {
+        self.remember(id, self.trie(id)?.get(id)?)
+    }
+
+    /// Looks up many ids together, as [`Trie::get_all`] does, and starts loading the records. They come in no order.
     #[inline]
     pub fn get_all<Tag>(&self, wanted: impl Iterator<Item = (u32, Tag)>) -> Vec<(&T, Tag)> {
-        let boxes = Trie::get_all(wanted.filter_map(|(id, tag)| Some((self.trie(id)?, id, tag)))).into_iter();
-        boxes
-            .filter_map(|(boxed, tag)| Some((boxed.get().inspect(|&record| prefetch_whole(record))?, tag)))
-            .collect()
+        let wanted = Vec::from_iter(wanted);
+        prefetch_all(wanted.iter().filter_map(|&(id, _)| self.recent.get(halves(id).0)));
+        let (mut records, mut others) = (Vec::with_capacity(wanted.len()), Vec::new());
+        for (id, tag) in wanted {
+            match self.recall(id) {
+                Some(record) => records.push((record, tag)),
+                None => others.extend(self.trie(id).map(|trie| (trie, id, (id, tag)))),
+            }
+        }
+        let others = Trie::get_all(others.into_iter());
+        records.extend(others.filter_map(|(boxed, (id, tag))| Some((self.remember(id, boxed)?, tag))));
+        prefetch_all(records.iter().map(|it| it.0));
+        records.iter().for_each(|it| prefetch_whole(it.0));
+        records
+    }
+
+    #[inline]
+    fn recall(&self, id: u32) -> Option<&T> {
+        let (index, check) = halves(id);
+        let entry = self.recent.get(index)?.load(Relaxed);
+        // SAFETY: it is null, or the address of a record that was added before `self` was borrowed.
+        unsafe { with_exposed_provenance::<T>(entry >> u16::BITS).as_ref() }.filter(|_| entry as u16 == check)
+    }
+
+    #[inline]
+    fn remember<'a>(&self, id: u32, boxed: &'a Boxed<T>) -> Option<&'a T> {
+        let (index, check) = halves(id);
+        if let Some(entry) = self.recent.get(index) {
+            entry.store(boxed.0?.expose_provenance().get() << u16::BITS | usize::from(check), Relaxed);
+        }
+        boxed.get()
     }
 
     /// Sets an id's record, and returns the one that it replaces.
@@ -74,6 +111,9 @@ impl<T> Directory<T> {
         // SAFETY: the chunk is new, large enough and aligned.
         unsafe { chunk.write(record) };
         (*boxed, self.len) = (NonNull::new(chunk), self.len + 1);
+        if self.len == RECENT_FROM_RECORDS {
+            self.recent = (0..=u16::MAX).map(|_| AtomicUsize::new(0)).collect();
+        }
         None
     }
 
@@ -96,9 +136,16 @@ impl<T> Directory<T> {
     }
 }
 
+/// The halves of a hash that no two ids share.
+#[inline]
+fn halves(id: u32) -> (usize, u16) {
+    let hash = id.wrapping_mul(0x9e37_79b9);
+    ((hash >> u16::BITS) as usize, hash as u16)
+}
+
 impl<T> Default for Directory<T> {
     fn default() -> Self {
-        Self { tries: Vec::new(), len: 0, arena: Box::default() }
+        Self { tries: Vec::new(), len: 0, recent: Box::default(), arena: Box::default() }
     }
 }
 

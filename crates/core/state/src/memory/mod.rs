@@ -20,7 +20,7 @@ mod short_bytes;
 mod tree;
 mod trie;
 
-pub(crate) use arena::Arena;
+pub(crate) use arena::{Arena, Resizes};
 pub(crate) use directory::Directory;
 pub(crate) use short_bytes::ShortBytes;
 pub(crate) use tree::{Found, Tree};
@@ -38,6 +38,15 @@ pub fn prefetch<T>(address: *const T) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
+}
+
+/// Starts loading many values that lie in different pages.
+///
+/// A prefetch holds up all later instructions until its page is found, so misses overlap only as far as the processor looks
+/// ahead. In a loop that does nothing else, that is several times as many.
+#[inline]
+pub(crate) fn prefetch_all<'a, T: 'a>(values: impl Iterator<Item = &'a T>) {
+    values.for_each(|value| prefetch(value));
 }
 
 /// Starts loading all of a value, whose size must be above 0.

@@ -5,7 +5,7 @@
 
 use std::{hint::select_unpredictable, marker::PhantomData, ptr, slice};
 
-use super::{Arena, arena::ALIGNMENT, prefetch, prefetch_bytes};
+use super::{Arena, Resizes, arena::ALIGNMENT, prefetch, prefetch_bytes};
 
 const FANOUT: usize = 32;
 /// Linux maps nothing higher unless it is asked to.
@@ -272,6 +272,12 @@ impl<K: Copy + Ord, V> Tree<K, V> {
         self.len() == 0
     }
 
+    /// Whether it is more than one node.
+    #[inline]
+    pub fn is_tall(&self) -> bool {
+        self.height() > 0
+    }
+
     /// Only a leaf has any.
     #[inline]
     fn values(&self) -> &[V] {
@@ -388,6 +394,13 @@ impl<K: Copy + Ord, V> Tree<K, V> {
         }
     }
 
+    /// The same for many trees.
+    #[inline]
+    pub fn prefetch_nodes(trees: &[&Self]) {
+        trees.iter().for_each(|tree| prefetch(tree.start()));
+        trees.iter().for_each(|tree| tree.prefetch_node());
+    }
+
     /// Searches many trees together, as [`Trie::get_all`](super::Trie::get_all) does, and starts loading the values.
     #[inline]
     pub fn find_all<'a, Tag: Copy>(
@@ -395,6 +408,7 @@ impl<K: Copy + Ord, V> Tree<K, V> {
         mut visit: impl FnMut(Found<'a, K, V>, K, Tag),
     ) {
         while !searches.is_empty() {
+            searches.iter().for_each(|(node, ..)| prefetch(node.start()));
             for (node, ..) in &searches {
                 prefetch_bytes(node.start(), Self::bytes::<V>(node.len()), FANOUT * size_of::<K>());
             }
@@ -424,10 +438,10 @@ impl<K: Copy + Ord, V> Found<'_, K, V> {
 
     /// Starts loading what adding the key would touch.
     #[inline]
-    pub fn prefetch_insertion(&self, arena: &Arena) {
+    pub fn prefetch_insertion<'a>(&self, arena: &'a Arena, resizes: &mut Resizes<'a>) {
         let [before, after] = [0, 1].map(|more| Tree::<K, V>::bytes::<V>(self.leaf.len() + more));
         self.leaf.prefetch_node();
-        arena.prefetch_resize(self.leaf.start(), before, after);
+        resizes.expect(arena, self.leaf.start(), before, after);
     }
 }
 

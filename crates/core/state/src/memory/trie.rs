@@ -5,7 +5,7 @@
 
 use std::{marker::PhantomData, ptr};
 
-use super::{Arena, arena::ALIGNMENT, prefetch};
+use super::{Arena, arena::ALIGNMENT, prefetch, prefetch_all};
 
 const FANOUT: usize = 64;
 const LEVEL_BITS: u32 = FANOUT.ilog2();
@@ -229,19 +229,18 @@ impl<T: Default> Trie<T> {
     ///
     /// One lookup is a chain of cache misses. But the misses of different ones can overlap, so all go down a level together.
     #[inline]
-    pub fn get_all<'a, Tag>(wanted: impl Iterator<Item = (&'a Self, u32, Tag)>) -> Vec<(&'a T, Tag)> {
+    pub fn get_all<'a, Tag>(wanted: impl Iterator<Item = (&'a Self, u32, Tag)>) -> impl ExactSizeIterator<Item = (&'a T, Tag)> where T: 'a {
         let mut branches = Vec::with_capacity(wanted.size_hint().1.unwrap_or(0));
-        for (trie, place, tag) in wanted {
-            if let Some(branch) = trie.branch(place) {
-                prefetch(branch);
-                branches.push((branch, place, tag));
-            }
-        }
-        let twigs = Vec::from_iter(branches.into_iter().filter_map(|(branch, place, tag)| {
-            Some((branch.get(digit(place, 1)).inspect(|&twig| prefetch(twig))?, place, tag))
-        }));
-        Vec::from_iter(twigs.into_iter().filter_map(|(twig, place, tag)| {
-            Some((twig.get(digit(place, 0)).inspect(|&value| prefetch(value))?, tag))
-        }))
+        branches.extend(wanted.filter_map(|(trie, place, tag)| Some((trie.branch(place)?, place, tag))));
+        prefetch_all(branches.iter().map(|it| it.0));
+        descend(descend(branches, 1), 0).into_iter().map(|(value, _, tag)| (value, tag))
     }
+}
+
+#[inline]
+fn descend<T, Tag>(nodes: Vec<(&Sparse<T>, u32, Tag)>, level: u32) -> Vec<(&T, u32, Tag)> {
+    let below = nodes.into_iter().filter_map(|(node, place, tag)| Some((node.get(digit(place, level))?, place, tag)));
+    let below = Vec::from_iter(below);
+    prefetch_all(below.iter().map(|it| it.0));
+    below
 }
