@@ -36,6 +36,9 @@ struct Flags {
     /// How many of them make a step and a block
     #[arg(long, default_value_t = 256)]
     step: usize,
+    /// Make the blocks of a venue whose formats are not switched
+    #[arg(long)]
+    unswitched: bool,
 }
 
 /// Stands in for the executors. What a rule computes makes no difference to the validation of its trace, so it runs
@@ -126,9 +129,10 @@ fn mebibytes(field: &str) -> u64 {
 }
 
 fn main() {
-    let Flags { workload: name, params, txs, step } = Flags::parse();
+    let Flags { workload: name, params, txs, step, unswitched } = Flags::parse();
     let workload = Workload::new(Params { name, ..params });
-    let engine = Engine::new(Workers::threads(NonZero::<usize>::MIN).expect("no thread is started"));
+    let mut engine = Engine::new(Workers::threads(NonZero::<usize>::MIN).expect("no thread is started"));
+    engine.switched_at = (!unswitched).then_some(Seq(0));
     let (mut rig, before) =
         (Rig { engine, state: State::genesis(Shard::WHOLE), executed: 0 }, mebibytes("Rss:"));
 

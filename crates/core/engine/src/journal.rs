@@ -8,6 +8,7 @@ use std::ops::Range;
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, Date, Detail, Leg, Outcome, Packed, Packer, Status, Write,
 };
+use keelhaul_protocol::Formats;
 use keelhaul_state::WriteCoalescer;
 
 /// A long run is packed in pieces of so many transactions, so that several workers can share it. Writes are coalesced
@@ -28,8 +29,8 @@ enum Effect {
 }
 
 enum RareEffect {
-    /// With the change that it made to the number of balances above 0.
-    Write(Write, i8),
+    /// With the change that it made to the number of balances above 0, and the formats in force.
+    Write(Write, i8, Formats),
     Detail(Detail),
 }
 
@@ -152,8 +153,8 @@ impl Journal {
     }
 
     /// Notes any other change.
-    pub fn push_write(&mut self, write: Write, new_balances: i8) {
-        self.push_rare(RareEffect::Write(write, new_balances));
+    pub fn push_write(&mut self, write: Write, new_balances: i8, formats: Formats) {
+        self.push_rare(RareEffect::Write(write, new_balances, formats));
     }
 
     /// Ends the present transaction.
@@ -173,7 +174,7 @@ impl Journal {
 
     /// Gives the last transaction, which failed, a write that changes nothing.
     pub fn restate(&mut self, write: Write) {
-        self.push_write(write, 0);
+        self.push_write(write, 0, Formats::V0_5);
         let (_, end) = self.outcomes.last_mut().expect("a transaction has ended");
         *end = Mark { effects: self.effects.len() as u32, rare: self.rare.len() as u32 };
     }
@@ -254,7 +255,7 @@ impl Journal {
                     Effect::Charge(charge) => packers.details.push(&(place, Detail::Charge(charge))),
                     Effect::Rare => match rare.next().expect("each rare effect is in both lists") {
                         RareEffect::Detail(detail) => packers.details.push_alike(&(place, detail)),
-                        RareEffect::Write(write, new_balances) => {
+                        RareEffect::Write(write, new_balances, formats) => {
                             new_entries += i32::from(*new_balances);
                             if let Write::Date(date) = *write {
                                 new_date = Some(date);
@@ -263,7 +264,7 @@ impl Journal {
                             if let Write::Authority { record: Some(_), .. } = write {
                                 new_entries += i32::from(effects.len() == 1);
                             }
-                            packers.writes.push(write);
+                            if formats.is_old() { packers.writes.push(write) } else { packers.writes.push_ahead(write) }
                         }
                     },
                 }

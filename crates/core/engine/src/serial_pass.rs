@@ -3,6 +3,7 @@
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, Leg, Seq, Status, Transaction, Unopened, View, Write, execute_in_detail,
 };
+use keelhaul_protocol::Formats;
 use keelhaul_state::State;
 
 use crate::{
@@ -30,7 +31,7 @@ pub(crate) fn serial_pass(
     transactions: &[Transaction],
     switched_at: Option<Seq>,
 ) -> PassResult {
-    let (mut exact, mut prepared) = (Exact { state, journal, spent: 0 }, 0);
+    let (mut exact, mut prepared) = (Exact { state, journal, spent: 0, formats: Formats::V0_4 }, 0);
     for (place, transaction) in transactions.iter().enumerate() {
         if verdicts.spent + exact.spent > BUDGET {
             return PassResult { transactions: place, needs_rule: false };
@@ -39,13 +40,16 @@ pub(crate) fn serial_pass(
             prepared += exact.state.prepare(&transactions[place..]);
         }
         verdicts.seq = Seq(first.0 + place as u64);
+        if switched_at.is_some_and(|at| at < verdicts.seq) {
+            exact.formats = Formats::V0_5;
+        }
         let (outcome, mut detail) = execute_in_detail(transaction, &mut exact, &mut verdicts);
         if verdicts.is_deferred {
             exact.journal.discard();
             return PassResult { transactions: place, needs_rule: true };
         }
         let failed_since_switch =
-            outcome.status != Status::Ok && switched_at.is_some_and(|at| at < verdicts.seq);
+            outcome.status != Status::Ok && !exact.formats.is_old();
         if failed_since_switch {
             Unopened::note(transaction, outcome.status, &exact, &mut detail);
         }
@@ -64,6 +68,7 @@ struct Exact<'a> {
     journal: &'a mut Journal,
     /// The work that long transactions have taken, in a rule's instructions.
     spent: u64,
+    formats: Formats,
 }
 
 impl View for Exact<'_> {
@@ -96,6 +101,6 @@ impl View for Exact<'_> {
             _ => 0,
         };
         self.state.apply(&write);
-        self.journal.push_write(write, new_balances);
+        self.journal.push_write(write, new_balances, self.formats);
     }
 }

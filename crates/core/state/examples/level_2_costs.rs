@@ -12,6 +12,9 @@ use keelhaul_clearing::{
 };
 use keelhaul_state::Serial;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const FUND: AssetId = AssetId(2);
 const BATCH_STEPS: u32 = 200_000;
 

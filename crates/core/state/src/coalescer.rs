@@ -54,7 +54,17 @@ impl WriteCoalescer {
         self.push_balance(account, asset, amount);
     }
 
-    /// The same for a [`Write::Balance`].
+    /// As [`Self::push`], but a write that has no bearing on balances goes ahead of those that wait, so more of them are
+    /// coalesced. Version 0.4 does not do that, and all resolvers must make the same blocks.
+    #[inline]
+    pub fn push_ahead(&mut self, write: &Write) {
+        match write {
+            Write::Authority { .. } | Write::Row(_) | Write::Asset { .. } => self.packed.push(write),
+            _ => self.push(write),
+        }
+    }
+
+    /// As [`Self::push`], for a [`Write::Balance`].
     #[inline]
     pub fn push_balance(&mut self, account: AccountId, asset: AssetId, amount: Amount) {
         if self.waiting_count == WAITING_MAX {

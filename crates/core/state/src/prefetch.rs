@@ -18,17 +18,16 @@ use crate::{
 /// How many transactions or balances to prefetch at once: enough to keep the memory busy, and few enough to
 /// stay in the cache.
 pub const PREFETCH_BATCH: usize = 64;
-static TUNE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TUNE").map_or(64, |it| it.parse().unwrap()));
 
 impl State {
     /// Gets ready to execute the first of `transactions`, and returns for how many of them it did. This is quicker
     /// than [`Self::prefetch_for`], as it remembers where their balances are.
     pub fn prepare(&mut self, transactions: &[Transaction]) -> usize {
-        let (mut steps, most) = (0, *TUNE);
+        let mut steps = 0;
         let has_room = |transaction: &&Transaction| {
             let before = steps;
             steps += transaction.operation.steps() as usize;
-            before < most
+            before < PREFETCH_BATCH
         };
         let batch = &transactions[..transactions.iter().take_while(has_room).count()];
         self.note(Batch::of_transactions(self, batch.iter()).load());
@@ -91,8 +90,8 @@ struct Batch<'a> {
     accounts: Vec<Wanted>,
     authorities: Vec<(AccountId, BrokerId)>,
     rows: Vec<RowKey>,
-    /// What needs no search.
-    addresses: Vec<*const u8>,
+    /// Those whose addresses are known.
+    balances: Vec<(AccountId, AssetId, *mut Amount)>,
     resizes: Resizes<'a>,
 }
 
@@ -109,7 +108,7 @@ impl<'a> Batch<'a> {
             accounts: Vec::with_capacity(4 * size),
             authorities: Vec::with_capacity(2 * size),
             rows: Vec::new(),
-            addresses: Vec::with_capacity(4 * size),
+            balances: Vec::with_capacity(4 * size),
             resizes: Resizes::default(),
         }
     }
@@ -151,7 +150,7 @@ impl<'a> Batch<'a> {
             let (mut assets, mut count) = ([asset; 2], u8::from(reach >= Reach::Balances));
             if one == other && reach < Reach::Cash {
                 // The venue's operations copy the record, which counts one more user of its symbol.
-                batch.addresses.push(record.listing.symbol.0.as_ptr().wrapping_sub(2 * size_of::<usize>()));
+                prefetch(record.listing.symbol.0.as_ptr().wrapping_sub(2 * size_of::<usize>()));
             }
             if let Some(security) = &record.listing.security {
                 (assets[1], count) = (security.cash, count + u8::from(reach >= Reach::Cash));
@@ -182,8 +181,8 @@ impl<'a> Batch<'a> {
 
     #[inline]
     fn want_balance(&mut self, account: AccountId, asset: AssetId) {
-        match self.state.shortcuts.balances.get(account, asset.0) {
-            Some(amount) => self.addresses.push(std::ptr::from_ref(amount).cast()),
+        match self.state.shortcuts.balances.find(account, asset.0) {
+            Some(amount) => self.balances.push((account, asset, amount)),
             None => self.accounts.push(Wanted { account, assets: [asset; 2], count: 1, trader: BrokerId::VENUE }),
         }
     }
@@ -204,7 +203,9 @@ impl<'a> Batch<'a> {
         });
         let authorities = self.load_authorities();
         self.load_rows();
-        self.addresses.into_iter().for_each(prefetch);
+        self.balances.iter().for_each(|&(.., amount)| prefetch(amount));
+        // They are noted last, and so win any collision, as the way to them has not been loaded.
+        balances.append(&mut self.balances);
         self.resizes.prefetch();
         Loaded { balances, authorities }
     }
@@ -218,8 +219,8 @@ impl<'a> Batch<'a> {
             let assets = &assets[..count.into()];
             for &asset in assets {
                 // Only wide accounts are busy enough to be known already, and slow enough to search.
-                match slot.balances.is_tall().then(|| state.shortcuts.balances.get(account, asset.0)).flatten() {
-                    Some(amount) => self.addresses.push(std::ptr::from_ref(amount).cast()),
+                match slot.balances.is_tall().then(|| state.shortcuts.balances.find(account, asset.0)).flatten() {
+                    Some(amount) => self.balances.push((account, asset, amount)),
                     None => searches.push((&slot.balances, asset, account)),
                 }
             }

@@ -78,7 +78,7 @@ impl<V, const ENTRIES: usize> Addresses<V, ENTRIES> {
     }
 
     #[inline]
-    fn find(&self, account: AccountId, id: u32) -> Option<*mut V> {
+    pub fn find(&self, account: AccountId, id: u32) -> Option<*mut V> {
         let (table, key) = (self.0.as_ref()?, key_of(account, id));
         let (entry, version) = (&table.entries[hash(key, ENTRIES)], table.versions[hash(account.0.into(), VERSIONS)]);
         (entry.key == key && entry.version == version).then_some(entry.value)

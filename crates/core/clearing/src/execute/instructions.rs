@@ -65,7 +65,10 @@ pub(super) fn cancel(view: &mut impl View, by: BrokerId, id: InstructionId) -> R
     let mut instruction = Instruction::read(view, id).ok_or(Status::UnknownRef)?;
     instruction.cancelling = instruction.cancelling | acting(view, id, by)?.0;
     let is_over = !instruction.is_matched() || instruction.cancelling == Sides::BOTH;
-    instruction.keep_unless(is_over, view, id);
+    instruction.store_unless(is_over, view, id);
+    if is_over {
+        count_open(view, instruction.maker, -1);
+    }
     Ok(Amount(is_over.into()))
 }
 
@@ -77,12 +80,5 @@ impl Instruction {
     /// Whether both sides have agreed.
     pub fn is_matched(&self) -> bool {
         self.agreed == Sides::BOTH
-    }
-
-    pub(super) fn keep_unless(&self, is_over: bool, view: &mut impl View, id: InstructionId) {
-        self.store_unless(is_over, view, id);
-        if is_over {
-            count_open(view, self.maker, -1);
-        }
     }
 }

@@ -1,6 +1,6 @@
 //! Balances as they would be after legs that have not been applied.
 
-use std::collections::BTreeMap;
+use indexmap::IndexMap;
 
 use crate::{AccountId, Amount, AssetId, Leg, View, Write};
 
@@ -11,12 +11,12 @@ pub struct Netting<'a> {
     nets: Nets,
 }
 
-/// What each account gets of each asset, less what it gives.
-pub(super) type Nets = BTreeMap<(AssetId, AccountId), i128>;
+/// What each account gets of each asset, less what it gives. They stay in the order of their first legs, whatever the hash's seed.
+pub(super) type Nets = IndexMap<(AssetId, AccountId), i128, foldhash::fast::RandomState>;
 
 impl<'a> Netting<'a> {
-    pub(super) fn new(before: &'a dyn View) -> Self {
-        Self { before, nets: Nets::new() }
+    pub(super) fn new(before: &'a dyn View, capacity: usize) -> Self {
+        Self { before, nets: Nets::with_capacity_and_hasher(capacity, Default::default()) }
     }
 
     pub(super) fn add(&mut self, account: AccountId, asset: AssetId, change: i128) {

@@ -83,7 +83,7 @@ pub(super) fn plan_order<'a>(
     };
     let sum = |part: fn(&Order) -> Amount| Amount(earlier.iter().flatten().map(|order| part(order).0).sum());
     let bought = pricing::units_for(sum(|order| order.cash), terms.price).cast_signed();
-    let mut as_if_filled = Netting::new(view);
+    let mut as_if_filled = Netting::new(view, 1);
     as_if_filled.add(account, asset, bought - i128::from(sum(|order| order.units).0));
     let charge =
         rule_call::charge(record, (op, Leg { from, to, asset, amount }, terms.price), &as_if_filled, rules)?;

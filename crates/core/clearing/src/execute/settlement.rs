@@ -2,7 +2,7 @@
 
 use super::{
     Done, Netting, Stop,
-    books::{available, ensure_movable, security},
+    books::{available, count_open, ensure_movable, security},
     entitlements,
     instructions::acting,
     netting::Nets,
@@ -40,9 +40,13 @@ pub(super) fn settle(
         entitlements::keep(view, asset, Lifecycle::of(view, asset).event, account, before);
         view.write(Write::Balance { account, asset, amount: Amount((i128::from(before.0) + net) as u64) });
     }
-    for (item, instruction) in items.iter().zip(left) {
-        instruction.keep_unless(instruction.deal.quantity.0 == 0, view, item.id);
+    for (item, instruction) in items.iter().zip(&left) {
+        instruction.store_unless(instruction.deal.quantity.0 == 0, view, item.id);
     }
+    // Each maker's count is written once, and not for every item.
+    let mut makers = Vec::from_iter(left.iter().filter(|it| it.deal.quantity.0 == 0).map(|it| it.maker));
+    makers.sort_unstable();
+    makers.chunk_by(BrokerId::eq).for_each(|same| count_open(view, same[0], -(same.len() as i64)));
     Ok(Done::with_legs(Amount(0), legs))
 }
 
@@ -54,7 +58,7 @@ pub(super) fn plan<'a>(
     rules: &mut impl Rules<Netting<'a>>,
 ) -> Result<Settlement<'a>, Stop> {
     let (legs, left) = (Vec::with_capacity(3 * items.len()), Vec::with_capacity(items.len()));
-    let mut settlement = Settlement { netting: Netting::new(view), legs, left, cost_max: 0 };
+    let mut settlement = Settlement { netting: Netting::new(view, 4 * items.len() + 1), legs, left, cost_max: 0 };
     for (place, item) in items.iter().enumerate() {
         settlement.add(view, by, item, rules).map_err(|stop| stop.at_member(place))?;
     }

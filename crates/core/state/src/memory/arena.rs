@@ -80,6 +80,8 @@ impl Arena {
             (page.free, page.used) = (chunk.cast::<*mut u8>().read(), page.used + 1);
             if page.free.is_null() {
                 self.with_room[class] = page.next;
+            } else {
+                prefetch(page.free);
             }
             chunk
         }

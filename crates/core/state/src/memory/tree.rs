@@ -407,24 +407,26 @@ impl<K: Copy + Ord, V> Tree<K, V> {
         mut searches: Vec<(&'a Self, K, Tag)>,
         mut visit: impl FnMut(Found<'a, K, V>, K, Tag),
     ) {
+        let (mut indexes, mut deeper) = (Vec::with_capacity(searches.len()), Vec::with_capacity(searches.len()));
         while !searches.is_empty() {
             searches.iter().for_each(|(node, ..)| prefetch(node.start()));
             for (node, ..) in &searches {
                 prefetch_bytes(node.start(), Self::bytes::<V>(node.len()), FANOUT * size_of::<K>());
             }
-            searches.retain_mut(|&mut (ref mut node, key, tag)| {
-                let (searched, index): (&'a Self, _) = (*node, node.search(key));
-                if let Some(subtree) = searched.subtrees().get(index) {
+            // With no branch between them, the processor makes several searches at once.
+            indexes.extend(searches.iter().map(|&(node, key, _)| node.search(key)));
+            for ((node, key, tag), index) in searches.drain(..).zip(indexes.drain(..)) {
+                if let Some(subtree) = node.subtrees().get(index) {
                     prefetch(subtree);
-                    *node = subtree;
-                    return true;
+                    deeper.push((subtree, key, tag));
+                } else {
+                    let value = node.items::<V>().wrapping_add(index);
+                    prefetch(value);
+                    let is_there = node.keys().get(index) == Some(&key);
+                    visit(Found { leaf: node, value: is_there.then_some(value) }, key, tag);
                 }
-                let value = searched.items::<V>().wrapping_add(index);
-                prefetch(value);
-                let is_there = searched.keys().get(index) == Some(&key);
-                visit(Found { leaf: searched, value: is_there.then_some(value) }, key, tag);
-                false
-            });
+            }
+            std::mem::swap(&mut searches, &mut deeper);
         }
     }
 }
