@@ -264,7 +264,11 @@ impl Journal {
                             if let Write::Authority { record: Some(_), .. } = write {
                                 new_entries += i32::from(effects.len() == 1);
                             }
-                            if formats.is_old() { packers.writes.push(write) } else { packers.writes.push_ahead(write) }
+                            if formats.is_old() {
+                                packers.writes.push(write)
+                            } else {
+                                packers.writes.push_ahead(write)
+                            }
                         }
                     },
                 }

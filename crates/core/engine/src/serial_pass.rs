@@ -48,8 +48,7 @@ pub(crate) fn serial_pass(
             exact.journal.discard();
             return PassResult { transactions: place, needs_rule: true };
         }
-        let failed_since_switch =
-            outcome.status != Status::Ok && !exact.formats.is_old();
+        let failed_since_switch = outcome.status != Status::Ok && !exact.formats.is_old();
         if failed_since_switch {
             Unopened::note(transaction, outcome.status, &exact, &mut detail);
         }

@@ -5,12 +5,15 @@
 
 #![expect(unsafe_code, reason = "it holds addresses within the state that owns it")]
 
-use keelhaul_clearing::{AccountId, Amount, Authority};
+use keelhaul_clearing::{AccountId, Amount, Authority, PARTITIONS};
+
+use crate::holder::Slot;
 
 /// A copy of it is empty, as the copy of a state has everything elsewhere.
 #[derive(Default)]
 pub(crate) struct Shortcuts {
-    /// By account and asset.
+    pub slots: Slots,
+    /// By account and asset, for accounts that have more than a few.
     pub balances: Addresses<Amount, 4096>,
     /// By account and broker.
     pub authorities: Addresses<Authority, 1024>,
@@ -80,7 +83,8 @@ impl<V, const ENTRIES: usize> Addresses<V, ENTRIES> {
     #[inline]
     pub fn find(&self, account: AccountId, id: u32) -> Option<*mut V> {
         let (table, key) = (self.0.as_ref()?, key_of(account, id));
-        let (entry, version) = (&table.entries[hash(key, ENTRIES)], table.versions[hash(account.0.into(), VERSIONS)]);
+        let (entry, version) =
+            (&table.entries[hash(key, ENTRIES)], table.versions[hash(account.0.into(), VERSIONS)]);
         (entry.key == key && entry.version == version).then_some(entry.value)
     }
 
@@ -94,5 +98,67 @@ impl<V, const ENTRIES: usize> Addresses<V, ENTRIES> {
     pub fn get_mut(&mut self, account: AccountId, id: u32) -> Option<&mut V> {
         // SAFETY: it was noted, and has not been forgotten.
         self.find(account, id).map(|value| unsafe { &mut *value })
+    }
+}
+
+const SLOTS: usize = 2048;
+
+struct SlotTable {
+    entries: [(AccountId, u32, *mut Slot); SLOTS],
+    /// A slot moves when an account is opened near it, so each partition has a version.
+    versions: [u32; PARTITIONS as usize],
+}
+
+/// As [`Addresses`], for accounts. Every leg looks here, so its entries are smaller.
+#[derive(Default)]
+pub(crate) struct Slots(Option<Box<SlotTable>>);
+
+// SAFETY: as for `Addresses`.
+unsafe impl Send for Slots {}
+unsafe impl Sync for Slots {}
+
+impl Slots {
+    /// # Safety
+    /// As for [`Addresses::note`].
+    #[inline]
+    pub unsafe fn note_all(&mut self, slots: impl Iterator<Item = (AccountId, *mut Slot)>) {
+        #[cold]
+        fn empty() -> Box<SlotTable> {
+            Box::new(SlotTable { entries: [Default::default(); _], versions: [1; _] })
+        }
+        let table = self.0.get_or_insert_with(empty);
+        for (account, slot) in slots {
+            table.entries[hash(account.0.into(), SLOTS)] =
+                (account, table.versions[usize::from(account.partition())], slot);
+        }
+    }
+
+    /// Forgets all the accounts of one's partition.
+    #[inline]
+    pub fn forget_beside(&mut self, account: AccountId) {
+        self.0.take_if(|table| {
+            let version = &mut table.versions[usize::from(account.partition())];
+            *version += 1;
+            *version == u32::MAX
+        });
+    }
+
+    #[inline]
+    fn find(&self, account: AccountId) -> Option<*mut Slot> {
+        let table = self.0.as_ref()?;
+        let (noted, version, slot) = table.entries[hash(account.0.into(), SLOTS)];
+        (noted == account && version == table.versions[usize::from(account.partition())]).then_some(slot)
+    }
+
+    #[inline]
+    pub fn get(&self, account: AccountId) -> Option<&Slot> {
+        // SAFETY: it was noted, and has not been forgotten.
+        self.find(account).map(|slot| unsafe { &*slot })
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, account: AccountId) -> Option<&mut Slot> {
+        // SAFETY: it was noted, and has not been forgotten.
+        self.find(account).map(|slot| unsafe { &mut *slot })
     }
 }

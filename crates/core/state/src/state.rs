@@ -82,8 +82,10 @@ impl State {
                 }
             }
             Write::Accounts { first, count, record } => {
-                runs(shard, first, count)
-                    .for_each(|(first, count)| self.partition_mut(first).set_records(first, count, record));
+                for (first, count) in runs(shard, first, count) {
+                    self.shortcuts.slots.forget_beside(first);
+                    self.partition_mut(first).set_records(first, count, record);
+                }
             }
             Write::Authority { account, broker, ref record } if shard.contains(account) => {
                 self.set_authority(account, broker, record.as_deref().copied());
@@ -117,6 +119,7 @@ impl State {
     /// If it has any already, or unless they are above 0 and in order of asset.
     pub fn load_account(&mut self, account: AccountId, record: Account, balances: &[(AssetId, Amount)]) {
         if self.shard.contains(account) {
+            self.shortcuts.slots.forget_beside(account);
             self.partition_mut(account).load(account, record, balances);
         }
     }
@@ -275,7 +278,9 @@ impl State {
         asset: AssetId,
         change: impl Fn(u64) -> Option<u64>,
     ) -> Option<Amount> {
-        if let Some(held) = self.shortcuts.balances.get_mut(account, asset.0)
+        let Shortcuts { slots, balances, .. } = &mut self.shortcuts;
+        let among_few = slots.get_mut(account).and_then(|slot| slot.balances.get_mut_among_few(asset));
+        if let Some(held) = among_few.or_else(|| balances.get_mut(account, asset.0))
             && let amount @ 1.. = change(held.0)?
         {
             *held = Amount(amount);
@@ -299,12 +304,24 @@ impl State {
     }
 
     fn set_authority(&mut self, account: AccountId, broker: BrokerId, record: Option<Authority>) {
-        if let Some((known, record)) = self.shortcuts.authorities.get_mut(account, broker.0.into()).zip(record) {
+        if let Some((known, record)) =
+            self.shortcuts.authorities.get_mut(account, broker.0.into()).zip(record)
+        {
             *known = record;
         } else {
             self.shortcuts.authorities.forget(account);
             self.partition_mut(account).set_authority(account, broker, record);
         }
+    }
+
+    /// As [`Self::holder`], for an account that was probably prepared.
+    #[inline]
+    fn prepared(&self, account: AccountId) -> Option<Holder<'_>> {
+        #[inline(never)]
+        fn search(state: &State, account: AccountId) -> Option<Holder<'_>> {
+            state.holder(account)
+        }
+        self.shortcuts.slots.get(account).map(Holder).or_else(|| search(self, account))
     }
 
     #[inline]
@@ -353,7 +370,7 @@ impl State {
     #[inline(never)]
     fn find_row(&self, key: RowKey) -> Option<&[u8]> {
         match Flag::rows(key.table) {
-            Some(flag) if !self.holder(key.home())?.0.has(flag) => None,
+            Some(flag) if !self.prepared(key.home())?.0.has(flag) => None,
             _ => self.rows_beside(key)?.get(key.into()).map(ShortBytes::as_slice),
         }
     }
@@ -401,12 +418,16 @@ impl View for State {
 
     #[inline]
     fn account(&self, account: AccountId) -> Option<Account> {
-        self.holder(account).map(Holder::record)
+        self.prepared(account).map(Holder::record)
     }
 
     #[inline]
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
-        self.shortcuts.authorities.get(account, broker.0.into()).or_else(|| self.given_by(account)?.get(broker)).copied()
+        self.shortcuts
+            .authorities
+            .get(account, broker.0.into())
+            .or_else(|| self.given_by(account)?.get(broker))
+            .copied()
     }
 
     fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
@@ -424,8 +445,10 @@ impl View for State {
 
     #[inline]
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
-        let searched = || self.holder(account).map_or(Amount(0), |holder| holder.balance(asset));
-        self.shortcuts.balances.get(account, asset.0).copied().unwrap_or_else(searched)
+        let Some(holder) = self.prepared(account) else { return Amount(0) };
+        let noted =
+            if holder.0.balances.is_few() { None } else { self.shortcuts.balances.get(account, asset.0) };
+        noted.copied().unwrap_or_else(|| holder.balance(asset))
     }
 
     #[inline]

@@ -41,14 +41,19 @@ pub(super) fn settle_group<V: View>(
         let mut plan = Plan::new();
         settle(movement, by, view, rules, &mut plan).map_err(|stop| {
             undo(&applied, view);
-            earlier_authorities.drain(..).rev().for_each(|(account, before)| put_authority(view, account, by, before));
+            earlier_authorities
+                .drain(..)
+                .rev()
+                .for_each(|(account, before)| put_authority(view, account, by, before));
             stop.at_member(members.len())
         })?;
         members.push((plan.amount, plan.charge));
         applied.extend_from_slice(plan.legs());
         has_event |= plan.has_event;
         if plan.is_limited {
-            count_against_limits(movement, plan.amount, by, view, |account, before| earlier_authorities.push((account, before)));
+            count_against_limits(movement, plan.amount, by, view, |account, before| {
+                earlier_authorities.push((account, before))
+            });
         }
     }
     if has_event {

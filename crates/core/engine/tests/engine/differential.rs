@@ -70,6 +70,7 @@ fn run(log: &[Transaction], traces: &[Trace], threads: usize, seed: u64) -> Run 
     let work = || {
         let mut state = State::genesis(Shard::WHOLE);
         let mut engine = Engine::new(Workers::threads(threads.try_into().unwrap()).unwrap());
+        engine.switched_at = Some(Seq(log.len() as u64 / 2));
         traces
             .chunk_by(|a, b| a.seq.0 / 50 == b.seq.0 / 50)
             .for_each(|it| engine.traces.admit(&it.iter().collect()));
@@ -178,6 +179,7 @@ fn another_nodes_block_finishes_an_entry_that_is_any_part_of_the_way_executed() 
     for done in [0, 1, 300, 511, 512, 513, 1024, ENTRY - 1] {
         let (mut state, mut executed) = (State::genesis(Shard::WHOLE), 0);
         let mut engine = Engine::new(Workers::simulated(3.try_into().unwrap(), 6));
+        engine.switched_at = Some(Seq(log.len() as u64 / 2));
         while executed < done {
             executed +=
                 engine.step(&mut state, Seq(executed as u64 + 1), &log[executed..done], &[], vec![]).executed;

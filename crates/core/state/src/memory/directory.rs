@@ -1,6 +1,10 @@
 //! A sorted map from ids of 32 bits to large records, of which none is ever removed.
 
-use std::{fmt, ptr::{NonNull, with_exposed_provenance}, sync::atomic::{AtomicUsize, Ordering::Relaxed}};
+use std::{
+    fmt,
+    ptr::{NonNull, with_exposed_provenance},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use super::{Arena, Trie, arena::ALIGNMENT, prefetch_all, prefetch_whole};
 
@@ -59,20 +63,19 @@ impl<T> Directory<T> {
         self.remember(id, self.trie(id)?.get(id)?)
     }
 
-    /// Looks up many ids together, as [`Trie::get_all`] does, and starts loading the records. They come in no order.
+    /// Looks up the ids of many items together, as [`Trie::get_all`] does, and starts loading the records. They come in no order.
     #[inline]
-    pub fn get_all<Tag>(&self, wanted: impl Iterator<Item = (u32, Tag)>) -> Vec<(&T, Tag)> {
-        let wanted = Vec::from_iter(wanted);
-        prefetch_all(wanted.iter().filter_map(|&(id, _)| self.recent.get(halves(id).0)));
-        let (mut records, mut others) = (Vec::with_capacity(wanted.len()), Vec::new());
-        for (id, tag) in wanted {
-            match self.recall(id) {
-                Some(record) => records.push((record, tag)),
-                None => others.extend(self.trie(id).map(|trie| (trie, id, (id, tag)))),
+    pub fn get_all<'a, Item>(&self, items: &'a [Item], id: impl Fn(&Item) -> u32) -> Vec<(&T, &'a Item)> {
+        prefetch_all(items.iter().filter_map(|item| self.recent.get(halves(id(item)).0)));
+        let (mut records, mut others) = (Vec::with_capacity(items.len()), Vec::new());
+        for item in items {
+            match self.recall(id(item)) {
+                Some(record) => records.push((record, item)),
+                None => others.extend(self.trie(id(item)).map(|trie| (trie, id(item), item))),
             }
         }
         let others = Trie::get_all(others.into_iter());
-        records.extend(others.filter_map(|(boxed, (id, tag))| Some((self.remember(id, boxed)?, tag))));
+        records.extend(others.filter_map(|(boxed, item)| Some((self.remember(id(item), boxed)?, item))));
         prefetch_all(records.iter().map(|it| it.0));
         records.iter().for_each(|it| prefetch_whole(it.0));
         records

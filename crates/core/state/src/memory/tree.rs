@@ -5,6 +5,9 @@
 
 use std::{hint::select_unpredictable, marker::PhantomData, ptr, slice};
 
+use keelhaul_clearing::AssetId;
+use wide::i32x4;
+
 use super::{Arena, Resizes, arena::ALIGNMENT, prefetch, prefetch_bytes};
 
 const FANOUT: usize = 32;
@@ -272,12 +275,6 @@ impl<K: Copy + Ord, V> Tree<K, V> {
         self.len() == 0
     }
 
-    /// Whether it is more than one node.
-    #[inline]
-    pub fn is_tall(&self) -> bool {
-        self.height() > 0
-    }
-
     /// Only a leaf has any.
     #[inline]
     fn values(&self) -> &[V] {
@@ -385,7 +382,7 @@ impl<K: Copy + Ord, V> Tree<K, V> {
     /// Starts loading the top node, which is all of a small tree.
     #[inline]
     pub fn prefetch_node(&self) {
-        const COMMON_BYTES: usize = 64;
+        const COMMON_BYTES: usize = 128;
         let bytes = Self::bytes::<V>(self.len());
         if bytes <= COMMON_BYTES {
             prefetch_bytes(self.start(), bytes, COMMON_BYTES)
@@ -396,9 +393,12 @@ impl<K: Copy + Ord, V> Tree<K, V> {
 
     /// The same for many trees.
     #[inline]
-    pub fn prefetch_nodes(trees: &[&Self]) {
-        trees.iter().for_each(|tree| prefetch(tree.start()));
-        trees.iter().for_each(|tree| tree.prefetch_node());
+    pub fn prefetch_nodes<'a>(trees: impl Iterator<Item = &'a Self> + Clone)
+    where
+        Self: 'a,
+    {
+        trees.clone().for_each(|tree| prefetch(tree.start()));
+        trees.for_each(Self::prefetch_node);
     }
 
     /// Searches many trees together, as [`Trie::get_all`](super::Trie::get_all) does, and starts loading the values.
@@ -407,7 +407,8 @@ impl<K: Copy + Ord, V> Tree<K, V> {
         mut searches: Vec<(&'a Self, K, Tag)>,
         mut visit: impl FnMut(Found<'a, K, V>, K, Tag),
     ) {
-        let (mut indexes, mut deeper) = (Vec::with_capacity(searches.len()), Vec::with_capacity(searches.len()));
+        let (mut indexes, mut deeper) =
+            (Vec::with_capacity(searches.len()), Vec::with_capacity(searches.len()));
         while !searches.is_empty() {
             searches.iter().for_each(|(node, ..)| prefetch(node.start()));
             for (node, ..) in &searches {
@@ -431,7 +432,63 @@ impl<K: Copy + Ord, V> Tree<K, V> {
     }
 }
 
-impl<K: Copy + Ord, V> Found<'_, K, V> {
+/// Nearly every account has so few balances that their assets can all be compared at once.
+impl<V> Tree<AssetId, V> {
+    const LANES: usize = 4;
+
+    #[inline]
+    pub fn is_few(&self) -> bool {
+        self.word.addr() >> ADDRESS_BITS <= 2 * Self::LANES
+    }
+
+    /// Starts loading those of many trees that are few, and the beginning of the others.
+    #[inline]
+    pub fn prefetch_few<'a>(trees: impl Iterator<Item = &'a Self> + Clone)
+    where
+        V: 'a,
+    {
+        trees.clone().for_each(|tree| prefetch(tree.start()));
+        trees.for_each(|tree| {
+            prefetch_bytes(tree.start(), Self::bytes::<V>(tree.len()), Self::bytes::<V>(2 * Self::LANES))
+        });
+    }
+
+    #[inline]
+    fn find_among_few(&self, AssetId(id): AssetId) -> Option<*mut V> {
+        if !self.is_few() || self.is_empty() {
+            return None;
+        }
+        let matches = |first: usize| {
+            // SAFETY: a chunk has at least 16 bytes, and 32 if it has over four keys. What lies behind the keys is ignored.
+            let keys = unsafe { self.start().cast::<i32>().add(first).cast::<[i32; 4]>().read() };
+            i32x4::from_array(keys).simd_eq(i32x4::splat(id.cast_signed())).to_bitmask()
+        };
+        let upper = matches(if self.len() > Self::LANES { Self::LANES } else { 0 });
+        let found = (matches(0) | upper << Self::LANES).trailing_zeros() as usize;
+        (found < self.len()).then(|| self.items::<V>().wrapping_add(found))
+    }
+
+    /// As [`Self::get`], but it finds nothing unless the tree [`is_few`](Self::is_few).
+    #[inline]
+    pub fn get_among_few(&self, asset: AssetId) -> Option<&V> {
+        // SAFETY: it is one of this tree's values.
+        self.find_among_few(asset).map(|value| unsafe { &*value })
+    }
+
+    #[inline]
+    pub fn get_mut_among_few(&mut self, asset: AssetId) -> Option<&mut V> {
+        // SAFETY: it is one of this tree's values.
+        self.find_among_few(asset).map(|value| unsafe { &mut *value })
+    }
+}
+
+impl<'t, K: Copy + Ord, V> Found<'t, K, V> {
+    /// That a tree of one node lacks a key.
+    #[inline]
+    pub fn nothing(leaf: &'t Tree<K, V>) -> Self {
+        Self { leaf, value: None }
+    }
+
     /// Starts loading the entries around the key.
     #[inline]
     pub fn prefetch_neighbours(&self) {

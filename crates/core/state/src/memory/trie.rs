@@ -5,7 +5,7 @@
 
 use std::{marker::PhantomData, ptr};
 
-use super::{Arena, arena::ALIGNMENT, prefetch, prefetch_all};
+use super::{Arena, arena::ALIGNMENT, prefetch};
 
 const FANOUT: usize = 64;
 const LEVEL_BITS: u32 = FANOUT.ilog2();
@@ -121,17 +121,18 @@ impl<T> Sparse<T> {
     }
 }
 
-/// The compiler may not assume that an x86-64 processor has the instruction, and takes a dozen in its place.
+/// Every x86-64 server since 2008 has the instruction, but the compiler does not assume so, and takes a dozen in its place.
 #[inline]
 fn count_ones(bits: u64) -> usize {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("popcnt") {
-        let count;
-        // SAFETY: the processor has the instruction, which touches only registers.
-        unsafe { std::arch::asm!("popcnt {0}, {0}", inout(reg) bits => count, options(nomem, nostack)) };
-        return count;
+    cfg_select! {
+        target_arch = "x86_64" => {
+            let count;
+            // SAFETY: it touches only registers.
+            unsafe { std::arch::asm!("popcnt {0}, {0}", inout(reg) bits => count, options(pure, nomem, nostack)) };
+            count
+        }
+        _ => { bits.count_ones() as usize }
     }
-    bits.count_ones() as usize
 }
 
 type Table<T> = [Sparse<Sparse<T>>; FANOUT];
@@ -229,18 +230,38 @@ impl<T: Default> Trie<T> {
     ///
     /// One lookup is a chain of cache misses. But the misses of different ones can overlap, so all go down a level together.
     #[inline]
-    pub fn get_all<'a, Tag>(wanted: impl Iterator<Item = (&'a Self, u32, Tag)>) -> impl ExactSizeIterator<Item = (&'a T, Tag)> where T: 'a {
-        let mut branches = Vec::with_capacity(wanted.size_hint().1.unwrap_or(0));
-        branches.extend(wanted.filter_map(|(trie, place, tag)| Some((trie.branch(place)?, place, tag))));
-        prefetch_all(branches.iter().map(|it| it.0));
-        descend(descend(branches, 1), 0).into_iter().map(|(value, _, tag)| (value, tag))
+    pub fn get_all<'a, Tag: Copy>(
+        wanted: impl Iterator<Item = (&'a Self, u32, Tag)>,
+    ) -> impl ExactSizeIterator<Item = (&'a T, Tag)>
+    where
+        T: 'a,
+    {
+        let mut nodes = Vec::with_capacity(wanted.size_hint().1.unwrap_or(0));
+        wanted.for_each(|(trie, place, tag)| {
+            if let Some(branch) = trie.branch(place) {
+                nodes.push((ptr::from_ref(branch).cast(), place, tag));
+            }
+        });
+        nodes.iter().for_each(|&(branch, ..)| prefetch(branch));
+        // SAFETY: they are branches, then twigs and then values, all of tries that are borrowed.
+        unsafe {
+            descend::<Sparse<T>, _>(&mut nodes, 1);
+            descend::<T, _>(&mut nodes, 0);
+            nodes.into_iter().map(|(value, _, tag)| (&*value.cast(), tag))
+        }
     }
 }
 
+/// Replaces each node with its item on the way to its place, if it has one, and starts loading those.
+///
+/// # Safety
+/// Each points to a `Sparse<T>`.
 #[inline]
-fn descend<T, Tag>(nodes: Vec<(&Sparse<T>, u32, Tag)>, level: u32) -> Vec<(&T, u32, Tag)> {
-    let below = nodes.into_iter().filter_map(|(node, place, tag)| Some((node.get(digit(place, level))?, place, tag)));
-    let below = Vec::from_iter(below);
-    prefetch_all(below.iter().map(|it| it.0));
-    below
+unsafe fn descend<T, Tag: Copy>(nodes: &mut Vec<(*const (), u32, Tag)>, level: u32) {
+    nodes.retain_mut(|(node, place, _)| {
+        // SAFETY: the caller's promise.
+        let item = unsafe { &*node.cast::<Sparse<T>>() }.find(digit(*place, level));
+        item.inspect(|item| *node = item.cast()).is_some()
+    });
+    nodes.iter().for_each(|&(item, ..)| prefetch(item));
 }
