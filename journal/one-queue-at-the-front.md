@@ -8,7 +8,7 @@ turns for each broker, shared turns for heavy brokers, a pace for each broker, a
 
 ## The design
 
-The port now [runs its own tasks](../crates/platform/http-server/src/scheduler.rs), and tokio only watches the sockets and timers. That one change gives three things.
+The port now runs its own tasks, and tokio only watches the sockets and timers. That one change gives three things.
 
 - **A request's age is known.** A task is stamped when its socket wakes it. Admission counts that wait towards the same deadline of 140 ms, and a call that has already missed it is refused before its body is parsed.
 - **Fairness needs no rates.** [Start-time fair queueing](../crates/platform/http-server/src/fair_queue.rs) runs whichever share has had the least time. It replaces the turns and the paces, whose rules said when to lend unused time.

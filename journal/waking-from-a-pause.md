@@ -15,7 +15,7 @@ It took three changes, as we mended the first before anybody had reproduced it. 
 | A stall does not count towards the port's deadline. | 8, and 1,184 at 80,000 a second | What piles up in the sockets takes longer than the deadline to read. |
 | What the port sheds within 5 s of a standstill is `unavailable`. | none at 80,000 a second, and 14 `unavailable` | |
 
-So the last change serves nobody more. It tells the truth about why a request is refused, however slow the machine is. The port cannot tell a pause from an idle spell, so [the gateway's own turns](../crates/server/api-server/src/pulse.rs) say it.
+So the last change serves nobody more. It tells the truth about why a request is refused, however slow the machine is. The port cannot tell a pause from an idle spell, so the gateway's own turns say it.
 
 Our first version of the second change began the deadline again after a stall. A container that is throttled ten times a second would then never have shed anything. The clock now only stops.
 

@@ -15,6 +15,6 @@ We found this by ruling out the two other reasons for shedding. We first tried s
 To close the attacker's connections sooner would break the open calls of an honest broker in the same position, and so turn explicit refusals into no answer. To refuse it sooner would only double the room, at the cost of a large honest pool.
 Two tests among [the connections'](../../crates/platform/http-server/src/connections/tests.rs) show the two causes.
 
-**Test.** `a_backlog_that_never_ends_gains_a_broker_a_sixteenth_of_the_time_and_a_stranger_nothing`, `a_newcomer_that_is_late_behind_one_brokers_flood_is_not_marked` and `late_newcomers_get_half_of_the_time_only_if_they_show_the_keys_of_many_owners` among [the queue's tests](../../crates/platform/http-server/src/fair_queue/tests.rs).
+**Test.** `a_backlog_that_never_ends_gains_a_broker_a_sixteenth_of_the_time_and_a_stranger_nothing`, `a_newcomer_that_is_late_behind_one_brokers_flood_is_not_marked` and `late_newcomers_get_half_of_the_time_only_if_they_show_the_keys_of_many_owners` among the queue's tests.
 
 **Cost.** A broker that keeps over about 5,000 calls open at a saturated port has some of them refused after their deadline.

@@ -10,6 +10,6 @@ Now, until a connection has shown a key, the first call of each of its steps fol
 
 **What is open.** A call without a key that is read just ahead of the others still takes that turn. `known_issue_nor_if_such_a_call_is_read_just_ahead_of_the_others` shows it.
 
-**Test.** `brokers_that_connect_at_once_with_many_calls_each_are_not_closed_as_strangers` and `nor_are_they_if_each_connection_has_first_made_a_call_that_needs_no_key` in [overload.rs](../../crates/platform/http-server/tests/overload.rs).
+**Test.** `brokers_that_connect_at_once_with_many_calls_each_are_not_closed_as_strangers` and `nor_are_they_if_each_connection_has_first_made_a_call_that_needs_no_key` in [overload.rs](../../crates/platform/http-server/tests/port/crowds.rs).
 
 **Cost.** Those first calls are never shed for their age, even if they have no key.

@@ -17,6 +17,6 @@ We had first tried never shedding the venue's share, in a model of the queue. Bu
 To pass them, it would need a path or a key of its own, which changes the interface. It is also refused if the venue's open calls hold all its 256 MiB at that gateway.
 
 **Test.** `a_port_that_is_behind_sheds_no_freeze_or_revocation_over_http1`, `nor_over_grpc` and `nor_does_a_session_that_is_behind`, in [urgent.rs](../../crates/server/api-server/src/api/urgent.rs).
-`known_issue_a_freeze_is_read_in_time_…` among [the queue's tests](../../crates/platform/http-server/src/fair_queue/tests.rs) shows what remains, and so does `known_issue_a_freeze_is_taken_…` in urgent.rs.
+`known_issue_a_freeze_is_read_in_time_…` among the queue's tests shows what remains, and so does `known_issue_a_freeze_is_taken_…` in urgent.rs.
 
 **Cost.** Refusing one of the venue's own submissions takes longer, by the time to parse it. A session that is behind checks the key of each submission that it refuses.

@@ -6,6 +6,6 @@
 
 **Fix.** Bytes are counted beneath TLS. Every connection is charged for the most that its buffers have had to hold, up to 64 KiB, for as long as it lasts. A call for reflection counts as its whole window of 2 MiB.
 
-**Test.** `unfinished_headers_count_against_a_stranger_and_against_an_owner` and `an_unfinished_handshake_counts` in [unread_answers.rs](../../crates/platform/http-server/tests/unread_answers.rs), and `calls_that_need_no_key_count_against_the_broker_on_whose_connection_they_are` in [frames.rs](../../crates/cli/tests/api/frames.rs).
+**Test.** `unfinished_headers_count_against_a_stranger_and_against_an_owner` and `an_unfinished_handshake_counts` in [unread_answers.rs](../../crates/platform/http-server/tests/port/unread_answers.rs), and `calls_that_need_no_key_count_against_the_broker_on_whose_connection_they_are` in [frames.rs](../../crates/cli/tests/api/frames.rs).
 
 **Cost.** Strangers can have about 30 calls for reflection open at once.

@@ -6,6 +6,6 @@
 
 **Fix.** A connection whose client's machine takes nothing for a minute is closed, by `TCP_USER_TIMEOUT`.
 
-**Test.** `an_answer_of_which_nothing_is_taken_any_more_is_given_up` in [unread_answers.rs](../../crates/platform/http-server/tests/unread_answers.rs).
+**Test.** `an_answer_of_which_nothing_is_taken_any_more_is_given_up` in [unread_answers.rs](../../crates/platform/http-server/tests/port/unread_answers.rs).
 
 **Cost.** A client that leaves its socket full for a minute loses its connection too.

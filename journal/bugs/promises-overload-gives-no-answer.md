@@ -20,12 +20,12 @@ On a busy machine the case over gRPC still has a p99 of 5 to 8 s in about half o
 - Those who borrow get a third of the time, and make two thirds of the calls. The rest goes to small brokers, whose calls cost several times as much, as each is read and written by itself.
 - One broker's credit refuses about 3,500 calls a second. A large broker cannot be told from a hostile one.
 
-We tried lifting all three: a broker with 1,024 late calls borrowed at once, and while over six were late they got two thirds of the time, and a sixteenth of every thread each. In [a model of the connections](../../crates/platform/http-server/src/fair_queue/tests/streams.rs) the longest wait fell from 5.4 to 2.3 s.
+We tried lifting all three: a broker with 1,024 late calls borrowed at once, and while over six were late they got two thirds of the time, and a sixteenth of every thread each. In a model of the connections the longest wait fell from 5.4 to 2.3 s.
 On processes the p99 was mostly lower, but still over 5 s whenever the machine was slow. A fifth less was served, and in 5 of 39 runs up to 80 outcomes were unknown, where 1 of 23 without it had 2. So we left it.
 We also tried lifting only the first. In the model that cures a milder overload that lasts, where the longest wait fell from 10 to 0.7 s. But it halved what was served of an honest burst of 4,000 calls at a busy port. On processes it took the p99 from 8.7 to 7.2 s, and a seventh less was served.
 Borrowing only once those 1,024 calls have waited 550 ms spared most of the burst. But in two pairs of runs the p99 was then no lower, and in one run 16,000 outcomes were unknown, for a reason that we did not trace. So we left that too.
 To read and refuse a call takes 11 to 20 µs, by the machine's speed just then, and in this case the gateways have about 23 for each. No order of turns can make much of that. It would take a refusal beneath the HTTP/2 library, which we have not built.
 
-**Test.** `in_an_overload_every_call_that_could_be_sent_is_answered_in_time_and_most_of_the_capacity_is_served` in [a model of the pools](../../crates/platform/http-server/src/fair_queue/tests/pools.rs), `a_large_brokers_backlog_is_answered_in_time_beside_many_small_ones` among [the queue's tests](../../crates/platform/http-server/src/fair_queue/tests.rs), and `a_call_that_gets_no_connection_is_unsent_but_one_that_breaks_is_unknown` in [plain_calls.rs](../../crates/testing/bench/src/plain_calls.rs). The two `known_issue_` tests in [overload.rs](../../crates/platform/http-server/tests/overload.rs) show what remains, as does the one in the model of the connections.
+**Test.** `in_an_overload_every_call_that_could_be_sent_is_answered_in_time_and_most_of_the_capacity_is_served` in a model of the pools, `a_large_brokers_backlog_is_answered_in_time_beside_many_small_ones` among the queue's tests, and `a_call_that_gets_no_connection_is_unsent_but_one_that_breaks_is_unknown` in [plain_calls.rs](../../crates/testing/bench/src/plain_calls.rs). The two `known_issue_` tests in [overload.rs](../../crates/platform/http-server/tests/port/crowds.rs) show what remains, as does the one in the model of the connections.
 
 **Cost.** In the model, an overloaded port serves about an eighth less. What a hostile broker can borrow [had to be limited](gateway-hostile-backlog-takes-a-third.md). The report of `bench` has a new figure.

@@ -8,7 +8,7 @@ Up to eight threads passed each request around, and each call woke the gateway's
 
 ## The design
 
-- **One thread works in turns.** It [looks at the sockets, runs every step that waits, and sleeps](../../crates/platform/http-server/src/scheduler.rs) until half a millisecond has passed since it began.
+- **One thread works in turns.** It looks at the sockets, runs every step that waits, and sleeps until half a millisecond has passed since it began.
   Nothing can wake it meanwhile. Tokio has no thread of its own, as an idle one would take over the sockets and be woken by every packet.
 - **Helpers join only when they are needed.** Each further thread looks every 2 ms whether the one before it has been busy for that long. That covers both a high rate and one long step, and nobody has to wake anybody.
 - **Calls cross to the gateway's thread [once in each turn](../../crates/server/api-server/src/gateway_node.rs),** and its replies come back together. That thread's queue therefore never fills, which is what had given `/metrics` a 429 under load.

@@ -2,7 +2,9 @@
 
 use std::{env, error::Error, fs, path::PathBuf};
 
+use heck::{ToSnakeCase, ToUpperCamelCase};
 use prost::Message;
+use protox::prost_reflect::prost_types::DescriptorProto;
 
 /// Sequence numbers and amounts in answers are strings, as a JSON number cannot hold them all.
 const DECIMALS: &str = "TransactionResult.amount QueryReply.seq LogReply.next
@@ -87,10 +89,36 @@ const FIELDS: [(&str, &str); 12] = [
     ),
 ];
 
+/// Implements `reading::Fields` for a message. Its operation, if it has one, is named by `op`, as in JSON.
+fn list_fields(message: &DescriptorProto) -> String {
+    let statements = message.field.iter().map(|field| {
+        let (name, module) = (field.name(), message.name().to_snake_case());
+        if field.oneof_index.is_none() || field.proto3_optional() {
+            return format!("fields.push(({name:?}, self.r#{name}.value()));\n");
+        }
+        format!(
+            "if let Some(crate::{module}::Operation::{}(operation)) = &self.operation {{
+                fields.push((\"op\", Some(Value::Text({name:?}))));
+                operation.list(fields);
+            }}\n",
+            name.to_upper_camel_case()
+        )
+    });
+    let signature = "fn list<'a>(&'a self, fields: &mut Vec<(&'static str, Option<Value<'a>>)>)";
+    format!(
+        "impl Fields for crate::{} {{ {signature} {{\n{}}} }}\n",
+        message.name(),
+        String::from_iter(statements)
+    )
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed=proto");
     let descriptors = protox::compile(["keelhaul.proto"], ["proto"])?;
     fs::write(PathBuf::from(env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
+    let transactions = descriptors.file.iter().filter(|file| file.name() == "transactions.proto");
+    let lists: String = transactions.flat_map(|file| &file.message_type).map(list_fields).collect();
+    fs::write(PathBuf::from(env::var("OUT_DIR")?).join("fields.rs"), lists)?;
 
     let mut builder = tonic_prost_build::configure()
         .bytes(".")

@@ -1,6 +1,10 @@
 //! A broker that asks for too much is refused, and another is served meanwhile.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use keelhaul_client::rpc::{
     InstallRule, Submission, Submissions, SubmitRequest, Transaction, Transfer, answer, failure_of,
@@ -10,6 +14,7 @@ use keelhaul_protocol::{NodeId, Role, api::Code};
 use reqwest::Method;
 use serde_json::json;
 use tokio::{task::JoinSet, time::sleep};
+use tonic::transport::Endpoint;
 
 use crate::{Caller, Refused, Venue, transfer, until};
 
@@ -120,38 +125,39 @@ async fn proofs_that_must_wait_do_not_hold_up_the_same_brokers_queries() {
     }
 }
 
-/// The gateway runs only now and then, but never stands still for long. If the machine makes it do so, or lets it finish
-/// too soon, this begins again.
+/// The gateway runs only now and then. What it has no time for waits in the client, and all that it reads is answered.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_session_that_outruns_its_gateway_is_refused_and_then_ended() {
+async fn a_session_that_outruns_its_gateway_is_held_back_and_gets_every_answer() {
+    const MESSAGES: usize = 100;
+    const COUNT: usize = 1_000;
+    /// Of 200 kB each. That is a window, as much again that is read ahead, and the buffers in both directions.
+    const UNANSWERED_MESSAGES_MAX: usize = 60;
     let (venue, gateway) = (Venue::empty(), NodeId { role: Role::Gateway, index: 0 });
     let broker = venue.broker(1, 0);
-    let message = Submissions { submissions: vec![Submission::default(); 1_000], ..Default::default() };
-    until(async || {
-        let mut client = KeelhaulClient::connect(broker.url.clone()).await.unwrap();
-        let messages = futures_util::stream::iter(vec![message.clone(); 1_000]);
-        let mut answers = client.session(broker.grpc(messages)).await.ok()?.into_inner();
-        let reading = tokio::spawn(async move {
-            let mut has_refusals = false;
-            loop {
-                let answers = match answers.message().await {
-                    Ok(message) => message?.answers,
-                    Err(end) => {
-                        return (has_refusals && end.message().contains("refuse in time")).then_some(end);
-                    }
-                };
-                has_refusals |= answers.iter().any(|it| matches!(it.result, Some(answer::Result::Error(_))));
-            }
-        });
-        while !reading.is_finished() {
-            venue.cluster.pause(gateway).unwrap();
-            sleep(Duration::from_millis(100)).await;
-            venue.cluster.resume(gateway).unwrap();
-            sleep(Duration::from_millis(10)).await;
+    broker.get("/v1/status").await.unwrap();
+    let request = SubmitRequest { stream: Some("s".repeat(128)), first: Some(1), ..Default::default() };
+    let submission = Submission { id: u64::MAX, key: broker.key.clone(), request: Some(request) };
+    let message = Submissions { submissions: vec![submission; COUNT], ..Default::default() };
+    static SENT: AtomicUsize = AtomicUsize::new(0);
+    let messages = std::iter::repeat_n(message, MESSAGES).inspect(|_| _ = SENT.fetch_add(1, Relaxed));
+    let endpoint = Endpoint::from_shared(broker.url.clone()).unwrap().initial_stream_window_size(16 << 10);
+    let mut client = KeelhaulClient::new(endpoint.connect().await.unwrap());
+    let mut answers =
+        client.session(broker.grpc(futures_util::stream::iter(messages))).await.unwrap().into_inner();
+    let reading = tokio::spawn(async move {
+        let mut answered = 0;
+        while let Some(message) = answers.message().await.unwrap() {
+            assert!(message.answers.iter().all(|it| matches!(it.result, Some(answer::Result::Reply(_)))));
+            assert!(answered > 0 || SENT.load(Relaxed) <= UNANSWERED_MESSAGES_MAX);
+            answered += message.answers.len();
         }
-        let end = reading.await.unwrap()?;
-        assert_eq!(failure_of(&end).unwrap().code, Code::Overloaded);
-        Some(())
-    })
-    .await;
+        answered
+    });
+    while !reading.is_finished() {
+        venue.cluster.pause(gateway).unwrap();
+        sleep(Duration::from_millis(100)).await;
+        venue.cluster.resume(gateway).unwrap();
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(reading.await.unwrap(), MESSAGES * COUNT);
 }

@@ -39,7 +39,7 @@ impl<T: Clone + Send + 'static> Coalesced<T> {
         }
         // A task of its own finishes even if the caller hangs up, who could otherwise have it begun again and again.
         let (done, computation) = oneshot::channel();
-        crate::spawn(async move {
+        tokio::spawn(async move {
             let began = Instant::now();
             _ = done.send(latest.insert((began, compute.await)).1.clone());
         });

@@ -1,63 +1,61 @@
 //! The HTTP listener: HTTP/1.1 and HTTP/2 on one port, with or without TLS.
 
 use std::{
-    convert::Infallible,
     future::poll_fn,
     io,
     mem::replace,
     pin::pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::Poll,
+    thread,
     time::{Duration, Instant},
 };
 
 use axum::{BoxError, Router, response::Response};
-use futures_util::future::BoxFuture;
+use futures_util::FutureExt;
 use hyper::{
     Request, Version,
     body::Incoming,
     header::{CONNECTION, HeaderValue},
-    rt::Executor,
     service::service_fn,
 };
-use hyper_util::{rt::TokioIo, server::conn::auto::Builder};
-use keelhaul_timing::QUEUE_DEADLINE;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::conn::auto::Builder,
+};
 use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::Semaphore,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
-use tokio_util::io::InspectReader;
 use tower_service::Service;
 
 use crate::{
-    Share, Stopping,
-    connections::{Budgets, Connection, Connections, IDLE_PERIOD},
+    Budgets, Connection, Stopping, Traffic,
+    connections::Connections,
     metered::{MeteredSocket, OpenRequest, Socket},
-    scheduler::{Scheduler, waiting_since},
+    socket::GatedReader,
+    turns::Turns,
 };
 
-/// A client queues its calls beyond these where no gateway can see their age. So this is what a broker with half the peak
-/// has open at one of two gateways, when each call takes 200 ms.
-pub(crate) const STREAMS_PER_CONNECTION_MAX: u32 = 4096;
-/// Bounds a request's headers, and so what a stranger can make a node hold.
+/// The longest wait in an overload is the open calls times their cost, and a client knows that what it queues beyond
+/// these was never sent. This many carry 25,000 calls a second that take 40 ms each.
+const STREAMS_PER_CONNECTION_MAX: u32 = 1024;
+/// Bounds a request's headers, and so what a client without a key can make a node hold.
 pub(crate) const HTTP1_BUFFER_BYTES: usize = 64 << 10;
 /// The largest usual request crosses without waiting for the window to open.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
 /// What a socket may have queued beyond what is in flight.
 #[cfg(target_os = "linux")]
 const UNSENT_IN_KERNEL_BYTES_MAX: u32 = 128 << 10;
-/// At most so many connections are accepted and not yet begun. Others wait in the kernel, where nothing pushes them out,
-/// up to 4,096 on Linux. Beyond those no client can connect, and so none can send a call that would be answered too late.
-pub(crate) const UNBEGUN_CONNECTIONS_MAX: usize = 1024;
 /// Every call is answered in a quarter of this. The rest is for clients that read slowly.
 const STOPPING_TIME_MAX: Duration = Duration::from_secs(20);
-/// When accepting fails the process is probably out of files, and trying again at once would spin.
-const PAUSE: Duration = Duration::from_millis(50);
+/// How soon a port that is full, or out of files, tries again to take a connection.
+const PAUSE: Duration = Duration::from_millis(5);
 
 /// Anything that is to be kept until the last of an answer has left.
 pub type Unsent = Option<Arc<dyn Send + Sync>>;
@@ -68,20 +66,24 @@ pub trait Routes: Send + Sync + 'static {
     const FAREWELL: &'static str = "{}";
 
     /// Answers one request.
-    fn answer(
-        &self,
+    fn answer<'a>(
+        &'a self,
         request: Request<Incoming>,
-        connection: &Connection,
+        connection: &'a Connection,
     ) -> impl Future<Output = (Response, Unsent)> + Send;
 
-    /// Whether a request's body is a stream of any number of messages. It then comes with a [`BodyReader`](crate::BodyReader).
-    fn is_stream(&self, _request: &Request<Incoming>) -> bool {
-        false
+    /// Which of its owner's bandwidths a request's answer takes.
+    fn traffic(&self, _request: &Request<Incoming>) -> Traffic {
+        Traffic::Calls
     }
 
-    /// A task that is in nobody's share. It runs only when the port looks at its sockets, as after each turn, so
-    /// it finds together all that the turn has left for it. It must be quick.
-    fn between_turns(&self) -> impl Future<Output = ()> + Send {
+    /// Returns once whatever the requests are handed to can take more. Next to nothing is read until then.
+    fn room(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
+    /// A task for the port's first thread, which takes no turns. Each of its steps must be quick.
+    fn resident(&self) -> impl Future<Output = ()> + Send {
         async {}
     }
 }
@@ -95,7 +97,7 @@ impl Routes for Router {
 }
 
 /// Serves until it is `stopping`, and has answered what it took before that. `tls` is asked anew for each connection.
-/// The caller's thread only accepts connections.
+/// The caller's thread only accepts connections, and deals them out to the others.
 pub async fn serve(
     listener: std::net::TcpListener,
     tls: impl Fn() -> Option<Arc<ServerConfig>>,
@@ -104,50 +106,24 @@ pub async fn serve(
     stopping: Stopping,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
-    let (listener, routes) = (TcpListener::from_std(listener)?, Arc::new(routes));
-    let (connections, scheduler) = (Connections::new(budgets), Scheduler::start(budgets.threads)?);
-    let (watched, own_routes) = (connections.clone(), routes.clone());
-    scheduler.runtime.spawn(async move { own_routes.between_turns().await });
-    tokio::spawn(async move {
-        loop {
-            let began = Instant::now();
-            sleep(IDLE_PERIOD).await;
-            // After a standstill, a connection may only seem idle because nobody has looked at its socket yet.
-            if began.elapsed() < IDLE_PERIOD + QUEUE_DEADLINE {
-                watched.close_idle_excess();
-            }
-        }
-    });
-    let unbegun = Arc::new(Semaphore::new(UNBEGUN_CONNECTIONS_MAX.min(budgets.strangers_max().div_ceil(8))));
-    // An evicted connection keeps its file until its task is dropped.
+    let (listener, routes, connections) =
+        (TcpListener::from_std(listener)?, Arc::new(routes), Connections::new(budgets));
+    let threads =
+        (0..budgets.threads).map(|_| start_thread(routes.clone())).collect::<io::Result<Vec<_>>>()?;
+    let own_routes = routes.clone();
+    threads[0].0.spawn(async move { own_routes.resident().await });
+    // An evicted connection keeps its file until its task has ended.
     let files = Arc::new(Semaphore::new(budgets.files));
-    loop {
-        let take =
-            async |places: &Arc<Semaphore>| places.clone().acquire_owned().await.expect("it is never closed");
-        let accept = async {
-            while connections.is_full_of_newcomers(Instant::now()) {
-                sleep(PAUSE).await;
-            }
-            (take(&unbegun).await, take(&files).await, listener.accept().await)
+    for (runtime, turns) in threads.iter().cycle() {
+        let next = async {
+            let file = files.clone().acquire_owned().await.expect("it is never closed");
+            (file, accept(&listener, &connections, turns).await)
         };
-        let Some((place, file, accepted)) = stopping.run_until_cancelled(accept).await else { break };
-        let Ok((socket, address)) = accepted else {
-            sleep(PAUSE).await;
-            continue;
-        };
-        let task = scheduler.task(Share::Newcomers, true);
-        // The port's threads watch it from now on, so that its first step finds what has come meanwhile.
-        let Ok(socket) = hand_over(socket, &scheduler, budgets.silence) else { continue };
-        let (connection, connections) = (connections.admit(address, task.clone()), connections.clone());
-        let serving = serve_socket(socket, tls(), routes.clone(), connection.clone());
-        task.start(Instant::now(), async move {
-            drop(place);
-            connection.0.waker.register(&poll_fn(|context| Poll::Ready(context.waker().clone())).await);
-            // It may have been closed since this step began, when nobody could wake it.
-            if !connection.is_evicted()
-                && let Err(error) = serving.await
-            {
-                tracing::debug!(%address, %error, "an HTTP connection failed");
+        let Some((file, (socket, connection))) = stopping.run_until_cancelled(next).await else { break };
+        let (tls, routes, connections) = (tls(), routes.clone(), connections.clone());
+        runtime.spawn(async move {
+            if let Err(error) = serve_socket(socket, budgets.silence, tls, routes, &connection).await {
+                tracing::debug!(address = %connection.0.address, %error, "an HTTP connection failed");
             }
             connections.remove(&connection);
             drop(file);
@@ -168,7 +144,38 @@ pub async fn serve(
     Ok(())
 }
 
-fn hand_over(socket: TcpStream, scheduler: &Scheduler, silence: Duration) -> io::Result<TcpStream> {
+/// Starts a thread that lasts as long as the process.
+fn start_thread(routes: Arc<impl Routes>) -> io::Result<(Handle, Arc<Turns>)> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (handle, turns) = (runtime.handle().clone(), Arc::new(Turns::new()));
+    let own_turns = turns.clone();
+    // As a task it queues behind the others, so that a lap is one pass through them all.
+    let laps = runtime.spawn(async move { own_turns.run(&*routes).await });
+    thread::Builder::new().name("port".into()).spawn(move || runtime.block_on(laps))?;
+    Ok((handle, turns))
+}
+
+/// The next connection for which there is room. Accepting is cheap, so it is the first read that is paced.
+async fn accept(
+    listener: &TcpListener,
+    connections: &Arc<Connections>,
+    turns: &Arc<Turns>,
+) -> (std::net::TcpStream, Connection) {
+    let (socket, address) = loop {
+        match listener.accept().await.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
+            Ok(accepted) => break accepted,
+            Err(_) => sleep(PAUSE).await,
+        }
+    };
+    loop {
+        match connections.admit(address, turns, Instant::now()) {
+            Some(connection) => return (socket, connection),
+            None => sleep(PAUSE).await,
+        }
+    }
+}
+
+fn configure(socket: std::net::TcpStream, silence: Duration) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(silence / 2).with_interval(silence / 2);
     SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
@@ -178,50 +185,57 @@ fn hand_over(socket: TcpStream, scheduler: &Scheduler, silence: Duration) -> io:
     // Unread answers must wait where they are counted, and not in the kernel. Not every kernel has the option.
     #[cfg(target_os = "linux")]
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_IN_KERNEL_BYTES_MAX);
-    let _context = scheduler.runtime.enter();
-    TcpStream::from_std(socket.into_std()?)
+    TcpStream::from_std(socket)
 }
 
-/// Without TLS a call can come before the first step, so the socket is ready for its farewell before that.
-fn serve_socket<R: Routes>(
-    socket: TcpStream,
+/// Serves a connection until it ends, or the port closes it.
+async fn serve_socket<R: Routes>(
+    socket: std::net::TcpStream,
+    silence: Duration,
     tls: Option<Arc<ServerConfig>>,
     routes: Arc<R>,
-    connection: Connection,
-) -> BoxFuture<'static, Result<(), BoxError>> {
-    let meter = connection.clone();
-    let socket = InspectReader::new(socket, move |bytes| meter.note_received(bytes.len()));
-    let (read_ahead, farewell) = (Arc::default(), R::FAREWELL);
-    match tls {
+    connection: &Connection,
+) -> Result<(), BoxError> {
+    _ = connection.0.waker.set(poll_fn(|context| Poll::Ready(context.waker().clone())).await);
+    let (reader, writer) = configure(socket, silence)?.into_split();
+    // The same first event tells whether anything has come.
+    writer.writable().await?;
+    let socket = tokio::io::join(GatedReader::new(reader, connection.clone(), tls.is_some()), writer);
+    let (own, farewell) = (connection.clone(), R::FAREWELL);
+    let mut serving = match tls {
         Some(tls) => Box::pin(async move {
             let socket = TlsAcceptor::from(tls).accept(socket).await?;
-            serve_requests(MeteredSocket { socket, connection, read_ahead, farewell }, routes).await
+            serve_requests(MeteredSocket::new(socket, own, farewell), routes).await
         }),
-        None => Box::pin(serve_requests(MeteredSocket { socket, connection, read_ahead, farewell }, routes)),
-    }
+        None => serve_requests(MeteredSocket::new(socket, own, farewell), routes).boxed(),
+    };
+    poll_fn(|context| if connection.is_closed() { Poll::Ready(Ok(())) } else { serving.poll_unpin(context) })
+        .await
 }
 
 async fn serve_requests(
     socket: MeteredSocket<impl Socket>,
     routes: Arc<impl Routes>,
 ) -> Result<(), BoxError> {
-    let (connection, read_ahead) = (socket.connection.clone(), socket.read_ahead.clone());
-    let service = service_fn(|mut request: Request<Incoming>| {
-        let is_multiplexed = request.version() == Version::HTTP_2;
-        let (open_request, routes) = (OpenRequest::new(connection.clone(), is_multiplexed), routes.clone());
-        if routes.is_stream(&request) {
-            request.extensions_mut().insert(read_ahead.add_reader());
-        }
+    // Each request counts a reference, which is cheap only if no other thread does.
+    let (connection, routes) = (socket.connection.clone(), Arc::new(routes));
+    let service = service_fn(|request: Request<Incoming>| {
+        connection.0.request_count.fetch_add(1, Relaxed);
+        let (connection, routes) = (connection.clone(), routes.clone());
         async move {
-            open_request.begin();
+            if connection.is_closed() {
+                return Err(io::Error::from(io::ErrorKind::ConnectionAborted));
+            }
+            let (is_multiplexed, traffic) = (request.version() == Version::HTTP_2, routes.traffic(&request));
+            let open_request = OpenRequest::new(connection);
             let (mut response, unsent) = routes.answer(request, &open_request.connection).await;
             if !is_multiplexed && open_request.connection.is_dismissed() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            Ok::<_, Infallible>(response.map(|body| open_request.answer(body, unsent)))
+            Ok(response.map(|body| open_request.answer(body, traffic, unsent)))
         }
     });
-    let mut server = Builder::new(StreamTasks(connection.clone()));
+    let mut server = Builder::new(TokioExecutor::new());
     server.http1().max_buf_size(HTTP1_BUFFER_BYTES);
     server
         .http2()
@@ -229,33 +243,23 @@ async fn serve_requests(
         // A client that hedges its reads may cancel all of them while this node is stalled.
         .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION_MAX as usize)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        .initial_connection_window_size(2 * STREAM_WINDOW_BYTES);
     let mut serving = pin!(server.serve_connection(TokioIo::new(socket), service));
     let mut is_stopping = false;
     let step = poll_fn(|context| {
         let mut ending = serving.as_mut().poll(context);
-        if ending.is_pending() && connection.is_stopping() && !replace(&mut is_stopping, true) {
+        // HTTP/1.1 would be closed at once between two calls, though the next may be waiting for its turn.
+        let is_between_calls =
+            connection.0.open_requests.load(Relaxed) == 0 && connection.0.has_unread.load(Relaxed);
+        if ending.is_pending()
+            && connection.is_stopping()
+            && !is_between_calls
+            && !replace(&mut is_stopping, true)
+        {
             serving.as_mut().graceful_shutdown();
             ending = serving.as_mut().poll(context);
         }
-        read_ahead.end_step(context.waker());
         ending
     });
     step.await
-}
-
-/// Gives the streams of HTTP/2 to the scheduler.
-#[derive(Clone)]
-struct StreamTasks(Connection);
-
-impl<Stream: Future<Output = ()> + Send + 'static> Executor<Stream> for StreamTasks {
-    fn execute(&self, stream: Stream) {
-        let task = self.0.0.task.child();
-        // Until a call has shown its key, all that were read with it are held against the strangers' budget.
-        if self.0.owner().is_none() {
-            task.may_show_key();
-        }
-        // It has waited since the socket that brought it was ready.
-        task.start(waiting_since(), stream);
-    }
 }

@@ -2,16 +2,11 @@
 //!
 //! HTTP/2 lets a client ask on thousands of streams at once and read none of the answers. The library then keeps each
 //! answer whole, so a few bytes sent would hold megabytes.
-//!
-//! The same wrappers see every request and every byte, so they also tell the scheduler of them.
 
 use std::{
     io,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     task::{Context, Poll, ready},
 };
 
@@ -21,19 +16,16 @@ use http_body::{Frame, SizeHint};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::{
-    Connection, Share, Unsent,
+    Connection, Traffic, Unsent,
+    account::Throttle,
     farewell::say_farewell,
     listener::{HTTP1_BUFFER_BYTES, STREAM_WINDOW_BYTES},
-    read_ahead::ReadAhead,
-    scheduler::{self, Place, move_current},
 };
 
 /// About what a request's task and stream take, besides its headers and body.
 const REQUEST_BYTES: usize = 8 << 10;
 /// About what is left of that while its answer's headers, or one piece of its body, wait to be written.
 const FRAME_BYTES: usize = 2 << 10;
-/// A stranger who sends or fetches this much at once is among the [`Share::BulkStrangers`].
-const BULK_BYTES: usize = 8 << 10;
 
 /// What the libraries may hold for a connection.
 #[derive(Default)]
@@ -56,10 +48,6 @@ impl Connection {
 
     /// Counts what is read from the socket, beneath any TLS, as half a handshake takes memory too.
     pub(crate) fn note_received(&self, bytes: usize) {
-        // What a closed connection holds is in no sum any more.
-        if self.is_evicted() {
-            return;
-        }
         let meter = &self.0.meter;
         // The bodies of an owner's requests are counted where they are served, against its quota.
         let most = if self.owner().is_some() { HTTP1_BUFFER_BYTES } else { usize::MAX };
@@ -90,21 +78,6 @@ impl Connection {
             self.release(released);
         }
     }
-
-    fn count_bytes(&self, bytes: usize) {
-        if bytes >= BULK_BYTES && self.owner().is_none() {
-            // A broker's first request may be a large one.
-            self.move_share(Share::Strangers, Share::BulkStrangers);
-        }
-        scheduler::count_bytes(bytes);
-    }
-
-    /// Moves its own task and the running one to another share, if they are in the first.
-    fn move_share(&self, from: Share, to: Share) {
-        let change = |place: &mut Place| place.share = if place.share == from { to } else { place.share };
-        move_current(change);
-        change(&mut self.0.task.place());
-    }
 }
 
 struct Window(Connection);
@@ -115,47 +88,33 @@ impl Drop for Window {
     }
 }
 
-/// Counts a request from its arrival until the last of its answer has been handed to the library.
+/// Counts a request from its first step until the last of its answer has been handed to the library. So those that were
+/// read with a connection's first key are never held against the anonymous connections.
 pub(crate) struct OpenRequest {
     pub connection: Connection,
 }
 
 impl OpenRequest {
-    pub fn new(connection: Connection, is_multiplexed: bool) -> Self {
+    pub fn new(connection: Connection) -> Self {
         connection.0.open_requests.fetch_add(1, Relaxed);
         connection.0.meter.owes_answer.store(true, Relaxed);
         connection.hold(REQUEST_BYTES);
-        connection.0.task.place().is_new = false;
-        connection.0.is_multiplexed.store(is_multiplexed, Relaxed);
         Self { connection }
     }
 
-    /// Called in the request's first step. From here on a newcomer is a stranger, unless it shows a key.
-    pub fn begin(&self) {
-        move_current(|place| place.is_new = false);
-        self.connection.move_share(Share::Newcomers, Share::Strangers);
-    }
-
-    pub fn answer(self, body: Body, unsent: Unsent) -> MeteredAnswer {
+    pub fn answer(self, body: Body, traffic: Traffic, unsent: Unsent) -> MeteredAnswer {
         self.connection.hold_in(&self.connection.0.meter.unflushed_bytes, FRAME_BYTES);
-        MeteredAnswer { body, request: self, unsent }
+        MeteredAnswer { body, request: self, traffic, unsent, next: None }
     }
 }
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
         let connection = &self.connection;
-        connection.0.was_used.store(true, Relaxed);
         if connection.0.open_requests.fetch_sub(1, Relaxed) == 1 {
             connection.0.meter.received_bytes.store(0, Relaxed);
         }
         connection.release(REQUEST_BYTES);
-        let mut place = connection.0.task.place();
-        *place = Place {
-            share: connection.owner().map_or(place.share, Share::Calls),
-            // With HTTP/1.1 a request has no task but its connection's.
-            is_new: !connection.0.is_multiplexed.load(Relaxed),
-        };
     }
 }
 
@@ -163,7 +122,10 @@ impl Drop for OpenRequest {
 pub(crate) struct MeteredAnswer {
     body: Body,
     request: OpenRequest,
+    traffic: Traffic,
     unsent: Unsent,
+    /// A piece that waits for its owner's bandwidth.
+    next: Option<(Bytes, Throttle)>,
 }
 
 impl HttpBody for MeteredAnswer {
@@ -174,18 +136,27 @@ impl HttpBody for MeteredAnswer {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context)?);
-        let count = |piece: Bytes| {
-            let connection = self.request.connection.clone();
-            connection.hold(piece.len() + FRAME_BYTES);
-            connection.count_bytes(piece.len());
-            Bytes::from_owner(UnsentPiece { piece, connection, _unsent: self.unsent.clone() })
+        let (piece, mut throttle) = match self.next.take() {
+            Some(next) => next,
+            None => match ready!(Pin::new(&mut self.body).poll_frame(context)?).map(Frame::into_data) {
+                Some(Ok(piece)) => {
+                    let (connection, _unsent) = (self.request.connection.clone(), self.unsent.clone());
+                    connection.hold(piece.len() + FRAME_BYTES);
+                    let throttle = connection.pay_for(self.traffic, piece.len());
+                    (Bytes::from_owner(UnsentPiece { piece, connection, _unsent }), throttle)
+                }
+                trailers => return Poll::Ready(trailers.and_then(Result::err).map(Ok)),
+            },
         };
-        Poll::Ready(frame.map(|frame| Ok(frame.map_data(count))))
+        if throttle.poll(context).is_pending() {
+            self.next = Some((piece, throttle));
+            return Poll::Pending;
+        }
+        Poll::Ready(Some(Ok(Frame::data(piece))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
+        self.next.is_none() && self.body.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {
@@ -211,12 +182,18 @@ impl Drop for UnsentPiece {
     }
 }
 
-/// A socket, above any TLS, that tells of what is read and of when all is written.
+/// A socket, above any TLS, that tells which protocol it carries, and when all is written.
 pub(crate) struct MeteredSocket<S: Socket> {
-    pub socket: S,
+    socket: S,
     pub connection: Connection,
-    pub read_ahead: Arc<ReadAhead>,
-    pub farewell: &'static str,
+    farewell: &'static str,
+    has_begun: bool,
+}
+
+impl<S: Socket> MeteredSocket<S> {
+    pub fn new(socket: S, connection: Connection, farewell: &'static str) -> Self {
+        Self { socket, connection, farewell, has_begun: false }
+    }
 }
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
@@ -225,7 +202,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for S {}
 impl<S: Socket> Drop for MeteredSocket<S> {
     fn drop(&mut self) {
         let owes_answer = self.connection.0.meter.owes_answer.load(Relaxed);
-        if self.connection.is_evicted() && !owes_answer && !self.read_ahead.is_http2() {
+        if self.connection.is_closed() && !owes_answer && !self.connection.0.is_multiplexed.load(Relaxed) {
             _ = say_farewell(&mut self.socket, self.farewell);
         }
     }
@@ -237,13 +214,11 @@ impl<S: Socket> AsyncRead for MeteredSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (Self { socket, connection, read_ahead, .. }, before) = (&mut *self, buffer.filled().len());
-        if read_ahead.is_paused() {
-            return Poll::Pending;
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.connection.0.is_multiplexed.store(buffer.filled()[before..].starts_with(b"PRI"), Relaxed);
         }
-        ready!(Pin::new(socket).poll_read(context, buffer))?;
-        connection.count_bytes(buffer.filled().len() - before);
-        read_ahead.note(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
 }

@@ -6,6 +6,7 @@
 mod codec;
 mod failure;
 mod json;
+mod reading;
 pub mod typed;
 
 #[expect(missing_docs, reason = "generated code")]

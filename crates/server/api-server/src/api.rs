@@ -2,8 +2,8 @@
 //! whether that broker has too many calls open, and the deadline that ends it within 5 s.
 
 use std::{
+    pin::pin,
     sync::{Arc, Mutex},
-    time::Instant,
 };
 
 use axum::{
@@ -17,9 +17,7 @@ use hyper::body::Incoming;
 use keelhaul_api_types::status_of;
 use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::Gateway;
-use keelhaul_http_server::{
-    Connection, Owner, Routes, Share, Stopping, Unsent, is_shed, lock, waiting_since,
-};
+use keelhaul_http_server::{Connection, Owner, Routes, Stopping, Traffic, Unsent, lock};
 use keelhaul_protocol::{
     Fatal,
     api::{Code, Failure, GENERATION_HEADER},
@@ -28,7 +26,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_runtime::Runtime;
 use keelhaul_store::SharedStore;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tower_service::Service as _;
 
 use crate::{
@@ -38,10 +36,11 @@ use crate::{
     console,
     deadline::Deadline,
     error_response::ErrorResponse,
-    follower,
-    gateway_node::Ticket,
-    grpc, grpc_health, http, key_check,
-    pulse::Pulse,
+    follower, grpc, grpc_health,
+    handlers::submit::Submitted,
+    http,
+    inbox::{Inbox, Ticket},
+    key_check,
     service::Service,
     venue_time,
 };
@@ -53,33 +52,41 @@ const GENERATION: HeaderName = HeaderName::from_static(GENERATION_HEADER);
 /// Everything that a gateway serves.
 pub struct Api {
     service: Service,
-    pulse: Arc<Pulse>,
     /// All but the calls of gRPC that need a key.
     router: Router,
     gateway: Mutex<Option<BoxFuture<'static, ()>>>,
 }
 
-/// Which of its broker's shares a call takes.
-fn share_of(path: &str) -> fn(Owner) -> Share {
-    let mut parts = path.split('/').skip(2);
-    match [(); 3].map(|()| parts.next().unwrap_or_default()) {
-        ["feed" | "Feed", ..] => Share::Feeds,
-        ["log" | "GetLog" | "GetStatement", ..] | ["accounts", _, "statement"] => Share::History,
-        _ => Share::Calls,
+fn traffic_of(path: &str) -> Traffic {
+    let is_history = match path.strip_prefix(grpc::PREFIX) {
+        Some(method) => matches!(method, "Feed" | "GetLog" | "GetStatement"),
+        None => {
+            matches!(path, "/v1/feed" | "/v1/feed/next" | "/v1/log")
+                || path.starts_with("/v1/accounts/") && path.ends_with("/statement")
+        }
+    };
+    if is_history { Traffic::History } else { Traffic::Calls }
+}
+
+/// The venue's read-only keys count as an ordinary broker, or whoever had stolen one could delay its revocation.
+fn owner_of(grant: KeyGrant) -> Owner {
+    if grant.broker == BrokerId::VENUE && !grant.is_read_only {
+        Owner::Venue
+    } else {
+        Owner::Broker(grant.broker.0)
     }
 }
 
-/// Whether a call is the venue's, and changes the keys or may bring a freeze. Such a one is not shed unread.
-fn may_be_urgent(request: &Request<Incoming>, grant: KeyGrant) -> bool {
+/// Whether a call of the venue's changes the keys, or may bring a freeze.
+fn may_be_urgent(request: &Request<Incoming>) -> bool {
     let path = request.uri().path();
-    let is_way = match path.strip_prefix(grpc::PREFIX) {
+    match path.strip_prefix(grpc::PREFIX) {
         Some(method) => matches!(method, "Submit" | "SubmitEach" | grpc::SESSION | "AddKey" | "RevokeKey"),
         None => {
             request.method() != Method::GET
                 && (matches!(path, "/v1/transactions" | "/v1/submissions") || path.starts_with("/v1/keys"))
         }
-    };
-    is_way && grant.broker == BrokerId::VENUE && !grant.is_read_only
+    }
 }
 
 impl Api {
@@ -94,9 +101,8 @@ impl Api {
         stopping: Stopping,
         more_routes: Router,
     ) -> Self {
-        let (calls, queue) = mpsc::unbounded_channel();
-        let pulse = Arc::new(Pulse::default());
-        let (node, keys) = GatewayNode::new(gateway, queue, pulse.clone());
+        let calls = Arc::<Inbox>::default();
+        let (node, keys) = GatewayNode::new(gateway, calls.clone());
         let service =
             Service::new(calls, keys, node.time.clone(), node.key_check.clone(), recoveries, stopping);
         tokio::spawn(key_check::run(service.clone()));
@@ -109,7 +115,7 @@ impl Api {
             .merge(console::routes())
             .merge(more_routes);
         let gateway = node.run(runtime).map(|ending| drop(stopped.send(ending))).boxed();
-        Self { service, pulse, router: router.with_state(()), gateway: Some(gateway).into() }
+        Self { service, router: router.with_state(()), gateway: Some(gateway).into() }
     }
 
     async fn identify(
@@ -130,17 +136,18 @@ impl Api {
             Some(verdict) => verdict,
             None => self.service.admit_when_sure(&key).boxed().await,
         }?;
-        connection.identify(grant.broker.0, share_of(path));
-        let has_passed = deadline.has_passed();
-        let shed = match (is_shed() || has_passed).then(|| self.pulse.refusal(Instant::now())) {
-            Some(refusal) if has_passed || !may_be_urgent(request, grant) => return Err(refusal),
-            shed => shed,
-        };
+        let owner = owner_of(grant);
+        if !connection.identify(owner) {
+            return Err(
+                Code::Overloaded.because("this gateway has no room for another connection of this broker's")
+            );
+        }
+        deadline.ensure_time()?;
         let quota = self.service.quota_of_key(grant);
         let (service, connection, memory) = (
             self.service.clone(),
             connection.clone(),
-            quota.memory.reserve_with(CALL_BYTES, may_be_urgent(request, grant))?,
+            quota.memory.reserve_with(CALL_BYTES, owner == Owner::Venue && may_be_urgent(request))?,
         );
         let generation = request.headers().get(GENERATION);
         let generation = generation.map(|name| String::from_utf8_lossy(name.as_bytes()).into_owned());
@@ -153,19 +160,19 @@ impl Api {
             form,
             quota,
             memory,
-            shed,
             generation,
             arrived_at: deadline.arrived_at,
         })
     }
 
+    /// Takes a call that needs a key as far as its answer, or a submission as far as the gateway.
     async fn call(
         &self,
         mut request: Request<Incoming>,
         connection: &Connection,
         form: Form,
         deadline: Deadline,
-    ) -> Result<(Response, Unsent), Failure> {
+    ) -> Result<Progress, Failure> {
         let caller = match self.identify(&request, connection, form, deadline).await {
             Ok(caller) => Arc::new(caller),
             Err(failure) if form == Form::Typed => return Err(failure),
@@ -174,28 +181,22 @@ impl Api {
                 return Err(failure);
             }
         };
-        let response = if form == Form::Typed {
-            grpc::call(&caller, request, &self.pulse).await?
+        let path = request.uri().path();
+        let response = if path.strip_prefix(grpc::PREFIX) == Some("Submit") {
+            return Ok(Progress::Submitted(grpc::submit(&caller, request).await?, caller));
+        } else if path == "/v1/transactions" && request.method() == Method::POST {
+            return Ok(Progress::Submitted(http::submit::submit(&caller, request).await?, caller));
+        } else if form == Form::Typed {
+            grpc::call(&caller, request).boxed().await?
         } else {
             request.extensions_mut().insert(caller.clone());
             let Ok(response) = self.router.clone().call(request.map(Body::new)).await;
             response
         };
-        caller.memory.cover(response.body().size_hint().lower() as usize);
-        caller.begin_answer();
-        Ok((response, Some(caller)))
+        Ok(Progress::Answered(hand_over(response, caller)))
     }
 
-    fn name_generation(&self, (mut response, unsent): (Response, Unsent)) -> (Response, Unsent) {
-        response.headers_mut().insert(GENERATION, self.service.generation().header.clone());
-        (response, unsent)
-    }
-}
-
-impl Routes for Api {
-    const FAREWELL: &'static str = r#"{"error":{"code":"overloaded","message":"this gateway has closed the connection, and took nothing more"}}"#;
-
-    async fn answer(&self, request: Request<Incoming>, connection: &Connection) -> (Response, Unsent) {
+    async fn begin(&self, request: Request<Incoming>, connection: &Connection) -> Progress {
         let path = request.uri().path();
         let (form, writes) = if let Some(method) = path.strip_prefix(grpc::PREFIX) {
             (
@@ -214,21 +215,76 @@ impl Routes for Api {
         } else if path.starts_with("/v1/") && !path.starts_with("/v1/snapshots") {
             (Form::Json, request.method() != Method::GET && path != "/v1/query")
         } else {
-            return self.name_generation(self.router.answer(request, connection).boxed().await);
+            return Progress::Answered(self.router.answer(request, connection).boxed().await);
         };
-        let deadline = if writes { Deadline::of_write } else { Deadline::of_read }(waiting_since());
-        self.name_generation(match deadline.keep(self.call(request, connection, form, deadline)).await {
-            Ok(answer) => answer,
-            Err(failure) if form == Form::Typed => (status_of(failure).into_http(), None),
-            Err(failure) => (ErrorResponse(failure).into_response(), None),
+        let deadline = if writes { Deadline::of_write } else { Deadline::of_read }(connection.last_arrival());
+        let progress = deadline.keep(pin!(self.call(request, connection, form, deadline))).await;
+        progress.unwrap_or_else(|failure| Progress::Answered(refuse(failure, form)))
+    }
+}
+
+enum Progress {
+    Answered((Response, Unsent)),
+    Submitted(Submitted, Arc<Caller>),
+}
+
+/// An answer, which counts against its caller until it has left.
+fn hand_over(response: Response, caller: Arc<Caller>) -> (Response, Unsent) {
+    caller.memory.cover(response.body().size_hint().lower() as usize);
+    caller.begin_answer();
+    (response, Some(caller))
+}
+
+fn refuse(failure: Failure, form: Form) -> (Response, Unsent) {
+    (
+        if form == Form::Typed {
+            status_of(failure).into_http()
+        } else {
+            ErrorResponse(failure).into_response()
+        },
+        None,
+    )
+}
+
+impl Routes for Api {
+    const FAREWELL: &'static str = r#"{"error":{"code":"overloaded","message":"this gateway has closed the connection, and took nothing more"}}"#;
+
+    fn answer<'a>(
+        &'a self,
+        request: Request<Incoming>,
+        connection: &'a Connection,
+    ) -> impl Future<Output = (Response, Unsent)> + Send {
+        // This is large, and a submission is done with it in one step. So the next call finds that memory in the cache.
+        let beginning = self.begin(request, connection).boxed();
+        let answer = async {
+            let (submitted, caller) = match beginning.await {
+                Progress::Answered(answer) => return answer,
+                Progress::Submitted(submitted, caller) => (submitted, caller),
+            };
+            let response = match submitted.answer().await {
+                Ok((reply, _)) if caller.form == Form::Typed => {
+                    grpc::respond_once(grpc::encode(&reply, &caller.memory))
+                }
+                Ok(acknowledgement) => http::submit::acknowledge(acknowledgement),
+                Err(failure) => return refuse(failure, caller.form),
+            };
+            hand_over(response, caller)
+        };
+        answer.map(|(mut response, unsent)| {
+            response.headers_mut().insert(GENERATION, self.service.generation().header.clone());
+            (response, unsent)
         })
     }
 
-    fn is_stream(&self, request: &Request<Incoming>) -> bool {
-        request.uri().path().strip_prefix(grpc::PREFIX) == Some(grpc::SESSION)
+    fn traffic(&self, request: &Request<Incoming>) -> Traffic {
+        traffic_of(request.uri().path())
     }
 
-    fn between_turns(&self) -> impl Future<Output = ()> + Send {
+    fn room(&self) -> impl Future<Output = ()> + Send {
+        self.service.inbox().room()
+    }
+
+    fn resident(&self) -> impl Future<Output = ()> + Send {
         lock(&self.gateway).take().expect("it is served only once")
     }
 }
@@ -251,22 +307,22 @@ mod urgent;
 
 #[cfg(test)]
 mod tests {
-    use super::{Share, share_of};
+    use super::{Traffic, traffic_of};
 
     #[test]
-    fn only_feeds_statements_and_pages_of_the_log_take_other_shares() {
+    fn only_feeds_statements_and_pages_of_the_log_are_history() {
         let grpc = |method| format!("/keelhaul.v1.Keelhaul/{method}");
-        for (share, paths, methods) in [
-            (Share::Feeds(1), &["/v1/feed"][..], &["Feed"][..]),
-            (Share::History(1), &["/v1/log", "/v1/accounts/7/statement"], &["GetLog", "GetStatement"]),
+        for (traffic, paths, methods) in [
+            (Traffic::History, &["/v1/feed"][..], &["Feed"][..]),
+            (Traffic::History, &["/v1/log", "/v1/accounts/7/statement"], &["GetLog", "GetStatement"]),
             (
-                Share::Calls(1),
+                Traffic::Calls,
                 &["/v1/transactions", "/v1/query", "/v1/streams/feed"],
                 &["Submit", "Query", "Session"],
             ),
         ] {
             for path in paths.iter().map(|&path| path.to_owned()).chain(methods.iter().map(grpc)) {
-                assert_eq!(share_of(&path)(1), share, "{path}");
+                assert_eq!(traffic_of(&path), traffic, "{path}");
             }
         }
     }

@@ -37,6 +37,9 @@ pub async fn read(
         let arrived_bytes = bytes.len() + piece.len();
         check_size(arrived_bytes, bytes_max)?;
         memory.add(arrived_bytes.saturating_sub(bytes.len().max(stated_bytes)))?;
+        if bytes.is_empty() && body.is_end_stream() {
+            return Ok(piece);
+        }
         bytes.extend_from_slice(&piece);
     }
     Ok(bytes.into())

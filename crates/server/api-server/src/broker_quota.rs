@@ -35,8 +35,6 @@ const PROOFS_MAX: u32 = 8;
 const LOOKUPS_MAX: u32 = 2;
 /// Every feed is sent its own copy of the broker's entries.
 const FEEDS_MAX: u32 = 16;
-/// Calls from one broker's sessions that may be waiting for the gateway to take them in: a few milliseconds' work.
-const QUEUED_CALLS_MAX: u32 = 2_048;
 const VENUE_FACTOR: u32 = 8;
 /// Leaves most of the promised 5 s for the work itself.
 const WAIT_MAX: Duration = Duration::from_millis(1_500);
@@ -101,7 +99,6 @@ pub struct BrokerQuota {
     lookups: Arc<Semaphore>,
     threads: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
-    queued_calls: Arc<Semaphore>,
 }
 
 impl BrokerQuota {
@@ -116,7 +113,6 @@ impl BrokerQuota {
             lookups: permits(LOOKUPS_MAX),
             threads: permits(1),
             feeds: permits(FEEDS_MAX),
-            queued_calls: permits(QUEUED_CALLS_MAX),
         })
     }
 
@@ -135,11 +131,6 @@ impl BrokerQuota {
             timeout(WAIT_MAX, permits.clone().acquire_many_owned(count)).await.ok().and_then(Result::ok);
         let permit = permit.ok_or_else(|| Code::Overloaded.because("too many costly calls are under way"))?;
         Ok(Arc::new(permit))
-    }
-
-    /// Waits for a place in the gateway's queue.
-    pub async fn place_in_queue(&self) -> OwnedSemaphorePermit {
-        self.queued_calls.clone().acquire_owned().await.expect("it is never closed")
     }
 
     /// Does long work under a permit, away from the threads that serve everybody.

@@ -8,9 +8,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
 use keelhaul_clearing::BrokerId;
-use keelhaul_http_server::{Connection, lock, spawn};
+use keelhaul_http_server::{Connection, lock};
 use keelhaul_protocol::{
     api::{Code, Failure},
     keys::{KeyGrant, KeyProof},
@@ -19,7 +18,6 @@ use keelhaul_protocol::{
 use tokio::time::sleep;
 
 use crate::{
-    body::{self, RequestBody},
     broker_quota::{BrokerQuota, Work},
     memory::{ITEM_BYTES, Reservation},
     service::Service,
@@ -27,8 +25,6 @@ use crate::{
 
 /// How often the keys of open calls are checked.
 pub const KEY_CHECK_PERIOD: Duration = Duration::from_secs(1);
-/// No more is read of a call that is shed. It is 256 bytes for each transaction that an urgent request may hold.
-const SHED_BODY_BYTES_MAX: usize = 64 << 10;
 
 /// How a transaction is written in an entry.
 #[derive(Clone, Copy, PartialEq)]
@@ -53,8 +49,6 @@ pub struct Caller {
     pub quota: Arc<BrokerQuota>,
     /// The most that it has held of its request and its answer. Buffers do not shrink, so neither does this.
     pub memory: Reservation,
-    /// The refusal of a call of the venue's that the port has shed. It gets that once it turns out not to be urgent.
-    pub shed: Option<Failure>,
     /// When it reached the socket.
     pub arrived_at: Instant,
     /// The generation that its header names.
@@ -84,19 +78,6 @@ impl Caller {
     /// The service, once this broker has a permit for some work.
     pub async fn with_permit(&self, work: Work) -> Result<Service, Failure> {
         self.service.with_permit(self.broker, work).await
-    }
-
-    /// Its whole body, of at most so many bytes.
-    pub async fn read_body(&self, body: &mut impl RequestBody, bytes_max: usize) -> Result<Bytes, Failure> {
-        let bytes_max = if self.shed.is_some() { SHED_BODY_BYTES_MAX } else { bytes_max };
-        body::read(body, bytes_max, &self.memory)
-            .await
-            .map_err(|failure| self.shed.clone().unwrap_or(failure))
-    }
-
-    /// Fails if it is shed, unless it is urgent.
-    pub fn ensure_time(&self, is_urgent: impl FnOnce() -> bool) -> Result<(), Failure> {
-        self.shed.clone().filter(|_| !is_urgent()).map_or(Ok(()), Err)
     }
 
     /// Fails once a stream must end.
@@ -130,7 +111,7 @@ impl Caller {
     pub fn begin_answer(self: &Arc<Self>) {
         let mut calls = lock(&self.quota.answering);
         if calls.is_empty() {
-            spawn(watch_keys(self.quota.clone()));
+            tokio::spawn(watch_keys(self.quota.clone()));
         }
         // Most answers leave at once.
         while calls.pop_if(|(call, _)| call.strong_count() == 0).is_some() {}

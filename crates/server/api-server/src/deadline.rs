@@ -34,9 +34,12 @@ impl Deadline {
         Self { arrived_at, at: arrived_at + WRITE_TIME, code: Code::OutcomeUnknown }
     }
 
-    /// If so, a call that has not begun is better refused, which leaves no doubt of its outcome.
-    pub fn has_passed(self) -> bool {
-        Instant::now() >= self.at
+    /// A call that has no time left is refused before it begins, which leaves no doubt of its outcome.
+    pub fn ensure_time(self) -> Result<(), Failure> {
+        if Instant::now() >= self.at {
+            return Err(Code::Unavailable.because("this gateway has read this call too late: use another"));
+        }
+        Ok(())
     }
 
     /// A call's answer, if it comes in time.
@@ -58,7 +61,7 @@ async fn what_a_call_has_waited_counts_and_a_write_that_is_given_up_is_in_doubt(
         (Deadline::of_read(arrived_at), Code::Unavailable),
         (Deadline::of_write(arrived_at), Code::OutcomeUnknown),
     ] {
-        assert!(deadline.has_passed());
+        assert_eq!(deadline.ensure_time().unwrap_err().code, Code::Unavailable);
         let slow = async {
             tokio::time::sleep(READ_TIME / 2).await;
             Ok(())

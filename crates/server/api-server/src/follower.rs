@@ -10,7 +10,6 @@
 use std::{sync::Arc, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Seq};
-use keelhaul_http_server::{Share, spawn_in};
 use keelhaul_protocol::{
     api::{Code, Failure},
     timing::FAILOVER_MAX,
@@ -138,12 +137,12 @@ impl Follower {
         Ok(stretch)
     }
 
-    /// A feed runs only while its listener reads, and while its broker's share is not held back. So a task of its own
+    /// A feed runs only while its listener reads, and while its broker has bandwidth. So a task of its own
     /// queues for the permit and the turn, and holds them.
     async fn fetch(&mut self, from: Seq) -> Result<Arc<Stretch>, Failure> {
         let (service, broker, mut skipper) = (self.service.clone(), self.broker, self.skipper);
         let (mut done, outcome) = oneshot::channel();
-        spawn_in(Share::Common, async move {
+        tokio::spawn(async move {
             let stretch = tokio::select! {
                 biased;
                 () = done.closed() => return,

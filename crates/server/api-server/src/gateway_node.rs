@@ -1,80 +1,45 @@
-//! The gateway, which runs between the turns of its port.
+//! The gateway, as a task on the first thread of its port.
 //!
-//! Waking a thread costs more than a whole request does, so the gateway has none of its own. It takes together all the
-//! calls that a turn has made, and its replies become steps of the next.
+//! Waking a thread costs as much as a whole request does, so it has none of its own.
 
 use std::{sync::Arc, task::Context, time::Instant};
 
-use keelhaul_gateway::{Call, Gateway, Reply};
-use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Report, Time, Topology, api::Failure, keys::Keyring,
-};
+use keelhaul_gateway::Gateway;
+use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, Topology, keys::Keyring};
 use keelhaul_runtime::Runtime;
-use tokio::sync::{OwnedSemaphorePermit, mpsc::UnboundedReceiver, oneshot, watch};
+use tokio::sync::watch;
 
 use crate::{
-    broker_quota::Permit, key_check::KeyCheck, pulse::Pulse, session::SessionTicket, venue_time::VenueTime,
+    inbox::{Inbox, QueuedCall, Ticket, deliver},
+    key_check::KeyCheck,
+    venue_time::VenueTime,
 };
-
-/// The most calls that are taken at once, so that the gateway's turn stays short.
-const CALLS_PER_TURN_MAX: usize = 2_048;
 
 /// The keys in force, for other threads. There are none until the gateway has learnt of revocations.
 pub type KeyWatch = watch::Receiver<Option<Arc<Keyring>>>;
-
-/// Where a reply goes.
-pub enum Ticket {
-    /// The permit lasts as long as the work does, even if the caller hangs up.
-    Call(oneshot::Sender<Result<Reply, Failure>>, Option<Permit>),
-    Session(SessionTicket),
-}
-
-/// A call on its way to the gateway. Its broker's memory bounds how many there are.
-pub struct QueuedCall {
-    pub ticket: Ticket,
-    pub call: Call,
-    /// When it reached the socket. What it has waited since counts towards its deadline.
-    pub since: Instant,
-    /// It is held until the gateway has taken the call in.
-    pub place: Option<OwnedSemaphorePermit>,
-}
 
 /// A [`Gateway`] whose callers are tokio tasks.
 pub struct GatewayNode {
     gateway: Gateway<Ticket>,
     keys: watch::Sender<Option<Arc<Keyring>>>,
-    queue: UnboundedReceiver<QueuedCall>,
+    inbox: Arc<Inbox>,
     calls: Vec<QueuedCall>,
-    pulse: Arc<Pulse>,
     pub(crate) time: Arc<VenueTime>,
     pub(crate) key_check: Arc<KeyCheck>,
 }
 
 impl GatewayNode {
-    pub(crate) fn new(
-        gateway: Gateway<Ticket>,
-        queue: UnboundedReceiver<QueuedCall>,
-        pulse: Arc<Pulse>,
-    ) -> (Self, KeyWatch) {
+    pub(crate) fn new(gateway: Gateway<Ticket>, inbox: Arc<Inbox>) -> (Self, KeyWatch) {
         let (keys, key_watch) = watch::channel(None);
         (
-            Self {
-                gateway,
-                keys,
-                queue,
-                calls: Vec::new(),
-                pulse,
-                time: Arc::default(),
-                key_check: Arc::default(),
-            },
+            Self { gateway, keys, inbox, calls: Vec::new(), time: Arc::default(), key_check: Arc::default() },
             key_watch,
         )
     }
 
     pub(crate) async fn run(self, runtime: Runtime<Self>) -> Result<(), Fatal> {
-        let poll_calls = |node: &mut Self, context: &mut Context<'_>| {
-            node.queue.poll_recv_many(context, &mut node.calls, CALLS_PER_TURN_MAX).map(drop)
-        };
+        let poll_calls =
+            |node: &mut Self, context: &mut Context<'_>| node.inbox.poll_take(context, &mut node.calls);
         runtime.run_as_task(self, poll_calls).await
     }
 }
@@ -86,8 +51,7 @@ impl Node for GatewayNode {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = Instant::now();
-        self.pulse.beat(now);
-        for QueuedCall { ticket, call, since, place: _held } in self.calls.drain(..) {
+        for QueuedCall { ticket, call, since } in self.calls.drain(..) {
             self.gateway.call_late(ticket, call, now - since, io);
         }
         let due = self.gateway.advance(io)?;
@@ -101,12 +65,7 @@ impl Node for GatewayNode {
         }
         self.key_check.publish(self.gateway.key_progress());
         self.time.set_key_time(self.gateway.key_time());
-        for (ticket, reply) in self.gateway.take_replies() {
-            match ticket {
-                Ticket::Call(sender, _permit) => drop(sender.send(reply)),
-                Ticket::Session(ticket) => ticket.answer(reply),
-            }
-        }
+        deliver(self.gateway.take_replies());
         Ok(due)
     }
 

@@ -7,7 +7,7 @@
 use std::{
     collections::VecDeque,
     convert::Infallible,
-    pin::pin,
+    pin::{Pin, pin},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -29,7 +29,7 @@ use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Incoming;
 use keelhaul_api_types::{self as rpc, DESCRIPTORS, status_of};
-use keelhaul_http_server::{BodyReader, Connection};
+use keelhaul_http_server::Connection;
 use keelhaul_protocol::{
     api::{Code, Failure},
     timing::REQUEST_DEADLINE,
@@ -38,7 +38,14 @@ use prost::Message;
 use tokio::time::timeout;
 use tonic::{Status, metadata::GRPC_CONTENT_TYPE, server::NamedService};
 
-use crate::{api::bearer, body, caller::Caller, handlers, memory::Reservation, pulse::Pulse, session};
+use crate::{
+    api::bearer,
+    body,
+    caller::Caller,
+    handlers::{self, submit::Submitted},
+    memory::Reservation,
+    session,
+};
 
 /// What the path of each call that needs a key begins with.
 pub const PREFIX: &str = "/keelhaul.v1.Keelhaul/";
@@ -55,28 +62,27 @@ const HEAD_BYTES: usize = 5;
 const AHEAD_BYTES_MAX: usize = 2 << 20;
 const ARRIVAL_PRECISION: Duration = Duration::from_millis(10);
 
-/// Runs a call. It fails only before any of its answer is sent.
-pub async fn call(
-    caller: &Arc<Caller>,
-    request: Request<Incoming>,
-    pulse: &Arc<Pulse>,
-) -> Result<Response, Failure> {
-    let ((mut head, mut body), memory) = (request.into_parts(), &caller.memory);
+/// Runs the call `Submit`.
+pub async fn submit(caller: &Caller, mut request: Request<Incoming>) -> Result<Submitted, Failure> {
+    let bytes = only_message(request.body_mut(), &caller.memory).await?;
+    let mut message: rpc::SubmitRequest = rpc::decode(bytes, |bytes| caller.memory.add(bytes))?;
+    message.id = handlers::submit::id_of(message.id, request.headers())?;
+    drop(request);
+    handlers::submit::submit_message(caller, message).await
+}
+
+/// Runs any other call. It fails only before any of its answer is sent.
+pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Response, Failure> {
+    let ((head, mut body), memory) = (request.into_parts(), &caller.memory);
     let method = &head.uri.path()[PREFIX.len()..];
     if method == SESSION {
-        let reader = head.extensions.remove().expect("the port was told that it is a stream");
-        let messages =
-            Messages { body: Some(body), reader, buffer: BytesMut::new(), arrivals: VecDeque::new() };
-        let answers = session::open(caller, messages, pulse.clone())?;
+        let (connection, buffer, arrivals) = (caller.connection.clone(), BytesMut::new(), VecDeque::new());
+        let answers = session::open(caller, Messages { body: Some(body), connection, buffer, arrivals })?;
         return Ok(respond_each(answers, caller.clone()));
     }
-    let mut bytes = caller.read_body(&mut body, HEAD_BYTES + MESSAGE_BYTES_MAX).await?;
-    if length(&bytes)? != Some(bytes.len()) {
-        return Err(Code::Malformed.because("this call takes exactly one message"));
-    }
-    bytes.advance(HEAD_BYTES);
+    let bytes = only_message(&mut body, memory).await?;
     let make_room = |bytes| memory.add(bytes);
-    // Boxing the others keeps small the future that every call needs.
+    // Boxing each keeps small the future that every call needs.
     macro_rules! one {
         ($module:ident::$handler:ident) => {
             encode(
@@ -89,12 +95,6 @@ pub async fn call(
         "Feed" => {
             let batches = handlers::feed::open(caller, rpc::decode(bytes, make_room)?).boxed().await?;
             return Ok(respond_each(batches, caller.clone()));
-        }
-        "Submit" => {
-            let mut request: rpc::SubmitRequest = rpc::decode(bytes, make_room)?;
-            request.id = handlers::submit::id_of(request.id, &head.headers)?;
-            drop(head);
-            encode(&handlers::submit::submit_message(caller, request).boxed().await?, memory)
         }
         "SubmitEach" => one!(submit_each::submit_message),
         "Query" => one!(query::query),
@@ -134,7 +134,16 @@ pub async fn call(
         "ListKeys" => one!(keys::list_keys),
         _ => return Ok(Status::unimplemented("this release has no such call").into_http()),
     };
-    Ok(respond(stream::iter([Ok(reply)])))
+    Ok(respond_once(reply))
+}
+
+async fn only_message(body: &mut Incoming, memory: &Reservation) -> Result<Bytes, Failure> {
+    let mut bytes = body::read(body, HEAD_BYTES + MESSAGE_BYTES_MAX, memory).await?;
+    if length(&bytes)? != Some(bytes.len()) {
+        return Err(Code::Malformed.because("this call takes exactly one message"));
+    }
+    bytes.advance(HEAD_BYTES);
+    Ok(bytes)
 }
 
 /// How many bytes the message takes that these begin with, if they are enough to say.
@@ -151,7 +160,7 @@ fn length(bytes: &[u8]) -> Result<Option<usize>, Failure> {
 pub struct Messages {
     /// There is none once the client has ended or broken the stream.
     body: Option<Incoming>,
-    reader: Arc<BodyReader>,
+    connection: Connection,
     buffer: BytesMut,
     /// When each part of the buffer arrived, and how many of its bytes are left.
     arrivals: VecDeque<(Instant, usize)>,
@@ -183,24 +192,23 @@ impl Messages {
     pub async fn read_during<T>(
         &mut self,
         memory: &Reservation,
-        work: impl Future<Output = Result<T, Failure>>,
+        mut work: Pin<&mut impl Future<Output = Result<T, Failure>>>,
     ) -> Result<T, Failure> {
         // Tokio's `select!` would look at neither once the step has used up its budget.
-        match select(pin!(work), pin!(self.read_beyond(0, memory))).await {
-            Either::Left((outcome, _)) => outcome,
-            Either::Right((outcome, work)) => {
-                outcome?;
-                work.await
-            }
+        match select(work.as_mut(), pin!(self.read_beyond(0, memory))).await {
+            Either::Left((outcome, _)) => return outcome,
+            Either::Right((outcome, _)) => outcome?,
         }
+        let _pause = self.body.is_some().then(|| self.connection.pause_reading());
+        work.await
     }
 
     /// Reads away what the client sends until it has seen the last answer. Small frames that nobody reads would cost it
     /// its connection first.
     pub async fn discard(self) {
-        let Self { body: Some(mut body), reader, buffer, .. } = self else { return };
+        let Self { body: Some(mut body), buffer, .. } = self else { return };
         drop(buffer);
-        let read_all = async { while let Ok(Some(_)) = reader.read(body::next_piece(&mut body)).await {} };
+        let read_all = async { while let Ok(Some(_)) = body::next_piece(&mut body).await {} };
         _ = timeout(REQUEST_DEADLINE, read_all).await;
     }
 
@@ -214,13 +222,13 @@ impl Messages {
 
     async fn read_piece(&mut self, memory: &Reservation) -> Result<(), Failure> {
         let body = self.body.as_mut().expect("it has not ended");
-        let Ok(Some(piece)) = self.reader.read(body::next_piece(body)).await else {
+        let Ok(Some(piece)) = body::next_piece(body).await else {
             self.body = None;
             return Ok(());
         };
         memory.grow_to(self.buffer.len() + piece.len())?;
         self.buffer.extend_from_slice(&piece);
-        let now = Instant::now();
+        let now = self.connection.last_arrival();
         match self.arrivals.back_mut() {
             Some((time, bytes)) if now < *time + ARRIVAL_PRECISION => *bytes += piece.len(),
             _ => self.arrivals.push_back((now, piece.len())),
@@ -229,7 +237,7 @@ impl Messages {
     }
 }
 
-fn encode(message: &impl Message, memory: &Reservation) -> Bytes {
+pub fn encode(message: &impl Message, memory: &Reservation) -> Bytes {
     let length = message.encoded_len();
     memory.cover(length);
     let mut bytes = Vec::with_capacity(HEAD_BYTES + length);
@@ -239,22 +247,31 @@ fn encode(message: &impl Message, memory: &Reservation) -> Bytes {
     bytes.into()
 }
 
+pub fn respond_once(message: Bytes) -> Response {
+    respond(stream::iter([Frame::data(message), success()]))
+}
+
+/// Sends messages until they end, or one is a failure.
 fn respond_each(
     messages: impl Stream<Item = Result<impl Message, Failure>> + Send + 'static,
     caller: Arc<Caller>,
 ) -> Response {
-    respond(messages.map(move |message| Ok(encode(&message?, &caller.memory))))
+    let frames = messages.map(move |message| match message {
+        Ok(message) => Frame::data(encode(&message, &caller.memory)),
+        Err(failure) => {
+            let mut trailers = HeaderMap::new();
+            status_of(failure).add_header(&mut trailers).expect("a status's message is escaped");
+            Frame::trailers(trailers)
+        }
+    });
+    respond(frames.chain(stream::once(async { success() })))
 }
 
-/// Sends messages until they end, or one is a failure.
-fn respond(messages: impl Stream<Item = Result<Bytes, Failure>> + Send + 'static) -> Response {
-    let trailers = |status: Status| {
-        let mut trailers = HeaderMap::new();
-        status.add_header(&mut trailers).expect("a status's message is escaped");
-        Frame::trailers(trailers)
-    };
-    let frames = messages.map(move |message| message.map_or_else(|it| trailers(status_of(it)), Frame::data));
-    let frames = frames.chain(stream::once(async move { trailers(Status::ok("")) }));
+fn success() -> Frame<Bytes> {
+    Frame::trailers(HeaderMap::from_iter([(Status::GRPC_STATUS, HeaderValue::from_static("0"))]))
+}
+
+fn respond(frames: impl Stream<Item = Frame<Bytes>> + Send + 'static) -> Response {
     let mut response = Response::new(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))));
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::clone(&GRPC_CONTENT_TYPE));
     response

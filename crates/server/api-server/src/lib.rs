@@ -2,7 +2,7 @@
 //!
 //! A request passes `api`, which finds its `caller` and sets its `deadline`; a transport (`http` or `grpc`), which only translates; and one
 //! of the `handlers`, which decides what that broker may do. All this runs on the port's threads. Only a checked and
-//! packed call goes on to the gateway, in [`GatewayNode`]. Costly work first waits for a permit from the
+//! packed call goes on through the `inbox` to the gateway, in [`GatewayNode`]. Costly work first waits for a permit from the
 //! `broker_quota`. All that a broker's calls hold counts against its `memory`.
 //!
 //! The past comes from the archives. `fetch` gets it, and `entries` says who sees what of it, with the help of the
@@ -25,13 +25,13 @@ mod grpc;
 mod grpc_health;
 mod handlers;
 mod http;
+mod inbox;
 mod key_check;
 mod level;
 mod live_log;
 mod memory;
 mod metrics;
 mod moves;
-mod pulse;
 mod service;
 mod session;
 mod skipper;

@@ -1,10 +1,13 @@
 //! What every handler works with: the way to the gateway, the keys, and the brokers' quotas.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
-use keelhaul_http_server::{Stopping, hurry_next_step, waiting_since};
+use keelhaul_http_server::Stopping;
 use keelhaul_protocol::{
     Timestamp,
     api::{Code, Failure},
@@ -17,15 +20,16 @@ use keelhaul_protocol::{
     timing::log_limited,
 };
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot},
+    sync::{Semaphore, oneshot},
     time::timeout,
 };
 
 use crate::{
     broker_quota::{BrokerQuota, BrokerQuotas, Permit, Work},
     directory::Directory,
-    gateway_node::{KeyWatch, QueuedCall, Ticket},
+    gateway_node::KeyWatch,
     generation::Generation,
+    inbox::{Inbox, Recipient},
     key_check::KeyCheck,
     level::KnownLevel,
     live_log::LiveLog,
@@ -46,7 +50,7 @@ pub struct Service {
 }
 
 struct Shared {
-    gateway: UnboundedSender<QueuedCall>,
+    gateway: Arc<Inbox>,
     keys: KeyWatch,
     time: Arc<VenueTime>,
     key_check: Arc<KeyCheck>,
@@ -62,7 +66,7 @@ struct Shared {
 
 impl Service {
     pub fn new(
-        gateway: UnboundedSender<QueuedCall>,
+        gateway: Arc<Inbox>,
         keys: KeyWatch,
         time: Arc<VenueTime>,
         key_check: Arc<KeyCheck>,
@@ -201,19 +205,22 @@ impl Service {
         self.shared.keys.borrow().clone().unwrap_or_default()
     }
 
-    /// Hands a call to the gateway, which takes them in order. `place` is held until it has taken this one.
-    pub fn send(&self, ticket: Ticket, call: Call, place: Option<OwnedSemaphorePermit>) {
-        _ = self.shared.gateway.send(QueuedCall { ticket, call, since: waiting_since(), place });
+    pub fn inbox(&self) -> &Arc<Inbox> {
+        &self.shared.gateway
     }
 
     pub async fn call(&self, call: Call) -> Result<Reply, Failure> {
+        self.send(call, Instant::now()).reply().await
+    }
+
+    /// Hands the gateway a call that has been waiting since some time.
+    pub fn send(&self, call: Call, since: Instant) -> SentCall {
         let (sender, reply) = oneshot::channel();
-        self.send(Ticket::Call(sender, self.permit.clone()), call, None);
-        reply.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because("the gateway has stopped")))
+        self.inbox().push(Recipient::Call(sender, self.permit.clone()), call, since);
+        SentCall(reply)
     }
 
     pub async fn read(&self, read: Read, min_seq: Option<Seq>) -> Result<(Seq, ReadResult), Failure> {
-        hurry_next_step();
         Ok(self.call(Call::Read { reader: self.reader, read, min_seq }).await?.unwrap_found())
     }
 
@@ -238,6 +245,14 @@ impl Service {
     }
 }
 
+pub struct SentCall(oneshot::Receiver<Result<Reply, Failure>>);
+
+impl SentCall {
+    pub async fn reply(self) -> Result<Reply, Failure> {
+        self.0.await.unwrap_or_else(|_| Err(Code::OutcomeUnknown.because("the gateway has stopped")))
+    }
+}
+
 /// The stream that a name means to a broker, if it may be a name.
 pub fn stream_id(broker: BrokerId, name: String) -> Result<StreamId, Failure> {
     if name.is_empty() || name.len() > STREAM_NAME_BYTES_MAX || name.contains(char::is_control) {
@@ -251,7 +266,7 @@ async fn only_a_few_calls_wait_for_the_keys_and_the_rest_are_refused_at_once() {
     use futures_util::FutureExt;
     let (_resolver, keys) = tokio::sync::watch::channel(None);
     let service = Service::new(
-        tokio::sync::mpsc::unbounded_channel().0,
+        Arc::default(),
         keys,
         Arc::default(),
         Arc::default(),

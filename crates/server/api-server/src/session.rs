@@ -1,38 +1,38 @@
 //! A gRPC session: many submissions in each message, admitted in order and answered as they finish.
 //!
 //! Each submission holds some of its broker's memory until its answer is taken by the transport. A session takes no
-//! more once that memory is spent, its key has ended, the gateway is stopping, or it brings more than can even be refused.
+//! more once that memory is spent, its key has ended, or the gateway is stopping.
 //! It then answers what it has taken, and ends with the cause.
 
 use std::{
+    pin::pin,
     sync::Arc,
     task::Poll,
     time::{Duration, Instant},
 };
 
-use futures_util::{FutureExt, Stream, StreamExt, poll, stream};
+use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt, poll, stream};
 use keelhaul_api_types::{self as rpc, Answer, Answers, Submission, Submissions, SubmitReply, answer};
 use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::{Call, Reply};
-use keelhaul_http_server::spawn;
+use keelhaul_http_server::Traffic;
 use keelhaul_protocol::{
     api::{Code, Failure},
     keys::KeyProof,
-    timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT},
 };
 use prost::Message;
 use tokio::{
+    spawn,
     sync::{mpsc, oneshot},
     time::sleep,
 };
 
 use crate::{
     caller::{Caller, KEY_CHECK_PERIOD, WriteAccess},
-    gateway_node::Ticket,
     grpc::Messages,
-    handlers::submit,
+    handlers::submit::{self, Submitted},
+    inbox::Recipient,
     memory::Reservation,
-    pulse::Pulse,
 };
 
 /// A session counts as at least this much, which its client may send before any of it is read.
@@ -41,13 +41,9 @@ const SESSION_BYTES: usize = 2 << 20;
 const ENVELOPE_BYTES: usize = 512;
 /// The answers that are ready go in one message, which is closed at this size.
 const ANSWERS_BYTES: usize = 256 << 10;
-/// A submission that has waited this long to be taken is refused, unless it is urgent.
-const LATE: Duration = FAILOVER_MAX;
-/// But one is taken after so many, or the refusals could take all the time that there is.
-const REFUSED_IN_A_ROW_MAX: u32 = 4;
-/// One that has waited this long ends its session, which refuses all the rest at once. As long again may have passed
-/// before it was seen to arrive.
-const TOO_LATE: Duration = GATEWAY_CALL_TIMEOUT.checked_div(2).unwrap();
+/// A few bytes make a submission, so a session also takes a turn after so many of those, which cost about this much.
+const SUBMISSIONS_PER_TURN: u64 = 64;
+const TURN_COST: Duration = Duration::from_micros(SUBMISSIONS_PER_TURN);
 
 /// What must be remembered of a submission or a ping to answer it.
 pub struct SessionTicket {
@@ -84,7 +80,7 @@ impl SessionTicket {
 
 struct Session {
     caller: Arc<Caller>,
-    pulse: Arc<Pulse>,
+    is_venues: bool,
     outbox: mpsc::UnboundedSender<Finished>,
 }
 
@@ -92,11 +88,16 @@ struct Session {
 pub fn open(
     caller: &Arc<Caller>,
     mut messages: Messages,
-    pulse: Arc<Pulse>,
 ) -> Result<impl Stream<Item = Result<Answers, Failure>> + use<>, Failure> {
-    caller.memory.add(SESSION_BYTES)?;
+    let is_venues = caller.write_access().is_ok_and(|access| access.broker == BrokerId::VENUE);
+    // One of the venue's may bring a freeze, and so needs no room.
+    if is_venues {
+        caller.memory.cover(SESSION_BYTES)
+    } else {
+        caller.memory.add(SESSION_BYTES)?
+    }
     let ((outbox, mut finished), (ended, end)) = (mpsc::unbounded_channel(), oneshot::channel());
-    let session = Session { caller: caller.clone(), pulse, outbox };
+    let session = Session { caller: caller.clone(), is_venues, outbox };
     spawn(async move {
         _ = ended.send(tokio::select! {
             biased;
@@ -122,45 +123,25 @@ impl Session {
     }
 
     async fn take_all(&self, messages: &mut Messages) -> Result<(), Failure> {
-        let mut refused_in_a_row = 0;
-        while let Some((bytes, arrived_at)) = messages.next(&self.caller.memory).await? {
-            self.caller.service.ensure_running()?;
-            let decoded = self.caller.quota.memory.reserve(0)?;
+        let (Caller { service, connection, quota, memory, .. }, mut count) = (&*self.caller, 0);
+        while let Some((bytes, arrived_at)) = messages.next(memory).await? {
+            service.ensure_running()?;
+            let decoded = quota.memory.reserve_with(0, self.is_venues)?;
             let Submissions { submissions, ping, ping_id } = rpc::decode(bytes, |bytes| decoded.add(bytes))?;
             if ping {
-                let place = self.caller.quota.place_in_queue().await;
-                self.caller.service.send(Ticket::Session(self.ticket(ping_id)?), Call::Ping, Some(place));
+                service.inbox().push(Recipient::Session(self.ticket(ping_id)?), Call::Ping, arrived_at);
             }
             for submission in submissions {
-                let may_refuse =
-                    |_: &_| refused_in_a_row < REFUSED_IN_A_ROW_MAX && !self.is_urgent(&submission);
-                let refusal = self.refusal(arrived_at)?.filter(may_refuse);
-                refused_in_a_row = if refusal.is_some() { refused_in_a_row + 1 } else { 0 };
-                match refusal {
-                    Some(refusal) => self.ticket(submission.id)?.finish(Err(refusal)),
-                    None => {
-                        messages.read_during(&self.caller.memory, self.take(submission, arrived_at)).await?
-                    }
+                count += 1;
+                if count % SUBMISSIONS_PER_TURN == 0 {
+                    messages
+                        .read_during(memory, pin!(connection.take_turn(Traffic::Calls, TURN_COST).map(Ok)))
+                        .await?;
                 }
+                messages.read_during(memory, pin!(self.take(submission, arrived_at))).await?;
             }
         }
         Ok(())
-    }
-
-    /// The answer to a submission that is late. It fails if the session is to end, which no standstill makes it do.
-    fn refusal(&self, arrived_at: Instant) -> Result<Option<Failure>, Failure> {
-        let now = Instant::now();
-        match (now > arrived_at + LATE).then(|| self.pulse.refusal(now)) {
-            Some(refusal) if refusal.code == Code::Overloaded && now > arrived_at + TOO_LATE => {
-                Err(refusal.code.because("this session brings more than this gateway can refuse in time"))
-            }
-            refusal => Ok(refusal),
-        }
-    }
-
-    fn is_urgent(&self, Submission { key, request, .. }: &Submission) -> bool {
-        matches!(self.access(key), Some(Ok(WriteAccess { broker: BrokerId::VENUE, .. })))
-            && request.as_ref().is_some_and(submit::opens_urgently)
     }
 
     /// The key is checked every time, as it may be revoked while the session lasts. Of an unknown one it may not be sure.
@@ -180,7 +161,7 @@ impl Session {
         Submission { id, key, request }: Submission,
         arrived_at: Instant,
     ) -> Result<(), Failure> {
-        let (place, mut ticket) = (self.caller.quota.place_in_queue().await, self.ticket(id)?);
+        let mut ticket = self.ticket(id)?;
         let Some(access) = self.access(&key) else {
             // The submissions behind it must not wait, so it is refused even if the key turns out to be good.
             let (service, key) = (self.caller.service.clone(), KeyProof::of(&key));
@@ -190,25 +171,33 @@ impl Session {
             });
             return Ok(());
         };
-        let checked =
-            async { submit::check_message(&self.caller.service, access?, request.unwrap_or_default()).await };
+        let checked = async {
+            let request =
+                submit::check_message(&self.caller.service, access?, request.unwrap_or_default()).await?;
+            // The gateway keeps the deadline of a plain one.
+            if !request.is_plain() {
+                request.deadline(arrived_at).ensure_time()?;
+            }
+            Ok(request)
+        };
         match checked.await {
-            Ok(request) if request.is_plain() => {
-                request.reserve(&ticket.memory)?;
-                ticket.packed = request.packed;
-                self.caller.service.send(
-                    Ticket::Session(ticket),
-                    Call::Submit(request.submission),
-                    Some(place),
-                );
-            }
-            Ok(request) if request.deadline(arrived_at).has_passed() => {
-                ticket.finish(Err(self.pulse.refusal(Instant::now())));
-            }
+            Ok(request) if request.is_plain() => match request.reserve(&ticket.memory) {
+                Ok(()) => {
+                    ticket.packed = request.packed;
+                    let call = Call::Submit(request.submission);
+                    self.caller.service.inbox().push(Recipient::Session(ticket), call, arrived_at);
+                }
+                // A freeze may follow. But what follows a refusal in a stream is of no use.
+                Err(failure) if self.is_venues && request.submission.stream().is_none() => {
+                    ticket.finish(Err(failure))
+                }
+                Err(failure) => return Err(failure),
+            },
             Ok(request) => {
                 let (service, deadline) = (self.caller.service.clone(), request.deadline(arrived_at));
                 let mut answering = async move {
-                    let answer = deadline.keep(submit::answer(&service, &ticket.memory, request)).await;
+                    let submitted = submit::submit(&service, &ticket.memory, request, arrived_at);
+                    let answer = deadline.keep(submitted.and_then(Submitted::answer)).await;
                     ticket.finish(answer.map(|(reply, _)| Outcome::Made(reply.into())));
                 }
                 .boxed();
@@ -223,7 +212,7 @@ impl Session {
     }
 
     fn ticket(&self, id: u64) -> Result<SessionTicket, Failure> {
-        let memory = self.caller.quota.memory.reserve(ENVELOPE_BYTES)?;
+        let memory = self.caller.quota.memory.reserve_with(ENVELOPE_BYTES, self.is_venues)?;
         Ok(SessionTicket { id, packed: false, memory, outbox: self.outbox.clone() })
     }
 }

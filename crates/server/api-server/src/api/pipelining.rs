@@ -1,29 +1,21 @@
-//! Calls that are pipelined on one connection of HTTP/1.1. The test takes the gateway's calls, and answers none.
+//! Calls that are pipelined on one connection of HTTP/1.1.
 
-use std::time::Duration;
-
-use keelhaul_protocol::timing::REQUEST_DEADLINE;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    time::timeout,
-};
+use tokio::{io::AsyncWriteExt, net::TcpStream};
 
 use super::{rig::*, *};
 
 #[tokio::test]
-#[should_panic(expected = "the second had no answer after 5 s")]
-async fn known_issue_what_a_pipelined_call_has_waited_for_its_turn_counts_towards_its_deadline() {
-    let rig = Rig::start(&[("key", BrokerId(1))], async {}.boxed());
-    let body = r#"{"accounts":[1]}"#;
-    let calls = ["keep-alive", "close"].map(|connection| {
-        let head = format!("host: a\r\nauthorization: Bearer key\r\nconnection: {connection}");
-        format!("POST /v1/query HTTP/1.1\r\n{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
-    });
+async fn what_a_pipelined_call_has_waited_for_its_turn_counts_towards_its_deadline() {
+    let mut rig = Rig::start(&[("key", BrokerId(1))], async {}.boxed());
+    let body = r#"{"txs":[{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}]}"#;
+    let head = format!("authorization: Bearer key\r\ncontent-length: {}", body.len());
+    let call = format!("POST /v1/transactions HTTP/1.1\r\n{head}\r\n\r\n{body}");
     let mut socket = TcpStream::connect(rig.address).await.unwrap();
-    let (sent_at, mut answers) = (Instant::now(), String::new());
-    socket.write_all(calls.concat().as_bytes()).await.unwrap();
-    timeout(Duration::from_secs(60), socket.read_to_string(&mut answers)).await.unwrap().unwrap();
-    assert_eq!(answers.matches("HTTP/1.1 ").count(), 2, "{answers}");
-    assert!(sent_at.elapsed() < REQUEST_DEADLINE, "the second had no answer after 5 s");
+    socket.write_all(call.repeat(50).as_bytes()).await.unwrap();
+    let mut first_taken_at = None;
+    for _ in 0..50 {
+        let call = rig.calls.recv().await.unwrap();
+        assert!(call.since <= *first_taken_at.get_or_insert_with(std::time::Instant::now));
+        call.ticket.answer(Err(Code::Halted.because("the test says so")));
+    }
 }

@@ -4,14 +4,11 @@ use std::net::{SocketAddr, TcpListener};
 
 use keelhaul_api_types::keelhaul_client::KeelhaulClient;
 use keelhaul_http_server::{Budgets, serve};
-use tokio::{
-    sync::{OwnedSemaphorePermit, watch},
-    task::unconstrained,
-};
+use tokio::sync::{mpsc, watch};
 use tonic::transport::Channel;
 
 use super::*;
-use crate::{gateway_node::QueuedCall, memory::Reservation};
+use crate::{inbox::QueuedCall, memory::Reservation};
 
 pub const READ_ONLY_KEY: &str = "reader";
 
@@ -19,13 +16,12 @@ pub struct Rig {
     pub address: SocketAddr,
     pub service: Service,
     pub keyring: watch::Sender<Option<Arc<keelhaul_protocol::keys::Keyring>>>,
-    pub pulse: Arc<Pulse>,
     /// What the API hands to the gateway.
     pub calls: mpsc::UnboundedReceiver<QueuedCall>,
 }
 
 impl Rig {
-    pub fn start(keys: &[(&str, BrokerId)], between_turns: BoxFuture<'static, ()>) -> Self {
+    pub fn start(keys: &[(&str, BrokerId)], resident: BoxFuture<'static, ()>) -> Self {
         let keys = keys.iter().map(|&(key, broker)| {
             (
                 KeyProof::of(key).key_id(),
@@ -33,7 +29,15 @@ impl Rig {
             )
         });
         let (keyring, keys) = watch::channel(Some(Arc::new(keys.collect())));
-        let (gateway, calls) = mpsc::unbounded_channel();
+        let (gateway, (taken, calls)) = (Arc::<Inbox>::default(), mpsc::unbounded_channel());
+        let inbox = gateway.clone();
+        tokio::spawn(async move {
+            loop {
+                let mut calls = Vec::new();
+                std::future::poll_fn(|context| inbox.poll_take(context, &mut calls)).await;
+                calls.into_iter().for_each(|call| drop(taken.send(call)));
+            }
+        });
         let service = Service::new(
             gateway,
             keys,
@@ -42,30 +46,24 @@ impl Rig {
             Recoveries::default(),
             Stopping::new(),
         );
-        let (router, gateway) = (http::routes(service.clone()), Some(between_turns).into());
-        let pulse = Arc::new(Pulse::default());
-        let api = Api { service: service.clone(), pulse: pulse.clone(), router, gateway };
+        let (router, gateway) = (http::routes(service.clone()), Some(resident).into());
+        let api = Api { service: service.clone(), router, gateway };
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(serve(listener, || None, api, Budgets::default(), Stopping::new()));
         tokio::spawn(key_check::run(service.clone()));
-        Self { address, service, keyring, pulse, calls }
+        Self { address, service, keyring, calls }
     }
 
     pub async fn client(&self) -> KeelhaulClient<Channel> {
         KeelhaulClient::connect(format!("http://{}", self.address)).await.unwrap()
     }
 
-    /// A broker's sessions can hand nothing to the gateway until these are dropped.
-    pub fn take_places(&self, broker: BrokerId) -> Vec<OwnedSemaphorePermit> {
-        let quota = self.service.quota(broker);
-        std::iter::from_fn(|| unconstrained(quota.place_in_queue()).now_or_never()).collect()
-    }
-
-    /// As if a broker's open calls held all its memory, until these are dropped.
-    pub fn take_memory(&self, broker: BrokerId) -> Vec<Reservation> {
-        let quota = self.service.quota(broker);
-        std::iter::from_fn(|| quota.memory.reserve(CALL_BYTES).ok()).collect()
+    /// As if a broker's open calls held all its memory, until this is dropped.
+    pub fn take_memory(&self, broker: BrokerId) -> Reservation {
+        let reservation = self.service.quota(broker).memory.reserve(0).unwrap();
+        reservation.cover(1 << 30);
+        reservation
     }
 }
 

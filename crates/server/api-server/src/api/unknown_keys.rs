@@ -19,10 +19,8 @@ async fn show(rig: &Rig, key: &str) -> JoinHandle<Code> {
 
 async fn next_barrier(rig: &mut Rig) -> impl FnOnce(u64) + use<> {
     let queued = rig.calls.recv().await.unwrap();
-    let (Call::Barrier, Ticket::Call(reply, _)) = (queued.call, queued.ticket) else {
-        panic!("it is no barrier")
-    };
-    |index| _ = reply.send(Ok(Reply::Reached(Seq(0), LogIndex(index))))
+    assert!(matches!(queued.call, Call::Barrier));
+    |index| queued.ticket.answer(Ok(Reply::Reached(Seq(0), LogIndex(index))))
 }
 
 fn learn(rig: &Rig, key: Option<&str>, through: u64) {

@@ -8,12 +8,11 @@ use keelhaul_api_types::{
     failure_of, transaction::Operation,
 };
 use keelhaul_clearing::{AccountId, Packed};
-use keelhaul_protocol::timing::FAILOVER_MAX;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    sync::mpsc,
     task::yield_now,
-    time::sleep,
 };
 
 use super::{rig::*, *};
@@ -63,11 +62,7 @@ fn answer_all(rig: &mut Rig) {
     let mut calls = std::mem::replace(&mut rig.calls, mpsc::unbounded_channel().1);
     tokio::spawn(async move {
         while let Some(call) = calls.recv().await {
-            let reply = Err(Code::Halted.because("it has reached the gateway"));
-            match call.ticket {
-                Ticket::Call(sender, _) => drop(sender.send(reply)),
-                Ticket::Session(ticket) => ticket.answer(reply),
-            }
+            call.ticket.answer(Err(Code::Halted.because("it has reached the gateway")));
         }
     });
 }
@@ -75,7 +70,7 @@ fn answer_all(rig: &mut Rig) {
 /// A port that has next to no time for a while, whenever it is told so.
 fn starved_port() -> (Rig, mpsc::UnboundedSender<()>) {
     let (starve, mut orders) = mpsc::unbounded_channel();
-    let between_turns = async move {
+    let resident = async move {
         while orders.recv().await.is_some() {
             for _ in 0..30 {
                 std::thread::sleep(Duration::from_millis(10));
@@ -83,28 +78,28 @@ fn starved_port() -> (Rig, mpsc::UnboundedSender<()>) {
             }
         }
     };
-    let mut rig = Rig::start(KEYS, between_turns.boxed());
+    let mut rig = Rig::start(KEYS, resident.boxed());
     answer_all(&mut rig);
     (rig, starve)
 }
 
-/// Sends bursts of calls until each of the other kinds has been shed. A busy machine may need several, as a port that
-/// stands still sheds nothing. `burst` gives the code of each call's answer.
-async fn assert_only_others_are_shed(burst: impl AsyncFn(&[Kind]) -> Vec<String>) {
+/// Sends a burst of calls, and another once the venue's memory is spent. `burst` gives the code of each call's answer.
+async fn assert_urgent_calls_are_taken(rig: &Rig, burst: impl AsyncFn(&[Kind]) -> Vec<String>) {
     // Few are bulky, as they take long to send.
     let is_sent = |&(place, kind): &(usize, Kind)| kind != Kind::Bulk || place < 30;
     let kinds = [Kind::URGENT, Kind::OTHERS].concat().into_iter().cycle().enumerate().filter(is_sent);
-    let (kinds, mut shed) = (Vec::from_iter(kinds.map(|(_, kind)| kind).take(CALLS)), BTreeSet::new());
-    for _ in 0..50 {
+    let kinds = Vec::from_iter(kinds.map(|(_, kind)| kind).take(CALLS));
+    for is_full in [false, true] {
+        let _submissions = is_full.then(|| rig.take_memory(BrokerId::VENUE));
         for (kind, code) in kinds.iter().zip(burst(&kinds).await) {
-            assert!(code == "halted" || !Kind::URGENT.contains(kind), "{kind:?} got `{code}`");
-            shed.extend((code == "overloaded").then_some(*kind));
-        }
-        if shed.len() == Kind::OTHERS.len() {
-            return;
+            let expected = match kind {
+                Kind::BrokersFreeze => "forbidden",
+                Kind::Transfer | Kind::Bulk if is_full => "overloaded",
+                _ => "halted",
+            };
+            assert_eq!(code, expected, "{kind:?}");
         }
     }
-    panic!("only these were shed: {shed:?}");
 }
 
 async fn call_over_http1(socket: &mut TcpStream, kind: Kind) -> String {
@@ -133,7 +128,7 @@ async fn call_over_http1(socket: &mut TcpStream, kind: Kind) -> String {
 }
 
 #[tokio::test]
-async fn a_port_that_is_behind_sheds_no_freeze_or_revocation_over_http1() {
+async fn a_port_that_is_behind_and_full_takes_freezes_and_revocations_over_http1() {
     let (rig, starve) = starved_port();
     let burst = async |kinds: &[Kind]| {
         let mut pool = Vec::new();
@@ -145,7 +140,7 @@ async fn a_port_that_is_behind_sheds_no_freeze_or_revocation_over_http1() {
         starve.send(()).unwrap();
         join_all(pool.iter_mut().zip(kinds).map(|(socket, &kind)| call_over_http1(socket, kind))).await
     };
-    assert_only_others_are_shed(burst).await;
+    assert_urgent_calls_are_taken(&rig, burst).await;
 }
 
 fn session_of(
@@ -170,7 +165,7 @@ async fn codes_of(mut session: tonic::Streaming<keelhaul_api_types::Answers>) ->
 }
 
 #[tokio::test]
-async fn nor_over_grpc() {
+async fn a_port_that_is_behind_and_full_takes_freezes_and_revocations_over_grpc() {
     let (rig, starve) = starved_port();
     let client = rig.client().await;
     let call = async |kind: Kind| {
@@ -193,14 +188,12 @@ async fn nor_over_grpc() {
         starve.send(()).unwrap();
         join_all(kinds.iter().copied().map(&call)).await
     };
-    assert_only_others_are_shed(burst).await;
+    assert_urgent_calls_are_taken(&rig, burst).await;
 }
 
 #[tokio::test]
-async fn nor_does_a_session_that_is_behind() {
+async fn a_session_of_the_venues_takes_the_freezes_behind_submissions_that_find_no_room() {
     let mut rig = Rig::start(KEYS, async {}.boxed());
-    // After a standstill no session is ended, however late a busy machine makes it.
-    rig.pulse.beat(Instant::now());
     answer_all(&mut rig);
     let operation = keelhaul_clearing::Operation::SetFrozen { account: AccountId(1), frozen: true };
     let packed = Packed::<keelhaul_clearing::Transaction>::from_iter([&keelhaul_clearing::Transaction {
@@ -210,17 +203,10 @@ async fn nor_does_a_session_that_is_behind() {
     let packed = SubmitRequest { packed: packed.bytes().clone(), ..Default::default() };
     let requests = [Kind::Transfer, Kind::Transfer, Kind::Freeze].map(Kind::request);
 
-    let (mut client, mut sessions, mut places) = (rig.client().await, Vec::new(), Vec::new());
-    for &(key, broker) in KEYS {
-        places.push(rig.take_places(broker));
-        let session = session_of(key, requests.iter().chain([&packed]).cloned().collect());
-        sessions.push(client.session(session).await.unwrap().into_inner());
-    }
-    sleep(FAILOVER_MAX + Duration::from_secs(1)).await;
-    drop(places);
-    let codes = join_all(sessions.into_iter().map(codes_of)).await;
-    assert_eq!(codes[0][1..], ["unavailable", "halted", "halted"], "the venue's");
-    assert_eq!(codes[1][1..], ["unavailable"; 3], "a broker's");
+    let _submissions = rig.take_memory(BrokerId::VENUE);
+    let session = session_of("venue", requests.into_iter().chain([packed]).collect());
+    let codes = codes_of(rig.client().await.session(session).await.unwrap().into_inner()).await;
+    assert_eq!(codes, ["overloaded", "overloaded", "halted", "halted"]);
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use futures_util::{Stream, StreamExt, stream};
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::Seq;
+use keelhaul_http_server::Traffic;
 use keelhaul_protocol::api::Failure;
 use tokio::time::{Instant, timeout_at};
 
@@ -20,6 +21,8 @@ use crate::{
 const HEARTBEAT_PERIOD: Duration = KEY_CHECK_PERIOD;
 /// A batch is made only when the last has been taken, so this is about what a listener that stops reading holds.
 const BATCH_BYTES_MAX: usize = 256 << 10;
+/// About what it takes to show and send an entry.
+const ENTRY_COST: Duration = Duration::from_micros(2);
 
 struct Feed {
     caller: Arc<Caller>,
@@ -55,7 +58,8 @@ pub async fn open(
             };
             let batch = stretch.map(|stretch| feed.take_batch(stretch));
             // Entries that are at hand need no waiting, so a feed that is far behind could keep a thread to itself.
-            tokio::task::yield_now().await;
+            let count = batch.as_ref().map_or(0, |batch| batch.entries.len() as u32);
+            feed.caller.connection.take_turn(Traffic::History, ENTRY_COST * (1 + count)).await;
             fetching.set(self::fetch(follower, feed.next));
             if !batch.as_ref().is_ok_and(|batch| batch.entries.is_empty())
                 || Instant::now() >= feed.heartbeat_due

@@ -10,9 +10,9 @@ use keelhaul_api_types::{
     self as rpc, PackedResults, RequestTiming, SubmitReply, SubmitRequest, TransactionResult,
 };
 use keelhaul_clearing::{
-    BrokerId, Demands, FeatureLevel, Malformed, Operation, Outcome, Packer, Seq, Transaction, json::Draft,
+    BrokerId, Demands, FeatureLevel, Malformed, Operation, Outcome, Packer, Seq, Transaction,
 };
-use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, is_urgent, stops_abuse};
+use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, is_urgent};
 use keelhaul_protocol::{
     RequestId,
     api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX},
@@ -27,7 +27,7 @@ use crate::{
     deadline::Deadline,
     level,
     memory::{ITEM_BYTES, Reservation},
-    service::{Service, stream_id},
+    service::{SentCall, Service, stream_id},
 };
 
 /// A gRPC request up to these sizes is checked in about a millisecond, and so on the spot.
@@ -51,7 +51,7 @@ impl CheckedRequest {
     pub async fn ensure_ready(self, service: &Service) -> Result<Self, Failure> {
         let mut may_have_old_nodes = false;
         if self.level > FeatureLevel::FIRST {
-            let overview = service.overview().await?;
+            let overview = Box::pin(service.overview()).await?;
             overview.ensure_ready_for(self.level)?;
             may_have_old_nodes = overview.first_formats.is_old();
         }
@@ -207,27 +207,9 @@ pub fn pack_message(access: WriteAccess, mut request: SubmitRequest) -> Result<C
     let (txs, packed) = (std::mem::take(&mut request.txs), request.packed.clone());
     match (txs.is_empty(), packed.is_empty()) {
         (true, _) => pack(access, request, unpack(&packed)),
-        (false, true) => pack(access, request, txs.iter().map(|typed| read_typed(typed, access.broker))),
+        (false, true) => pack(access, request, txs.iter().map(|typed| typed.unchecked(access.broker))),
         (false, false) => Err(Code::Malformed.because("give `txs` or `packed`, not both")),
     }
-}
-
-/// Typed transactions go by way of their JSON, so that there is one definition of "malformed".
-fn read_typed(typed: &rpc::Transaction, broker: BrokerId) -> Result<Transaction, Malformed> {
-    let text = serde_json::to_vec(typed).expect("encoding into memory cannot fail");
-    serde_json::from_slice::<Draft>(&text).map_err(unreadable)?.unchecked(Some(broker))
-}
-
-/// Whether a late request of the venue's with this first transaction is passed on. Admission looks at the rest, so
-/// that the others stay cheap to refuse.
-pub fn is_urgent_opening(first: Option<&Result<Transaction, Malformed>>) -> bool {
-    matches!(first, Some(Ok(first)) if stops_abuse(first))
-}
-
-/// The same for one that came by gRPC.
-pub fn opens_urgently(request: &SubmitRequest) -> bool {
-    let typed = request.txs.iter().map(|typed| read_typed(typed, BrokerId::VENUE));
-    is_urgent_opening(typed.chain(unpack(&request.packed)).next().as_ref())
 }
 
 fn unreadable(error: impl std::fmt::Display) -> Malformed {
@@ -306,7 +288,7 @@ pub async fn check_message(
     let checked = if are_quick_to_check(std::slice::from_ref(&request)) {
         pack_message(access, request)
     } else {
-        service.quota(access.broker).compute(move || pack_message(access, request)).await
+        Box::pin(service.quota(access.broker).compute(move || pack_message(access, request))).await
     };
     checked?.ensure_ready(service).await
 }
@@ -326,30 +308,59 @@ fn typed_parts(request: &SubmitRequest) -> usize {
     request.txs.len() + request.txs.iter().map(members).sum::<usize>()
 }
 
-/// Sequences or only tries a request, and gives its answer.
-pub async fn answer(
+/// A request's answer, and where its time went.
+pub type Acknowledgement = (SubmitReply, Option<Timing>);
+
+/// A request that has nothing more to wait for than the gateway, which keeps its deadline. Thousands wait so, and this is
+/// far smaller than the futures that led to it.
+pub enum Submitted {
+    Sent { call: SentCall, packed: bool },
+    Answered(Box<Acknowledgement>),
+}
+
+impl Submitted {
+    pub async fn answer(self) -> Result<Acknowledgement, Failure> {
+        match self {
+            Self::Sent { call, packed } => {
+                let (results, provenance) = call.reply().await?.unwrap_results();
+                Ok((acknowledge(&results, &provenance, packed), provenance.timing))
+            }
+            Self::Answered(answer) => Ok(*answer),
+        }
+    }
+}
+
+/// Has a request sequenced, or only tried.
+pub async fn submit(
     service: &Service,
     memory: &Reservation,
     request: CheckedRequest,
-) -> Result<(SubmitReply, Option<Timing>), Failure> {
+    arrived_at: Instant,
+) -> Result<Submitted, Failure> {
     request.reserve(memory)?;
-    let CheckedRequest { submission, warning, is_dry_run, packed, .. } = request;
-    if is_dry_run {
-        return Ok((SubmitReply { warning, ..dry_run(service, submission, memory).await? }, None));
+    let (is_plain, CheckedRequest { submission, warning, is_dry_run, packed, .. }) =
+        (request.is_plain(), request);
+    let send =
+        |submission| Submitted::Sent { call: service.send(Call::Submit(submission), arrived_at), packed };
+    if is_plain {
+        return Ok(send(submission));
     }
-    let legs = submission.wants_legs.then(|| LegsWanted::new(service, submission.broker));
-    let (results, provenance) = service.call(Call::Submit(submission)).await?.unwrap_results();
-    let reply = SubmitReply { warning, ..acknowledge(&results, &provenance, packed) };
-    let reply = match legs {
-        Some(legs) => legs.add_to(reply, memory).await?,
-        None => reply,
+    let with_more = async {
+        if is_dry_run {
+            return Ok((dry_run(service, submission, memory).await?, None));
+        }
+        let legs = submission.wants_legs.then(|| LegsWanted::new(service, submission.broker));
+        match (send(submission).answer().await?, legs) {
+            ((reply, timing), Some(legs)) => legs.add_to(reply, memory).await.map(|reply| (reply, timing)),
+            (answer, None) => Ok(answer),
+        }
     };
-    Ok((reply, provenance.timing))
+    let (reply, timing) = Box::pin(with_more).await?;
+    Ok(Submitted::Answered(Box::new((SubmitReply { warning, ..reply }, timing))))
 }
 
 /// A submission that came as one gRPC call.
-pub async fn submit_message(caller: &Caller, request: SubmitRequest) -> Result<SubmitReply, Failure> {
-    caller.ensure_time(|| opens_urgently(&request))?;
+pub async fn submit_message(caller: &Caller, request: SubmitRequest) -> Result<Submitted, Failure> {
     let request = check_message(&caller.service, caller.write_access()?, request).await?;
-    Ok(answer(&caller.service, &caller.memory, request).await?.0)
+    submit(&caller.service, &caller.memory, request, caller.arrived_at).await
 }

@@ -23,7 +23,7 @@ pub async fn answer_each(
         let deadline = request.deadline(caller.arrived_at);
         let answering = async {
             let request = request.ensure_ready(&caller.service).await?;
-            submit::answer(&caller.service, &caller.memory, request).await
+            submit::submit(&caller.service, &caller.memory, request, caller.arrived_at).await?.answer().await
         };
         caller.memory.add(size_of_val(&answering))?;
         deadline.keep(answering).await

@@ -14,7 +14,11 @@ use serde::{
     de::{self, DeserializeOwned, IgnoredAny, SeqAccess, Visitor},
 };
 
-use crate::{body, caller::Caller, error_response::ErrorResponse};
+use crate::{
+    body::{self, RequestBody},
+    caller::Caller,
+    error_response::ErrorResponse,
+};
 
 /// A body up to this size is parsed in about a millisecond, and so on the spot.
 const QUICK_BYTES_MAX: usize = 256 << 10;
@@ -34,7 +38,15 @@ pub async fn body<T: DeserializeOwned + Send + 'static>(
 ) -> Result<(Arc<Caller>, T), Failure> {
     let caller: Arc<Caller> =
         request.extensions_mut().remove().expect("every call with a body has been authenticated");
-    let bytes = match caller.read_body(request.body_mut(), MESSAGE_BYTES_MAX).await {
+    body_of(&caller, request).await.map(|body| (caller, body))
+}
+
+/// The same, for a request that has not passed the router.
+pub async fn body_of<T: DeserializeOwned + Send + 'static>(
+    caller: &Caller,
+    request: &mut Request<impl RequestBody>,
+) -> Result<T, Failure> {
+    let bytes = match body::read(request.body_mut(), MESSAGE_BYTES_MAX, &caller.memory).await {
         Ok(bytes) => bytes,
         Err(failure) => {
             body::discard(request.body_mut()).await;
@@ -45,8 +57,9 @@ pub async fn body<T: DeserializeOwned + Send + 'static>(
         return Err(Code::Malformed.because("this call takes no query parameter"));
     }
     let is_quick = bytes.len() <= QUICK_BYTES_MAX;
-    let body = if is_quick { parse(&bytes) } else { caller.quota.compute(move || parse(&bytes)).await };
-    Ok((caller, body.map_err(Failure::for_good)?))
+    let body =
+        if is_quick { parse(&bytes) } else { Box::pin(caller.quota.compute(move || parse(&bytes))).await };
+    body.map_err(Failure::for_good)
 }
 
 pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {

@@ -4,7 +4,7 @@ mod description;
 mod feed;
 mod input;
 pub mod snapshots;
-mod submit;
+pub mod submit;
 mod table;
 
 use axum::{
@@ -12,7 +12,7 @@ use axum::{
     body::Bytes,
     extract::{Request, State},
     http::{StatusCode, header::CONTENT_TYPE},
-    routing::{get, post},
+    routing::{MethodRouter, get, post},
 };
 use keelhaul_api_types as rpc;
 use keelhaul_http_server::Coalesced;
@@ -34,7 +34,8 @@ pub fn routes(service: Service) -> Router {
     let description = Description::openapi().merge_from(table::Description::openapi());
     let description = Bytes::from(description::refine(&description).to_string());
     table::routes()
-        .route("/v1/transactions", post(submit::submit))
+        // Its one method is served without the router.
+        .route("/v1/transactions", MethodRouter::new())
         .route("/v1/submissions", post(submit::submit_each))
         .route("/v1/query", post(query))
         .route("/v1/keys", post(add_key))

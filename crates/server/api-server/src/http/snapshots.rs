@@ -4,11 +4,14 @@
 //! and only after a batch that is published. So that strangers cannot crowd out brokers, all of them together get
 //! a few downloads at a time.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{Json, Router, extract::State, routing::get};
 use bytes::Bytes;
-use keelhaul_http_server::waiting_since;
 use keelhaul_protocol::{
     api::{Code, Failure},
     settlement::BatchNumber,
@@ -49,7 +52,7 @@ impl Snapshots {
         through: BatchNumber,
         read: impl FnOnce(&SharedStore, Option<Manifest>) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
-        let (store, deadline) = (self.store.clone(), Deadline::of_read(waiting_since()));
+        let (store, deadline) = (self.store.clone(), Deadline::of_read(Instant::now()));
         let Ok(Ok(permit)) = timeout(QUEUE_TIMEOUT, self.downloads.clone().acquire_owned()).await else {
             return Err(Code::Overloaded.because("too many snapshots are being downloaded"));
         };

@@ -2,7 +2,12 @@
 
 use std::fmt;
 
-use axum::{Json, extract::Request, response::IntoResponse};
+use axum::{
+    Json,
+    extract::Request,
+    response::{IntoResponse, Response},
+};
+use hyper::body::Incoming;
 use keelhaul_api_types as rpc;
 use keelhaul_protocol::api::Failure;
 use serde::{
@@ -17,9 +22,8 @@ use super::{
 };
 use crate::{
     caller::Caller,
-    error_response::ErrorResponse,
     handlers::{
-        submit::{self, CheckedRequest},
+        submit::{self, Acknowledgement, CheckedRequest, Submitted},
         submit_each::{REQUESTS_MAX, answer_each},
     },
 };
@@ -49,9 +53,7 @@ impl SubmitBody {
             dry_run: self.dry_run,
             ..Default::default()
         };
-        let mut transactions =
-            self.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker))).peekable();
-        caller.ensure_time(|| submit::is_urgent_opening(transactions.peek()))?;
+        let transactions = self.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
         submit::pack(caller.write_access()?, envelope, transactions)
     }
 }
@@ -60,13 +62,16 @@ impl SubmitBody {
 #[utoipa::path(post, path = "/v1/transactions", request_body = rpc::SubmitRequest,
     params(("Idempotency-Key" = Option<String>, Header, format = "uuid", description = "In place of `id` in the body.")),
     responses((status = OK, body = rpc::SubmitReply)))]
-pub async fn submit(mut request: Request) -> Result<impl IntoResponse, ErrorResponse> {
-    let (caller, mut body) = input::body::<SubmitBody>(&mut request).await?;
+pub async fn submit(caller: &Caller, mut request: Request<Incoming>) -> Result<Submitted, Failure> {
+    let mut body: SubmitBody = input::body_of(caller, &mut request).await?;
     body.id = submit::id_of(body.id, request.headers())?;
     drop(request);
-    let checked = body.check(&caller)?.ensure_ready(&caller.service).await?;
-    let (reply, timing) = submit::answer(&caller.service, &caller.memory, checked).await?;
-    Ok((timing.map(submit::timing_headers), Json(reply)))
+    let checked = body.check(caller)?.ensure_ready(&caller.service).await?;
+    submit::submit(&caller.service, &caller.memory, checked, caller.arrived_at).await
+}
+
+pub fn acknowledge((reply, timing): Acknowledgement) -> Response {
+    (timing.map(submit::timing_headers), Json(reply)).into_response()
 }
 
 #[derive(Deserialize)]

@@ -11,7 +11,7 @@ use std::{
 
 use axum::{Extension, Router, body::Bytes, response::Response, routing::get};
 use hyper::{Request, body::Incoming};
-use keelhaul_http_server::{Budgets, Connection, Routes, Share, Unsent, serve};
+use keelhaul_http_server::{Budgets, Connection, Owner, Routes, Unsent, serve};
 use rustls::ServerConfig;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -52,11 +52,12 @@ fn start() -> (SocketAddr, &'static Census) {
         census.peak.fetch_max(census.alive.fetch_add(1, SeqCst) + 1, SeqCst);
         Bytes::from_owner(Page(vec![0; PAGE_BYTES], census))
     };
-    let key = async |Extension(connection): Extension<Connection>| connection.identify(7, Share::Calls);
+    let key =
+        async |Extension(connection): Extension<Connection>| assert!(connection.identify(Owner::Broker(7)));
     let routes = Router::new().route("/", get(page)).route("/key", get(key));
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
-    let budgets = Budgets { stranger_connections: 16, stranger_bytes: BUDGET_BYTES, ..Budgets::default() };
+    let budgets = Budgets { anonymous_connections: 48, anonymous_bytes: BUDGET_BYTES, ..Budgets::default() };
     tokio::spawn(serve(listener, || None, routes, budgets, Default::default()));
     (address, census)
 }
@@ -126,10 +127,11 @@ async fn a_crowd_of_strangers_pushes_out_its_oldest_and_no_broker() {
 
 /// Sends an opening of 60 kB on each of 100 connections, which is six times the budget, and waits until one is closed.
 async fn assert_counted(tls: Option<Arc<ServerConfig>>, first_path: Option<&str>, opening: &[u8]) {
-    let key = async |Extension(connection): Extension<Connection>| connection.identify(7, Share::Calls);
+    let key =
+        async |Extension(connection): Extension<Connection>| assert!(connection.identify(Owner::Broker(7)));
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, routes) = (listener.local_addr().unwrap(), Router::new().route("/key", get(key)));
-    let budgets = Budgets { stranger_bytes: 1 << 20, owner_bytes: 1 << 20, ..Budgets::default() };
+    let budgets = Budgets { anonymous_bytes: 1 << 20, owner_bytes: 1 << 20, ..Budgets::default() };
     tokio::spawn(serve(listener, move || tls.clone(), routes, budgets, Default::default()));
     let mut closings = JoinSet::new();
     for _ in 0..100 {

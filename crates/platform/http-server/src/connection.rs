@@ -1,0 +1,227 @@
+//! One client's connection, as routes and the rest of the port know it.
+
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicBool, AtomicIsize, AtomicU32, AtomicUsize, Ordering::Relaxed},
+    },
+    task::Waker,
+    time::{Duration, Instant},
+};
+
+use tokio::sync::oneshot;
+
+use crate::{
+    account::{Account, BULK_BYTES, Throttle},
+    connections::Connections,
+    lock,
+    metered::Meter,
+    turns::{Class, Flow, Turns, Waiter},
+};
+
+/// Whose key a connection has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Owner {
+    /// One that can stop an abuse. It has turns that no broker can take, and is never refused room.
+    Venue,
+    /// Any other, by its broker's number.
+    Broker(u16),
+}
+
+/// An owner has turns and bandwidth for each of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Traffic {
+    /// Its submissions and reads.
+    Calls,
+    /// Its feeds, statements and pages of the log, which must not delay those.
+    History,
+}
+
+/// One client's connection. A request to a [`Router`](axum::Router) carries its own as an extension.
+#[derive(Clone)]
+pub struct Connection(pub(crate) Arc<Record>);
+
+/// Other threads than its own only look at it, dismiss it or close it.
+pub(crate) struct Record {
+    pub number: u64,
+    pub address: SocketAddr,
+    pub turns: Arc<Turns>,
+    table: Arc<Connections>,
+    owner: OnceLock<(Owner, Arc<Account>)>,
+    pub last_arrival: Mutex<Instant>,
+    /// Whether it waits to be read, or has yet to be looked at.
+    pub has_unread: AtomicBool,
+    pub request_count: AtomicU32,
+    pub open_requests: AtomicUsize,
+    pauses: AtomicUsize,
+    /// Whether it speaks HTTP/2.
+    pub is_multiplexed: AtomicBool,
+    is_dismissed: AtomicBool,
+    /// It is far below 0 once the connection is closed, and no longer counts in any account.
+    held_bytes: AtomicIsize,
+    pub meter: Meter,
+    /// Of its task.
+    pub waker: OnceLock<Waker>,
+}
+
+impl Connection {
+    pub(crate) fn new(number: u64, address: SocketAddr, turns: Arc<Turns>, table: Arc<Connections>) -> Self {
+        Self(Arc::new(Record {
+            number,
+            address,
+            turns,
+            table,
+            owner: OnceLock::new(),
+            last_arrival: Instant::now().into(),
+            has_unread: true.into(),
+            request_count: 0.into(),
+            open_requests: 0.into(),
+            pauses: 0.into(),
+            is_multiplexed: false.into(),
+            is_dismissed: false.into(),
+            held_bytes: 0.into(),
+            meter: Meter::default(),
+            waker: OnceLock::new(),
+        }))
+    }
+
+    /// Notes that a request has shown a valid key. The first owner counts, as a proxy may carry the requests of several.
+    /// It says whether the port has room for this connection. If not, the request should be refused at once.
+    #[must_use]
+    pub fn identify(&self, owner: Owner) -> bool {
+        self.owner().is_some() || self.0.table.promote(self, owner, Instant::now())
+    }
+
+    /// Since when the bytes that were read last had been seen to wait. A request's deadline counts from there.
+    pub fn last_arrival(&self) -> Instant {
+        *lock(&self.0.last_arrival)
+    }
+
+    /// Waits for a turn in which to do about so much work that no read has paid for.
+    pub async fn take_turn(&self, traffic: Traffic, cost: Duration) {
+        let ((class, flow), (task, wait)) = (self.place(traffic), oneshot::channel());
+        if !self.0.turns.ask(class, flow, cost, || Waiter::Task(task)) {
+            _ = wait.await;
+        }
+    }
+
+    /// Has nothing more read until the result is dropped. A call needs that while it leaves a stream unread, because the
+    /// library of HTTP/2 takes some thousands of small unread frames for an attack, even within the window.
+    pub fn pause_reading(&self) -> impl Send + Sync + use<> {
+        self.0.pauses.fetch_add(1, Relaxed);
+        Pause(self.clone())
+    }
+
+    /// Closes it, whatever is still to be sent on it.
+    pub fn close(&self, cause: &str) {
+        self.0.table.evict(self, cause);
+    }
+
+    /// Where it queues, once it has made a request.
+    pub(crate) fn place(&self, traffic: Traffic) -> (Class, Flow) {
+        match (self.owner(), traffic) {
+            // Each is a flow of its own, so that a freeze does not wait behind the venue's other calls either.
+            (Some(Owner::Venue), Traffic::Calls) => (Class::Venue, Flow::Connection(self.0.number)),
+            (owner, _) => (Class::Brokers, Flow::Owner(owner, traffic)),
+        }
+    }
+
+    pub(crate) fn pay_for(&self, traffic: Traffic, bytes: usize) -> Throttle {
+        if bytes < BULK_BYTES || (self.owner(), traffic) == (Some(Owner::Venue), Traffic::Calls) {
+            return Throttle::default();
+        }
+        Throttle::pay(
+            &mut lock(&self.account().buckets[traffic as usize]),
+            bytes,
+            &self.0.table.empty_buckets,
+        )
+    }
+
+    pub(crate) fn owner(&self) -> Option<Owner> {
+        self.0.owner.get().map(|&(owner, _)| owner)
+    }
+
+    fn account(&self) -> &Account {
+        self.0.owner.get().map_or(&self.0.table.anonymous, |(_, account)| account)
+    }
+
+    /// Moves what it holds to an owner's account. It must be open, and the table locked.
+    pub(crate) fn set_owner(&self, owner: Owner, account: Arc<Account>) {
+        let bytes = self.0.held_bytes.load(Relaxed);
+        self.account().held_bytes.fetch_sub(bytes, Relaxed);
+        account.held_bytes.fetch_add(bytes, Relaxed);
+        assert!(self.0.owner.set((owner, account)).is_ok(), "a connection has one owner");
+    }
+
+    /// Counts memory that the client makes this node hold, until it is released.
+    pub(crate) fn hold(&self, bytes: usize) {
+        if self.count(bytes as isize) > self.0.table.budgets.bytes_of(self.owner()) as isize {
+            self.0.table.enforce_memory_budget(self.owner());
+        }
+    }
+
+    pub(crate) fn release(&self, bytes: usize) {
+        self.count(-(bytes as isize));
+    }
+
+    /// Gives what its account then holds, or 0 if it is closed.
+    fn count(&self, change: isize) -> isize {
+        let is_open = self.0.held_bytes.fetch_add(change, Relaxed) >= 0;
+        if is_open { self.account().held_bytes.fetch_add(change, Relaxed) + change } else { 0 }
+    }
+
+    pub(crate) fn held_bytes(&self) -> usize {
+        self.0.held_bytes.load(Relaxed).max(0) as usize
+    }
+
+    /// Ends its task, and takes what it holds off its account. The table must be locked.
+    pub(crate) fn mark_closed(&self) {
+        let bytes = self.0.held_bytes.swap(isize::MIN / 2, Relaxed);
+        assert!(bytes >= 0, "only what was held is released, and a connection is closed once");
+        self.account().held_bytes.fetch_sub(bytes, Relaxed);
+        self.wake();
+    }
+
+    pub(crate) fn wake(&self) {
+        self.0.waker.get().into_iter().for_each(Waker::wake_by_ref);
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.0.held_bytes.load(Relaxed) < 0
+    }
+
+    pub(crate) fn is_paused(&self) -> bool {
+        self.0.pauses.load(Relaxed) > 0
+    }
+
+    /// Whether it is to close once it has answered what it has taken. Only HTTP/2 can say so between two calls, without
+    /// breaking one that is on its way.
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.0.table.is_stopping() || self.is_dismissed() && self.0.is_multiplexed.load(Relaxed)
+    }
+
+    pub(crate) fn is_dismissed(&self) -> bool {
+        self.0.is_dismissed.load(Relaxed)
+    }
+
+    pub(crate) fn dismiss(&self) {
+        self.0.is_dismissed.store(true, Relaxed);
+        self.wake();
+    }
+
+    /// For how long it has had no request open, and nothing to read.
+    pub(crate) fn idle_time(&self, now: Instant) -> Duration {
+        let is_in_use = self.0.open_requests.load(Relaxed) > 0 || self.0.has_unread.load(Relaxed);
+        if is_in_use { Duration::ZERO } else { now.saturating_duration_since(self.last_arrival()) }
+    }
+}
+
+struct Pause(Connection);
+
+impl Drop for Pause {
+    fn drop(&mut self) {
+        self.0.0.pauses.fetch_sub(1, Relaxed);
+        self.0.wake();
+    }
+}
