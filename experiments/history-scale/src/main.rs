@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p history-scale -- file:///tmp/store --transactions 100000000
 //!
-//! The transactions are the workload `close` with a cheap rule, really executed. Each is a request of its own, in
+//! The transactions are a workload, by default `close`, with a cheap rule, really executed. Each is a request of its own, in
 //! its broker's stream, as at the close. Run again on the same store, it only asks.
 
 use std::{
@@ -13,7 +13,7 @@ use std::{
 };
 
 use clap::Parser;
-use keelhaul_clearing::{AccountId, BrokerId, Packer, Seq, View};
+use keelhaul_clearing::{AccountId, BrokerId, Operation, Packer, Seq, View};
 use keelhaul_history::{Historian, Tables};
 use keelhaul_protocol::{
     NodeId, Report, Role, Timestamp,
@@ -24,10 +24,9 @@ use keelhaul_protocol::{
 use keelhaul_state::Serial;
 use keelhaul_store::Location;
 use keelhaul_store::{Owner, Store, VenueStore};
-use keelhaul_workload::{Params, Workload};
+use keelhaul_workload::{Name, Params, Workload};
 use rand::Rng;
 
-const ACCOUNTS: u32 = 3_000_000;
 /// What a gateway gathers in a millisecond at the close.
 const BUNDLE_TRANSACTIONS: usize = 80;
 const SAMPLES: usize = 200;
@@ -39,16 +38,20 @@ struct Args {
     /// How many transactions it should hold
     #[arg(long)]
     transactions: u64,
+    #[arg(long, default_value = "close")]
+    workload: Name,
+    #[command(flatten)]
+    params: Params,
 }
 
 fn stream_of(broker: BrokerId) -> StreamId {
     StreamId { broker, name: "desk-1".to_owned() }
 }
 
-fn execute(count: u64) -> Receiver<ExecutedBundle> {
+fn execute(params: Params, count: u64) -> Receiver<ExecutedBundle> {
     let (sender, bundles) = mpsc::sync_channel(4096);
     thread::spawn(move || {
-        let workload = Workload::new(Params { param: Some(1), ..Params::named("close", ACCOUNTS, 1) });
+        let workload = Workload::new(params);
         let mut source = workload.setup().chain(workload.traffic()).take(count as usize);
         let (mut serial, mut numbers) = (Serial::new(), BTreeMap::new());
         for bundle in 0.. {
@@ -74,6 +77,7 @@ fn execute(count: u64) -> Receiver<ExecutedBundle> {
 revocation_count: 0,
             };
             if transactions.is_empty() || sender.send(executed).is_err() {
+                println!("executing took {:.1} s", seconds_in("/proc/thread-self/stat"));
                 return;
             }
         }
@@ -119,7 +123,7 @@ impl Driver {
 
     /// Times a question, which gives a count to show with it.
     fn time(&mut self, what: &str, mut ask: impl FnMut(&mut Self) -> usize) {
-        let (mut times, mut count) = (Vec::new(), 0);
+        let (mut times, mut count, before) = (Vec::new(), 0, seconds_in("/proc/self/stat"));
         for _ in 0..SAMPLES {
             let began = Instant::now();
             count += ask(self);
@@ -128,7 +132,8 @@ impl Driver {
         times.sort();
         let [median, p99, max] = [SAMPLES / 2, SAMPLES * 99 / 100 - 1, SAMPLES - 1].map(|place| times[place]);
         println!(
-            "{what}: p50 {median:.1?}, p99 {p99:.1?}, max {max:.1?}; {} rows on average",
+            "{what}: p50 {median:.1?}, p99 {p99:.1?}, max {max:.1?}; {:.1} ms of processor time and {} rows on average",
+            (seconds_in("/proc/self/stat") - before) * 1e3 / SAMPLES as f64,
             count / SAMPLES
         );
     }
@@ -140,6 +145,11 @@ impl Driver {
             other => panic!("a statement was answered with {other:?}"),
         }
     }
+}
+
+fn seconds_in(stat: &str) -> f64 {
+    let stat = std::fs::read_to_string(stat).unwrap_or_default();
+    stat.split(' ').skip(13).take(2).flat_map(str::parse::<f64>).sum::<f64>() / 100.0
 }
 
 /// The processor time of each of this process's threads whose name begins so.
@@ -155,7 +165,8 @@ fn processor_seconds(name: &str) -> f64 {
 }
 
 fn main() -> std::io::Result<()> {
-    let Args { store, transactions } = Args::parse();
+    let Args { store, transactions, workload, params } = Args::parse();
+    let params = Params { name: workload, param: Some(1), ..params };
     let owner = Owner { venue: "scale".to_owned(), generation: 0, key: [0; 32] };
     let store = VenueStore::new(keelhaul_store::make(&store)?, owner);
     store.found()?;
@@ -170,7 +181,7 @@ fn main() -> std::io::Result<()> {
         driver.step();
     }
     if driver.historian.stored().0 < transactions {
-        let bundles = execute(transactions);
+        let bundles = execute(params.clone(), transactions);
         while driver.historian.stored().0 < transactions {
             while driver.historian.wanted().is_some()
                 && let Ok(bundle) = bundles.try_recv()
@@ -183,19 +194,20 @@ fn main() -> std::io::Result<()> {
             }
             driver.step();
         }
-        println!("stored {transactions} transactions in {:.0?}", driver.began.elapsed());
+        println!("stored {transactions} transactions in {:.1?}", driver.began.elapsed());
     }
     // Merging is over when its thread has been idle for longer than replaced runs are kept.
     let mut merging = -1.0;
     while merging < processor_seconds("history-merger") - 0.1 {
         merging = processor_seconds("history-merger");
-        let until = Instant::now() + Duration::from_secs(30);
+        let until = Instant::now() + Duration::from_secs(13);
         while Instant::now() < until {
             driver.step();
         }
     }
     let merging = processor_seconds("history-merger") * 1e6 / transactions as f64;
     println!("merging took {merging:.2} us of processor time a transaction");
+    println!("all threads took {:.1} s", seconds_in("/proc/self/stat"));
     for folder in ["transactions", "legs", "index"] {
         let objects = store.list(folder)?;
         let bytes = objects.iter().map(|object| object.size).sum::<u64>() as f64 / transactions as f64;
@@ -203,9 +215,18 @@ fn main() -> std::io::Result<()> {
     }
     println!("{} runs in the index", driver.metric("history_index_runs"));
 
-    let rng = &mut rand::rng();
+    let (rng, workload) = (&mut rand::rng(), Workload::new(params));
+    let opened = Vec::from_iter(workload.setup().filter_map(|it| match it.operation {
+        Operation::OpenAccounts { first, .. } => Some(first.0),
+        _ => None,
+    }));
     driver.time("an ordinary account's whole history", |driver| {
-        driver.lines(rng.random_range(3..=ACCOUNTS), 1, 10_000)
+        driver.lines(opened[rng.random_range(0..opened.len())], 1, 10_000)
+    });
+    let traffic = Vec::from_iter(workload.traffic().take(10_000));
+    let busy = Vec::from_iter(traffic.iter().flat_map(|it| it.named_accounts()).map(|(account, _)| account.0));
+    driver.time("100 lines of a trading account's, from anywhere", |driver| {
+        driver.lines(busy[rng.random_range(0..busy.len())], rng.random_range(1..transactions), 100)
     });
     driver.time("10,000 lines of the market maker's, from anywhere", |driver| {
         driver.lines(1, rng.random_range(1..transactions), 10_000)

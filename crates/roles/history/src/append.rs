@@ -8,7 +8,7 @@
 //! A writer that is behind takes several ranges at once. They are encoded side by side, and share their round trips to
 //! the store, so the further it is behind, the faster it goes.
 
-use std::{io, sync::Arc};
+use std::io;
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
@@ -22,6 +22,7 @@ use crate::{
         catalog::{Catalog, commit},
         fingerprint,
         lines::{Lines, UnsortedLines},
+        listings::Listings,
         references::{self, References},
         sorted::encode_table,
     },
@@ -32,7 +33,7 @@ use crate::{
 };
 
 /// How many full files, or their worth of small ones, are encoded at once. Each takes a core, and about 50 MB.
-const FULL_FILES_MAX: u64 = 4;
+const FULL_FILES_MAX: u64 = 8;
 
 /// A range, encoded but not stored.
 struct Draft {
@@ -57,11 +58,11 @@ pub(crate) struct Ends {
 
 impl Ends {
     /// The furthest that the file after `stored` goes, if it may be stored: to where the log ends its range, to the end of
-    /// the request that fills the file, or to where the tail became full, so that every rival's tail can hold it too.
+    /// the request that fills the file, or to where it is as large as every rival's tail can hold.
     pub fn of_file(&self, stored: Seq, tail: &Tail, sizes: Sizes) -> Option<Seq> {
         let ends = self.ranges.iter().copied().find(|&end| end > stored).into_iter();
         let end = ends
-            .chain(tail.filled_at(stored, sizes.tail_bytes))
+            .chain(tail.filled_at(stored, sizes.file_bytes))
             .chain(tail.request_end(Seq(stored.0 + sizes.file_transactions)))
             .min()?;
         (end <= self.limit.min(tail.end())).then_some(end)
@@ -108,12 +109,12 @@ pub(crate) fn finish(files: &ParquetFiles, catalog: &Catalog) -> io::Result<Vec<
 /// The catalog with one more run, which has no parts yet, and how many legs that has. It goes up to `end`, or to the end
 /// of the request with which it has `legs_max` legs.
 fn plan(catalog: &Catalog, tail: &Tail, mut end: Seq, legs_max: u64) -> (Catalog, u64) {
-    let (first, mut terms, mut leg_count) = (Seq(catalog.stored().0 + 1), catalog.terms.clone(), 0);
+    let (first, mut new, mut leg_count) = (Seq(catalog.stored().0 + 1), Listings::default(), 0);
     let mut date = catalog.dates().next_back().map(|(_, date)| date).unwrap_or_default();
     let mut run = Manifest { files: vec![first], ..Manifest::default() };
     for entry in tail.entries(Span { first, last: end }) {
         if let Some((asset, listed)) = entry.listed() {
-            Arc::make_mut(&mut terms).insert(asset, listed);
+            new.add(asset, listed);
             run.listed.push((asset, listed));
         }
         if std::mem::replace(&mut date, entry.date) != entry.date {
@@ -121,7 +122,7 @@ fn plan(catalog: &Catalog, tail: &Tail, mut end: Seq, legs_max: u64) -> (Catalog
         }
         run.opened.extend(Opening::of(&entry));
         let had_room = leg_count < legs_max;
-        entry.for_each_leg(|asset| terms.get(&asset).copied(), |_| leg_count += 1);
+        entry.for_each_leg(|asset| catalog.listings.terms(asset).or_else(|| new.terms(asset)), |_| leg_count += 1);
         if had_room && leg_count >= legs_max {
             end = end.min(tail.request_end(entry.seq).expect("the tail holds the entry"));
         }
@@ -155,7 +156,7 @@ fn encode(
             brokers.note_leg(&entry, &leg);
             lines.push(&entry, leg);
         };
-        entry.for_each_leg(|asset| catalog.terms.get(&asset).copied(), take);
+        entry.for_each_leg(|asset| catalog.listings.terms(asset), take);
     }
     let (transactions, mut others) = (transactions.finish(store, span, tail), vec![legs.finish(store, span)]);
     references.sort_unstable();

@@ -324,7 +324,7 @@ fn remake_legs(files: &ParquetFiles, catalog: &Catalog, span: Span) -> io::Resul
     let Some(tail) = tail else { return Ok(Finding::BadTransactions(span.first)) };
     let mut writer = legs::Writer::new();
     for entry in tail.entries(span) {
-        entry.for_each_leg(|asset| catalog.terms.get(&asset).copied(), |leg| writer.push(&entry, &leg));
+        entry.for_each_leg(|asset| catalog.listings.terms(asset), |leg| writer.push(&entry, &leg));
     }
     let (key, file) = writer.finish(&files.store, span);
     files.store.put(&key, file).map(|()| Finding::Mended)

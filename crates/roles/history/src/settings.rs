@@ -10,7 +10,10 @@ pub(crate) struct Sizes {
     pub file_transactions: u64,
     /// A row group of `transactions/` has about this many. To look up one transaction decodes them all, in about 3 ms.
     pub group_transactions: usize,
-    /// No more is taken in while this much waits to be stored.
+    /// A file also ends with the bundle that brings it to this size in memory.
+    pub file_bytes: usize,
+    /// No more is taken in while this much waits to be stored. It is twice what is encoded at once, so that the next files
+    /// come in meanwhile.
     pub tail_bytes: usize,
     /// How many runs are merged into one.
     pub fanout: usize,
@@ -29,6 +32,7 @@ impl Sizes {
             Self {
                 file_transactions: 400,
                 group_transactions: 150,
+                file_bytes: 256 << 10,
                 tail_bytes: 256 << 10,
                 fanout: 3,
                 group_rows: 64,
@@ -38,7 +42,8 @@ impl Sizes {
             Self {
                 file_transactions: 1 << 18,
                 group_transactions: 8192,
-                tail_bytes: 48 << 20,
+                file_bytes: 48 << 20,
+                tail_bytes: 192 << 20,
                 fanout: 16,
                 group_rows: 8192,
                 part_groups: 128,

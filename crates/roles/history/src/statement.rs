@@ -7,7 +7,7 @@ use keelhaul_protocol::history::{Line, STATEMENT_LINES_MAX, Statement, Statement
 use keelhaul_store::in_parallel;
 
 use crate::{
-    index::lines::{self, AccountLines, Sums},
+    index::{lines::{self, AccountLines, Sums}, listings::Listings},
     parquet_file::damaged,
     tail::Unstored,
     view::HistoryView,
@@ -63,12 +63,17 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
             && let Some(lines) = run.next_lines(to)?
             && lines.into_iter().all(|line| page.add(line))
         {}
+        if page.has_more {
+            break;
+        }
     }
 
-    let terms = view.terms();
+    let needs_tail = page.to > view.catalog.stored();
+    let unstored = if needs_tail { view.unstored_listings() } else { Listings::default() };
+    let listings = || view.catalog.listings.iter().chain([&unstored]);
     // Fees, charges, subscriptions and redemptions touch accounts that the transaction does not name.
-    let is_implied = query.account == AccountId::FEES || terms.values().any(|it| it.issuer == query.account);
-    let may_touch = |it: &Unstored| is_implied || it.is_administrative() || it.names(query.account);
+    let is_implied = query.account == AccountId::FEES || listings().any(|it| it.has_issuer(query.account));
+    let may_touch = |it: &Unstored| needs_tail && (is_implied || it.is_administrative() || it.names(query.account));
     for entry in view.unstored(may_touch) {
         if entry.seq > page.to {
             break;
@@ -84,7 +89,7 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
                 }
             }
         };
-        entry.for_each_leg(|asset| terms.get(&asset).copied(), take);
+        entry.for_each_leg(|asset| listings().find_map(|it| it.terms(asset)), take);
     }
 
     let opening = balances(&sums)?;

@@ -17,6 +17,8 @@ use crate::index::Span;
 #[derive(Debug)]
 pub(crate) struct Unstored {
     pub bundle: ExecutedBundle,
+    /// The size of the bundles that came before it.
+    offset: usize,
     /// The first question that passes over the bundle makes this, so that the others can skip it.
     digest: OnceLock<Digest>,
 }
@@ -93,8 +95,9 @@ impl Tail {
 
     /// The transaction with which what follows `stored` reached a size, if it has.
     pub fn filled_at(&self, stored: Seq, size_bytes: usize) -> Option<Seq> {
-        // Nothing is added to a tail that is full, so only its last bundle can have filled it, and only with all the others.
-        (self.size_bytes >= size_bytes && self.bundles.front()?.bundle.last() > stored).then_some(self.end)
+        let start = self.bundles.get(self.bundles.partition_point(|it| it.bundle.last() <= stored))?.offset;
+        let is_short = |it: &Arc<Unstored>| it.offset + it.bundle.size_bytes() < start + size_bytes;
+        Some(self.bundles.get(self.bundles.partition_point(is_short))?.bundle.last())
     }
 
     /// The bundle that holds a transaction, unless that is yet to come.
@@ -122,7 +125,8 @@ impl Tail {
         if (bundle.first..=bundle.last()).contains(&Seq(self.end.0 + 1)) {
             self.end = bundle.last();
             self.size_bytes += bundle.size_bytes();
-            self.bundles.push_back(Arc::new(Unstored { bundle, digest: OnceLock::new() }));
+            let offset = self.bundles.back().map_or(0, |last| last.offset + last.bundle.size_bytes());
+            self.bundles.push_back(Arc::new(Unstored { bundle, offset, digest: OnceLock::new() }));
         }
     }
 

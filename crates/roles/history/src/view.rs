@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use keelhaul_clearing::{AssetId, BrokerId, Seq, Terms};
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     RequestId,
     api::REQUEST_TRANSACTIONS_MAX,
@@ -10,10 +10,9 @@ use keelhaul_protocol::{
     log::{Recall, Reference, StreamId},
 };
 use keelhaul_store::in_parallel;
-use rustc_hash::FxHashMap;
 
 use crate::{
-    index::{Span, brokers, catalog::Catalog, references, sorted::key_of},
+    index::{Span, brokers, catalog::Catalog, listings::Listings, references, sorted::key_of},
     parquet_file::{FileReader, ParquetFiles},
     settings::Sizes,
     tables::transactions,
@@ -37,13 +36,9 @@ impl HistoryView {
         bundles.flat_map(|unstored| unstored.bundle.entries()).filter(move |entry| entry.seq > stored)
     }
 
-    /// The terms of every bond and fund, including those that were listed in the tail.
-    pub fn terms(&self) -> Arc<FxHashMap<AssetId, Terms>> {
-        let mut terms = self.catalog.terms.clone();
-        for (asset, listed) in self.unstored(Unstored::is_administrative).filter_map(|entry| entry.listed()) {
-            Arc::make_mut(&mut terms).insert(asset, listed);
-        }
-        terms
+    /// The bonds and funds that were listed in the tail.
+    pub fn unstored_listings(&self) -> Listings {
+        self.unstored(Unstored::is_administrative).filter_map(|entry| entry.listed()).collect()
     }
 
     /// The first moves of accounts in a span, in order, and the transaction up to which those are all.
@@ -53,7 +48,7 @@ impl HistoryView {
         let unstored = self
             .unstored(|it| it.bundle.last() > after && it.is_administrative())
             .filter_map(|entry| entry.moved());
-        let all = self.catalog.carriers.moves().iter().copied().chain(unstored);
+        let all = self.catalog.carriers.moves().chain(unstored);
         let mut moves = Vec::from_iter(all.filter(|moved| after < moved.seq && moved.seq <= through));
         moves.sort_unstable_by_key(|moved| moved.seq);
         let end = moves.get(PAGE_MOVES).map_or(through, |next| Seq(next.seq.0 - 1));

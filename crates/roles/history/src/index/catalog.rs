@@ -9,11 +9,10 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use keelhaul_clearing::{AssetId, Date, Seq, Terms};
+use keelhaul_clearing::{Date, Seq};
 use keelhaul_store::{Store, VenueStore, if_intact, is_spoilt};
-use rustc_hash::FxHashMap;
 
-use super::{FOLDER, MANIFESTS, Manifest, Span, brokers::Carriers};
+use super::{FOLDER, MANIFESTS, Manifest, Span, brokers::Carriers, layers::Layers, listings::Listings};
 use crate::parquet_file::{decode, encode};
 
 #[derive(Clone, Debug, Default)]
@@ -21,9 +20,9 @@ pub(crate) struct Catalog {
     /// In order, from transaction 1 on, without gaps.
     pub runs: Vec<Arc<Manifest>>,
     /// Every bond and fund that was listed in them.
-    pub terms: Arc<FxHashMap<AssetId, Terms>>,
+    pub listings: Layers<Listings>,
     /// Every account that was opened in them.
-    pub carriers: Arc<Carriers>,
+    pub carriers: Carriers,
 }
 
 impl Catalog {
@@ -76,17 +75,11 @@ impl Catalog {
             is_gapless && runs.first().is_none_or(|run| run.span.first == Seq(1)),
             "runs follow each other"
         );
-        let mut fresh = Self { runs, ..Self::default() };
-        // Assets are only ever added, so if their number has not changed, neither have they.
-        let listed = fresh.runs.iter().flat_map(|run| &run.listed);
-        let is_same = listed.clone().count() == self.terms.len();
-        fresh.terms = if is_same { self.terms.clone() } else { Arc::new(listed.copied().collect()) };
-        // The same holds for accounts.
-        let opened = fresh.runs.iter().flat_map(|run| &run.opened);
-        let is_same = opened.clone().count() == self.carriers.opening_count();
-        fresh.carriers =
-            if is_same { self.carriers.clone() } else { Arc::new(Carriers::new(opened.copied())) };
-        fresh
+        Self {
+            listings: self.listings.following(runs.iter().map(|run| &run.listed[..])),
+            carriers: self.carriers.following(runs.iter().map(|run| &run.opened[..])),
+            runs,
+        }
     }
 
     /// Deletes what this catalog's runs have replaced. Whoever reads the store must have had time to learn of them.

@@ -174,8 +174,8 @@ impl AccountLines {
         let (account, from) = (i64::from(account.0), from.0.cast_signed());
         let mut cursor = Cursor::seek::<Lines>(files, run, (account, from))?;
         let (mut earlier, mut lines) = (Vec::new(), Vec::new());
-        let group = cursor.next_group((account, i64::MAX))?.unwrap_or_default();
-        for row @ [_, seq, _, _, asset, amount, _] in rows_of(&group, account) {
+        let group = cursor.next_group_of((account, i64::MAX))?.unwrap_or_default();
+        for row @ [_, seq, _, _, asset, amount, _] in rows_of(&group) {
             if seq < from || Lines::is_preamble(&row) {
                 earlier.push((AssetId(asset as u32), amount));
             } else {
@@ -190,16 +190,14 @@ impl AccountLines {
         if let Some(lines) = self.first_lines.take() {
             return Ok(Some(lines));
         }
-        let group = self.cursor.next_group((self.account, to.0.cast_signed()))?;
+        let group = self.cursor.next_group_of((self.account, to.0.cast_signed()))?;
         let lines = |group| {
-            rows_of(&group, self.account).filter(|row| !Lines::is_preamble(row)).map(line_of).collect()
+            rows_of(&group).filter(|row| !Lines::is_preamble(row)).map(line_of).collect()
         };
         Ok(group.map(lines))
     }
 }
 
-fn rows_of(group: &Rows<WIDTH, 0>, account: i64) -> impl Iterator<Item = Row> {
-    let accounts = &group.numbers[0];
-    let rows = accounts.partition_point(|&it| it < account)..accounts.partition_point(|&it| it <= account);
-    rows.map(|row| group.numbers_at(row))
+fn rows_of(group: &Rows<WIDTH, 0>) -> impl Iterator<Item = Row> {
+    (0..group.len()).map(|row| group.numbers_at(row))
 }

@@ -9,7 +9,9 @@
 
 pub(crate) mod brokers;
 pub(crate) mod catalog;
+mod layers;
 pub(crate) mod lines;
+pub(crate) mod listings;
 pub(crate) mod merge;
 pub(crate) mod references;
 pub(crate) mod sorted;

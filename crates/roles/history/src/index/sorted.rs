@@ -167,9 +167,18 @@ impl<const WIDTH: usize> Cursor<WIDTH> {
 
     /// The next row group, unless there is none or it begins after the key `until`.
     pub fn next_group(&mut self, until: Key) -> io::Result<Option<Rows<WIDTH, 0>>> {
+        self.next_rows(until, None)
+    }
+
+    /// The same, cut down to the rows whose keys begin as that one does. Most of a group then need not be decoded.
+    pub fn next_group_of(&mut self, until: Key) -> io::Result<Option<Rows<WIDTH, 0>>> {
+        self.next_rows(until, Some(until.0))
+    }
+
+    fn next_rows(&mut self, until: Key, only: Option<i64>) -> io::Result<Option<Rows<WIDTH, 0>>> {
         let is_wanted = self.next_key()?.is_some_and(|key| key <= until);
         let Some((file, _, group)) = self.place.as_mut().filter(|_| is_wanted) else { return Ok(None) };
         *group += 1;
-        file.read_group(*group - 1).map(Some)
+        file.read_rows(*group - 1, only).map(Some)
     }
 }

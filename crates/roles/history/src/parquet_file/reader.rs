@@ -197,6 +197,15 @@ impl FileReader {
         &self,
         number: usize,
     ) -> io::Result<Rows<NUMBERS, TEXTS>> {
+        self.read_rows(number, None)
+    }
+
+    /// A row group's rows, or only those whose first column has a value. For that the table must be sorted, and have no text.
+    pub fn read_rows<const NUMBERS: usize, const TEXTS: usize>(
+        &self,
+        number: usize,
+        only: Option<i64>,
+    ) -> io::Result<Rows<NUMBERS, TEXTS>> {
         let group = &self.directory.groups[number];
         let load = || {
             let bytes = self.files.store.get_range(&self.key, group.range())?;
@@ -211,30 +220,32 @@ impl FileReader {
             _ => load(),
         };
         let bytes = bytes.inspect_err(|error| self.files.note_failure(&self.key, error))?;
-        self.decode(group, bytes).map_err(|error| damaged(&self.key, error))
+        self.decode(group, bytes, only).map_err(|error| damaged(&self.key, error))
     }
 
     fn decode<const NUMBERS: usize, const TEXTS: usize>(
         &self,
         group: &Group,
         mut bytes: Bytes,
+        only: Option<i64>,
     ) -> Result<Rows<NUMBERS, TEXTS>> {
-        let (schema, count) = (SchemaDescriptor::new(schema(self.columns)), group.rows as usize);
+        let (schema, mut skipped, mut count) = (SchemaDescriptor::new(schema(self.columns)), 0, group.rows as usize);
         let mut rows = Rows::default();
         for (place, &size) in group.column_bytes.iter().enumerate() {
             let chunk = ColumnChunkMetaData::builder(schema.column(place))
                 .set_compression(self.columns[place].kind.compression())
                 .set_total_compressed_size(size.into())
-                .set_num_values(count as i64)
+                .set_num_values(group.rows.into())
                 .build()?;
             let pages =
-                SerializedPageReader::new(Arc::new(bytes.split_to(size as usize)), &chunk, count, None)?;
+                SerializedPageReader::new(Arc::new(bytes.split_to(size as usize)), &chunk, group.rows as usize, None)?;
             let is_nullable = self.columns[place].is_nullable;
             let mut is_present = Vec::new();
             let levels = is_nullable.then_some(&mut is_present);
             match get_column_reader(schema.column(place), Box::new(pages)) {
                 ColumnReader::Int64ColumnReader(mut reader) => {
                     let mut numbers = Vec::with_capacity(count);
+                    reader.skip_records(skipped)?;
                     reader.read_records(count, levels, None, &mut numbers)?;
                     rows.numbers[place] =
                         if is_nullable { spread(numbers, &is_present, NULL) } else { numbers };
@@ -252,6 +263,14 @@ impl FileReader {
                         if is_nullable { spread(texts, &is_present, None) } else { texts };
                 }
                 _ => unreachable!("the schema has no other type"),
+            }
+            if let (0, Some(wanted)) = (place, only) {
+                skipped = rows.numbers[0].partition_point(|&it| it < wanted);
+                rows.numbers[0].retain(|&it| it == wanted);
+                count = rows.len();
+            }
+            if count == 0 {
+                break;
             }
         }
         Ok(rows)

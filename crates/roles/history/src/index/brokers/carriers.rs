@@ -6,6 +6,8 @@ use keelhaul_clearing::{AccountId, BrokerId, Operation, Seq, Status};
 use keelhaul_protocol::history::{Entry, Move};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use crate::index::layers::Layers;
+
 /// That a broker began to carry some accounts.
 ///
 /// Manifests list these without a tag, so a move is written as an opening of no accounts, followed by its other fields.
@@ -62,47 +64,80 @@ impl<'de> Deserialize<'de> for Opening {
     }
 }
 
+pub(crate) type Carriers = Layers<Openings>;
+
 #[derive(Debug, Default)]
-pub(crate) struct Carriers {
+pub(crate) struct Openings {
     /// The first account of each range, how many it has, and whom they were opened for, in order.
     opened: Vec<(AccountId, u32, BrokerId)>,
+    /// For each value of an id's high bits, how many ranges begin before it. A search of all millions would miss the
+    /// cache a dozen times.
+    starts: Vec<u32>,
+    low_bits: u32,
     /// In order of account, and then of sequence.
     moves: Vec<Move>,
 }
 
-impl Carriers {
-    pub fn new(openings: impl Iterator<Item = Opening>) -> Self {
-        let mut carriers = Self::default();
+impl FromIterator<Opening> for Openings {
+    fn from_iter<I: IntoIterator<Item = Opening>>(openings: I) -> Self {
+        let (mut opened, mut moves) = (Vec::new(), Vec::new());
         for opening in openings {
             match opening {
-                Opening::New { first, count, broker } => carriers.opened.push((first, count, broker)),
-                Opening::Moved(moved) => carriers.moves.push(moved),
+                Opening::New { first, count, broker } => opened.push((first, count, broker)),
+                Opening::Moved(moved) => moves.push(moved),
             }
         }
-        carriers.opened.sort();
-        carriers.moves.sort_by_key(|moved| moved.account);
-        carriers
+        opened.sort_unstable_by_key(|&(first, ..)| first);
+        moves.sort_by_key(|moved| moved.account);
+        let end = opened.last().map_or(0, |(first, ..)| u64::from(first.0)) + 1;
+        let low_bits = (2 * end / opened.len().max(1) as u64).next_power_of_two().ilog2();
+        let mut starts = Vec::new();
+        for (place, (first, ..)) in (0..).zip(&opened) {
+            starts.resize((u64::from(first.0) >> low_bits) as usize + 1, place);
+        }
+        Self { opened, starts, low_bits, moves }
+    }
+}
+
+impl Openings {
+    fn opened_for(&self, account: AccountId) -> Option<BrokerId> {
+        let high = (u64::from(account.0) >> self.low_bits) as usize;
+        let [start, end] = [high, high + 1].map(|it| self.starts.get(it).map_or(self.opened.len(), |&it| it as usize));
+        let begun = start + self.opened[start..end].partition_point(|range| range.0 <= account);
+        let &(first, count, broker) = self.opened[..begun].last()?;
+        (account.0 - first.0 < count).then_some(broker)
     }
 
-    pub fn opening_count(&self) -> usize {
-        self.opened.len() + self.moves.len()
+    fn moved_to(&self, account: AccountId, seq: Seq) -> Option<BrokerId> {
+        let earlier = &self.moves[..self.moves.partition_point(|moved| (moved.account, moved.seq) <= (account, seq))];
+        earlier.last().filter(|moved| moved.account == account).map(|moved| moved.to)
     }
+}
 
-    pub fn moves(&self) -> &[Move] {
-        &self.moves
+impl Carriers {
+    pub fn moves(&self) -> impl Iterator<Item = Move> {
+        self.iter().flat_map(|layer| layer.moves.iter().copied())
     }
 
     /// Who carried an account after a transaction.
     pub fn of(&self, account: AccountId, seq: Seq) -> Option<BrokerId> {
-        let earlier =
-            &self.moves[..self.moves.partition_point(|moved| (moved.account, moved.seq) <= (account, seq))];
-        if let Some(moved) = earlier.last().filter(|moved| moved.account == account) {
-            return Some(moved.to);
-        }
-        let &(first, count, broker) =
-            self.opened[..self.opened.partition_point(|range| range.0 <= account)].last()?;
-        (account.0 - first.0 < count).then_some(broker)
+        let moved = self.iter().rev().find_map(|layer| layer.moved_to(account, seq));
+        moved.or_else(|| self.iter().find_map(|layer| layer.opened_for(account)))
     }
+}
+
+#[test]
+fn every_account_has_its_broker_wherever_its_id_lies_and_whenever_it_was_opened_or_moved() {
+    let first = |place: u32| if place.is_multiple_of(2) { place * 8 } else { place.wrapping_mul(0x9e37_79b8) };
+    let open = |place| Opening::New { first: AccountId(first(place)), count: 7, broker: BrokerId(place as u16) };
+    let moved = |seq, to| Opening::Moved(Move { seq: Seq(seq), account: AccountId(1), from: BrokerId(0), to: BrokerId(to) });
+    let list = Vec::from_iter((0..900).map(open).chain([moved(5, 8)]).chain((900..1_000).map(open)).chain([moved(9, 3)]));
+    let carriers = (0..=list.len()).fold(Carriers::default(), |it, length| it.following([&list[..length]].into_iter()));
+    for place in 0..1_000 {
+        let found = [0, 6, 7].map(|step| carriers.of(AccountId(first(place) + step), Seq(1)).map(|it| u32::from(it.0)));
+        assert_eq!(found, [Some(place), Some(place), None]);
+    }
+    assert_eq!([4, 5, 8, 9].map(|seq| carriers.of(AccountId(1), Seq(seq)).unwrap().0), [0, 8, 8, 3]);
 }
 
 #[test]
