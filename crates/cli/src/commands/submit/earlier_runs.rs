@@ -8,7 +8,7 @@ use std::{os::unix::ffi::OsStrExt, path::Path};
 use anyhow::{Context, bail, ensure};
 use keelhaul_clearing::BrokerId;
 use keelhaul_client::{
-    Client, Failure,
+    Client, Code, Failure,
     rpc::{EarlierRun, FileRun, file_run_change::Change},
 };
 use keelhaul_protocol::file_runs::{
@@ -33,6 +33,8 @@ pub struct Run<'a> {
     claims_name: bool,
     /// Whether the venue lacks or has to change its record of this file, even if no line is new.
     is_record_stale: bool,
+    /// Whether no other run has sent anything on its stream.
+    is_first: bool,
 }
 
 impl<'a> Run<'a> {
@@ -82,6 +84,7 @@ impl<'a> Run<'a> {
         ensure!(survey.count == 0 || takes_all_lines(holder), only_for(holder, &file.stream));
         let mut versions = earlier.iter().filter(|run| run.stream == file.stream && run.broker == holder);
         let is_only_version = file.stream == own_name && versions.clone().all(|run| run.same_file);
+        let is_first = applied == 0 && versions.clone().all(|run| run.finished);
         let is_record_stale = versions.clone().any(|run| !run.finished)
             || (file.stream != own_name && !versions.any(|run| run.same_file));
         Ok(Self {
@@ -94,6 +97,7 @@ impl<'a> Run<'a> {
             has_new_lines: applied < survey.count,
             claims_name: args.stream.is_some() && applied == 0,
             is_record_stale,
+            is_first,
         })
     }
 
@@ -124,6 +128,16 @@ impl<'a> Run<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Ends a run whose first request was refused for what it says. None of its lines can be on its way, so it need hold up
+    /// no other file. If the venue does not hear this, it only asks for a name needlessly.
+    pub async fn withdraw_after(&self, failure: &Failure) {
+        let is_refused = matches!(failure.code, Code::Malformed | Code::Forbidden | Code::TooLarge);
+        // A request may have been split, and only a later piece refused.
+        if self.is_first && is_refused && self.client.stream_next(self.stream()).await == Ok(1) {
+            _ = self.client.record_run(Change::Finish(self.file.clone())).await;
+        }
     }
 
     /// Ends this run, and those of the file's earlier versions.
