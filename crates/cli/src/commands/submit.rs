@@ -135,7 +135,10 @@ async fn apply(
     };
     let (sent, confirmed) = (sent.await, sender.progress.position());
     sender.progress.finish_and_clear();
-    if confirmed == 0 && let Err(error) = &sent && let Some(failure) = error.downcast_ref() {
+    if confirmed == 0
+        && let Err(error) = &sent
+        && let Some(failure) = error.downcast_ref()
+    {
         run.withdraw_after(failure).await;
     }
     sent.with_context(|| {

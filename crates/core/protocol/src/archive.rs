@@ -43,8 +43,7 @@ impl Block {
     pub fn ensure_supported(&self) -> Result<(), TooOld> {
         let Command::Bundle(bundle) = &self.command else { return Ok(()) };
         // Decoding every write would be far too slow, and a search for two bytes rules out nearly all blocks.
-        let finder = memchr::memmem::Finder::new(&SET_FEATURE_LEVEL_PREFIX);
-        let may_raise = |request: &Request| matches!(request, Request::Submit { transactions, .. } if finder.find(transactions.bytes()).is_some());
+        let may_raise = |request: &Request| matches!(request, Request::Submit { transactions, .. } if transactions.contains_pair(SET_FEATURE_LEVEL_PREFIX));
         if !bundle.requests.iter().any(may_raise) {
             return Ok(());
         }

@@ -22,6 +22,11 @@ impl<T> ByBroker<T> {
         self.0.entry(broker).or_default()
     }
 
+    /// In no order.
+    pub fn into_values(self) -> impl Iterator<Item = T> {
+        self.0.into_values()
+    }
+
     /// In order of broker.
     pub fn iter(&self) -> impl Iterator<Item = (BrokerId, &T)> {
         let mut entries = Vec::from_iter(self.0.iter().map(|(&broker, value)| (broker, value)));

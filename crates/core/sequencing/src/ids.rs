@@ -9,6 +9,8 @@
 //! and each few seconds of their own time. A copy shares whole periods, and a period is dropped whole. No id is hashed, so there is no table to grow
 //! and no choice of ids makes a search slow.
 
+mod bucket;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use keelhaul_clearing::{BrokerId, Seq};
@@ -19,10 +21,10 @@ use keelhaul_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::bucket::Bucket;
 use crate::{
     by_broker::ByBroker,
     closed::Closed,
-    paged_map::PagedMap,
     spans::Spans,
     v0_4::{IdDoubts, Traded},
 };
@@ -50,19 +52,11 @@ pub(crate) type Suffix = [u32; 3];
 const _: () =
     assert!((1 << 16) % PERIOD_MS == 0, "a period lies within the 16 bits of time that a suffix has");
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Bucket {
-    /// The first transaction of the request that began the bucket.
-    pub base: Seq,
-    /// For each id, how far after `base` its request's first transaction is.
-    pub offsets: PagedMap<Suffix, u32>,
-}
-
 /// The buckets are not serialized with the rest, since a checkpoint holds them in pages.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ids {
     #[serde(skip)]
-    periods: BTreeMap<u64, Arc<ByBroker<Arc<Bucket>>>>,
+    periods: BTreeMap<u64, Arc<ByBroker<Bucket>>>,
     #[serde(skip)]
     unfreed: Unfreed,
     /// How many ids each broker has in the buckets, and all of them together.
@@ -116,7 +110,7 @@ impl Ids {
     pub fn precedent(&self, broker: BrokerId, id: RequestId) -> Option<Precedent> {
         let ((period, _), suffix) = locate(broker, id);
         if let Some(bucket) = self.periods.get(&period).and_then(|buckets| buckets.get(broker))
-            && let Some(offset) = bucket.offsets.get(suffix)
+            && let Some(offset) = bucket.get(suffix)
         {
             return Some(Precedent::Id { first: Seq(bucket.base.0 + u64::from(offset)) });
         }
@@ -170,7 +164,7 @@ impl Ids {
         let bucket = self.bucket(key, first);
         // Only a clock that stands still for hours lets a bucket see so many transactions.
         let offset = u32::try_from(first.0 - bucket.base.0).map_err(|_| Disposition::TooManyIds)?;
-        bucket.offsets.insert(suffix, offset);
+        bucket.insert(suffix, offset);
         *self.held.or_default(broker) += 1;
         self.total += 1;
         Ok(())
@@ -184,8 +178,8 @@ impl Ids {
 
     /// If the bucket is new, it gets this base.
     pub fn bucket(&mut self, (period, broker): BucketKey, base: Seq) -> &mut Bucket {
-        let bucket = Arc::make_mut(Arc::make_mut(self.periods.entry(period).or_default()).or_default(broker));
-        if bucket.offsets.is_empty() {
+        let bucket = Arc::make_mut(self.periods.entry(period).or_default()).or_default(broker);
+        if bucket.len() == 0 {
             bucket.base = base;
         }
         bucket
@@ -194,7 +188,7 @@ impl Ids {
     /// Takes all the buckets out, in order.
     pub fn take_buckets(&mut self) -> impl Iterator<Item = (BucketKey, Bucket)> + use<> {
         std::mem::take(&mut self.periods).into_iter().flat_map(|(period, buckets)| {
-            Vec::from_iter(buckets.iter().map(|(broker, bucket)| ((period, broker), Bucket::clone(bucket))))
+            Vec::from_iter(buckets.iter().map(|(broker, bucket)| ((period, broker), bucket.clone())))
         })
     }
 
@@ -210,10 +204,10 @@ impl Ids {
             }
             for (broker, bucket) in buckets.iter() {
                 self.closed.add(broker, first..=last, formats);
-                *self.held.or_default(broker) -= bucket.offsets.len();
-                self.total -= bucket.offsets.len();
-                self.unfreed.0.push(bucket.clone());
+                *self.held.or_default(broker) -= bucket.len();
+                self.total -= bucket.len();
             }
+            self.unfreed.0.extend(Arc::into_inner(buckets).into_iter().flat_map(ByBroker::into_values));
         }
         self.unfreed.free_some();
         assert_eq!(self.total == 0, self.periods.is_empty(), "every id is counted");
@@ -222,7 +216,7 @@ impl Ids {
 
 /// Buckets that are forgotten. To free a whole period's at once would stall the thread. They are no part of the state.
 #[derive(Debug, Default)]
-struct Unfreed(Vec<Arc<Bucket>>);
+struct Unfreed(Vec<Bucket>);
 
 impl Unfreed {
     /// More than a bundle can add.
@@ -235,7 +229,7 @@ impl Unfreed {
         // However many small buckets a bundle makes, they cannot pile up.
         let wanted = Self::IDS_FREED.max(self.0.len() / 32 * Self::BUCKET_WEIGHT);
         while let Some(bucket) = self.0.pop_if(|_| freed < wanted) {
-            freed += Self::BUCKET_WEIGHT + bucket.offsets.len();
+            freed += Self::BUCKET_WEIGHT + bucket.len();
         }
     }
 }

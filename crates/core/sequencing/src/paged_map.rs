@@ -41,19 +41,15 @@ impl<K: Copy + Ord, V: Copy> PagedMap<K, V> {
         if self.pages.is_empty() {
             self.pages.push((key, Arc::default()));
         }
-        let (number, last) = (self.page_of(key), self.pages.len() - 1);
+        let number = self.page_of(key);
         let (start, page) = &mut self.pages[number];
         *start = key.min(*start);
         let page = Arc::make_mut(page);
         match search(page, key) {
             Ok(place) => page[place].1 = value,
-            Err(place) if page.len() == PAGE_ENTRIES_MAX => {
-                // Keys that come nearly in order leave nearly full pages behind them, with room for stragglers.
-                let in_order = PAGE_ENTRIES_MAX - PAGE_GROWTH_ENTRIES / 2;
-                let kept = if number == last && place > in_order { in_order } else { PAGE_ENTRIES_MAX / 2 };
-                let mut upper = Vec::with_capacity(if kept == in_order { PAGE_ENTRIES_MAX } else { 0 });
-                upper.extend(page.drain(kept..));
-                page.shrink_to(kept + PAGE_GROWTH_ENTRIES);
+            Err(_) if page.len() == PAGE_ENTRIES_MAX => {
+                let upper = page.split_off(PAGE_ENTRIES_MAX / 2);
+                page.shrink_to_fit();
                 self.pages.insert(number + 1, (upper[0].0, Arc::new(upper)));
                 self.insert(key, value);
             }
@@ -65,6 +61,18 @@ impl<K: Copy + Ord, V: Copy> PagedMap<K, V> {
                 self.len += 1;
             }
         }
+    }
+
+    /// Adds a few entries that are in order, and follow all that it has.
+    pub fn append(&mut self, entries: &[(K, V)]) {
+        let Some(&(first, _)) = entries.first() else { return };
+        // Some room is left for stragglers.
+        if self.pages.last().is_none_or(|(_, page)| page.len() + 2 * entries.len() > PAGE_ENTRIES_MAX) {
+            self.pages.push((first, Arc::new(Vec::with_capacity(PAGE_ENTRIES_MAX.min(2 * self.len)))));
+        }
+        let (_, page) = self.pages.last_mut().expect("there is a page");
+        Arc::make_mut(page).extend_from_slice(entries);
+        self.len += entries.len();
     }
 
     pub fn remove(&mut self, key: K) {

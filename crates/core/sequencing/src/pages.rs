@@ -57,8 +57,8 @@ impl Registry {
         let forgotten = in_pages(std::mem::take(&mut self.file_runs.forgotten.0).into_entries());
         let lost = in_pages(std::mem::take(&mut self.file_runs.lost).into_iter());
         let streams = in_pages(std::mem::take(&mut self.streams.kept).into_entries());
-        let ids = self.ids.take_buckets().flat_map(|(key, Bucket { base, offsets })| {
-            in_pages(offsets.into_entries()).map(move |offsets| Page::Ids(key, base, offsets))
+        let ids = self.ids.take_buckets().flat_map(|(key, bucket @ Bucket { base, .. })| {
+            in_pages(bucket.into_entries()).map(move |offsets| Page::Ids(key, base, offsets))
         });
         let orphans = in_pages(std::mem::take(&mut self.streams.orphans.words).into_entries());
         let opened = in_pages(std::mem::take(&mut self.streams.opened).into_entries());
@@ -107,7 +107,7 @@ impl Registry {
             }
             Page::Ids(key, base, offsets) => {
                 let bucket = self.ids.bucket(key, base);
-                offsets.into_iter().for_each(|(suffix, offset)| bucket.offsets.insert(suffix, offset));
+                offsets.into_iter().for_each(|(suffix, offset)| bucket.insert(suffix, offset));
             }
             Page::Orphans(words) => {
                 words.into_iter().for_each(|(place, word)| self.streams.orphans.words.insert(place, word))

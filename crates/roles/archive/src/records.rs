@@ -73,7 +73,7 @@ pub(crate) fn parse_name(name: &str) -> Option<(&str, LogIndex)> {
 
 /// Appends a value's encoding to a buffer.
 pub(crate) fn encode(buffer: &mut Vec<u8>, value: &impl Serialize) {
-    *buffer = postcard::to_extend(value, std::mem::take(buffer)).expect("encoding into memory cannot fail");
+    keelhaul_clearing::Packer::encode_onto(buffer, value);
 }
 
 type Tag = [u8; 4];

@@ -122,7 +122,10 @@ fn plan(catalog: &Catalog, tail: &Tail, mut end: Seq, legs_max: u64) -> (Catalog
         }
         run.opened.extend(Opening::of(&entry));
         let had_room = leg_count < legs_max;
-        entry.for_each_leg(|asset| catalog.listings.terms(asset).or_else(|| new.terms(asset)), |_| leg_count += 1);
+        entry.for_each_leg(
+            |asset| catalog.listings.terms(asset).or_else(|| new.terms(asset)),
+            |_| leg_count += 1,
+        );
         if had_room && leg_count >= legs_max {
             end = end.min(tail.request_end(entry.seq).expect("the tail holds the entry"));
         }

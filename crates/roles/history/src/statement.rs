@@ -7,7 +7,10 @@ use keelhaul_protocol::history::{Line, STATEMENT_LINES_MAX, Statement, Statement
 use keelhaul_store::in_parallel;
 
 use crate::{
-    index::{lines::{self, AccountLines, Sums}, listings::Listings},
+    index::{
+        lines::{self, AccountLines, Sums},
+        listings::Listings,
+    },
     parquet_file::damaged,
     tail::Unstored,
     view::HistoryView,
@@ -73,7 +76,8 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
     let listings = || view.catalog.listings.iter().chain([&unstored]);
     // Fees, charges, subscriptions and redemptions touch accounts that the transaction does not name.
     let is_implied = query.account == AccountId::FEES || listings().any(|it| it.has_issuer(query.account));
-    let may_touch = |it: &Unstored| needs_tail && (is_implied || it.is_administrative() || it.names(query.account));
+    let may_touch =
+        |it: &Unstored| needs_tail && (is_implied || it.is_administrative() || it.names(query.account));
     for entry in view.unstored(may_touch) {
         if entry.seq > page.to {
             break;

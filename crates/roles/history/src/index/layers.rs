@@ -27,7 +27,9 @@ impl<T> Layers<T> {
     {
         let (total, mut layers) = (list.clone().map(<[Item]>::len).sum::<usize>(), self.layers.clone());
         let mut covered: usize = layers.iter().map(|&(count, _)| count).sum();
-        while let Some((count, _)) = layers.pop_if(|(count, _)| covered > total || *count < GROWTH * (total - covered)) {
+        while let Some((count, _)) =
+            layers.pop_if(|(count, _)| covered > total || *count < GROWTH * (total - covered))
+        {
             covered -= count;
         }
         if covered < total {

@@ -191,9 +191,7 @@ impl AccountLines {
             return Ok(Some(lines));
         }
         let group = self.cursor.next_group_of((self.account, to.0.cast_signed()))?;
-        let lines = |group| {
-            rows_of(&group).filter(|row| !Lines::is_preamble(row)).map(line_of).collect()
-        };
+        let lines = |group| rows_of(&group).filter(|row| !Lines::is_preamble(row)).map(line_of).collect();
         Ok(group.map(lines))
     }
 }

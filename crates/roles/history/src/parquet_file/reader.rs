@@ -229,7 +229,8 @@ impl FileReader {
         mut bytes: Bytes,
         only: Option<i64>,
     ) -> Result<Rows<NUMBERS, TEXTS>> {
-        let (schema, mut skipped, mut count) = (SchemaDescriptor::new(schema(self.columns)), 0, group.rows as usize);
+        let (schema, mut skipped, mut count) =
+            (SchemaDescriptor::new(schema(self.columns)), 0, group.rows as usize);
         let mut rows = Rows::default();
         for (place, &size) in group.column_bytes.iter().enumerate() {
             let chunk = ColumnChunkMetaData::builder(schema.column(place))
@@ -237,8 +238,12 @@ impl FileReader {
                 .set_total_compressed_size(size.into())
                 .set_num_values(group.rows.into())
                 .build()?;
-            let pages =
-                SerializedPageReader::new(Arc::new(bytes.split_to(size as usize)), &chunk, group.rows as usize, None)?;
+            let pages = SerializedPageReader::new(
+                Arc::new(bytes.split_to(size as usize)),
+                &chunk,
+                group.rows as usize,
+                None,
+            )?;
             let is_nullable = self.columns[place].is_nullable;
             let mut is_present = Vec::new();
             let levels = is_nullable.then_some(&mut is_present);

@@ -102,14 +102,16 @@ impl FromIterator<Opening> for Openings {
 impl Openings {
     fn opened_for(&self, account: AccountId) -> Option<BrokerId> {
         let high = (u64::from(account.0) >> self.low_bits) as usize;
-        let [start, end] = [high, high + 1].map(|it| self.starts.get(it).map_or(self.opened.len(), |&it| it as usize));
+        let [start, end] =
+            [high, high + 1].map(|it| self.starts.get(it).map_or(self.opened.len(), |&it| it as usize));
         let begun = start + self.opened[start..end].partition_point(|range| range.0 <= account);
         let &(first, count, broker) = self.opened[..begun].last()?;
         (account.0 - first.0 < count).then_some(broker)
     }
 
     fn moved_to(&self, account: AccountId, seq: Seq) -> Option<BrokerId> {
-        let earlier = &self.moves[..self.moves.partition_point(|moved| (moved.account, moved.seq) <= (account, seq))];
+        let earlier =
+            &self.moves[..self.moves.partition_point(|moved| (moved.account, moved.seq) <= (account, seq))];
         earlier.last().filter(|moved| moved.account == account).map(|moved| moved.to)
     }
 }
@@ -128,13 +130,21 @@ impl Carriers {
 
 #[test]
 fn every_account_has_its_broker_wherever_its_id_lies_and_whenever_it_was_opened_or_moved() {
-    let first = |place: u32| if place.is_multiple_of(2) { place * 8 } else { place.wrapping_mul(0x9e37_79b8) };
-    let open = |place| Opening::New { first: AccountId(first(place)), count: 7, broker: BrokerId(place as u16) };
-    let moved = |seq, to| Opening::Moved(Move { seq: Seq(seq), account: AccountId(1), from: BrokerId(0), to: BrokerId(to) });
-    let list = Vec::from_iter((0..900).map(open).chain([moved(5, 8)]).chain((900..1_000).map(open)).chain([moved(9, 3)]));
-    let carriers = (0..=list.len()).fold(Carriers::default(), |it, length| it.following([&list[..length]].into_iter()));
+    let first =
+        |place: u32| if place.is_multiple_of(2) { place * 8 } else { place.wrapping_mul(0x9e37_79b8) };
+    let open =
+        |place| Opening::New { first: AccountId(first(place)), count: 7, broker: BrokerId(place as u16) };
+    let moved = |seq, to| {
+        Opening::Moved(Move { seq: Seq(seq), account: AccountId(1), from: BrokerId(0), to: BrokerId(to) })
+    };
+    let list = Vec::from_iter(
+        (0..900).map(open).chain([moved(5, 8)]).chain((900..1_000).map(open)).chain([moved(9, 3)]),
+    );
+    let carriers =
+        (0..=list.len()).fold(Carriers::default(), |it, length| it.following([&list[..length]].into_iter()));
     for place in 0..1_000 {
-        let found = [0, 6, 7].map(|step| carriers.of(AccountId(first(place) + step), Seq(1)).map(|it| u32::from(it.0)));
+        let found = [0, 6, 7]
+            .map(|step| carriers.of(AccountId(first(place) + step), Seq(1)).map(|it| u32::from(it.0)));
         assert_eq!(found, [Some(place), Some(place), None]);
     }
     assert_eq!([4, 5, 8, 9].map(|seq| carriers.of(AccountId(1), Seq(seq)).unwrap().0), [0, 8, 8, 3]);
