@@ -30,11 +30,13 @@ fn start(arguments: &[&str], input: &[u8]) -> Child {
     // Some supervisors leave this signal ignored, and the kernel then keeps no child's exit status.
     let mut command = Command::new("env");
     command.args(["--ignore-signal=CHLD", env!("CARGO_BIN_EXE_keelhaul")]);
+    let mut length = Vec::new();
     if arguments == ["compile-rule"] {
+        length.extend((input.len() as u32).to_le_bytes());
         command.envs(keelhaul_rule_engine::COMPILER_ENVIRONMENT);
     }
     let mut child = command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    child.stdin.as_mut().unwrap().write_all(input).unwrap();
+    child.stdin.as_mut().unwrap().write_all(&[&length, input].concat()).unwrap();
     child
 }
 

@@ -12,7 +12,7 @@ use tracing::warn;
 
 use crate::{
     cache::{self, Rule},
-    isolation,
+    isolation::Compiler,
     native::Code,
     program::{Program, Signature},
     step::{Kind, Step},
@@ -97,6 +97,7 @@ impl Queue {
 }
 
 fn serve() {
+    let mut compiler = Compiler::default();
     loop {
         let mut queue = queue();
         if let Some(module) = queue.installed.pop() {
@@ -108,7 +109,7 @@ fn serve() {
             drop(queue);
             // Nobody holds one that was evicted meanwhile.
             if Arc::strong_count(&rule) > 1 {
-                rule.code.get_or_init(|| compile(&rule));
+                rule.code.get_or_init(|| compile(&rule, &mut compiler));
             }
         } else {
             queue.threads -= 1;
@@ -118,13 +119,13 @@ fn serve() {
 }
 
 #[expect(unsafe_code, reason = "native code comes from another process")]
-fn compile(rule: &Rule) -> Option<Code> {
+fn compile(rule: &Rule, compiler: &mut Compiler) -> Option<Code> {
     let Rule { module, program, .. } = rule;
     let images = program.memory_bytes() + program.table_elements * size_of::<usize>();
     let bytes_max = CODE_BYTES_MIN + images + CODE_GROWTH_MAX * program.size_bytes();
     let mut delay = RETRY_DELAY_MIN;
     let compiled = loop {
-        match isolation::compile(module, bytes_max) {
+        match compiler.compile(module, bytes_max, rule.interpreted.load(Relaxed) > 0) {
             Ok(compiled) => break compiled,
             Err(error) => {
                 warn!(%error, ?delay, "cannot run the compiler, so new rules are interpreted until it can")

@@ -115,3 +115,30 @@ fn is_paid(code: &FunctionBody<'_>, body: &Body, prepaid: u64) -> wasmparser::Re
     // A function that never returns is entered no more often than there are frames.
     Ok(work <= cost.saturating_mul(UNIT_MOVES))
 }
+
+#[test]
+fn work_is_unpaid_if_any_way_round_a_loop_or_through_a_function_skips_it() {
+    let work = format!("(global.set 0 (local.get 1) {})", "(i64.popcnt)".repeat(300));
+    let is_paid = |fields: &str, body: &str| {
+        let check = r#"func $check (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (local $c i32)"#;
+        let text = format!("(module (global (mut i64) (i64.const 0)) {fields} ({check} {body} (i64.const 0)))");
+        let wasm = wat::parse_str(text.replace("WORK", &work).replace("COND", "(local.get $c)")).unwrap();
+        let program = crate::lower::module(&wasm);
+        is_all_paid(&meter::rewrite(&wasm, &program, true).unwrap(), &program).unwrap()
+    };
+    for (body, expected) in [
+        ("(if COND (then WORK))", true),
+        ("(loop WORK (br_if 0 COND))", true),
+        ("(loop (if COND (then WORK) (else WORK)) (br_if 0 COND))", true),
+        ("(loop (if COND (then WORK)) (br_if 0 COND))", false),
+        ("(loop (if COND (then) (else WORK)) (br_if 0 COND))", false),
+        ("(loop (br_if 0 COND) WORK (br_if 0 COND))", false),
+        ("(loop (block (block (br_table 0 1 COND)) WORK) (br_if 0 COND))", false),
+        ("(loop (loop (br_if 1 COND) WORK (br_if 0 COND)))", false),
+    ] {
+        assert_eq!(is_paid("", body), expected, "{body}");
+    }
+    assert!(is_paid("(func (param i64 i64) WORK)", ""));
+    assert!(!is_paid("(func (param i64 i64) (local $c i32) (br_if 0 COND) WORK)", ""));
+    assert!(!is_paid("(table funcref (elem $check))", "(if COND (then WORK))"));
+}
