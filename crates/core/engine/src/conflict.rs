@@ -16,7 +16,9 @@ pub enum Conflict {
     Balance(Key),
     /// The question whether this balance `holds` this amount now has the other answer.
     Predicate(Key, i64),
-    /// A price, the date or some other record has changed.
+    /// The price of another asset than the rule's own has changed.
+    OtherPrice,
+    /// Its own price, the date or some other record has changed.
     Record,
 }
 
@@ -25,7 +27,7 @@ impl Conflict {
     pub fn stale_balance(self) -> Option<Key> {
         match self {
             Self::Balance(key) | Self::Predicate(key, _) => Some(key),
-            Self::Arguments | Self::Record => None,
+            Self::Arguments | Self::OtherPrice | Self::Record => None,
         }
     }
 }
@@ -55,6 +57,7 @@ pub fn find_conflict(
     Some(match question {
         HostCall::Balance { account, asset } => Conflict::Balance(key(account, asset)),
         HostCall::Holds { account, asset, amount } => Conflict::Predicate(key(account, asset), amount),
+        HostCall::Price { asset } if asset != arguments.asset => Conflict::OtherPrice,
         _ => Conflict::Record,
     })
 }

@@ -7,7 +7,7 @@ use std::{
 
 use keelhaul_clearing::{RuleId, Seq, View};
 use keelhaul_protocol::speculation::{PackedTraces, Trace};
-use keelhaul_rules::Arguments;
+use keelhaul_rules::{Arguments, ModuleHash};
 use keelhaul_state::prefetch;
 
 use crate::{
@@ -27,7 +27,13 @@ pub(crate) struct ChunkTraces {
 impl ChunkTraces {
     /// Decodes them, unless another thread has.
     pub fn decoded(&self) -> &[Trace] {
-        self.decoded.get_or_init(|| self.packed.iter().collect())
+        self.decoded.get_or_init(|| {
+            let mut traces = Vec::with_capacity(
+                self.packed.encodings().filter(|it| it.len() > size_of::<ModuleHash>()).count(),
+            );
+            traces.extend(self.packed.iter());
+            traces
+        })
     }
 }
 

@@ -46,15 +46,19 @@ impl PackedTraces {
         self.last
     }
 
+    /// Each trace's bytes.
+    pub fn encodings(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || {
+            let length = rest.try_get_u16_le().ok()?;
+            rest.split_off(..usize::from(length))
+        })
+    }
+
     /// Decodes them. An executor runs code that nobody trusts, so what it sends may be anything. A trace that cannot
     /// be read is as good as none: the resolver runs that rule itself.
     pub fn iter(&self) -> impl Iterator<Item = Trace> {
-        let mut rest = &self.bytes[..];
-        let encodings = std::iter::from_fn(move || {
-            let length = rest.try_get_u16_le().ok()?;
-            rest.split_off(..usize::from(length))
-        });
-        let traces = encodings.filter_map(|encoding| postcard::from_bytes::<Trace>(encoding).ok());
+        let traces = self.encodings().filter_map(|encoding| postcard::from_bytes::<Trace>(encoding).ok());
         traces.filter(|trace| trace.cost <= trace.arguments.cost_max.into())
     }
 }

@@ -78,10 +78,16 @@ pub(crate) struct Compiler(Option<Process>);
 
 impl Compiler {
     /// A module's native code, or why it has none of at most `bytes_max`. An outer error is the machine's, and may pass.
-    pub fn compile(&mut self, module: &Module, bytes_max: usize, is_urgent: bool) -> io::Result<Result<Vec<u8>, String>> {
+    pub fn compile(
+        &mut self,
+        module: &Module,
+        bytes_max: usize,
+        is_urgent: bool,
+    ) -> io::Result<Result<Vec<u8>, String>> {
         const TOO_LARGE: &str = "its native code is too large";
         let Some(argument) = COMMAND.get() else {
-            let if_small = |code: Vec<u8>| if code.len() > bytes_max { Err(TOO_LARGE.into()) } else { Ok(code) };
+            let if_small =
+                |code: Vec<u8>| if code.len() > bytes_max { Err(TOO_LARGE.into()) } else { Ok(code) };
             return Ok(compile_here(module.wasm()).and_then(if_small));
         };
         let used = self.0.take().filter(|process| process.is_urgent == is_urgent);
@@ -93,7 +99,9 @@ impl Compiler {
                 Ok(Ok(code))
             }
             Err(error) if error.kind() == io::ErrorKind::FileTooLarge => Ok(Err(TOO_LARGE.into())),
-            Err(_) if is_fresh => Ok(Err("the compiler passed its limits of memory and time, or failed".into())),
+            Err(_) if is_fresh => {
+                Ok(Err("the compiler passed its limits of memory and time, or failed".into()))
+            }
             // Earlier modules may have used up its limits.
             Err(_) => self.compile(module, bytes_max, is_urgent),
         }

@@ -120,8 +120,10 @@ fn is_paid(code: &FunctionBody<'_>, body: &Body, prepaid: u64) -> wasmparser::Re
 fn work_is_unpaid_if_any_way_round_a_loop_or_through_a_function_skips_it() {
     let work = format!("(global.set 0 (local.get 1) {})", "(i64.popcnt)".repeat(300));
     let is_paid = |fields: &str, body: &str| {
-        let check = r#"func $check (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (local $c i32)"#;
-        let text = format!("(module (global (mut i64) (i64.const 0)) {fields} ({check} {body} (i64.const 0)))");
+        let check =
+            r#"func $check (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (local $c i32)"#;
+        let text =
+            format!("(module (global (mut i64) (i64.const 0)) {fields} ({check} {body} (i64.const 0)))");
         let wasm = wat::parse_str(text.replace("WORK", &work).replace("COND", "(local.get $c)")).unwrap();
         let program = crate::lower::module(&wasm);
         is_all_paid(&meter::rewrite(&wasm, &program, true).unwrap(), &program).unwrap()

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 /// Each access pattern costs every call a read, so only the latest few are kept.
 const PATTERNS_PER_RULE_MAX: usize = 6;
-const RULES_MAX: usize = 4096;
+const RULES_MAX: usize = 16_384;
 
 /// `None` stands for what the movement itself names.
 type Pattern = (Option<AccountId>, Option<AssetId>);
@@ -30,16 +30,22 @@ impl AccessPatterns {
         }
         let named = movement.accounts().any(|named| named == account);
         let pattern = ((!named).then_some(account), (asset != movement.asset()).then_some(asset));
+        if pattern == (None, None) {
+            return;
+        }
         let access_patterns = self.by_rule.entry(rule).or_default();
-        if pattern != (None, None) && !access_patterns.contains(&pattern) {
+        if !access_patterns.contains(&pattern) {
             access_patterns.push_front(pattern);
             access_patterns.truncate(PATTERNS_PER_RULE_MAX);
         }
     }
 
     /// Calls `want` with every key that `movement` is likely to read.
-    pub fn predict(&self, rule: RuleId, movement: &Movement, mut want: impl FnMut(Key)) {
-        let learnt = self.by_rule.get(&rule).into_iter().flatten();
+    pub fn predict(&self, rule: impl FnOnce() -> RuleId, movement: &Movement, mut want: impl FnMut(Key)) {
+        if self.by_rule.is_empty() {
+            return movement.accounts().for_each(|account| want((account, movement.asset())));
+        }
+        let learnt = self.by_rule.get(&rule()).into_iter().flatten();
         for &(account, asset) in learnt.chain(&[(None, None)]) {
             let asset = asset.unwrap_or(movement.asset());
             match account {

@@ -132,7 +132,7 @@ impl ChunkRun {
         run.predictions.iter().for_each(|&(_, key, cell)| run.known.insert(key, cell));
         run.known.rows.extend(rows.iter().map(|row| (row.key, row.value)));
         let mut predict = |movement: &Movement| {
-            let rule = held.catalog().asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
+            let rule = || held.catalog().asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
             context.access_patterns.predict(rule, movement, |key| {
                 if !run.known.has(key) {
                     run.wanted.insert(key);

@@ -6,7 +6,7 @@
 use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
 use keelhaul_engine::STEP_MAX;
 use keelhaul_protocol::Time;
-use keelhaul_state::State;
+use keelhaul_state::{PREFETCH_BATCH, State};
 
 use super::{
     Dispatcher, PATIENCE,
@@ -113,7 +113,12 @@ impl Dispatcher {
             }
             let is_covered =
                 seq <= self.released || covered.as_ref().is_some_and(|range| range.contains(&seq));
-            let transaction = Upcoming { pipeline, uncommitted: &self.sender.uncommitted }.get(seq);
+            let upcoming = Upcoming { pipeline, uncommitted: &self.sender.uncommitted };
+            if budget.is_multiple_of(PREFETCH_BATCH) {
+                let next = (seq.0..=end.0).take(PREFETCH_BATCH).map(|it| upcoming.get(Seq(it)));
+                validator.cost_estimator.prefetch(next, &pipeline.state);
+            }
+            let transaction = upcoming.get(seq);
             // An executor keeps the first module that it gets for an id, so it is told only of one that is certain.
             if matches!(transaction.operation, Operation::InstallRule { .. }) {
                 if seq > pipeline.sequenced() {

@@ -8,6 +8,7 @@
 //! sends it. The `executor_pool` says to whom. The `speculation_policy` says when to predict reads, and when to speculate
 //! on a sample only.
 
+mod catalog_changes;
 mod chunk_builder;
 mod counters;
 mod cross_check;

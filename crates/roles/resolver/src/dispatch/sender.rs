@@ -9,7 +9,8 @@ use keelhaul_protocol::{
 };
 
 use super::{
-    chunk_builder::{self, CatalogChanges, ReadPredictor},
+    catalog_changes::CatalogChanges,
+    chunk_builder::{self, ReadPredictor},
     counters::Counters,
     executor_pool::{ExecutorPool, Seen, Urgency},
     flights::Flight,
@@ -122,10 +123,10 @@ impl Sender {
             }
         }
         let fill = |Unsent { seen, seqs, doubted, chunk, .. }: &mut Unsent| {
-            chunk.transactions = self.catalog_changes.interleave(seqs, *seen, upcoming);
+            let keys = chunk_builder::expected_keys(seqs, upcoming, &self.rows, &validator.access_patterns);
+            let assets = (!validator.asks_other_prices).then(|| keys.iter().map(|&(_, asset)| asset));
+            chunk.transactions = self.catalog_changes.interleave(seqs, *seen, assets, upcoming);
             if self.read_predictor.is_none() && self.settings.reads == Reads::Inlined {
-                let keys =
-                    chunk_builder::expected_keys(seqs, upcoming, &self.rows, &validator.access_patterns);
                 let cells = read_cells(&pipeline.state, &keys);
                 chunk.predictions = cells.map(|(key, cell)| (pipeline.executed(), key, cell)).collect();
                 doubted.extend(keys.iter().filter(|&&key| validator.doubts.contains(key)));

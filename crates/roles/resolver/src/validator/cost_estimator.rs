@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use keelhaul_clearing::{AssetId, Movement, RowKey, RuleId, Seq, Transaction, View};
 use keelhaul_engine::RuleCall;
-use keelhaul_state::State;
+use keelhaul_state::{State, prefetch};
 use rustc_hash::FxHashMap;
 
 /// For a rule that has never run: expensive enough to be sent away in small chunks.
@@ -15,11 +15,11 @@ const FIRST_GUESS: u64 = 2_000_000;
 /// by the peak alone would let one expensive call shrink every chunk to a few transactions.
 const PEAK_RATIO_MAX: u32 = 8;
 
-/// A prime, so that no stride of ids fills only a few.
-const ASSET_TABLES: usize = 31;
+/// So many assets' histories are kept, as a power of two. One that loses its place goes by its rule's until it is called again.
+const ASSET_BITS: u32 = 16;
 
-/// What the calls of one kind have cost.
-#[derive(Clone, Copy)]
+/// What the calls of one kind have cost. A peak of 0 means that there was none.
+#[derive(Clone, Copy, Default)]
 struct History {
     mean: u32,
     peak: u32,
@@ -27,29 +27,40 @@ struct History {
 
 /// A history for each value of a rule's `op` argument.
 #[derive(Clone, Copy, Default)]
-struct Histories([Option<History>; 4]);
+struct Histories([History; 4]);
 
 impl Histories {
     fn observe(&mut self, op: usize, cost: u64) {
-        let cost = u32::try_from(cost).unwrap_or(u32::MAX);
-        let history = self.0[op].get_or_insert(History { mean: cost, peak: cost });
-        history.mean = history.mean - history.mean / 4 + cost / 4;
-        history.peak = history.peak.max(cost);
+        let (cost, History { mean, peak }) = (u32::try_from(cost).unwrap_or(u32::MAX), self.0[op]);
+        let mean = if peak == 0 { cost } else { mean - mean / 4 + cost / 4 };
+        self.0[op] = History { mean, peak: peak.max(cost).max(1) };
     }
 
     fn estimate(&self, op: usize) -> Option<u64> {
-        self.0[op].map(|history| history.mean.max(history.peak / PEAK_RATIO_MAX).into())
+        let History { mean, peak } = self.0[op];
+        (peak > 0).then(|| mean.max(peak / PEAK_RATIO_MAX).into())
     }
 }
 
-#[derive(Default)]
+/// One cache line, for the last asset whose id led there.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Slot {
+    owner: Option<(AssetId, RuleId)>,
+    histories: Histories,
+}
+
+fn slot_of(asset: AssetId) -> usize {
+    (asset.0.wrapping_mul(0x9e37_79b9) >> (u32::BITS - ASSET_BITS)) as usize
+}
+
+#[derive(smart_default::SmartDefault)]
 pub(crate) struct CostEstimator {
-    /// Rules that assets will have once the transaction of that number is executed.
+    /// Rules that assets will have once the transaction of that number is executed, and those transactions in order.
     coming: FxHashMap<AssetId, (Seq, RuleId)>,
-    /// The same in sequence order, so that a turn looks only at those which it has executed.
-    coming_order: VecDeque<(Seq, AssetId)>,
-    /// In several tables, as one with a million assets would stop the thread for long when it grew.
-    assets: [FxHashMap<AssetId, Histories>; ASSET_TABLES],
+    order: VecDeque<(Seq, AssetId)>,
+    #[default(vec![Slot::default(); 1 << ASSET_BITS])]
+    assets: Vec<Slot>,
     rules: FxHashMap<RuleId, Histories>,
 }
 
@@ -57,14 +68,14 @@ impl CostEstimator {
     /// Notes that a `set_rule` is on its way, which makes the past a poor guide.
     pub fn expect_rule(&mut self, seq: Seq, asset: AssetId, rule: RuleId) {
         self.coming.insert(asset, (seq, rule));
-        self.coming_order.push_back((seq, asset));
-        self.assets[asset.0 as usize % ASSET_TABLES].remove(&asset);
+        self.order.push_back((seq, asset));
+        self.assets[slot_of(asset)].owner.take_if(|owner| owner.0 == asset);
         self.rules.remove(&rule);
     }
 
     /// Forgets what was expected of transactions that are now executed.
     pub fn catch_up(&mut self, executed: Seq) {
-        while let Some((_, asset)) = self.coming_order.pop_front_if(|&mut (seq, _)| seq <= executed) {
+        while let Some((_, asset)) = self.order.pop_front_if(|&mut (seq, _)| seq <= executed) {
             if self.coming.get(&asset).is_some_and(|&(latest, _)| latest <= executed) {
                 self.coming.remove(&asset);
             }
@@ -72,9 +83,24 @@ impl CostEstimator {
     }
 
     pub fn observe(&mut self, &RuleCall { rule, asset, op, cost, .. }: &RuleCall) {
-        let op = usize::from(op) - 1;
-        self.assets[asset.0 as usize % ASSET_TABLES].entry(asset).or_default().observe(op, cost);
+        let (op, owner, slot) = (usize::from(op) - 1, Some((asset, rule)), &mut self.assets[slot_of(asset)]);
+        if slot.owner != owner {
+            *slot = Slot { owner, ..Slot::default() };
+        }
+        slot.histories.observe(op, cost);
         self.rules.entry(rule).or_default().observe(op, cost);
+    }
+
+    fn has_rules(&self, state: &State) -> bool {
+        !self.coming.is_empty() || state.catalog().rules_digest() != 0
+    }
+
+    /// Loads what [`Self::cost`] will read of some transactions, whose cache misses then overlap.
+    pub fn prefetch<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>, state: &State) {
+        if self.has_rules(state) {
+            let assets = transactions.flat_map(Transaction::movements).map(Movement::asset);
+            state.prefetch_assets(assets.inspect(|&asset| prefetch(&self.assets[slot_of(asset)])));
+        }
     }
 
     /// The expected cost in instructions, or `None` if no rule will run.
@@ -84,7 +110,7 @@ impl CostEstimator {
         state: &State,
         row: impl Fn(RowKey) -> Option<&'a [u8]>,
     ) -> Option<u64> {
-        if self.coming.is_empty() && state.catalog().rules_digest() == 0 {
+        if !self.has_rules(state) {
             return None;
         }
         let mut sum = None;
@@ -109,9 +135,8 @@ impl CostEstimator {
             Movement::Subscribe { .. } => 2,
             Movement::Redeem { .. } => 3,
         };
-        let of_asset = self.assets[asset.0 as usize % ASSET_TABLES]
-            .get(&asset)
-            .and_then(|histories| histories.estimate(op));
+        let slot = Some(&self.assets[slot_of(asset)]).filter(|slot| slot.owner == Some((asset, rule)));
+        let of_asset = slot.and_then(|slot| slot.histories.estimate(op));
         Some(of_asset.or_else(|| self.rules.get(&rule)?.estimate(op)).unwrap_or(FIRST_GUESS))
     }
 }

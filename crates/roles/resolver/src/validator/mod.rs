@@ -49,6 +49,8 @@ pub(super) struct Validator {
     /// What rules have been seen to read stale.
     pub access_patterns: AccessPatterns,
     pub doubts: Doubts,
+    /// Whether a rule has been seen to read a stale price of another asset than its own.
+    pub asks_other_prices: bool,
     pub cost_estimator: CostEstimator,
     pub hottest: HotAccounts,
     pub usage: UsageMeter,
@@ -64,6 +66,7 @@ impl Validator {
             engine,
             access_patterns: AccessPatterns::default(),
             doubts: Doubts::default(),
+            asks_other_prices: false,
             cost_estimator: CostEstimator::default(),
             hottest: HotAccounts::default(),
             usage: UsageMeter::default(),
@@ -106,6 +109,7 @@ impl Validator {
                 continue;
             }
             self.cost_run += call.cost;
+            self.asks_other_prices |= call.source == Source::Rerun(Conflict::OtherPrice);
             // Unless transactions are waiting for this thread, one run here is cheaper than many on the executors.
             if is_behind && let Source::Rerun(Conflict::Predicate(key, threshold)) = call.source {
                 self.doubts.raise(key, threshold);
@@ -172,7 +176,7 @@ impl Calls {
             Source::Rerun(Conflict::Arguments) => &mut self.other_arguments,
             Source::Rerun(Conflict::Balance(_)) => &mut self.stale_balance,
             Source::Rerun(Conflict::Predicate(..)) => &mut self.stale_predicate,
-            Source::Rerun(Conflict::Record) => &mut self.stale_record,
+            Source::Rerun(Conflict::Record | Conflict::OtherPrice) => &mut self.stale_record,
         } += 1;
     }
 }

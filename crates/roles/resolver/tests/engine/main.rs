@@ -10,6 +10,7 @@ mod forks;
 mod health;
 mod level_2;
 mod lying_executor;
+mod marks;
 mod new_rules;
 mod reruns;
 mod rig;
