@@ -59,7 +59,7 @@ struct Sent<Ticket> {
     /// Empty once it is answered.
     jobs: Vec<Job<Ticket>>,
     sent_at: Time,
-    /// When the oldest job arrived, of this bundle and those after it.
+    /// When the earliest timeout began, of this bundle and those after it.
     oldest: Time,
 }
 
@@ -167,7 +167,7 @@ impl<Ticket> Proposer<Ticket> {
             }
             let mut jobs = self.take_bundle(horizon);
             jobs.iter_mut().for_each(|job| job.sent_at = now);
-            let oldest = jobs[0].arrived_at;
+            let oldest = jobs.iter().map(Job::timed_from).fold(now, Time::min);
             let younger = self.sent.iter_mut().rev().take_while(|earlier| earlier.oldest > oldest);
             younger.for_each(|earlier| earlier.oldest = oldest);
             self.sent.push_back(Sent { number: self.next_number, jobs, sent_at: now, oldest });
@@ -196,7 +196,7 @@ impl<Ticket> Proposer<Ticket> {
     }
 
     fn take_bundle(&mut self, horizon: Time) -> Vec<Job<Ticket>> {
-        let (mut jobs, mut price, mut calls, mut bytes) = (Vec::new(), Duration::ZERO, 0, 0);
+        let (mut jobs, mut price, mut calls, mut bytes) = (Vec::with_capacity(self.unsent.len().min(1_024)), Duration::ZERO, 0, 0);
         while price < BUNDLE_PRICE
             && calls < BUNDLE_CALLS
             && bytes < BUNDLE_BYTES

@@ -50,7 +50,7 @@ impl Timing {
         Self::STAGES.into_iter().zip([self.queue, self.commit, self.executors, self.resolver, self.delivery])
     }
 
-    fn total(&self) -> Duration {
+    pub(crate) fn total(&self) -> Duration {
         self.stages().map(|(_, time)| time).sum()
     }
 }

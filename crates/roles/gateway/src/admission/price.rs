@@ -22,7 +22,7 @@ use keelhaul_protocol::{
 use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashMap;
 
-use super::window::STALL_MIN;
+use super::window::{STALL_MIN, scaled};
 
 /// The price of the checks and legs of one movement, with its way through the log and onto the disks.
 const MOVEMENT_TIME: Duration = Duration::from_micros(1);
@@ -104,6 +104,8 @@ pub(crate) struct AssetRules {
     pub is_asking: bool,
     /// Until it is, a gateway that has just started cannot count any request's calls.
     pub is_known: bool,
+    /// Changes whenever a request may have another size than before.
+    pub(super) version: u32,
     /// `None` if the venue vouches for every rule that it installs.
     vetted: Option<BTreeSet<u32>>,
     /// How far it has read their list, and the transaction after which it last did.
@@ -164,7 +166,7 @@ impl AssetRules {
             digest: 0,
             is_asking: false,
             is_known: false,
-            has_more: false,
+            has_more: false, version: 0,
             vetted,
             cursor,
             read_after,
@@ -186,8 +188,8 @@ impl AssetRules {
         self.has_more || (self.digest != progress.rules_digest && progress.executed >= self.read_after)
     }
 
-    /// Takes in the next page of the list, and says whether that completes a change.
-    pub(super) fn learn(&mut self, seq: Seq, page: &RulePage) -> bool {
+    /// Takes in the next page of the list.
+    pub fn learn(&mut self, seq: Seq, page: &RulePage) {
         if page.is_first {
             self.next_calls = Some(Calls::default());
         }
@@ -196,16 +198,18 @@ impl AssetRules {
             self.next_calls.as_mut().unwrap_or(&mut self.calls).set(asset, call);
         }
         (self.cursor, self.read_after, self.has_more) = (Some(page.next), seq, page.digest.is_none());
-        let Some(digest) = page.digest else { return false };
+        let Some(digest) = page.digest else { return };
         if let Some(calls) = self.next_calls.take() {
             self.calls = calls;
         }
         let has_changed = !self.is_known || digest != self.digest;
         (self.digest, self.is_known) = (digest, true);
-        has_changed
+        self.version = self.version.wrapping_add(has_changed.into());
     }
 
-    pub(super) fn expect(&mut self, assets: &[(AssetId, RuleId, u32)], now: Time) {
+    /// Takes in that these assets are about to get these rules. The resolvers tell of one only once it is in force.
+    pub fn expect(&mut self, assets: &[(AssetId, RuleId, u32)], now: Time) {
+        self.version = self.version.wrapping_add(1);
         for &(asset, rule, cost_max) in assets {
             let (call, ends_at) = (self.call(rule, cost_max), now + GATEWAY_CALL_TIMEOUT);
             self.expected.insert((asset, call.risk, call.worst), Expected { ends_at, through: None });
@@ -246,11 +250,6 @@ impl AssetRules {
             risk,
             worst,
         }
-    }
-
-    /// The size of a whole request.
-    pub(super) fn size_of(&self, transactions: &Packed<Transaction>) -> Size {
-        transactions.iter().fold(Size::EMPTY_REQUEST, |size, it| self.add(size, &it))
     }
 
     /// The size of some transactions with one more.
@@ -318,7 +317,7 @@ impl CallTimes {
     /// A first result is believed, since a guess is no better.
     pub fn add(&mut self, calls: u32, time: Duration, under_way: u32) {
         let Some(each) = time.checked_div(calls) else { return };
-        let credible = Duration::from_secs_f64(SURPRISE_FACTOR * self.mean()).max(self.latest);
+        let credible = scaled(Duration::from_secs(1), SURPRISE_FACTOR * self.mean()).max(self.latest);
         let doubted = if self.is_measured() { STALL_MIN } else { Duration::ZERO };
         let believed = time.min(credible * calls).max(time.saturating_sub(doubted));
         let remembered = f64::from(CALLS_REMEMBERED.max(under_way));
@@ -336,7 +335,10 @@ impl CallTimes {
 
     /// The best guess at what a request will take.
     pub fn price(&self, size: Size) -> Duration {
-        fixed(size) + Duration::from_secs_f64(self.mean() * f64::from(size.calls))
+        match size.calls {
+ 0 => fixed(size),
+ calls => fixed(size) + scaled(Duration::from_secs(calls.into()), self.mean()),
+}
     }
 
     pub fn is_measured(&self) -> bool {

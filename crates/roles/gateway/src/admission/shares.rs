@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure, Share},
     archive::Limits,
 };
 
+use super::meter::Meter;
 use crate::settings::Settings;
 
 /// Nobody is refused for its part of the backlog until this fraction of the budget is used.
@@ -32,32 +33,15 @@ pub(crate) struct Backlog {
     pub limits: Option<Limits>,
 }
 
-/// What one broker holds.
-#[derive(Default)]
-pub(super) struct Holding {
-    /// The bytes of its transactions that wait to be published.
-    pub backlog_bytes: f64,
-    /// The balances and authorities that it has added, beyond what its transactions have earned.
-    pub new_entries: f64,
-}
-
-impl Holding {
-    pub fn add_sequenced(&mut self, transactions: u64, bytes: u64, new_entries: i32) {
-        self.backlog_bytes += bytes as f64;
-        let earned = ENTRIES_PER_TRANSACTION * transactions as f64;
-        self.new_entries = (self.new_entries + f64::from(new_entries) - earned).max(0.0);
-    }
-
-    pub fn add_unsequenced(&mut self, bytes: u64) {
-        self.new_entries += bytes as f64 / UNSEQUENCED_BYTES_PER_ENTRY;
-    }
-}
-
 pub(super) struct Shares {
     backlog_budget_bytes: f64,
     new_entries_max: f64,
     backlog_bytes: f64,
     published: Seq,
+    /// The bytes of each broker's transactions that wait to be published.
+    pub backlog: Meter,
+    /// The balances and authorities that it has added, beyond what its transactions have earned.
+    pub new_entries: Meter,
 }
 
 impl Shares {
@@ -66,53 +50,55 @@ impl Shares {
             backlog_budget_bytes: settings.backlog_budget_bytes as f64,
             new_entries_max: settings.broker_new_entries_max as f64,
             backlog_bytes: 0.0,
-            published: Seq(0),
+            published: Seq(0), backlog: Meter::default(), new_entries: Meter::default(),
         }
     }
 
     /// Lets the holdings shrink, with time and as the backlog is published. Each part of it is taken to shrink alike.
-    pub fn review<'a>(
-        &mut self,
-        holdings: impl Iterator<Item = &'a mut Holding>,
-        elapsed: Duration,
-        backlog: Backlog,
-    ) {
+    pub fn review(&mut self, elapsed: Duration, backlog: Backlog) {
         let (before, published) = (self.published.0, backlog.published.max(self.published).0);
         let executed = backlog.executed.0.max(published);
         let unpublished =
             if published > before { (executed - published) as f64 / (executed - before) as f64 } else { 1.0 };
-        let remembered = 0.5_f64.powf(elapsed.div_duration_f64(NEW_ENTRIES_HALF_LIFE));
-        for holding in holdings {
-            holding.backlog_bytes *= unpublished;
-            holding.new_entries *= remembered;
-        }
+        self.backlog.fade(unpublished);
+        self.new_entries.fade(0.5_f64.powf(elapsed.div_duration_f64(NEW_ENTRIES_HALF_LIFE)));
         (self.published, self.backlog_bytes) = (Seq(published), backlog.bytes as f64);
     }
 
     /// Counts what was just sequenced, of which the archives will tell only later.
-    pub fn add_backlog(&mut self, bytes: u64) {
+    pub fn add_sequenced(&mut self, broker: BrokerId, transactions: usize, bytes: usize, new_entries: i32) {
         self.backlog_bytes += bytes as f64;
+        self.backlog.add(broker, bytes as f64);
+        self.new_entries.add(broker, f64::from(new_entries) - ENTRIES_PER_TRANSACTION * transactions as f64);
     }
 
-    /// Refuses a broker that is over a share.
-    pub fn check(&self, holding: &Holding) -> Result<(), Failure> {
+    pub fn add_unsequenced(&mut self, broker: BrokerId, bytes: usize) {
+        self.new_entries.add(broker, bytes as f64 / UNSEQUENCED_BYTES_PER_ENTRY);
+    }
+
+    /// Refuses a broker that is over a share. The venue has none.
+    pub fn check(&self, broker: BrokerId) -> Result<(), Failure> {
+        if broker == BrokerId::VENUE {
+            return Ok(());
+        }
+        let (own_bytes, new_entries) = (self.backlog.get(broker), self.new_entries.get(broker));
         let is_short = self.backlog_bytes > self.backlog_budget_bytes * BACKLOG_FRACTION_UNSHARED;
-        let is_large = holding.backlog_bytes > self.backlog_bytes * BACKLOG_FRACTION_SMALL;
-        if is_short && is_large && holding.backlog_bytes > self.backlog_budget_bytes - self.backlog_bytes {
+        let is_large = own_bytes > self.backlog_bytes * BACKLOG_FRACTION_SMALL;
+        if is_short && is_large && own_bytes > self.backlog_budget_bytes - self.backlog_bytes {
             let message = format!(
                 "this broker is over its share of the ledger: {:.0} bytes of its transactions wait to be published, \
                  which is more than is left of the backlog's budget",
-                holding.backlog_bytes
+                own_bytes
             );
             return Err(Code::SettlementBacklog.because(message).over_share(Share::Ledger, None));
         }
-        if holding.new_entries > self.new_entries_max {
+        if new_entries > self.new_entries_max {
             let message = format!(
                 "this broker is over its share of new state: it has lately added {:.0} balances and authorities more \
                  than its transactions earned, or as much in requests that were out of order or duplicates",
-                holding.new_entries
+                new_entries
             );
-            let half_lives = (holding.new_entries / self.new_entries_max.max(1.0)).log2().max(0.0);
+            let half_lives = (new_entries / self.new_entries_max.max(1.0)).log2().max(0.0);
             let wait = NEW_ENTRIES_HALF_LIFE.mul_f64(half_lives);
             return Err(Code::Overloaded.because(message).over_share(Share::State, Some(wait)));
         }

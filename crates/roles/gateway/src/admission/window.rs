@@ -27,11 +27,16 @@ const RESULT_SLACK: Duration = Duration::from_millis(4);
 /// A cluster that is nine tenths full needs this many times as long as a stall to work off what came meanwhile.
 const CATCH_UP_FACTOR: u32 = 10;
 
+/// As `Duration::mul_f64`, which takes several times as long in order to round exactly.
+pub(super) fn scaled(time: Duration, factor: f64) -> Duration {
+    Duration::from_nanos((time.as_nanos() as i64 as f64 * factor) as u64)
+}
+
 /// Which part of the window a request takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Place {
     Anywhere,
-    /// Restrained brokers together may hold only half of the window, and none of its last fifth. They then keep the
+    /// Throttled brokers together may hold only half of the window, and none of its last fifth. They then keep the
     /// log's queue short enough to leave room for the others, at every gateway.
     Half,
     /// What is overdue goes outside the window, and so may one request that does not fit. They take no room from others.
@@ -47,6 +52,10 @@ struct Rate {
 
 impl Rate {
     fn fade(&mut self, time: Duration, memory: Duration) {
+        // The results of one bundle come at one moment.
+        if time.is_zero() {
+ return;
+}
         let kept = (-time.div_duration_f64(memory)).exp();
         (self.work, self.time) = (self.work * kept, self.time * kept);
     }
@@ -72,13 +81,13 @@ pub(super) struct Sample {
     pub answered: Duration,
     /// For how long it was in flight.
     pub wait: Duration,
-    /// Whether brokers that are not restrained are waiting for room.
+    /// Whether brokers that are not throttled are waiting for room.
     pub is_queueing: bool,
 }
 
 pub(super) struct Window {
     /// For how long work may wait in the log of a cluster that usually answers at once.
-    margin: Duration,
+    pub margin: Duration,
     /// The price of what is in flight, by its place.
     pub in_flight: [Duration; 3],
     /// The price of all that has been answered.
@@ -92,7 +101,7 @@ pub(super) struct Window {
     /// second of them in a second, and this is one gateway's part. `trust` is how far that is still believed.
     nominal_rate: f64,
     trust: f64,
-    /// The latest seconds in which the venue was *calm*: results were prompt, and nobody waited here or was restrained.
+    /// The latest seconds in which the venue was *calm*: results were prompt, and nobody waited here or was throttled.
     calm_seconds: f64,
     /// What results take while the venue is calm, and the least that any has taken.
     usual_wait: Duration,
@@ -133,6 +142,11 @@ impl Window {
         self.margin + 2 * self.usual_wait.max(self.least_wait.unwrap_or_default()).min(STALL_MIN)
     }
 
+    /// A request that takes longer than this has held up the log.
+    pub fn request_time_max(&self) -> Duration {
+        self.margin * 5 / 2
+    }
+
     /// By when a result should have come for what is sent now, if it takes no time itself.
     pub fn result_due(&self, now: Time) -> Time {
         now + 2 * self.latest_wait.max(self.usual_wait) + RESULT_SLACK
@@ -141,17 +155,22 @@ impl Window {
     /// The most of this gateway's work that the cluster may be able to do in this time.
     pub fn capacity_in(&self, time: Duration) -> Duration {
         let hoped = if self.trust > TRUST_MIN { NOMINAL_IN_CAPACITY * self.nominal_rate } else { 0.0 };
-        self.done_in(time).max(time.mul_f64(hoped))
+        self.done_in(time).max(scaled(time, hoped))
     }
 
     /// How much of it the cluster has lately done in this time.
     pub fn done_in(&self, time: Duration) -> Duration {
-        time.mul_f64(self.rate.get().max(self.usual_rate.get()))
+        scaled(time, self.rate.get().max(self.usual_rate.get()))
     }
 
     /// How much of it the cluster can be counted on to do in this time.
     pub fn work_in(&self, time: Duration) -> Duration {
-        time.mul_f64(self.rate.get().max(NOMINAL_IN_WINDOW * self.trust * self.nominal_rate))
+        scaled(time, self.rate.get().max(NOMINAL_IN_WINDOW * self.trust * self.nominal_rate))
+    }
+
+    /// How long the cluster can be expected to take over this much.
+    pub fn time_for(&self, price: Duration) -> Duration {
+        scaled(price, 1.0 / self.rate.get().max(self.usual_rate.get()).max(NOMINAL_IN_WINDOW * self.trust * self.nominal_rate))
     }
 
     /// How much more may go in a place inside the window, unless that is overfull.
@@ -162,7 +181,7 @@ impl Window {
             return Some((size * 4 / 5).checked_sub(anywhere + half)?.min((size / 2).checked_sub(half)?));
         }
         // A cluster that answers at once has room to spare, and one round trip is enough to show it.
-        size.max(self.span().mul_f64(self.latest_rate)).checked_sub(anywhere + half)
+        size.max(scaled(self.span(), self.latest_rate)).checked_sub(anywhere + half)
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
@@ -179,8 +198,9 @@ impl Window {
         }
     }
 
-    /// Notes that no result is awaited. What was seen before a quiet spell, such as a slow set-up, is soon forgotten.
-    pub fn on_idle(&mut self, now: Time) {
+    /// What was seen before a quiet spell, such as a slow set-up, is soon forgotten.
+    pub fn note_if_idle(&mut self, now: Time) {
+ if !self.in_flight.iter().all(Duration::is_zero) { return; }
         let elapsed = now - self.progress_at;
         self.on_progress(now);
         self.rate.fade(elapsed, SHORT_MEMORY);
@@ -209,11 +229,11 @@ impl Window {
         self.least_wait = Some(self.least_wait.map_or(wait, |least| least.min(wait)));
         // Otherwise the wait is the window's own doing, and to allow for it would only lengthen it.
         let is_calm = !is_queueing && self.in_flight[Place::Half as usize].is_zero();
-        if is_calm {
+        if is_calm && !elapsed.is_zero() {
             let kept = (-elapsed.div_duration_f64(LONG_MEMORY)).exp();
-            self.usual_wait = self.usual_wait.mul_f64(kept) + wait.min(STALL_MIN).mul_f64(1.0 - kept);
+            self.usual_wait = scaled(self.usual_wait, kept) + scaled(wait.min(STALL_MIN), 1.0 - kept);
         }
-        let factor = elapsed.div_duration_f64(TRUST_HALF_LIFE).exp2();
+        let factor = if elapsed.is_zero() { 1.0 } else { elapsed.div_duration_f64(TRUST_HALF_LIFE).exp2() };
         let is_late = wait > self.span() / 2;
         if is_late {
             // Otherwise its noise would keep a full window wider than the span.
@@ -233,8 +253,8 @@ impl Window {
         kept
     }
 
-    /// How many times the calm that is remembered goes into this time. A moment's calm counts for little.
-    pub fn calm_periods_in(&self, time: Duration) -> f64 {
-        time.as_secs_f64() / self.calm_seconds.max(SHORT_MEMORY.as_secs_f64())
+    /// How much calm is remembered. A moment's calm counts for little.
+    pub fn calm_seconds(&self) -> f64 {
+        self.calm_seconds.max(SHORT_MEMORY.as_secs_f64())
     }
 }

@@ -42,7 +42,7 @@ impl<Ticket> Gateway<Ticket> {
             min_seq: self.cluster.progress.executed,
             min_index: LogIndex(0),
         };
-        let deadline = (job.arrived_at + GATEWAY_CALL_TIMEOUT).min(io.now() + ROUND_TRIP_MAX);
+        let deadline = (job.timed_from() + GATEWAY_CALL_TIMEOUT).min(io.now() + ROUND_TRIP_MAX);
         self.request(query, Continuation::Refusal(job, failure, permit), deadline, io);
     }
 
@@ -56,7 +56,7 @@ impl<Ticket> Gateway<Ticket> {
     ) {
         if let (Some(Precedent::Forgotten { through }), Some((stream, _))) = (precedent, job.stream()) {
             let query = Query::Lookup(Lookup::Recall { stream: stream.clone(), through });
-            let deadline = job.arrived_at + GATEWAY_CALL_TIMEOUT;
+            let deadline = job.timed_from() + GATEWAY_CALL_TIMEOUT;
             return self.request(query, Continuation::Refusal(job, failure, permit), deadline, io);
         }
         self.duplicate_lookups.end(permit);
@@ -106,7 +106,7 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn ask_archive(&mut self, job: Job<Ticket>, search: Search, lookup: Lookup, io: &mut dyn Io) {
-        let deadline = job.arrived_at + GATEWAY_CALL_TIMEOUT;
+        let deadline = job.timed_from() + GATEWAY_CALL_TIMEOUT;
         self.request(Query::Lookup(lookup), Continuation::Duplicate(job, search), deadline, io);
     }
 
@@ -128,7 +128,7 @@ impl<Ticket> Gateway<Ticket> {
             Ok(None) => {
                 self.duplicate_lookups.end(search.permit);
                 // What is left of a request on a stream is new.
-                if submission.transactions.is_empty() { self.replay(job) } else { self.admit(job, io) }
+                if submission.transactions.is_empty() { self.replay(job) } else { self.admit(job, io.now(), io) }
             }
             Err(failure) => self.end_search(job, search, failure),
         }

@@ -12,7 +12,7 @@ impl<Ticket> Gateway<Ticket> {
             let is_safe = *index <= self.keys.progress.backed_up_through;
             let failure = match &job.task {
                 Task::Expiry(expired) if is_safe => expired.clone(),
-                _ if now >= job.arrived_at + GATEWAY_CALL_TIMEOUT => job.unless_in_doubt(
+                _ if now >= job.timed_from() + GATEWAY_CALL_TIMEOUT => job.unless_in_doubt(
                     Code::Unavailable
                         .because("this `id` is too old, but the store has yet to record that: ask again"),
                 ),

@@ -181,13 +181,15 @@ impl<Ticket> Gateway<Ticket> {
                 is_in_doubt: false,
                 arrived_after,
             },
+ now,
             io,
         );
     }
 
     /// The calls that have ended since this was last asked.
     pub fn take_replies(&mut self) -> Vec<(Ticket, Result<Reply, Failure>)> {
-        std::mem::take(&mut self.replies)
+        let room = Vec::with_capacity(self.replies.len().min(256));
+        if self.replies.is_empty() { room } else { std::mem::replace(&mut self.replies, room) }
     }
 
     /// The keys in force, once this gateway has learnt which of the first ones were revoked.
@@ -295,7 +297,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             }
             Message::ForkCheck(check) => self.cluster.fork_guard.on_hearsay(check),
             Message::KeysVersion(version) => self.cluster.on_keys_version(from, version),
-            Message::ComingRules(assets) => self.admission.expect_rules(&assets, now),
+            Message::ComingRules(assets) => self.admission.rules.expect(&assets, now),
             Message::Room(room) => self.cluster.disk_brake.on_warning(from, room, now),
             Message::Report(report) => self.cluster.on_report(from, report, now),
             _ => {}
@@ -305,11 +307,11 @@ impl<Ticket> Node for Gateway<Ticket> {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let observer_due = self.cluster.observe_ledger(self.id, io);
-        self.cluster.fork_guard.update(io.now());
         let now = io.now();
+        self.cluster.fork_guard.update(now);
         self.is_ready = self.is_connected(now);
-        self.cluster.log_outage(io.now());
-        self.stages.log_slowest(io.now());
+        self.cluster.log_outage(now);
+        self.stages.log_slowest(now);
         if !self.clock.is_borne_out() && !self.cluster.has_log(now) && self.cluster.has_listened(now) {
             self.clock.ask(self.cluster.topology.of(Role::Resolver), io);
         }
@@ -320,7 +322,7 @@ impl<Ticket> Node for Gateway<Ticket> {
         self.refresh_keys(io);
         self.probe_resolvers(io);
         self.refresh_rules(io);
-        if self.review_timer.due(io.now()) {
+        if self.review_timer.due(now) {
             self.review(io);
         }
         self.advance_expiries(now);
@@ -332,7 +334,7 @@ impl<Ticket> Node for Gateway<Ticket> {
     }
 
     fn check_invariants(&self) {
-        self.admission.check_invariants(self.proposer.jobs().filter_map(|job| job.reservation.as_ref()));
+        self.admission.check_invariants(self.proposer.jobs());
         self.proposer.check_invariants();
         let permits = self.requests.continuations().filter_map(|it| match it {
             Continuation::Duplicate(_, Search { permit, .. }) | Continuation::Refusal(.., permit) => {

@@ -162,9 +162,9 @@ impl<Ticket> Gateway<Ticket> {
         self.read_answered_at = io.now();
         match &found {
             ReadResult::Keys(version, changes) => self.keys.learn(*version, changes),
-            ReadResult::RulePage(page) => self.admission.on_rules(seq, page, io.now()),
+            ReadResult::RulePage(page) => self.admission.rules.learn(seq, page),
             ReadResult::Rules(digest, assets) => {
-                self.admission.on_rules(seq, &RulePage::whole(seq, *digest, assets.clone()), io.now())
+                self.admission.rules.learn(seq, &RulePage::whole(seq, *digest, assets.clone()))
             }
             _ => {}
         }

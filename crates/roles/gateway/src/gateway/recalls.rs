@@ -45,7 +45,7 @@ impl<Ticket> Gateway<Ticket> {
             return self.fail(job.ticket, failure);
         };
         let stream = submission.stream().expect("only a stream is forgotten").0.clone();
-        let deadline = job.arrived_at + GATEWAY_CALL_TIMEOUT - ROUND_TRIP_MAX;
+        let deadline = job.timed_from() + GATEWAY_CALL_TIMEOUT - ROUND_TRIP_MAX;
         match self.recalls.entry(stream.clone()) {
             Entry::Occupied(held) => {
                 let held = held.into_mut();
@@ -102,7 +102,7 @@ impl<Ticket> Gateway<Ticket> {
                 if let Task::Submit { recall, .. } = &mut job.task {
                     *recall = answer;
                 }
-                self.admit(job, io);
+                self.admit(job, io.now(), io);
             }
         }
     }

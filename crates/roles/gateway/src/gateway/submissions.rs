@@ -6,13 +6,13 @@ use keelhaul_clearing::{BrokerId, Outcome, Seq};
 use keelhaul_protocol::{
     Io, Message, Role, Time,
     api::{Code, Failure},
-    results::{BundleResult, Disposition, RequestUsage, reasons_of},
+    results::{BundleResult, Disposition, reasons_of},
     timing::GATEWAY_CALL_TIMEOUT,
 };
 
 use super::{Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
-    admission::{QUEUE_TIMEOUT, is_urgent, rules_set_by},
+    admission::{Decision, QUEUE_TIMEOUT, is_urgent, rules_set_by},
     call::{Provenance, Reply, numbered},
     disk_brake::Growth,
     duplicates::Found,
@@ -29,11 +29,10 @@ const TICK: Duration = Duration::from_millis(50);
 const UNSENT_JOBS_MAX: usize = 131_072;
 
 impl<Ticket> Gateway<Ticket> {
-    pub(super) fn admit(&mut self, job: Job<Ticket>, io: &mut dyn Io) {
+    pub(super) fn admit(&mut self, job: Job<Ticket>, now: Time, io: &mut dyn Io) {
         if job.stream().is_some_and(|(stream, _)| self.recalls.contains_key(stream)) {
             return self.hold(job, Seq(0), io);
         }
-        let now = io.now();
         let is_submission = matches!(job.task, Task::Submit { .. });
         let outage = if job.is_urgent() { self.cluster.outage_of_log(now) } else { self.cluster.outage(now) };
         let refusal = match (self.cluster.progress.halted, outage) {
@@ -50,14 +49,15 @@ impl<Ticket> Gateway<Ticket> {
                 ),
             ),
             // The new part of a duplicate may return from its lookup so late that it would be queued past its deadline.
-            _ if now + QUEUE_TIMEOUT > job.arrived_at + GATEWAY_CALL_TIMEOUT => {
+            // Nor can one that was long in its socket wait out a failover, behind others that have more time.
+            _ if now + QUEUE_TIMEOUT > job.timed_from() + GATEWAY_CALL_TIMEOUT || (job.waited > ROUND_TRIP_MAX && !job.is_urgent() && !self.cluster.is_connected(now)) => {
                 Some(job.unless_in_doubt(Code::Unavailable.because("the cluster did not answer in time")))
             }
             _ => self.cluster.lack_of_room(Growth::of(&job.task), now),
         };
         let refusal = refusal.or_else(|| match &job.task {
             Task::FileRun(change, _) => {
-                self.admission.charge(change.stream().broker, job.task.bytes() as u64).err()
+                self.admission.charge(change.stream().broker, job.task.bytes()).err()
             }
             _ => None,
         });
@@ -66,8 +66,9 @@ impl<Ticket> Gateway<Ticket> {
         }
         if is_submission {
             self.announce_rules(&job, now, io);
-            self.admission.push(job, now);
-            self.advance_admission(io);
+            if let Some(decision) = self.admission.push(job, now) {
+ self.carry_out(decision, io);
+}
         } else if self.proposer.unsent.len() < UNSENT_JOBS_MAX || matches!(job.task, Task::SetKey(..)) {
             // A flood of reads must not keep the venue from revoking the key that sends it.
             self.send(job);
@@ -81,7 +82,7 @@ impl<Ticket> Gateway<Ticket> {
         let Some(submission) = job.submission().filter(|it| it.broker == BrokerId::VENUE) else { return };
         let assets = rules_set_by(&submission.transactions);
         if !assets.is_empty() {
-            self.admission.expect_rules(&assets, now);
+            self.admission.rules.expect(&assets, now);
             for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
                 io.send(other, Message::ComingRules(assets.clone()));
             }
@@ -92,10 +93,14 @@ impl<Ticket> Gateway<Ticket> {
     pub(super) fn advance_admission(&mut self, io: &mut dyn Io) {
         let now = io.now();
         while let Some(decision) = self.admission.next(self.proposer.oldest_arrival(), now) {
-            match decision {
-                Ok(job) => self.send(job),
-                Err((job, failure)) => self.refuse_unadmitted(job, failure, io),
-            }
+            self.carry_out(decision, io);
+        }
+    }
+
+    fn carry_out(&mut self, decision: Decision<Ticket>, io: &mut dyn Io) {
+        match decision {
+            Ok(job) => self.send(job),
+            Err((job, failure)) => self.refuse_unadmitted(job, failure, io),
         }
     }
 
@@ -130,7 +135,7 @@ impl<Ticket> Gateway<Ticket> {
             self.abandon_channel(io);
         }
         let outage = self.cluster.outage(now);
-        let is_late = |job: &Job<Ticket>| now >= job.arrived_at + GATEWAY_CALL_TIMEOUT - ROUND_TRIP_MAX;
+        let is_late = |job: &Job<Ticket>| now >= job.timed_from() + GATEWAY_CALL_TIMEOUT - ROUND_TRIP_MAX;
         let is_lost = |job: &mut Job<Ticket>| outage.is_some() || is_late(job);
         let mut lost = Vec::from_iter(std::iter::from_fn(|| self.proposer.unsent.pop_front_if(is_lost)));
         if outage.is_some() && self.cluster.outage_of_log(now).is_none() {
@@ -138,7 +143,7 @@ impl<Ticket> Gateway<Ticket> {
             self.proposer.unsent.extend(lost.extract_if(.., may_wait));
         }
         for mut job in lost {
-            self.release(&mut job, None, io.now());
+            self.admission.finish(&mut job, None, io.now());
             let failure =
                 Code::Unavailable.because(outage.as_deref().unwrap_or("the cluster is not answering"));
             self.refuse_unless_duplicate(job, failure, io);
@@ -155,7 +160,7 @@ impl<Ticket> Gateway<Ticket> {
     fn abandon_channel(&mut self, io: &mut dyn Io) {
         self.cluster.await_resolvers();
         for mut job in self.proposer.abandon() {
-            self.release(&mut job, None, io.now());
+            self.admission.finish(&mut job, None, io.now());
             let failure = match job.task {
                 Task::Barrier(_) | Task::Expiry(_) => {
                     Code::Unavailable.because("the cluster did not answer in time")
@@ -163,12 +168,6 @@ impl<Ticket> Gateway<Ticket> {
                 _ => outcome_unknown(),
             };
             self.refuse_unless_duplicate(job, failure, io);
-        }
-    }
-
-    fn release(&mut self, job: &mut Job<Ticket>, usage: Option<RequestUsage>, now: Time) {
-        if let Some(reservation) = job.reservation.take() {
-            self.admission.finish(reservation, usage, now);
         }
     }
 
@@ -183,6 +182,7 @@ impl<Ticket> Gateway<Ticket> {
         let (mut dispositions, mut outcomes) = ((0..).zip(&answer.dispositions), answer.outcomes.iter());
         let (mut usages, mut originals) = (answer.usage.iter().copied(), answer.originals.iter());
         for mut job in jobs {
+let deadline = job.timed_from() + GATEWAY_CALL_TIMEOUT;
             match job.task {
                 Task::Expiry(_) => {
                     let place =
@@ -192,17 +192,12 @@ impl<Ticket> Gateway<Ticket> {
                 Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq, answer.index)),
                 Task::Barrier(Some((reader, read))) => {
                     let query = Query::Read { reader, read, min_seq: answer.seq, min_index: answer.index };
-                    self.request(
-                        query,
-                        Continuation::Reply(job.ticket),
-                        job.arrived_at + GATEWAY_CALL_TIMEOUT,
-                        io,
-                    );
+self.request(query, Continuation::Reply(job.ticket), deadline, io);
                 }
                 Task::Submit { .. } | Task::SetKey(..) | Task::FileRun(..) => {
                     let (place, &disposition) = dispositions.next().expect("every request has a disposition");
                     let usage = usages.next().unwrap_or_default();
-                    self.release(
+                    self.admission.finish(
                         &mut job,
                         matches!(disposition, Disposition::Sequenced { .. }).then_some(usage),
                         now,
@@ -213,7 +208,7 @@ impl<Ticket> Gateway<Ticket> {
                         continue;
                     }
                     let timing = self.stages.timing(answer, place, job.arrived_at, job.sent_at, now);
-                    self.finish_job(job, disposition, answer, timing, &mut outcomes, io);
+                    self.finish_job(job, disposition, answer, timing, &mut outcomes);
                 }
             }
         }
@@ -226,7 +221,6 @@ impl<Ticket> Gateway<Ticket> {
         answer: &BundleResult,
         timing: Timing,
         outcomes: &mut impl Iterator<Item = Outcome>,
-        io: &mut dyn Io,
     ) {
         let failure = match disposition {
             Disposition::Sequenced { first, count } if first <= job.arrived_after => {
@@ -238,7 +232,7 @@ impl<Ticket> Gateway<Ticket> {
                 let Task::Submit { submission, original_results: Found { mut results, mut reasons }, .. } = job.task else {
                     panic!("only submissions are sequenced")
                 };
-                self.waits.observe(count.into(), io.now() - job.arrived_at);
+                self.waits.observe(count.into(), timing.total());
                 self.stages.record(timing, submission.broker, first, count);
                 reasons.extend(reasons_of(&answer.reasons, first, count as usize));
  let provenance = Provenance { reasons, is_replayed: !results.is_empty(), timing: Some(timing) };

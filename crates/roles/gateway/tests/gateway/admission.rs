@@ -47,9 +47,33 @@ fn so_is_one_broker_with_266_000_calls_a_second_at_a_gateway_3_ms_from_the_log()
 }
 
 #[test]
-#[should_panic(expected = "not all were served")]
-fn known_issue_so_is_one_broker_with_266_000_calls_a_second_at_a_gateway_10_ms_from_the_log() {
+fn so_is_one_broker_with_266_000_calls_a_second_at_a_gateway_10_ms_from_the_log() {
     step_from_idle(1, 10, |large| large);
+}
+
+/// Busy machines take 40 ms over a result. With a fixed bound on its calls in flight, the largest broker fell ever further behind.
+#[test]
+fn a_step_to_half_a_million_a_second_refuses_none_of_3_000_brokers() {
+    let part = |brokers, rate| Load { brokers, asset: BOND, during_ms: 1_000..3_000, ..market(rate) };
+    let loads = [part(1..2, 125_000), part(2..20, 250_000), Load { size: 5, ..part(20..3_000, 125_000) }];
+    for summary in offer(&mut far_scene(4_000_000, 40), loads, |_, _| {}) {
+        println!("{summary:?}");
+        assert_eq!((summary.refused, summary.unknown, summary.late), (0, 0, 0), "{summary:?}");
+    }
+}
+
+#[test]
+fn calls_that_waited_in_their_sockets_are_served_and_that_time_counts_towards_their_five_seconds() {
+    for (waited_ms, stall_ms) in [(1_000, 0), (2_500, 0), (700, 9_000), (2_500, 9_000), (4_500, 9_000)] {
+        let mut scene = Scene::new(1, 1_000_000, Settings::default());
+        scene.world.run_for(ms(5_000));
+        scene.model.borrow_mut().pause(ms(stall_ms));
+        scene.world.call(crate::gateway(0), |node: &mut keelhaul_gateway::Gateway, io| {
+            (1..=4_000).for_each(|broker| node.call_late(0, submit(broker, transfers(CASH, 1, 1)), ms(waited_ms), io));
+        });
+        let replies = Vec::from_iter((waited_ms..5_000).flat_map(|_| scene.step()));
+        assert_eq!(replies.iter().filter(|(_, reply)| reply.is_ok() == (stall_ms == 0)).count(), 4_000);
+    }
 }
 
 /// It then has about five sixths of its 2,048 calls in flight.

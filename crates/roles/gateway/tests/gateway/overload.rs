@@ -287,6 +287,16 @@ fn an_uneven_market_that_doubles_past_the_capacity_has_nine_tenths_of_it_in_time
 }
 
 #[test]
+fn the_smallest_of_3_000_brokers_are_served_in_time_while_the_largest_overload_the_venue() {
+    let part = |brokers, rate| Load { brokers, asset: BOND, rule_us: 9, during_ms: 0..3_000, ..market(rate) };
+    let loads = [part(1..4, 200_000), part(4..30, 100_000), part(30..3_000, 5_000)];
+    let summaries = offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, |_, _| {});
+    println!("{summaries:?}");
+    assert!((0..3).all(|second| summaries.iter().map(|it| it.by_second[second]).sum::<u64>() >= 90_000));
+    assert_eq!((summaries[2].refused, summaries[2].late), (0, 0));
+}
+
+#[test]
 fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
     let mut scene = Scene::new(1, 40_000, Settings::default());
     [4_990, 8_000].into_iter().for_each(|count| scene.call(0, 0, submission(1, None, 0..count)));

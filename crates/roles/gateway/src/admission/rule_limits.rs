@@ -1,0 +1,202 @@
+//! Bounds the harm of calls to rules that take far longer than their price said.
+//!
+//! A request may make only so many calls, and a broker may have only so many in flight. Calls to rules that the venue has not
+//! vetted count at their worst, and so do all calls of a broker that has stalled the log.
+
+use std::time::Duration;
+
+use keelhaul_clearing::{BrokerId, Demands};
+use keelhaul_protocol::{
+    Time,
+    api::{Code, Failure, Share},
+    results::Holdup,
+    timing::{HOLDUP_MIN, PENALTY_FACTOR},
+};
+use tracing::warn;
+
+use super::{Admission, QUEUE_TIMEOUT, Reservation, THROTTLE_TIME, price::Size};
+use crate::call::Submission;
+
+/// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
+pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
+const GROUP_CALLS_MAX: u32 = 16;
+/// A broker that uses half of its bound earns room for one more call with each that is answered, up to so many. With a fixed
+/// bound its rate would fall just when results are slow, and it could never catch up.
+const EARNED_CALLS_MAX: u32 = 3 * REQUEST_CALLS_MAX;
+/// The longest that the calls to unvetted rules can take which one gateway has in flight. A broker that has stalled the
+/// log is held to this for all of its calls.
+pub(super) const RISK_MAX: Duration = Duration::from_millis(250);
+/// A request that calls them and takes over a tenth of that has all of them suspended here, for this long.
+const SUSPENSION: Duration = Duration::from_secs(600);
+const PENALTY_MAX: Duration = Duration::from_secs(24 * 3_600);
+
+/// What a gateway knows of all brokers' calls.
+#[derive(Default)]
+pub(super) struct RuleLimits {
+    pub risk_in_flight: Duration,
+    /// Until then no call to an unvetted rule is taken.
+    suspended_until: Time,
+    /// A request that was priced by a guess has held up the log. No other such goes outside the window until then, so that
+    /// their stalls do not add up.
+    pub guesses_doubted_until: Time,
+}
+
+/// What it knows of one broker's.
+#[derive(Default)]
+pub(super) struct Record {
+    /// By when its calls in flight should be answered. It is kept only until they have been measured.
+    pub calls_due: Time,
+    measured_at: Time,
+    earned_calls: u32,
+    /// Until then its requests are limited by their price, as one of them has held up the log.
+    limited_until: Time,
+    /// Until then its calls are counted at their worst, whatever they have lately taken, as it has stalled the log.
+    distrusted_until: Time,
+    /// It may still send one group at a time, as a group cannot be split. But not until then, if one has been slow.
+    groups_barred_until: Time,
+}
+
+impl Record {
+    /// Whether calls that can take this long may be in flight, if `next` is among them, and perhaps `is_alone`.
+    fn allows(&self, worst: Duration, next: Size, is_alone: bool, now: Time) -> bool {
+        now >= self.distrusted_until
+            || worst <= RISK_MAX
+            || (is_alone && next.possible_calls <= GROUP_CALLS_MAX && now >= self.groups_barred_until)
+    }
+}
+
+impl<Ticket> Admission<Ticket> {
+    /// Sizes a request, unless it could keep the others waiting too long.
+    pub(super) fn size_up(&mut self, submission: &Submission, now: Time) -> Result<Reservation, Failure> {
+        let (is_venues, broker) = (submission.broker == BrokerId::VENUE, &mut self.brokers[submission.broker]);
+        let (is_throttled, time_max) = (broker.is_throttled(now), self.window.request_time_max());
+        let price_max = match () {
+            _ if is_throttled => time_max / 16,
+            _ if now < broker.record.limited_until || broker.call_times.is_settled() => time_max,
+            _ => Duration::MAX,
+        };
+        let (mut size, mut demands) = (Size::EMPTY_REQUEST, Demands::default());
+        let mut is_bulk = is_venues && submission.transactions.len() > 1;
+        for (fits, transaction) in (0..).zip(submission.transactions.iter()) {
+            demands.add(&transaction);
+            if !demands.fit() {
+                return Err(too_large(fits));
+            }
+            size = self.rules.add(size, &transaction);
+            if is_venues {
+                is_bulk &= transaction.movements().is_empty();
+                size.risk = Duration::ZERO;
+                continue;
+            }
+            let is_too_slow = broker.call_times.price(size) > price_max;
+            // One transaction cannot be split, and a request may always make as many calls as one group can.
+            let can_split = fits > 0 && !(1..=GROUP_CALLS_MAX).contains(&size.calls);
+            if size.possible_calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || (is_too_slow && can_split) {
+                return Err(too_large(fits));
+            }
+            if !size.risk.is_zero() && now < self.limits.suspended_until {
+                return Err(too_slow("it calls an unvetted rule, and one of those was slow", self.limits.suspended_until - now));
+            }
+            if is_too_slow && is_throttled {
+                // Only a result can lower its price, so the renewals must come to an end.
+                let end = broker.record.measured_at + time_max * PENALTY_FACTOR;
+                broker.throttled_until = broker.throttled_until.max(end.min(now + THROTTLE_TIME));
+                return Err(too_slow("this broker's calls to rules have been slow", broker.throttled_until - now));
+            }
+            if !broker.record.allows(size.worst, size, fits == 0, now) {
+                return Err(match fits {
+                    0 => too_slow("this broker's calls to rules have held up the log", broker.record.distrusted_until - now),
+                    _ => too_large(fits),
+                });
+            }
+        }
+        Ok(Reservation { size, rules_version: self.rules.version, is_urgent: false, is_bulk, ..Reservation::URGENT })
+    }
+
+    /// Whether a broker's next request must wait for one of its own results.
+    pub(super) fn has_too_many_calls(&self, id: BrokerId, next: Size, now: Time) -> bool {
+        if next.possible_calls == 0 {
+            return false;
+        }
+        let broker = &self.brokers[id];
+        let (sent, times, record) = (broker.sent, &broker.call_times, &broker.record);
+        // Its calls in flight were priced before they turned slow, or by a guess that now seems far too low.
+        let is_mispriced = match times.is_measured() {
+            true => times.surprise() * sent.calls > self.window.span() / 4,
+            false => sent.calls > 0 && sent.calls + next.calls > GROUP_CALLS_MAX && now > record.calls_due,
+        };
+        let calls = sent.possible_calls + next.possible_calls;
+        let is_earned = || calls <= REQUEST_CALLS_MAX + record.earned_calls && times.price(Size { calls, ..next }) <= self.window.request_time_max();
+        let is_over_bound = (calls > REQUEST_CALLS_MAX && !is_earned())
+            || !record.allows(sent.worst + next.worst, next, sent.possible_calls == 0, now);
+        (is_mispriced && next.calls > 0) || (is_over_bound && id != BrokerId::VENUE)
+    }
+
+    /// Whether it must wait for anybody's calls to unvetted rules.
+    pub(super) fn is_too_risky(&self, next: Size, now: Time) -> bool {
+        !next.risk.is_zero() && (now < self.limits.suspended_until || self.limits.risk_in_flight + next.risk > RISK_MAX)
+    }
+
+    /// Takes in what a request's calls were said to take, and for how much of that the log can have been `held_up`.
+    pub(super) fn measure_calls(&mut self, id: BrokerId, size: Size, rule_time: Duration, held_up: Duration, now: Time) {
+        let broker = &mut self.brokers[id];
+        if held_up > self.window.request_time_max() {
+            warn!(broker = id.0, ?held_up, calls = size.calls, "a request held up the log");
+            broker.record.limited_until = broker.record.limited_until.max(now + held_up * PENALTY_FACTOR);
+            if !broker.call_times.is_measured() {
+                self.limits.guesses_doubted_until = now + QUEUE_TIMEOUT;
+            }
+        }
+        if size.calls > 0 {
+            broker.call_times.add(size.calls, rule_time, broker.queued.calls + broker.sent.calls);
+            broker.record.measured_at = now;
+            self.call_times.add(size.calls, rule_time, 0);
+            let earned = &mut broker.record.earned_calls;
+            if 2 * (broker.sent.calls + broker.queued.calls + size.calls) > REQUEST_CALLS_MAX + *earned {
+                *earned = (*earned + size.calls).min(EARNED_CALLS_MAX);
+            }
+        }
+        if !size.risk.is_zero() && rule_time > RISK_MAX / 10 {
+            self.limits.suspended_until = now + SUSPENSION;
+        }
+        if held_up > HOLDUP_MIN {
+            self.on_holdup(Holdup { broker: id, time: held_up, ago: Duration::ZERO }, now);
+        }
+        if held_up > RISK_MAX && size.calls <= GROUP_CALLS_MAX {
+            let record = &mut self.brokers[id].record;
+            record.groups_barred_until = record.distrusted_until;
+        }
+    }
+
+    /// Names and throttles a broker that has stalled the log, through whichever gateway. The venue is only named.
+    pub fn on_holdup(&mut self, Holdup { broker: id, time, ago }: Holdup, now: Time) {
+        let penalty = time.saturating_mul(PENALTY_FACTOR).saturating_sub(ago).min(PENALTY_MAX);
+        let broker = self.brokers.add(id, &self.call_times);
+        // The resolvers repeat it for as long as the penalty lasts.
+        let is_news = broker.record.distrusted_until <= now && penalty > THROTTLE_TIME;
+        broker.record.distrusted_until = broker.record.distrusted_until.max(now + penalty);
+        if is_news {
+            warn!(broker = id.0, held_up = ?time, ?ago, "a broker's calls to rules have held up the log");
+        }
+        if id != BrokerId::VENUE {
+            broker.throttled_until = broker.throttled_until.max(now + penalty);
+            if is_news {
+                self.refuse_queue(id, Code::Overloaded.because("this broker's calls to rules have held up the log"), now);
+            }
+        }
+    }
+}
+
+fn too_large(fits: u32) -> Failure {
+    let message = match fits {
+        0 => "its first transaction calls unvetted rules that could keep others waiting too long: make fewer calls in \
+              one group, or have the venue vet them or lower their assets' `cost_max`"
+            .to_owned(),
+        _ => format!("this request could keep others waiting too long: send its first {fits} transactions alone"),
+    };
+    Code::TooLarge.because(message).with_fits(fits)
+}
+
+fn too_slow(message: &str, wait: Duration) -> Failure {
+    Code::Overloaded.because(message).over_share(Share::Execution, Some(wait))
+}
