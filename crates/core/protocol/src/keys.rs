@@ -14,20 +14,18 @@
 //!
 //! So a recovery voids the older keys without changing the registry, and an id alone shows which key it replaces.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc};
 
 use hex::FromHex;
 use keelhaul_clearing::BrokerId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use crate::keyring::Keyring;
 use crate::{
     Hash, Timestamp,
     settlement::{BatchNumber, GenerationName},
 };
-
-/// Keys that are not revoked, by their ids. Those of an earlier epoch are good only for being renewed.
-pub type Keyring = BTreeMap<Hash, KeyGrant>;
 
 const FAMILY_BYTES: usize = 8;
 const TAG_AT: usize = 24;
@@ -56,7 +54,7 @@ impl Epoch {
 
     /// The latest of some keys.
     pub fn of_keyring(keys: &Keyring) -> Self {
-        keys.keys().map(Self::of_id).max().unwrap_or_default()
+        keys.iter().map(|(id, _)| Self::of_id(id)).max().unwrap_or_default()
     }
 
     /// The key of this epoch that is made of these random bytes.

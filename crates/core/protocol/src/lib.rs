@@ -11,6 +11,7 @@ pub mod clocks;
 pub mod file_runs;
 mod formats;
 pub mod history;
+mod keyring;
 pub mod keys;
 pub mod lease;
 pub mod ledger;

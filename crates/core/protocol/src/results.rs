@@ -195,6 +195,9 @@ pub enum Read {
     Balances(BalanceQuery),
     /// The next assets that have a rule, or whose rule has changed. Before the switch, [`Self::Rules`] stands in for it.
     RulePage(Option<RuleCursor>),
+    /// The keys that have changed since a version, which a gateway fills in itself. If that is too old, the answer is
+    /// [`ReadResult::Keys`]. Before the switch, [`Self::Keys`] stands in for it.
+    KeyChanges(u64),
 }
 
 impl Read {
@@ -221,7 +224,7 @@ impl Read {
             | Self::FileRuns(FileRun { stream, .. })
             | Self::Precedent(Reference::Stream(stream, _)) => (stream.name.len(), STREAM_NAME_BYTES_MAX),
             Self::OpenItems(scan) => (scan.limit as usize, READ_RECORDS_MAX),
-            Self::Keys | Self::Rules | Self::RulePage(_) | Self::Account(_) => (1, 1),
+            Self::Keys | Self::KeyChanges(_) | Self::Rules | Self::RulePage(_) | Self::Account(_) => (1, 1),
         };
         (size <= most).then_some(size)
     }
@@ -297,6 +300,8 @@ pub enum ReadResult {
     Balances(Vec<AccountPage>, bool),
     /// Those assets.
     RulePage(RulePage),
+    /// The keys' version, and how each of those keys now stands.
+    KeyChanges(u64, Vec<(Hash, Option<KeyGrant>)>),
 }
 
 /// What is reserved of some balances.

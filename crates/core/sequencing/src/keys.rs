@@ -1,9 +1,9 @@
 //! Changes to the API keys.
 //!
 //! The registry forgets no key, so nothing can add one again that has expired or was revoked. A broker can add only one for
-//! each of its own after a recovery. What must stay small is the message in which gateways are told of them at each change.
+//! each of its own after a recovery. What must stay small is the message in which a gateway that starts is told of them.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::VecDeque};
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
@@ -26,6 +26,22 @@ const STAMP_JITTER_MS: u64 = 1_000;
 /// A key that expires or can only read would not keep the venue from locking itself out.
 const LASTING: Option<KeyGrant> = Some(KeyGrant::full(BrokerId::VENUE));
 
+/// The keys that made the latest versions, one each, so that gateways can be sent only those. No checkpoint holds it, and
+/// it makes no two registries differ.
+#[derive(Clone, Debug, Default, Eq)]
+pub(crate) struct KeyLog(VecDeque<Hash>);
+
+impl KeyLog {
+    /// Seconds' worth, at the highest rate of changes.
+    const LEN_MAX: usize = 8_192;
+}
+
+impl PartialEq for KeyLog {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
 impl Registry {
     pub(crate) fn set_key(&mut self, change: &KeyChange) -> Disposition {
         if self.key_change(&change.author) == Some(None) {
@@ -38,7 +54,8 @@ impl Registry {
         if change.grant.is_some() && Epoch::of_id(&change.author) < Epoch::of_id(&change.key) {
             return self.renew_key(change);
         }
-        if change.grant != LASTING && self.lasting_venue_keys(change).eq([change.key]) {
+        let may_be_last = change.initial_venue_keys.contains(&change.key) || self.key_change(&change.key) == Some(LASTING);
+        if change.grant != LASTING && may_be_last && self.lasting_venue_keys(change).eq([change.key]) {
             return Disposition::LastVenueKey;
         }
         // There is always room to revoke a key, and to add the one without which the venue cannot revoke its last.
@@ -101,7 +118,10 @@ impl Registry {
         self.note_change(Change::SetBack { from, to: stamp });
         let would_revive = |grant: KeyGrant| grant.has_expired(from) && !grant.has_expired(stamp);
         let lapsed: Vec<_> = self.standing_keys().filter(|it| it.1.is_some_and(would_revive)).collect();
-        self.keys_version += u64::from(!lapsed.is_empty());
+        if !lapsed.is_empty() {
+ self.keys_version += 1;
+ self.key_log.0.clear();
+}
         self.lapsed_keys.extend(lapsed.into_iter().map(|(id, _)| (id, stamp)));
         self.key_time = stamp;
     }
@@ -120,7 +140,17 @@ impl Registry {
         self.note_change(Change::Key(id, grant));
         self.keys.insert(id, grant);
         self.keys_version += 1;
+        if self.key_log.0.len() == KeyLog::LEN_MAX {
+ self.key_log.0.pop_front();
+}
+ self.key_log.0.push_back(id);
         self.revocation_count += u64::from(grant.is_none());
+    }
+
+    /// How each key stands that has changed since a version, unless that is too long ago.
+    pub fn key_changes_since(&self, version: u64) -> Option<Vec<(Hash, Option<KeyGrant>)>> {
+        let first = (self.key_log.0.len() as u64).checked_sub(self.keys_version.saturating_sub(version))?;
+        Some(self.key_log.0.range(first as usize..).map(|id| (*id, self.key_change(id).flatten())).collect())
     }
 
     /// The changes that a gateway must make to the keys that the cluster began with. It refuses a key that it does not
@@ -132,7 +162,7 @@ impl Registry {
                 _ if initial_keys.contains_key(&id) => changes.push((id, change)),
                 Some(grant) if grant.has_expired(self.key_time) => expired.push((Reverse(grant.expires), id)),
                 Some(_) => changes.push((id, change)),
-                None => changes.extend(initial_keys.range(family(&id)).map(|(&first, _)| (first, None))),
+                None => changes.extend(initial_keys.family_of(&id).map(|(&first, _)| (first, None))),
             }
         }
         if expired.len() > EXPIRED_KEYS_SHOWN {

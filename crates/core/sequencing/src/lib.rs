@@ -121,6 +121,8 @@ pub struct Registry {
     #[serde(skip)]
     keys: PagedMap<Hash, Option<KeyGrant>>,
     keys_version: u64,
+    #[serde(skip)]
+    key_log: keys::KeyLog,
     /// The time by which keys expire. Unlike the log's, it follows the venue's time when that is set back.
     key_time: Timestamp,
     /// The keys that had expired by then and would have worked again, each with the time that now ends it.

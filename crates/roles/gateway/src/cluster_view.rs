@@ -207,8 +207,12 @@ impl ClusterView {
         }
     }
 
-    pub fn on_keys_version(&mut self, gateway: NodeId, version: u64) {
+    /// Notes which changes to the keys a gateway knows, and gives the least that any knows which is up.
+    pub fn on_keys_version(&mut self, gateway: NodeId, version: u64, now: Time) -> u64 {
         self.keys_versions.insert(gateway, version);
+        let is_up = |id: &NodeId| self.reports.get(id).is_some_and(|&(_, heard_at)| now < heard_at + REPORT_TIMEOUT);
+        let up = self.topology.of(Role::Gateway).filter(is_up);
+        up.map(|id| self.keys_versions.get(&id).copied().unwrap_or(0)).fold(u64::MAX, u64::min)
     }
 
     pub fn on_report(&mut self, from: NodeId, report: Report, now: Time) {
@@ -303,7 +307,7 @@ impl ClusterView {
             report = report.not_ready_if(!is_up, "it has stopped reporting");
             report.leader =
                 if id.role == Role::Sequencer { leader == Some(id) } else { report.leader && is_up };
-            NodeView { id, is_up, report, keys_version: self.keys_versions.get(&id).copied() }
+            NodeView { id, is_up, report }
         };
         Overview {
             nodes: self.topology.nodes.iter().map(view).collect(),

@@ -82,6 +82,4 @@ pub struct NodeView {
     pub is_up: bool,
     /// Its last report. One that is down is neither ready nor a leader.
     pub report: Report,
-    /// For a gateway that has told of it: the number of changes to the keys that it knows.
-    pub keys_version: Option<u64>,
 }

@@ -64,7 +64,8 @@ impl KeyCheck {
         self.reaches(within, |progress| progress.backed_up_through >= index).await
     }
 
-    async fn reaches(&self, within: Duration, is_reached: impl FnMut(&KeyProgress) -> bool) -> bool {
+    /// Whether the keys' progress comes so far within some time.
+    pub async fn reaches(&self, within: Duration, is_reached: impl FnMut(&KeyProgress) -> bool) -> bool {
         timeout(within, self.progress.subscribe().wait_for(is_reached)).await.is_ok()
     }
 }

@@ -14,7 +14,7 @@ use keelhaul_protocol::{
 };
 use tracing::warn;
 
-use super::{Admission, QUEUE_TIMEOUT, Reservation, THROTTLE_TIME, price::Size};
+use super::{Admission, Reservation, THROTTLE_TIME, price::Size};
 use crate::call::Submission;
 
 /// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
@@ -36,9 +36,6 @@ pub(super) struct RuleLimits {
     pub risk_in_flight: Duration,
     /// Until then no call to an unvetted rule is taken.
     suspended_until: Time,
-    /// A request that was priced by a guess has held up the log. No other such goes outside the window until then, so that
-    /// their stalls do not add up.
-    pub guesses_doubted_until: Time,
 }
 
 /// What it knows of one broker's.
@@ -143,9 +140,6 @@ impl<Ticket> Admission<Ticket> {
         if held_up > self.window.request_time_max() {
             warn!(broker = id.0, ?held_up, calls = size.calls, "a request held up the log");
             broker.record.limited_until = broker.record.limited_until.max(now + held_up * PENALTY_FACTOR);
-            if !broker.call_times.is_measured() {
-                self.limits.guesses_doubted_until = now + QUEUE_TIMEOUT;
-            }
         }
         if size.calls > 0 {
             broker.call_times.add(size.calls, rule_time, broker.queued.calls + broker.sent.calls);

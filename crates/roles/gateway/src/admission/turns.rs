@@ -18,8 +18,8 @@ use crate::job::Job;
 const USUAL_SLACK: f64 = 1.25;
 /// Unless its calls have turned so slow that a second of that traffic takes the cluster this long.
 const USUAL_TIME_MAX: Duration = Duration::from_secs(3);
-/// A request is put back by this multiple of the time for its broker's excess: usually, and while overload is suspected.
-const EXCESS_WEIGHTS: [f64; 2] = [0.5, 4.0];
+/// While overload is suspected, a request is put back by this multiple of the time for its broker's excess.
+const EXCESS_WEIGHT: f64 = 4.0;
 /// So many calls of a new broker are not taken to be costly.
 const TRIAL_CALLS: u32 = 32;
 
@@ -74,10 +74,11 @@ impl<Ticket> Admission<Ticket> {
         let allowed = scaled(usual, (now - since + window.span()).as_secs_f64());
         let excess = (backlog + broker.call_times.price(next.size)).saturating_sub(allowed);
         let weight = match () {
-            _ if self.is_overload_suspected => EXCESS_WEIGHTS[1],
+            _ if self.is_overload_suspected => EXCESS_WEIGHT,
             // Its price may hold a pause of the machines, which only its next result can show.
             _ if !window.stall(now).is_zero() && !broker.call_times.surprise().is_zero() => 0.0,
-            _ => EXCESS_WEIGHTS[0],
+            // With little calm to go by, a large excess may only be a large broker.
+            _ => EXCESS_WEIGHT / 2.0 * window.calm_seconds(),
         };
         let due = since + scaled(window.time_for(excess), weight);
         Some(Entry { broker: id, class: self.class_of(id, next, now), since, due, backlog, usual })
@@ -167,7 +168,7 @@ impl<Ticket> Admission<Ticket> {
         }
         let may_stand_outside = match class {
             Class::Throttled => half.is_zero(),
-            _ => !(self.is_overload_suspected || is_guess && now < self.limits.guesses_doubted_until),
+            _ => !self.is_overload_suspected,
         };
         (outside.is_zero() && may_stand_outside).then_some((Place::Outside, price)).ok_or(Obstacle::AnyResult)
     }

@@ -231,10 +231,19 @@ impl<Ticket> Gateway<Ticket> {
         if self.cluster.has_log(now) {
             self.admission.rules.review(self.cluster.committed(), &self.cluster.progress, now);
         }
-        self.cluster.on_keys_version(self.id, self.keys.version());
+        self.announce_keys(now, io);
+    }
+
+    fn announce_keys(&mut self, now: Time, io: &mut dyn Io) {
+        self.keys.announced = self.keys.version();
+        self.on_keys_version(self.id, self.keys.version(), now);
         for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
             io.send(other, Message::KeysVersion(self.keys.version()));
         }
+    }
+
+    fn on_keys_version(&mut self, gateway: NodeId, version: u64, now: Time) {
+        self.keys.progress.shared_version = self.cluster.on_keys_version(gateway, version, now).min(self.keys.version());
     }
 
     fn on_log_message(&mut self, from: NodeId, message: LogMessage, io: &mut dyn Io) {
@@ -296,7 +305,7 @@ impl<Ticket> Node for Gateway<Ticket> {
                 self.cluster.on_posters_check(check, now)
             }
             Message::ForkCheck(check) => self.cluster.fork_guard.on_hearsay(check),
-            Message::KeysVersion(version) => self.cluster.on_keys_version(from, version),
+            Message::KeysVersion(version) => self.on_keys_version(from, version, now),
             Message::ComingRules(assets) => self.admission.rules.expect(&assets, now),
             Message::Room(room) => self.cluster.disk_brake.on_warning(from, room, now),
             Message::Report(report) => self.cluster.on_report(from, report, now),
@@ -319,6 +328,9 @@ impl<Ticket> Node for Gateway<Ticket> {
         if !self.keys.is_older_than(self.cluster.progress.keys_version) {
             self.keys.progress.known_through = self.cluster.progress.index;
         }
+        if self.keys.announced != self.keys.version() {
+ self.announce_keys(now, io);
+}
         self.refresh_keys(io);
         self.probe_resolvers(io);
         self.refresh_rules(io);

@@ -62,6 +62,9 @@ impl<Ticket> Gateway<Ticket> {
                 _ => {}
             }
         }
+        if let Query::Read { read: read @ Read::KeyChanges(_), .. } = &mut query {
+ *read = self.keys.next_read(self.cluster.is_switched());
+}
         let is_over_share = self.requests.is_over_share(&query);
         match continuation {
             Continuation::Reply(ticket) if is_over_share => self.fail(
@@ -83,7 +86,7 @@ impl<Ticket> Gateway<Ticket> {
                 if self.keys.keyring().is_none() { self.cluster.committed() } else { LogIndex(0) };
             let query = Query::Read {
                 reader: BrokerId::VENUE,
-                read: Read::Keys,
+                read: Read::KeyChanges(0),
                 min_seq: Seq(0),
                 min_index: committed.max(progress.index),
             };
@@ -161,7 +164,8 @@ impl<Ticket> Gateway<Ticket> {
         let Some(continuation) = self.requests.close(id, from) else { return };
         self.read_answered_at = io.now();
         match &found {
-            ReadResult::Keys(version, changes) => self.keys.learn(*version, changes),
+            ReadResult::Keys(version, changes) => self.keys.learn_all(*version, changes),
+ ReadResult::KeyChanges(version, changes) => self.keys.learn_changes(*version, changes),
             ReadResult::RulePage(page) => self.admission.rules.learn(seq, page),
             ReadResult::Rules(digest, assets) => {
                 self.admission.rules.learn(seq, &RulePage::whole(seq, *digest, assets.clone()))

@@ -4,6 +4,7 @@ mod admission;
 mod faults;
 mod forgotten;
 mod ids;
+mod keys;
 mod load;
 mod model;
 mod overload;

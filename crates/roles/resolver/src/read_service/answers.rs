@@ -52,6 +52,8 @@ pub(super) fn find(
         let began = io.now();
         (find(), io.now() - began)
     };
+    // Those that have expired or were revoked are not sent, but they are looked at.
+    let all_keys = || costing(registry.key_count(), 0, ReadResult::Keys(registry.keys_version(), registry.keys_for_gateways(initial_keys)));
     match read {
         Read::Balances(query) => Copying::at_once(reader, query, pipeline),
         Read::Accounts(accounts) => {
@@ -135,11 +137,8 @@ pub(super) fn find(
                 state.date(),
             )
         }),
-        // Those that have expired or were revoked are not sent, but they are looked at.
-        Read::Keys => costing(
-            registry.key_count(),
-            0,
-            ReadResult::Keys(registry.keys_version(), registry.keys_for_gateways(initial_keys)),
+        Read::Keys => all_keys(),
+        Read::KeyChanges(version) => registry.key_changes_since(version).map_or_else(all_keys, |changes| costing(changes.len(), 0, ReadResult::KeyChanges(registry.keys_version(), changes))
         ),
     }
 }

@@ -126,8 +126,7 @@ fn a_reader_that_is_short_of_time_is_served_at_each_gateway_in_turn() {
 /// Each gateway reads the keys after a change, and takes the answer in on the thread that passes payments on.
 /// The delay itself depends on the machine, so this counts its cause.
 #[test]
-#[should_panic(expected = "keys were sent for one that was added")]
-fn known_issue_adding_a_key_costs_little_however_many_are_in_force() {
+fn adding_a_key_costs_little_however_many_are_in_force() {
     let key = |number: u64| {
         let mut id = [0; 32];
         id[..8].copy_from_slice(&number.to_be_bytes());
@@ -136,14 +135,15 @@ fn known_issue_adding_a_key_costs_little_however_many_are_in_force() {
     let mut pipeline = Pipeline::new(State::genesis(Shard::WHOLE), Registry::default());
     let (mut service, mut io) = (ReadService::default(), Recorder::default());
     for (id, added) in [(0, 0..60_000), (1, 60_000..60_001)] {
+        let read = Read::KeyChanges(added.start);
         added.map(key).for_each(|(id, grant)| pipeline.registry.change_key(id, grant));
         let pending =
-            PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: io.now };
+            PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: io.now };
         service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, id, pending);
         service.serve_due(&pipeline, &mut io);
         io.now += Duration::from_secs(1);
     }
-    let [_, (1, ReadResult::Keys(_, told))] = &io.answers[..] else { panic!("a read was not served") };
+    let [_, (1, ReadResult::KeyChanges(_, told))] = &io.answers[..] else { panic!("a read was not served") };
     assert!(told.contains(&key(60_000)));
     assert!(told.len() < 1_000, "{} keys were sent for one that was added", told.len());
 }

@@ -6,22 +6,21 @@ use axum::http::HeaderMap;
 use hex::FromHex;
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::BrokerId;
-use keelhaul_gateway::{Call, NodeView};
+use keelhaul_gateway::Call;
 use keelhaul_protocol::{
-    Hash, Role, Timestamp,
+    Hash, Timestamp,
     api::{Code, Failure},
-    keys::{Epoch, KeyGrant, KeyProof, Keyring, family},
+    keys::{Epoch, KeyGrant, KeyProof, Keyring},
     log::LogIndex,
-    results::Read,
+    results::{Read, ReadResult},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{api::bearer, broker_quota::Work, caller::Caller, service::Service};
 
 const KEY_BYTES: usize = 24;
-/// Gateways tell each other ten times a second which changes they know, unless they are cut off.
+/// Gateways tell each other at once which changes they know, unless they are cut off.
 const SPREAD_WAIT_MAX: Duration = Duration::from_millis(1_200);
-const SPREAD_POLL: Duration = Duration::from_millis(20);
 /// An archive uploads a change of keys at once, so only a store in trouble takes this long.
 const BACKUP_WAIT_MAX: Duration = Duration::from_secs(3);
 /// A new key is of use without a store, so it waits only as long as a sound one takes.
@@ -160,7 +159,7 @@ pub async fn list_keys(caller: &Caller, _: rpc::ListKeysRequest) -> Result<rpc::
     let (mut keys, mut renewable) = (Vec::new(), Vec::new());
     for (id, &grant) in keyring.iter().filter(|(_, grant)| **grant != KeyGrant::HOLD) {
         let is_renewed =
-            || keyring.range(family(id)).any(|(other, _)| Epoch::of_id(other) > Epoch::of_id(id));
+            || keyring.family_of(id).any(|(other, _)| Epoch::of_id(other) > Epoch::of_id(id));
         if Epoch::of_id(id) == generation.key_epoch {
             keys.push(describe(id, grant));
         } else if grant.broker != BrokerId::VENUE && !is_renewed() {
@@ -174,7 +173,7 @@ pub async fn list_keys(caller: &Caller, _: rpc::ListKeysRequest) -> Result<rpc::
 
 /// The keys as of now. Reading them brings this gateway's own up to date.
 async fn keyring(service: &Service) -> Result<Arc<Keyring>, Failure> {
-    service.read(Read::Keys, None).await?;
+    service.read(Read::KeyChanges(0), None).await?;
     Ok(service.keyring())
 }
 
@@ -193,12 +192,8 @@ async fn set_key(
 ) -> Result<LogIndex, Failure> {
     let (_, index) = service.call(Call::SetKey { key, grant, author }).await?.unwrap_reached();
     let spread = async {
-        let (version, _) = service.read(Read::Keys, None).await?.1.unwrap_keys();
-        let lags = |node: &NodeView| {
-            node.id.role == Role::Gateway && node.is_up && node.keys_version < Some(version)
-        };
-        while service.overview().await?.nodes.iter().any(lags) {
-            sleep(SPREAD_POLL).await;
+        if let ReadResult::Keys(version, _) | ReadResult::KeyChanges(version, _) = service.read(Read::KeyChanges(0), None).await?.1 {
+            service.key_check().reaches(SPREAD_WAIT_MAX, |progress| progress.shared_version >= version).await;
         }
         Ok::<_, Failure>(())
     };

@@ -64,7 +64,7 @@ impl ConfigWatcher {
     }
 
     fn take_tokens(&self, config: &Config) -> anyhow::Result<()> {
-        self.token_hashes.send_replace(config.keys()?.into_keys().collect());
+        self.token_hashes.send_replace(config.keys()?.iter().map(|(&id, _)| id).collect());
         self.operator_hashes.send_replace(config.operator_hashes()?);
         if matches!(config.name.role, Role::Sequencer | Role::Referee) {
             let (key, other) = config.halt_keys()?;
