@@ -83,7 +83,7 @@ pub struct Authorizer {
 impl Authorizer {
     /// Every resolver must be given the same keys.
     pub fn new(initial_keys: Keyring) -> Self {
- let hold = initial_keys.iter().find(|(_, grant)| **grant == KeyGrant::HOLD).map(|(&id, _)| id);
+        let hold = initial_keys.iter().find(|(_, grant)| **grant == KeyGrant::HOLD).map(|(&id, _)| id);
         Self {
             initial_venue_keys: keys::initial_venue_keys(&initial_keys),
             epoch: Epoch::of_keyring(&initial_keys),

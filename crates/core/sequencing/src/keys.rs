@@ -54,7 +54,8 @@ impl Registry {
         if change.grant.is_some() && Epoch::of_id(&change.author) < Epoch::of_id(&change.key) {
             return self.renew_key(change);
         }
-        let may_be_last = change.initial_venue_keys.contains(&change.key) || self.key_change(&change.key) == Some(LASTING);
+        let may_be_last =
+            change.initial_venue_keys.contains(&change.key) || self.key_change(&change.key) == Some(LASTING);
         if change.grant != LASTING && may_be_last && self.lasting_venue_keys(change).eq([change.key]) {
             return Disposition::LastVenueKey;
         }
@@ -119,9 +120,9 @@ impl Registry {
         let would_revive = |grant: KeyGrant| grant.has_expired(from) && !grant.has_expired(stamp);
         let lapsed: Vec<_> = self.standing_keys().filter(|it| it.1.is_some_and(would_revive)).collect();
         if !lapsed.is_empty() {
- self.keys_version += 1;
- self.key_log.0.clear();
-}
+            self.keys_version += 1;
+            self.key_log.0.clear();
+        }
         self.lapsed_keys.extend(lapsed.into_iter().map(|(id, _)| (id, stamp)));
         self.key_time = stamp;
     }
@@ -141,9 +142,9 @@ impl Registry {
         self.keys.insert(id, grant);
         self.keys_version += 1;
         if self.key_log.0.len() == KeyLog::LEN_MAX {
- self.key_log.0.pop_front();
-}
- self.key_log.0.push_back(id);
+            self.key_log.0.pop_front();
+        }
+        self.key_log.0.push_back(id);
         self.revocation_count += u64::from(grant.is_none());
     }
 

@@ -58,7 +58,9 @@ impl Cluster {
             number,
             index: LogIndex(number),
             seq: Seq(self.seq),
-            dispositions: (first..=self.seq).map(|seq| Disposition::Sequenced { first: Seq(seq), count: 1 }).collect(),
+            dispositions: (first..=self.seq)
+                .map(|seq| Disposition::Sequenced { first: Seq(seq), count: 1 })
+                .collect(),
             outcomes: (0..count).map(|_| Outcome { status: Status::Ok, amount: Amount(0) }).collect(),
             reasons: Vec::new(),
             originals: Vec::new(),
@@ -108,7 +110,13 @@ fn measure(brokers: u16, rate: u32) {
         let count = if turn < 400 { 0 } else { (TURN * rate).as_secs() };
         let calls = Vec::from_iter((0..count).map(|_| {
             let broker = BrokerId(f64::from(brokers + 1).powf(random.random()) as u16);
-            Call::Submit(Submission { broker, key, reference: None, transactions: transactions.clone(), wants_legs: false })
+            Call::Submit(Submission {
+                broker,
+                key,
+                reference: None,
+                transactions: transactions.clone(),
+                wants_legs: false,
+            })
         }));
         let (answers, began) = (cluster.answers(), Instant::now());
         for (from, message) in answers {

@@ -210,7 +210,8 @@ impl ClusterView {
     /// Notes which changes to the keys a gateway knows, and gives the least that any knows which is up.
     pub fn on_keys_version(&mut self, gateway: NodeId, version: u64, now: Time) -> u64 {
         self.keys_versions.insert(gateway, version);
-        let is_up = |id: &NodeId| self.reports.get(id).is_some_and(|&(_, heard_at)| now < heard_at + REPORT_TIMEOUT);
+        let is_up =
+            |id: &NodeId| self.reports.get(id).is_some_and(|&(_, heard_at)| now < heard_at + REPORT_TIMEOUT);
         let up = self.topology.of(Role::Gateway).filter(is_up);
         up.map(|id| self.keys_versions.get(&id).copied().unwrap_or(0)).fold(u64::MAX, u64::min)
     }

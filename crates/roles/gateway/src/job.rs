@@ -10,7 +10,7 @@ use keelhaul_protocol::{
     keys::KeyProof,
     log::{KeyChange, Recall, Request, StreamId},
     results::Read,
- timing::{API_RESPONSE_TIMEOUT, GATEWAY_CALL_TIMEOUT},
+    timing::{API_RESPONSE_TIMEOUT, GATEWAY_CALL_TIMEOUT},
 };
 
 use crate::{
@@ -49,12 +49,13 @@ impl<Ticket> Job<Ticket> {
 
     /// When it reached the socket.
     pub fn received_at(&self) -> Time {
- self.arrived_at.saturating_sub(self.waited)
-}
+        self.arrived_at.saturating_sub(self.waited)
+    }
 
     /// When its timeouts began. The gateway's own are short enough to allow for a brief wait in the socket.
     pub fn timed_from(&self) -> Time {
-        self.arrived_at.saturating_sub(self.waited.saturating_sub(API_RESPONSE_TIMEOUT - GATEWAY_CALL_TIMEOUT))
+        self.arrived_at
+            .saturating_sub(self.waited.saturating_sub(API_RESPONSE_TIMEOUT - GATEWAY_CALL_TIMEOUT))
     }
 
     /// Whether it is one of those by which the venue stops an abuse.

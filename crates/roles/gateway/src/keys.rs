@@ -6,7 +6,7 @@ use keelhaul_protocol::{
     Hash, Timestamp,
     keys::{KeyGrant, Keyring, initial_venue_keys},
     log::LogIndex,
- results::Read,
+    results::Read,
 };
 use tracing::info;
 
@@ -51,7 +51,9 @@ impl Keys {
             progress: KeyProgress::default(),
             first,
             current: None,
-reread_at: 0, announced: 0, is_asking: false,
+            reread_at: 0,
+            announced: 0,
+            is_asking: false,
             time: Timestamp::default(),
         }
     }
@@ -75,7 +77,11 @@ reread_at: 0, announced: 0, is_asking: false,
 
     /// The read that brings it up to date.
     pub fn next_read(&self, is_switched: bool) -> Read {
-        if is_switched && self.version() < self.reread_at { Read::KeyChanges(self.version()) } else { Read::Keys }
+        if is_switched && self.version() < self.reread_at {
+            Read::KeyChanges(self.version())
+        } else {
+            Read::Keys
+        }
     }
 
     /// Takes in all changes to the first keys.
@@ -91,15 +97,24 @@ reread_at: 0, announced: 0, is_asking: false,
             };
         }
         let before = self.keyring().map_or(&self.first, |keyring| keyring);
-        ring.iter().filter(|(id, _)| !before.contains_key(id)).for_each(|(id, grant)| log_added(id, grant, version));
-        before.iter().filter(|(id, _)| !ring.contains_key(id)).for_each(|(id, grant)| self.log_gone(id, grant, version));
+        ring.iter()
+            .filter(|(id, _)| !before.contains_key(id))
+            .for_each(|(id, grant)| log_added(id, grant, version));
+        before
+            .iter()
+            .filter(|(id, _)| !ring.contains_key(id))
+            .for_each(|(id, grant)| self.log_gone(id, grant, version));
         self.current = Some((version, Arc::new(ring)));
         self.reread_at = version + CHANGES_BETWEEN_REREADS;
     }
 
     /// Takes in those since a version that it has had.
     pub fn learn_changes(&mut self, version: u64, changes: &[(Hash, Option<KeyGrant>)]) {
-        let Some(mut ring) = self.keyring().filter(|_| self.is_older_than(version)).map(|it| Keyring::clone(it)) else { return };
+        let Some(mut ring) =
+            self.keyring().filter(|_| self.is_older_than(version)).map(|it| Keyring::clone(it))
+        else {
+            return;
+        };
         for &(id, grant) in changes {
             if let Some(grant) = grant {
                 if ring.insert(id, grant).is_none() {

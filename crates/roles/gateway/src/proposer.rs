@@ -196,7 +196,8 @@ impl<Ticket> Proposer<Ticket> {
     }
 
     fn take_bundle(&mut self, horizon: Time) -> Vec<Job<Ticket>> {
-        let (mut jobs, mut price, mut calls, mut bytes) = (Vec::with_capacity(self.unsent.len().min(1_024)), Duration::ZERO, 0, 0);
+        let (mut jobs, mut price, mut calls, mut bytes) =
+            (Vec::with_capacity(self.unsent.len().min(1_024)), Duration::ZERO, 0, 0);
         while price < BUNDLE_PRICE
             && calls < BUNDLE_CALLS
             && bytes < BUNDLE_BYTES

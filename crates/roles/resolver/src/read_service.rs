@@ -256,7 +256,8 @@ impl BrokerReads {
             }
             let is_ready = |pending: &PendingRead| {
                 // The keys wait for no execution, so a gateway that starts during a stall can still hear the venue.
-                let known = if matches!(pending.read, Read::Keys | Read::KeyChanges(_)) { taken } else { index };
+                let known =
+                    if matches!(pending.read, Read::Keys | Read::KeyChanges(_)) { taken } else { index };
                 pending.min_seq <= seq
                     && pending.min_index <= known
                     && (self.under_way.is_none() || !is_long(broker, &pending.read))

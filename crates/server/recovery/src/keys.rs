@@ -132,7 +132,8 @@ impl OldKeys {
         list.resize(count.max(self.latest_epoch.0.into()), unknown);
 
         let epoch = Epoch(list.len() as u16 + 1);
-        let brokers = self.plan.original.iter().map(|(_, grant)| grant).filter(|_| kept.may_have_lost > Loss::Nothing);
+        let brokers =
+            self.plan.original.iter().map(|(_, grant)| grant).filter(|_| kept.may_have_lost > Loss::Nothing);
         let key_of = |broker: u16| {
             (broker, epoch.key(blake3::keyed_hash(&self.plan.seed, &broker.to_le_bytes()).into()))
         };

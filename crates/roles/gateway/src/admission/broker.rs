@@ -98,7 +98,8 @@ impl<Ticket> Brokers<Ticket> {
         if self.0.len() <= place {
             self.0.resize_with(place + 1, || None);
         }
-        self.0[place].get_or_insert_with(|| Box::new(Broker { call_times: all.unmeasured(), ..Broker::default() }))
+        self.0[place]
+            .get_or_insert_with(|| Box::new(Broker { call_times: all.unmeasured(), ..Broker::default() }))
     }
 }
 

@@ -47,7 +47,9 @@ use self::{
     shares::Shares,
     window::{Sample, Window},
 };
-pub(crate) use self::{broker::Reservation, price::rules_set_by, rule_limits::REQUEST_CALLS_MAX, shares::Backlog};
+pub(crate) use self::{
+    broker::Reservation, price::rules_set_by, rule_limits::REQUEST_CALLS_MAX, shares::Backlog,
+};
 use crate::{call::Submission, job::Job, settings::Settings};
 
 /// However long the cluster stalls, nothing waits longer than this, so that what is sent has time to get its result.
@@ -96,6 +98,8 @@ pub(crate) struct Admission<Ticket> {
     is_overload_suspected: bool,
     /// When requests last waited without that.
     bearable_at: Time,
+    /// Until then less is tolerated, as overload has just been found.
+    shedding_until: Time,
     deadline_timer: Periodic,
     limits: RuleLimits,
     shares: Shares,
@@ -112,7 +116,10 @@ impl<Ticket> Admission<Ticket> {
     pub fn new(settings: &Settings, topology: &Topology) -> Self {
         Self {
             rules: AssetRules::new(settings.vetted_rules.clone()),
-            window: Window::new(Duration::from_millis(settings.window_ms), topology.of(Role::Gateway).count()),
+            window: Window::new(
+                Duration::from_millis(settings.window_ms),
+                topology.of(Role::Gateway).count(),
+            ),
             brokers: Brokers::default(),
             queue: FairQueue::default(),
             awaiting_room: BTreeSet::new(),
@@ -122,6 +129,7 @@ impl<Ticket> Admission<Ticket> {
             usual: Default::default(),
             is_overload_suspected: false,
             bearable_at: Time::ZERO,
+            shedding_until: Time::ZERO,
             deadline_timer: Periodic::new(DEADLINE_POLL),
             limits: RuleLimits::default(),
             shares: Shares::new(settings),
@@ -143,7 +151,8 @@ impl<Ticket> Admission<Ticket> {
         let is_next = if reservation.is_urgent {
             job.stream().is_none() || !queue.iter().any(|(other, _)| job.shares_stream_with(other))
         } else {
-            queue.is_empty() && self.queue.first().is_none_or(|(class, _)| class > self.class_of(id, &reservation, now))
+            queue.is_empty()
+                && self.queue.first().is_none_or(|(class, _)| class > self.class_of(id, &reservation, now))
         };
         if is_next && let Ok(place) = self.find_place(id, &reservation, now, now) {
             return Some(Ok(self.send(job, reservation, place, now)));
@@ -167,7 +176,10 @@ impl<Ticket> Admission<Ticket> {
             return Err(Code::Overloaded.because("the request before it in its stream was refused"));
         }
         // It could not go in time, and so is not worth decoding.
-        if broker.is_throttled(now) && broker.entry.is_some_and(|it| it.class == Class::Throttled) && broker.call_times.price(broker.queued) > self.window.work_in(self.window.span()) {
+        if broker.is_throttled(now)
+            && broker.entry.is_some_and(|it| it.class == Class::Throttled)
+            && broker.call_times.price(broker.queued) > self.window.work_in(self.window.span())
+        {
             broker.add_gap(submission);
             broker.throttled_until = broker.throttled_until.max(now + THROTTLE_TIME);
             return Err(overload::overloaded());
@@ -232,7 +244,8 @@ impl<Ticket> Admission<Ticket> {
         let wait = now - job.admitted_at;
         // A pause that stopped several executors is charged once for each.
         let held_up = usage.unwrap_or_default().rule_time.min(wait);
-        let is_queueing = self.queue.waiting(Class::Ordinary).len() + self.queue.waiting(Class::Bulk).len() > 0;
+        let is_queueing =
+            self.queue.waiting(Class::Ordinary).len() + self.queue.waiting(Class::Bulk).len() > 0;
         let sample = Sample { price, work: price::fixed(size) + held_up, answered, wait, is_queueing };
         if self.window.on_result(sample, now) {
             self.usual[0].add(id, size.movements.into());

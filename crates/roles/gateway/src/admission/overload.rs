@@ -22,15 +22,27 @@ impl<Ticket> Admission<Ticket> {
     pub(super) fn enforce_deadlines(&mut self, oldest_in_flight: Option<Time>, now: Time) {
         for id in self.find_culprits(oldest_in_flight, now) {
             self.throttle(id, now);
+            self.shedding_until = now + 2 * THROTTLE_TIME;
         }
-        let patiences = [(Class::Throttled, QUEUE_DEADLINE / 4), (Class::Ordinary, QUEUE_TIMEOUT), (Class::Bulk, QUEUE_TIMEOUT)];
+        // Even a cluster that is only slow refuses within a second, not counting its stalls.
+        let ordinary = QUEUE_TIMEOUT.min(Duration::from_millis(990) + self.window.stall(now));
+        let patiences = [
+            (Class::Throttled, QUEUE_DEADLINE / 4),
+            (Class::Ordinary, ordinary),
+            (Class::Bulk, QUEUE_TIMEOUT),
+        ];
         for (class, patience) in patiences {
-            let late = |admission: &Self| admission.queue.waiting(class).next().filter(|it| now >= it.0 + patience);
+            let late =
+                |admission: &Self| admission.queue.waiting(class).next().filter(|it| now >= it.0 + patience);
             while let Some((_, id)) = late(self) {
                 match class {
                     Class::Throttled if !self.brokers[id].is_throttled(now) => self.schedule(id, now),
                     Class::Ordinary | Class::Bulk if self.window.stall(now) > patience / 2 => {
-                        self.refuse_queue(id, Code::Unavailable.because("this gateway or the cluster has stood still"), now);
+                        self.refuse_queue(
+                            id,
+                            Code::Unavailable.because("this gateway or the cluster has stood still"),
+                            now,
+                        );
                     }
                     _ => self.throttle(id, now),
                 }
@@ -50,7 +62,12 @@ impl<Ticket> Admission<Ticket> {
         let usual_in_age = |each_second| scaled(each_second, age.as_secs_f64());
         let tolerance = window.margin * 2;
         let spare = window.capacity_in(tolerance / 3);
-        let limit = window.capacity_in(window.span() + window.stall(now) + tolerance);
+        // Once some are refused, the rest could keep a queue that is just short of overload, and late for ever.
+        let is_shedding = now < self.shedding_until && window.stall(now).is_zero();
+        let (limit, patience) = match is_shedding {
+            true => (window.done_in(window.span()), window.margin),
+            false => (window.capacity_in(window.span() + window.stall(now) + tolerance), QUEUE_DEADLINE),
+        };
         let backlog = self.queue.backlog;
         self.is_overload_suspected = backlog > limit.max(usual_in_age(self.queue.usual) + spare);
         if !self.is_overload_suspected {
@@ -58,14 +75,15 @@ impl<Ticket> Admission<Ticket> {
             return Vec::new();
         }
         // A cold cluster may yet speed up, and then all would have been in time.
-        let is_late = backlog > limit * 2 || age > window.request_time_max();
-        if !is_late || now < (oldest + QUEUE_DEADLINE).max(self.bearable_at + CONFIRMATION) {
+        let is_late = is_shedding || backlog > limit * 2 || age > window.request_time_max();
+        if !is_late || now < (oldest + patience).max(self.bearable_at + CONFIRMATION) {
             return Vec::new();
         }
 
         // The largest excesses go first, each with all that are at least half as large, until the rest are bearable.
         let entries = self.queue.waiting(Class::Ordinary).filter_map(|(_, id)| self.brokers[id].entry);
-        let mut excesses = Vec::from_iter(entries.map(|it| (it.backlog.saturating_sub(usual_in_age(it.usual)), it.broker)));
+        let mut excesses =
+            Vec::from_iter(entries.map(|it| (it.backlog.saturating_sub(usual_in_age(it.usual)), it.broker)));
         excesses.sort_unstable();
         let mut rest: Duration = excesses.iter().map(|&(excess, _)| excess).sum();
         let (mut culprits, mut peers_from) = (Vec::new(), Duration::MAX);
@@ -80,5 +98,5 @@ impl<Ticket> Admission<Ticket> {
 }
 
 pub(super) fn overloaded() -> Failure {
- Code::Overloaded.because("more is offered than the cluster can take")
+    Code::Overloaded.because("more is offered than the cluster can take")
 }

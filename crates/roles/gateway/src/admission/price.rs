@@ -166,7 +166,8 @@ impl AssetRules {
             digest: 0,
             is_asking: false,
             is_known: false,
-            has_more: false, version: 0,
+            has_more: false,
+            version: 0,
             vetted,
             cursor,
             read_after,
@@ -336,9 +337,9 @@ impl CallTimes {
     /// The best guess at what a request will take.
     pub fn price(&self, size: Size) -> Duration {
         match size.calls {
- 0 => fixed(size),
- calls => fixed(size) + scaled(Duration::from_secs(calls.into()), self.mean()),
-}
+            0 => fixed(size),
+            calls => fixed(size) + scaled(Duration::from_secs(calls.into()), self.mean()),
+        }
     }
 
     pub fn is_measured(&self) -> bool {

@@ -65,7 +65,8 @@ impl Record {
 impl<Ticket> Admission<Ticket> {
     /// Sizes a request, unless it could keep the others waiting too long.
     pub(super) fn size_up(&mut self, submission: &Submission, now: Time) -> Result<Reservation, Failure> {
-        let (is_venues, broker) = (submission.broker == BrokerId::VENUE, &mut self.brokers[submission.broker]);
+        let (is_venues, broker) =
+            (submission.broker == BrokerId::VENUE, &mut self.brokers[submission.broker]);
         let (is_throttled, time_max) = (broker.is_throttled(now), self.window.request_time_max());
         let price_max = match () {
             _ if is_throttled => time_max / 16,
@@ -92,22 +93,37 @@ impl<Ticket> Admission<Ticket> {
                 return Err(too_large(fits));
             }
             if !size.risk.is_zero() && now < self.limits.suspended_until {
-                return Err(too_slow("it calls an unvetted rule, and one of those was slow", self.limits.suspended_until - now));
+                return Err(too_slow(
+                    "it calls an unvetted rule, and one of those was slow",
+                    self.limits.suspended_until - now,
+                ));
             }
             if is_too_slow && is_throttled {
                 // Only a result can lower its price, so the renewals must come to an end.
                 let end = broker.record.measured_at + time_max * PENALTY_FACTOR;
                 broker.throttled_until = broker.throttled_until.max(end.min(now + THROTTLE_TIME));
-                return Err(too_slow("this broker's calls to rules have been slow", broker.throttled_until - now));
+                return Err(too_slow(
+                    "this broker's calls to rules have been slow",
+                    broker.throttled_until - now,
+                ));
             }
             if !broker.record.allows(size.worst, size, fits == 0, now) {
                 return Err(match fits {
-                    0 => too_slow("this broker's calls to rules have held up the log", broker.record.distrusted_until - now),
+                    0 => too_slow(
+                        "this broker's calls to rules have held up the log",
+                        broker.record.distrusted_until - now,
+                    ),
                     _ => too_large(fits),
                 });
             }
         }
-        Ok(Reservation { size, rules_version: self.rules.version, is_urgent: false, is_bulk, ..Reservation::URGENT })
+        Ok(Reservation {
+            size,
+            rules_version: self.rules.version,
+            is_urgent: false,
+            is_bulk,
+            ..Reservation::URGENT
+        })
     }
 
     /// Whether a broker's next request must wait for one of its own results.
@@ -123,7 +139,10 @@ impl<Ticket> Admission<Ticket> {
             false => sent.calls > 0 && sent.calls + next.calls > GROUP_CALLS_MAX && now > record.calls_due,
         };
         let calls = sent.possible_calls + next.possible_calls;
-        let is_earned = || calls <= REQUEST_CALLS_MAX + record.earned_calls && times.price(Size { calls, ..next }) <= self.window.request_time_max();
+        let is_earned = || {
+            calls <= REQUEST_CALLS_MAX + record.earned_calls
+                && times.price(Size { calls, ..next }) <= self.window.request_time_max()
+        };
         let is_over_bound = (calls > REQUEST_CALLS_MAX && !is_earned())
             || !record.allows(sent.worst + next.worst, next, sent.possible_calls == 0, now);
         (is_mispriced && next.calls > 0) || (is_over_bound && id != BrokerId::VENUE)
@@ -131,11 +150,19 @@ impl<Ticket> Admission<Ticket> {
 
     /// Whether it must wait for anybody's calls to unvetted rules.
     pub(super) fn is_too_risky(&self, next: Size, now: Time) -> bool {
-        !next.risk.is_zero() && (now < self.limits.suspended_until || self.limits.risk_in_flight + next.risk > RISK_MAX)
+        !next.risk.is_zero()
+            && (now < self.limits.suspended_until || self.limits.risk_in_flight + next.risk > RISK_MAX)
     }
 
     /// Takes in what a request's calls were said to take, and for how much of that the log can have been `held_up`.
-    pub(super) fn measure_calls(&mut self, id: BrokerId, size: Size, rule_time: Duration, held_up: Duration, now: Time) {
+    pub(super) fn measure_calls(
+        &mut self,
+        id: BrokerId,
+        size: Size,
+        rule_time: Duration,
+        held_up: Duration,
+        now: Time,
+    ) {
         let broker = &mut self.brokers[id];
         if held_up > self.window.request_time_max() {
             warn!(broker = id.0, ?held_up, calls = size.calls, "a request held up the log");
@@ -175,7 +202,11 @@ impl<Ticket> Admission<Ticket> {
         if id != BrokerId::VENUE {
             broker.throttled_until = broker.throttled_until.max(now + penalty);
             if is_news {
-                self.refuse_queue(id, Code::Overloaded.because("this broker's calls to rules have held up the log"), now);
+                self.refuse_queue(
+                    id,
+                    Code::Overloaded.because("this broker's calls to rules have held up the log"),
+                    now,
+                );
             }
         }
     }

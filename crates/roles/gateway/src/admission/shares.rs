@@ -50,7 +50,9 @@ impl Shares {
             backlog_budget_bytes: settings.backlog_budget_bytes as f64,
             new_entries_max: settings.broker_new_entries_max as f64,
             backlog_bytes: 0.0,
-            published: Seq(0), backlog: Meter::default(), new_entries: Meter::default(),
+            published: Seq(0),
+            backlog: Meter::default(),
+            new_entries: Meter::default(),
         }
     }
 

@@ -69,7 +69,8 @@ impl<Ticket> Admission<Ticket> {
         held -= next.size;
         let each_second = |meter: &super::Meter| (meter.get(id) * USUAL_SLACK / window.calm_seconds()) as u32;
         let [movements, calls] = self.usual.each_ref().map(each_second);
-        let usual = price(Size { movements, calls, ..Size::default() }).min(window.capacity_in(USUAL_TIME_MAX));
+        let usual =
+            price(Size { movements, calls, ..Size::default() }).min(window.capacity_in(USUAL_TIME_MAX));
         let (since, backlog) = (job.received_at(), price(held));
         let allowed = scaled(usual, (now - since + window.span()).as_secs_f64());
         let excess = (backlog + broker.call_times.price(next.size)).saturating_sub(allowed);
@@ -78,7 +79,7 @@ impl<Ticket> Admission<Ticket> {
             // Its price may hold a pause of the machines, which only its next result can show.
             _ if !window.stall(now).is_zero() && !broker.call_times.surprise().is_zero() => 0.0,
             // With little calm to go by, a large excess may only be a large broker.
-            _ => EXCESS_WEIGHT / 2.0 * window.calm_seconds(),
+            _ => window.calm_seconds().max(0.5),
         };
         let due = since + scaled(window.time_for(excess), weight);
         Some(Entry { broker: id, class: self.class_of(id, next, now), since, due, backlog, usual })
@@ -135,7 +136,13 @@ impl<Ticket> Admission<Ticket> {
     }
 
     /// Where in the window a broker's next request may go now, which has waited `since`, and at what price.
-    pub(super) fn find_place(&self, id: BrokerId, next: &Reservation, since: Time, now: Time) -> Result<(Place, Duration), Obstacle> {
+    pub(super) fn find_place(
+        &self,
+        id: BrokerId,
+        next: &Reservation,
+        since: Time,
+        now: Time,
+    ) -> Result<(Place, Duration), Obstacle> {
         let (broker, window, size) = (&self.brokers[id], &self.window, next.size);
         match () {
             _ if next.is_urgent => return Ok((Place::Anywhere, Duration::ZERO)),
@@ -144,13 +151,15 @@ impl<Ticket> Admission<Ticket> {
             _ if self.is_too_risky(size, now) => return Err(Obstacle::AnyResult),
             _ => {}
         }
-        let (mut price, is_guess) = (broker.call_times.price(size), size.calls > 0 && !broker.call_times.is_measured());
+        let (mut price, is_guess) =
+            (broker.call_times.price(size), size.calls > 0 && !broker.call_times.is_measured());
         // Brokers who come from a gateway that has failed must not be held back by a guess.
         if is_guess && broker.sent.calls + size.calls <= TRIAL_CALLS {
             price = price.min(self.call_times.price(size));
         }
         let (class, [_, half, outside]) = (self.class_of(id, next, now), window.in_flight);
-        let has_waited = |time| class == Class::Ordinary && !self.is_overload_suspected && now >= since + time;
+        let has_waited =
+            |time| class == Class::Ordinary && !self.is_overload_suspected && now >= since + time;
         // The window may be too small for a cluster that has moved away. But a slow rule may be the cause of a stall,
         // and must not be given more calls, nor must a guess be trusted.
         if has_waited(QUEUE_DEADLINE)
@@ -173,11 +182,18 @@ impl<Ticket> Admission<Ticket> {
         (outside.is_zero() && may_stand_outside).then_some((Place::Outside, price)).ok_or(Obstacle::AnyResult)
     }
 
-    pub(super) fn send(&mut self, mut job: Job<Ticket>, reservation: Reservation, (place, price): (Place, Duration), now: Time) -> Job<Ticket> {
+    pub(super) fn send(
+        &mut self,
+        mut job: Job<Ticket>,
+        reservation: Reservation,
+        (place, price): (Place, Duration),
+        now: Time,
+    ) -> Job<Ticket> {
         let id = submission_of(&job).broker;
         let broker = &mut self.brokers[id];
         if reservation.size.calls > 0 && !broker.call_times.is_measured() {
-            let due = if broker.sent.calls == 0 { self.window.result_due(now) } else { broker.record.calls_due };
+            let due =
+                if broker.sent.calls == 0 { self.window.result_due(now) } else { broker.record.calls_due };
             broker.record.calls_due = due + price;
         }
         broker.sent += reservation.size;

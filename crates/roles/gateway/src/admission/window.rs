@@ -54,8 +54,8 @@ impl Rate {
     fn fade(&mut self, time: Duration, memory: Duration) {
         // The results of one bundle come at one moment.
         if time.is_zero() {
- return;
-}
+            return;
+        }
         let kept = (-time.div_duration_f64(memory)).exp();
         (self.work, self.time) = (self.work * kept, self.time * kept);
     }
@@ -170,7 +170,14 @@ impl Window {
 
     /// How long the cluster can be expected to take over this much.
     pub fn time_for(&self, price: Duration) -> Duration {
-        scaled(price, 1.0 / self.rate.get().max(self.usual_rate.get()).max(NOMINAL_IN_WINDOW * self.trust * self.nominal_rate))
+        scaled(
+            price,
+            1.0 / self
+                .rate
+                .get()
+                .max(self.usual_rate.get())
+                .max(NOMINAL_IN_WINDOW * self.trust * self.nominal_rate),
+        )
     }
 
     /// How much more may go in a place inside the window, unless that is overfull.
@@ -200,7 +207,9 @@ impl Window {
 
     /// What was seen before a quiet spell, such as a slow set-up, is soon forgotten.
     pub fn note_if_idle(&mut self, now: Time) {
- if !self.in_flight.iter().all(Duration::is_zero) { return; }
+        if !self.in_flight.iter().all(Duration::is_zero) {
+            return;
+        }
         let elapsed = now - self.progress_at;
         self.on_progress(now);
         self.rate.fade(elapsed, SHORT_MEMORY);

@@ -128,7 +128,11 @@ impl<Ticket> Gateway<Ticket> {
             Ok(None) => {
                 self.duplicate_lookups.end(search.permit);
                 // What is left of a request on a stream is new.
-                if submission.transactions.is_empty() { self.replay(job) } else { self.admit(job, io.now(), io) }
+                if submission.transactions.is_empty() {
+                    self.replay(job)
+                } else {
+                    self.admit(job, io.now(), io)
+                }
             }
             Err(failure) => self.end_search(job, search, failure),
         }

@@ -181,7 +181,7 @@ impl<Ticket> Gateway<Ticket> {
                 is_in_doubt: false,
                 arrived_after,
             },
- now,
+            now,
             io,
         );
     }
@@ -243,7 +243,8 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     fn on_keys_version(&mut self, gateway: NodeId, version: u64, now: Time) {
-        self.keys.progress.shared_version = self.cluster.on_keys_version(gateway, version, now).min(self.keys.version());
+        self.keys.progress.shared_version =
+            self.cluster.on_keys_version(gateway, version, now).min(self.keys.version());
     }
 
     fn on_log_message(&mut self, from: NodeId, message: LogMessage, io: &mut dyn Io) {
@@ -329,8 +330,8 @@ impl<Ticket> Node for Gateway<Ticket> {
             self.keys.progress.known_through = self.cluster.progress.index;
         }
         if self.keys.announced != self.keys.version() {
- self.announce_keys(now, io);
-}
+            self.announce_keys(now, io);
+        }
         self.refresh_keys(io);
         self.probe_resolvers(io);
         self.refresh_rules(io);

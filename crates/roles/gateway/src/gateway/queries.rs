@@ -63,8 +63,8 @@ impl<Ticket> Gateway<Ticket> {
             }
         }
         if let Query::Read { read: read @ Read::KeyChanges(_), .. } = &mut query {
- *read = self.keys.next_read(self.cluster.is_switched());
-}
+            *read = self.keys.next_read(self.cluster.is_switched());
+        }
         let is_over_share = self.requests.is_over_share(&query);
         match continuation {
             Continuation::Reply(ticket) if is_over_share => self.fail(
@@ -165,7 +165,7 @@ impl<Ticket> Gateway<Ticket> {
         self.read_answered_at = io.now();
         match &found {
             ReadResult::Keys(version, changes) => self.keys.learn_all(*version, changes),
- ReadResult::KeyChanges(version, changes) => self.keys.learn_changes(*version, changes),
+            ReadResult::KeyChanges(version, changes) => self.keys.learn_changes(*version, changes),
             ReadResult::RulePage(page) => self.admission.rules.learn(seq, page),
             ReadResult::Rules(digest, assets) => {
                 self.admission.rules.learn(seq, &RulePage::whole(seq, *digest, assets.clone()))

@@ -50,15 +50,15 @@ impl<Ticket> Gateway<Ticket> {
             ),
             // The new part of a duplicate may return from its lookup so late that it would be queued past its deadline.
             // Nor can one that was long in its socket wait out a failover, behind others that have more time.
-            _ if now + QUEUE_TIMEOUT > job.timed_from() + GATEWAY_CALL_TIMEOUT || (job.waited > ROUND_TRIP_MAX && !job.is_urgent() && !self.cluster.is_connected(now)) => {
+            _ if now + QUEUE_TIMEOUT > job.timed_from() + GATEWAY_CALL_TIMEOUT
+                || (job.waited > ROUND_TRIP_MAX && !job.is_urgent() && !self.cluster.is_connected(now)) =>
+            {
                 Some(job.unless_in_doubt(Code::Unavailable.because("the cluster did not answer in time")))
             }
             _ => self.cluster.lack_of_room(Growth::of(&job.task), now),
         };
         let refusal = refusal.or_else(|| match &job.task {
-            Task::FileRun(change, _) => {
-                self.admission.charge(change.stream().broker, job.task.bytes()).err()
-            }
+            Task::FileRun(change, _) => self.admission.charge(change.stream().broker, job.task.bytes()).err(),
             _ => None,
         });
         if let Some(failure) = refusal {
@@ -67,8 +67,8 @@ impl<Ticket> Gateway<Ticket> {
         if is_submission {
             self.announce_rules(&job, now, io);
             if let Some(decision) = self.admission.push(job, now) {
- self.carry_out(decision, io);
-}
+                self.carry_out(decision, io);
+            }
         } else if self.proposer.unsent.len() < UNSENT_JOBS_MAX || matches!(job.task, Task::SetKey(..)) {
             // A flood of reads must not keep the venue from revoking the key that sends it.
             self.send(job);
@@ -182,7 +182,7 @@ impl<Ticket> Gateway<Ticket> {
         let (mut dispositions, mut outcomes) = ((0..).zip(&answer.dispositions), answer.outcomes.iter());
         let (mut usages, mut originals) = (answer.usage.iter().copied(), answer.originals.iter());
         for mut job in jobs {
-let deadline = job.timed_from() + GATEWAY_CALL_TIMEOUT;
+            let deadline = job.timed_from() + GATEWAY_CALL_TIMEOUT;
             match job.task {
                 Task::Expiry(_) => {
                     let place =
@@ -192,7 +192,7 @@ let deadline = job.timed_from() + GATEWAY_CALL_TIMEOUT;
                 Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq, answer.index)),
                 Task::Barrier(Some((reader, read))) => {
                     let query = Query::Read { reader, read, min_seq: answer.seq, min_index: answer.index };
-self.request(query, Continuation::Reply(job.ticket), deadline, io);
+                    self.request(query, Continuation::Reply(job.ticket), deadline, io);
                 }
                 Task::Submit { .. } | Task::SetKey(..) | Task::FileRun(..) => {
                     let (place, &disposition) = dispositions.next().expect("every request has a disposition");

@@ -69,7 +69,9 @@ fn calls_that_waited_in_their_sockets_are_served_and_that_time_counts_towards_th
         scene.world.run_for(ms(5_000));
         scene.model.borrow_mut().pause(ms(stall_ms));
         scene.world.call(crate::gateway(0), |node: &mut keelhaul_gateway::Gateway, io| {
-            (1..=4_000).for_each(|broker| node.call_late(0, submit(broker, transfers(CASH, 1, 1)), ms(waited_ms), io));
+            (1..=4_000).for_each(|broker| {
+                node.call_late(0, submit(broker, transfers(CASH, 1, 1)), ms(waited_ms), io)
+            });
         });
         let replies = Vec::from_iter((waited_ms..5_000).flat_map(|_| scene.step()));
         assert_eq!(replies.iter().filter(|(_, reply)| reply.is_ok() == (stall_ms == 0)).count(), 4_000);

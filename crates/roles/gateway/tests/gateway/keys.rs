@@ -21,15 +21,23 @@ fn a_gateway_is_sent_only_the_keys_that_changed_unless_it_is_far_behind() {
     let longest = Rc::new(Cell::new(0));
     let noted = longest.clone();
     scene.world.set_filter(move |_, _, message| {
-        if let Message::Results(ResultMessage::ReadResult { found: ReadResult::Keys(_, keys) | ReadResult::KeyChanges(_, keys), .. }) = message {
+        if let Message::Results(ResultMessage::ReadResult {
+            found: ReadResult::Keys(_, keys) | ReadResult::KeyChanges(_, keys),
+            ..
+        }) = message
+        {
             noted.set(noted.get().max(keys.len()));
         }
         Delivery::Pass
     });
-    let (id, grant) = (|number: u32| KeyProof::of(&number.to_string()).key_id(), Some(KeyGrant::full(BrokerId(1))));
-    for (numbers, grant, sent, known) in
-        [(0..20_000, grant, 20_000, 20_001), (20_000..20_001, grant, 1, 20_002), (5..8, None, 3, 19_999), (8..10_008, None, 20_001, 9_999)]
-    {
+    let (id, grant) =
+        (|number: u32| KeyProof::of(&number.to_string()).key_id(), Some(KeyGrant::full(BrokerId(1))));
+    for (numbers, grant, sent, known) in [
+        (0..20_000, grant, 20_000, 20_001),
+        (20_000..20_001, grant, 1, 20_002),
+        (5..8, None, 3, 19_999),
+        (8..10_008, None, 20_001, 9_999),
+    ] {
         numbers.clone().for_each(|number| scene.model.borrow_mut().registry.change_key(id(number), grant));
         scene.world.run_for(ms(300));
         assert_eq!(longest.take(), sent);

@@ -209,9 +209,11 @@ impl Model {
     }
 
     fn find(&self, read: &Read) -> ReadResult {
-        if let Read::KeyChanges(version) = *read && let Some(changes) = self.registry.key_changes_since(version) {
- return ReadResult::KeyChanges(self.registry.keys_version(), changes);
-}
+        if let Read::KeyChanges(version) = *read
+            && let Some(changes) = self.registry.key_changes_since(version)
+        {
+            return ReadResult::KeyChanges(self.registry.keys_version(), changes);
+        }
         match read {
             Read::Stream(stream, recall) => ReadResult::Stream(self.registry.stream(stream, *recall)),
             Read::Rules => ReadResult::Rules(self.rules_digest(), [&RULES[..], &self.new_rules].concat()),

@@ -53,7 +53,13 @@ pub(super) fn find(
         (find(), io.now() - began)
     };
     // Those that have expired or were revoked are not sent, but they are looked at.
-    let all_keys = || costing(registry.key_count(), 0, ReadResult::Keys(registry.keys_version(), registry.keys_for_gateways(initial_keys)));
+    let all_keys = || {
+        costing(
+            registry.key_count(),
+            0,
+            ReadResult::Keys(registry.keys_version(), registry.keys_for_gateways(initial_keys)),
+        )
+    };
     match read {
         Read::Balances(query) => Copying::at_once(reader, query, pipeline),
         Read::Accounts(accounts) => {
@@ -138,8 +144,9 @@ pub(super) fn find(
             )
         }),
         Read::Keys => all_keys(),
-        Read::KeyChanges(version) => registry.key_changes_since(version).map_or_else(all_keys, |changes| costing(changes.len(), 0, ReadResult::KeyChanges(registry.keys_version(), changes))
-        ),
+        Read::KeyChanges(version) => registry.key_changes_since(version).map_or_else(all_keys, |changes| {
+            costing(changes.len(), 0, ReadResult::KeyChanges(registry.keys_version(), changes))
+        }),
     }
 }
 

@@ -137,8 +137,7 @@ fn adding_a_key_costs_little_however_many_are_in_force() {
     for (id, added) in [(0, 0..60_000), (1, 60_000..60_001)] {
         let read = Read::KeyChanges(added.start);
         added.map(key).for_each(|(id, grant)| pipeline.registry.change_key(id, grant));
-        let pending =
-            PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: io.now };
+        let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: io.now };
         service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, id, pending);
         service.serve_due(&pipeline, &mut io);
         io.now += Duration::from_secs(1);

@@ -158,8 +158,7 @@ pub async fn list_keys(caller: &Caller, _: rpc::ListKeysRequest) -> Result<rpc::
     let awaits_approval = keyring.contains_key(&generation.recoveries.approval_epoch().hold());
     let (mut keys, mut renewable) = (Vec::new(), Vec::new());
     for (id, &grant) in keyring.iter().filter(|(_, grant)| **grant != KeyGrant::HOLD) {
-        let is_renewed =
-            || keyring.family_of(id).any(|(other, _)| Epoch::of_id(other) > Epoch::of_id(id));
+        let is_renewed = || keyring.family_of(id).any(|(other, _)| Epoch::of_id(other) > Epoch::of_id(id));
         if Epoch::of_id(id) == generation.key_epoch {
             keys.push(describe(id, grant));
         } else if grant.broker != BrokerId::VENUE && !is_renewed() {
@@ -192,7 +191,9 @@ async fn set_key(
 ) -> Result<LogIndex, Failure> {
     let (_, index) = service.call(Call::SetKey { key, grant, author }).await?.unwrap_reached();
     let spread = async {
-        if let ReadResult::Keys(version, _) | ReadResult::KeyChanges(version, _) = service.read(Read::KeyChanges(0), None).await?.1 {
+        if let ReadResult::Keys(version, _) | ReadResult::KeyChanges(version, _) =
+            service.read(Read::KeyChanges(0), None).await?.1
+        {
             service.key_check().reaches(SPREAD_WAIT_MAX, |progress| progress.shared_version >= version).await;
         }
         Ok::<_, Failure>(())
