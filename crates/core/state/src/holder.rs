@@ -27,7 +27,6 @@ impl Flag {
     const FROZEN: Self = Self(1);
     pub const AUTHORITIES: Self = Self(2);
     pub const ANY_ROWS: Self = Self(!3);
-    pub const ANY_ELSEWHERE: Self = Self(!1);
 
     /// The bit that says that an account has rows in a table, if the table has one.
     #[inline]
@@ -84,10 +83,7 @@ impl<'a> Holder<'a> {
     /// How much it holds of an asset.
     #[inline]
     pub fn balance(self, asset: AssetId) -> Amount {
-        let balances = &self.0.balances;
-        if balances.is_few() { balances.get_among_few(asset) } else { balances.get(asset) }
-            .copied()
-            .unwrap_or_default()
+        self.0.balances.get(asset).copied().unwrap_or_default()
     }
 
     /// Its balances above 0, in order of asset.

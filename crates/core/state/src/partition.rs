@@ -157,11 +157,7 @@ impl Partition {
         change: impl FnOnce(u64) -> Option<u64>,
     ) -> Option<(Amount, bool)> {
         let slot = opened(&mut self.accounts, account);
-        let held = if slot.balances.is_few() {
-            slot.balances.get_mut_among_few(asset)
-        } else {
-            slot.balances.get_mut(asset)
-        };
+        let held = slot.balances.get_mut(asset);
         let (amount, width) = (Amount(change(held.as_ref().map_or(0, |held| held.0))?), slot.width);
         match (held, amount.0) {
             (Some(held), 1..) => *held = amount,

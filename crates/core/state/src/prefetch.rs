@@ -11,7 +11,7 @@ use keelhaul_clearing::{
 use crate::{
     State,
     holder::{Flag, Holder, Slot},
-    memory::{Found, Resizes, Tree, Trie, prefetch, prefetch_whole},
+    memory::{Resizes, Search, Tree, Trie, prefetch, prefetch_whole, push_if},
     partition::place_of,
     state::runs,
 };
@@ -48,7 +48,7 @@ impl State {
     /// Starts loading about [`PREFETCH_BATCH`] balances and their neighbours, with their accounts' records.
     pub fn prefetch_balances(&self, balances: impl Iterator<Item = (AccountId, AssetId)>) {
         let searches = self.slots(balances).map(|(slot, asset)| (&slot.balances, asset, ()));
-        Tree::find_all(searches.collect(), |found, _, ()| found.prefetch_neighbours());
+        Tree::find_all(searches.collect(), |(leaf, ..), _| leaf.prefetch_node());
     }
 
     /// Starts loading the records of about [`PREFETCH_BATCH`] accounts, and all the balances of those that have few.
@@ -67,12 +67,9 @@ impl State {
         // SAFETY: they were just found in this state, every change of which keeps the shortcuts right.
         unsafe {
             self.shortcuts.slots.note_all(slots.into_iter().map(|(slot, wanted)| (wanted.account, slot)));
-            balances
-                .into_iter()
-                .for_each(|(account, asset, it)| self.shortcuts.balances.note(account, asset.0, it));
-            authorities.into_iter().for_each(|(account, broker, it)| {
-                self.shortcuts.authorities.note(account, broker.0.into(), it)
-            });
+            self.shortcuts.balances.note_all(balances.into_iter().map(|(account, asset, it)| (account, asset.0, it)));
+            let authorities = authorities.into_iter().map(|(account, broker, it)| (account, broker.0.into(), it));
+            self.shortcuts.authorities.note_all(authorities);
         }
     }
 
@@ -98,6 +95,8 @@ struct Wanted {
 struct Batch<'a> {
     state: &'a State,
     touches: Vec<Touch>,
+    /// The cash of each one's asset, once that is known.
+    cash: Vec<AssetId>,
     accounts: Vec<Wanted>,
     authorities: Vec<(AccountId, BrokerId)>,
     rows: Vec<RowKey>,
@@ -106,7 +105,7 @@ struct Batch<'a> {
 
 /// Where things were found.
 struct Loaded {
-    slots: Vec<(*mut Slot, Wanted)>,
+    slots: Vec<(*const Slot, Wanted)>,
     balances: Vec<(AccountId, AssetId, *mut Amount)>,
     authorities: Vec<(AccountId, BrokerId, *mut Authority)>,
 }
@@ -116,6 +115,7 @@ impl<'a> Batch<'a> {
         Self {
             state,
             touches: Vec::with_capacity(touches),
+            cash: Vec::with_capacity(touches),
             accounts: Vec::with_capacity(2 * touches),
             authorities: Vec::with_capacity(touches),
             rows: Vec::new(),
@@ -171,16 +171,15 @@ impl<'a> Batch<'a> {
         }
         for (record, touch) in state.catalog().directory().get_all(&batch.touches, |touch| touch.asset.0) {
             let &Touch { accounts: [one, other], asset, reach, .. } = touch;
-            if one == other && reach < Reach::Cash {
+            let index = batch.touches.element_offset(touch).expect("it is one of them");
+            if (one == other) & (reach < Reach::Cash) {
                 // The venue's operations copy the record, which counts one more user of its symbol.
                 prefetch(record.listing.symbol.0.as_ptr().wrapping_sub(2 * size_of::<usize>()));
             }
-            if (reach == Reach::Issuer || record.rule != RuleId::NONE)
-                && let Some(security) = &record.listing.security
-            {
-                let touch = batch.touches.element_offset(touch).expect("it is one of them") as u32;
-                batch.accounts.push(Wanted { account: security.issuer, touch });
-            }
+            let Some(security) = &record.listing.security else { continue };
+            batch.cash[index] = security.cash;
+            let issuer = Wanted { account: security.issuer, touch: index as u32 };
+            push_if((reach == Reach::Issuer) | (record.rule != RuleId::NONE), &mut batch.accounts, issuer);
             if state.uses(Table::Lifecycle) && batch.rows.last() != Some(&Lifecycle::key(asset)) {
                 batch.rows.push(Lifecycle::key(asset));
             }
@@ -190,9 +189,10 @@ impl<'a> Batch<'a> {
 
     #[inline]
     fn want(&mut self, touch: Touch) {
-        let wanted = touch.accounts.map(|account| Wanted { account, touch: self.touches.len() as u32 });
-        self.accounts.extend_from_slice(&wanted);
-        self.accounts.truncate(self.accounts.len() - usize::from(touch.accounts[0] == touch.accounts[1]));
+        let [one, other] = touch.accounts.map(|account| Wanted { account, touch: self.touches.len() as u32 });
+        self.accounts.push(one);
+        push_if(other.account != one.account, &mut self.accounts, other);
+        self.cash.push(touch.asset);
         self.touches.push(touch);
     }
 
@@ -201,96 +201,76 @@ impl<'a> Batch<'a> {
         let slots = Vec::from_iter(state.slots(self.accounts.iter().map(|&wanted| (wanted.account, wanted))));
         Tree::prefetch_few(slots.iter().map(|(slot, _)| &slot.balances));
 
-        let (mut searches, mut known) = (Vec::with_capacity(slots.len()), Vec::with_capacity(slots.len()));
+        let mut wanted = Vec::with_capacity(2 * slots.len());
         for &(slot, Wanted { account, touch }) in &slots {
-            let Touch { asset, reach, trader, .. } = self.touches[touch as usize];
-            if slot.balances.is_few() {
-                if slot.balances.get_among_few(asset).is_none() && reach >= Reach::Balances {
-                    self.expect_resize(&Found::nothing(&slot.balances), account);
-                }
-                if !slot.has(Flag::ANY_ELSEWHERE) {
-                    continue;
-                }
-            }
-            let cash =
-                (reach >= Reach::Cash).then(|| Some(state.asset(asset)?.listing.security.as_ref()?.cash));
-            for asset in [(reach >= Reach::Balances).then_some(asset), cash.flatten()] {
-                let Some(asset) = asset else { break };
-                if !slot.balances.is_few() {
-                    match state.shortcuts.balances.find(account, asset.0) {
-                        Some(amount) => known.push((account, asset, amount)),
-                        None => searches.push((&slot.balances, asset, account)),
-                    }
-                }
-                if slot.has(Flag::ANY_ROWS) {
-                    let keys = RowKey::beside_balance(account, asset).into_iter();
-                    self.rows
-                        .extend(keys.filter(|key| Flag::rows(key.table).is_some_and(|flag| slot.has(flag))));
-                }
-            }
-            if slot.has(Flag::AUTHORITIES) && !trader.carries(Holder(slot).record()) {
-                self.authorities.push((account, trader));
+            let (Touch { accounts, asset, reach, trader }, cash) = (self.touches[touch as usize], self.cash[touch as usize]);
+            // Any other account is only paid a fee or a charge.
+            let is_party = (account == accounts[0]) | (account == accounts[1]) | (reach == Reach::Issuer);
+            let before = wanted.len();
+            push_if(is_party & (reach >= Reach::Balances), &mut wanted, (&slot.balances, asset, account));
+            push_if(!is_party | (reach >= Reach::Cash), &mut wanted, (&slot.balances, cash, account));
+            let is_foreign = (trader != BrokerId::VENUE) & (trader != Holder(slot).record().broker);
+            push_if(is_party & is_foreign & slot.has(Flag::AUTHORITIES), &mut self.authorities, (account, trader));
+            if slot.has(Flag::ANY_ROWS) {
+                let keys = wanted[before..].iter().flat_map(|&(_, asset, _)| RowKey::beside_balance(account, asset));
+                self.rows.extend(keys.filter(|key| Flag::rows(key.table).is_some_and(|flag| slot.has(flag))));
             }
         }
-
-        let mut balances = Vec::with_capacity(searches.len() + known.len());
-        Tree::find_all(searches, |found, asset, account| match found.value {
-            Some(amount) => balances.push((account, asset, amount)),
-            None => self.expect_resize(&found, account),
-        });
-        known.iter().for_each(|&(.., amount)| prefetch(amount));
-        // They are noted last, and so win any collision, as the way to them has not been loaded.
-        balances.append(&mut known);
-        self.authorities.retain(|&(account, broker)| {
-            state
-                .shortcuts
-                .authorities
-                .find(account, broker.0.into())
-                .inspect(|&known| prefetch_whole(known))
-                .is_none()
-        });
-        let authorities = self.load_authorities();
+        let (balances, authorities) = (self.load_balances(&wanted), self.load_authorities());
         self.load_rows();
         self.resizes.prefetch();
-        // The arenas' memory is exposed, so these may be written through, though they come from shared references.
-        let address = |slot| std::ptr::with_exposed_provenance_mut(std::ptr::from_ref::<Slot>(slot).addr());
-        Loaded {
-            slots: slots.into_iter().map(|(slot, wanted)| (address(slot), wanted)).collect(),
-            balances,
-            authorities,
+        let slots = slots.into_iter().map(|(slot, wanted)| (std::ptr::from_ref(slot), wanted)).collect();
+        Loaded { slots, balances, authorities }
+    }
+
+    /// Which accounts are narrow and which balances are known is too random to branch on.
+    fn load_balances(&mut self, wanted: &[Search<'a, AssetId, Amount, AccountId>]) -> Vec<(AccountId, AssetId, *mut Amount)> {
+        let [mut searches, mut absent] = [(); 2].map(|()| Vec::with_capacity(wanted.len()));
+        let mut found = Vec::with_capacity(wanted.len());
+        for &search @ (balances, asset, account) in wanted {
+            let (known, among_few) = (self.state.shortcuts.balances.find(account, asset.0), balances.find_among_few(asset));
+            let amount = known.max(among_few);
+            push_if(!amount.is_null(), &mut found, (account, asset, amount));
+            push_if(amount.is_null(), &mut searches, search);
         }
+        found.iter().for_each(|&(.., amount)| prefetch(amount));
+        Tree::find_all(searches, |search @ (_, asset, account), amount| {
+            push_if(!amount.is_null(), &mut found, (account, asset, amount));
+            push_if(amount.is_null(), &mut absent, search);
+        });
+        // What is not there is probably about to be added.
+        absent.into_iter().for_each(|search| self.expect_resize(search));
+        // The way to a known balance has not been loaded, so it is noted last, and wins any collision.
+        found.reverse();
+        found
     }
 
     fn load_authorities(&self) -> Vec<(AccountId, BrokerId, *mut Authority)> {
-        let givers = self
-            .authorities
-            .iter()
-            .filter_map(|it| Some((self.state.partition_of(it.0)?.authorities(), place_of(it.0), it)));
-        let searches = Trie::get_all(givers).map(|(given, &(account, broker))| (given, broker, account));
-        let mut records = Vec::with_capacity(searches.len());
-        Tree::find_all(searches.collect(), |found, broker, account| {
-            records.extend(
-                found.value.inspect(|&record| prefetch_whole(record)).map(|record| (account, broker, record)),
-            );
-        });
-        records
+        let [mut found, mut unknown] = [(); 2].map(|()| Vec::with_capacity(self.authorities.len()));
+        for &(account, broker) in &self.authorities {
+            let known = self.state.shortcuts.authorities.find(account, broker.0.into());
+            push_if(!known.is_null(), &mut found, (account, broker, known));
+            push_if(known.is_null(), &mut unknown, (account, broker, known));
+        }
+        let givers = unknown.iter().filter_map(|it| Some((self.state.partition_of(it.0)?.authorities(), place_of(it.0), it)));
+        let searches = Trie::get_all(givers).map(|(given, &(account, broker, _))| (given, broker, account));
+        Tree::find_all(searches.collect(), |(_, broker, account), record| push_if(!record.is_null(), &mut found, (account, broker, record)));
+        found.iter().for_each(|&(.., record)| prefetch_whole(record));
+        found
     }
 
     fn load_rows(&mut self) {
         let (state, keys) = (self.state, std::mem::take(&mut self.rows));
-        let owners = keys.iter().filter_map(|key| {
-            Some((state.partition_of(key.home())?.rows(key.table)?, place_of(key.home()), key))
-        });
+        let owners = keys.iter().filter_map(|key| Some((state.partition_of(key.home())?.rows(key.table)?, place_of(key.home()), key)));
         let searches = Trie::get_all(owners).map(|(rows, &key)| (rows, key.into(), key.home()));
         // A row that is there may be about to be removed, which touches as much as adding one.
-        Tree::find_all(searches.collect(), |found, _, owner| self.expect_resize(&found, owner));
+        Tree::find_all(searches.collect(), |search, _| self.expect_resize(search));
     }
 
-    /// What is not there is probably about to be added.
     #[inline]
-    fn expect_resize<K: Copy + Ord, V>(&mut self, found: &Found<'_, K, V>, owner: AccountId) {
+    fn expect_resize<K: Copy + Ord, V>(&mut self, (leaf, _, owner): Search<'_, K, V, AccountId>) {
         if let Some(partition) = self.state.partition_of(owner) {
-            found.prefetch_insertion(partition.arena(), &mut self.resizes);
+            leaf.prefetch_insertion(partition.arena(), &mut self.resizes);
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::holder::Slot;
 #[derive(Default)]
 pub(crate) struct Shortcuts {
     pub slots: Slots,
-    /// By account and asset, for accounts that have more than a few.
+    /// By account and asset.
     pub balances: Addresses<Amount, 4096>,
     /// By account and broker.
     pub authorities: Addresses<Authority, 1024>,
@@ -64,13 +64,15 @@ impl<V, const ENTRIES: usize> Addresses<V, ENTRIES> {
     }
 
     /// # Safety
-    /// `value` is that entry in the state that owns this. That state calls [`Self::forget`] whenever the account's
+    /// Each address is that of the entry in the state that owns this. That state calls [`Self::forget`] whenever the account's
     /// entries may have moved, and borrows none while it holds what [`Self::get_mut`] gave.
     #[inline]
-    pub unsafe fn note(&mut self, account: AccountId, id: u32, value: *mut V) {
-        let (table, key) = (self.0.get_or_insert_with(Self::empty), key_of(account, id));
-        let version = table.versions[hash(account.0.into(), VERSIONS)];
-        table.entries[hash(key, ENTRIES)] = Entry { key, version, value };
+    pub unsafe fn note_all(&mut self, found: impl Iterator<Item = (AccountId, u32, *mut V)>) {
+        let table = self.0.get_or_insert_with(Self::empty);
+        for (account, id, value) in found {
+            let (key, version) = (key_of(account, id), table.versions[hash(account.0.into(), VERSIONS)]);
+            table.entries[hash(key, ENTRIES)] = Entry { key, version, value };
+        }
     }
 
     #[inline]
@@ -80,36 +82,38 @@ impl<V, const ENTRIES: usize> Addresses<V, ENTRIES> {
         }
     }
 
+    /// Null if it is not known.
     #[inline]
-    pub fn find(&self, account: AccountId, id: u32) -> Option<*mut V> {
-        let (table, key) = (self.0.as_ref()?, key_of(account, id));
+    pub fn find(&self, account: AccountId, id: u32) -> *mut V {
+        let Some(table) = &self.0 else { return std::ptr::null_mut() };
+        let key = key_of(account, id);
         let (entry, version) =
             (&table.entries[hash(key, ENTRIES)], table.versions[hash(account.0.into(), VERSIONS)]);
-        (entry.key == key && entry.version == version).then_some(entry.value)
+        std::hint::select_unpredictable((entry.key == key) & (entry.version == version), entry.value, std::ptr::null_mut())
     }
 
     #[inline]
     pub fn get(&self, account: AccountId, id: u32) -> Option<&V> {
         // SAFETY: it was noted, and has not been forgotten.
-        self.find(account, id).map(|value| unsafe { &*value })
+        unsafe { self.find(account, id).as_ref() }
     }
 
     #[inline]
     pub fn get_mut(&mut self, account: AccountId, id: u32) -> Option<&mut V> {
         // SAFETY: it was noted, and has not been forgotten.
-        self.find(account, id).map(|value| unsafe { &mut *value })
+        unsafe { self.find(account, id).as_mut() }
     }
 }
 
 const SLOTS: usize = 2048;
 
 struct SlotTable {
-    entries: [(AccountId, u32, *mut Slot); SLOTS],
+    entries: [(AccountId, u32, *const Slot); SLOTS],
     /// A slot moves when an account is opened near it, so each partition has a version.
     versions: [u32; PARTITIONS as usize],
 }
 
-/// As [`Addresses`], for accounts. Every leg looks here, so its entries are smaller.
+/// As [`Addresses`], for accounts.
 #[derive(Default)]
 pub(crate) struct Slots(Option<Box<SlotTable>>);
 
@@ -119,9 +123,9 @@ unsafe impl Sync for Slots {}
 
 impl Slots {
     /// # Safety
-    /// As for [`Addresses::note`].
+    /// As for [`Addresses::note_all`].
     #[inline]
-    pub unsafe fn note_all(&mut self, slots: impl Iterator<Item = (AccountId, *mut Slot)>) {
+    pub unsafe fn note_all(&mut self, slots: impl Iterator<Item = (AccountId, *const Slot)>) {
         #[cold]
         fn empty() -> Box<SlotTable> {
             Box::new(SlotTable { entries: [Default::default(); _], versions: [1; _] })
@@ -144,21 +148,10 @@ impl Slots {
     }
 
     #[inline]
-    fn find(&self, account: AccountId) -> Option<*mut Slot> {
+    pub fn get(&self, account: AccountId) -> Option<&Slot> {
         let table = self.0.as_ref()?;
         let (noted, version, slot) = table.entries[hash(account.0.into(), SLOTS)];
-        (noted == account && version == table.versions[usize::from(account.partition())]).then_some(slot)
-    }
-
-    #[inline]
-    pub fn get(&self, account: AccountId) -> Option<&Slot> {
         // SAFETY: it was noted, and has not been forgotten.
-        self.find(account).map(|slot| unsafe { &*slot })
-    }
-
-    #[inline]
-    pub fn get_mut(&mut self, account: AccountId) -> Option<&mut Slot> {
-        // SAFETY: it was noted, and has not been forgotten.
-        self.find(account).map(|slot| unsafe { &mut *slot })
+        (noted == account && version == table.versions[usize::from(account.partition())]).then(|| unsafe { &*slot })
     }
 }

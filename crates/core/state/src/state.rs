@@ -278,9 +278,7 @@ impl State {
         asset: AssetId,
         change: impl Fn(u64) -> Option<u64>,
     ) -> Option<Amount> {
-        let Shortcuts { slots, balances, .. } = &mut self.shortcuts;
-        let among_few = slots.get_mut(account).and_then(|slot| slot.balances.get_mut_among_few(asset));
-        if let Some(held) = among_few.or_else(|| balances.get_mut(account, asset.0))
+        if let Some(held) = self.shortcuts.balances.get_mut(account, asset.0)
             && let amount @ 1.. = change(held.0)?
         {
             *held = Amount(amount);
@@ -445,10 +443,8 @@ impl View for State {
 
     #[inline]
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
-        let Some(holder) = self.prepared(account) else { return Amount(0) };
-        let noted =
-            if holder.0.balances.is_few() { None } else { self.shortcuts.balances.get(account, asset.0) };
-        noted.copied().unwrap_or_else(|| holder.balance(asset))
+        let searched = || self.prepared(account).map_or(Amount(0), |holder| holder.balance(asset));
+        self.shortcuts.balances.get(account, asset.0).copied().unwrap_or_else(searched)
     }
 
     #[inline]

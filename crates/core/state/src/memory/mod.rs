@@ -23,7 +23,7 @@ mod trie;
 pub(crate) use arena::{Arena, Resizes};
 pub(crate) use directory::Directory;
 pub(crate) use short_bytes::ShortBytes;
-pub(crate) use tree::{Found, Tree};
+pub(crate) use tree::{Search, Tree};
 pub(crate) use trie::Trie;
 
 const LINE_BYTES: usize = 64;
@@ -79,4 +79,13 @@ pub(crate) fn read_ahead<T>(
         }
         loading.pop_front()
     })
+}
+
+/// Adds an item if it is wanted, without branching on that.
+#[inline]
+pub(crate) fn push_if<T: Copy>(is_wanted: bool, list: &mut Vec<T>, item: T) {
+    let before = list.len();
+    list.push(item);
+    // SAFETY: it gets no longer.
+    unsafe { list.set_len(before + usize::from(is_wanted)) };
 }

@@ -8,7 +8,7 @@ use std::{hint::select_unpredictable, marker::PhantomData, ptr, slice};
 use keelhaul_clearing::AssetId;
 use wide::i32x4;
 
-use super::{Arena, Resizes, arena::ALIGNMENT, prefetch, prefetch_bytes};
+use super::{Arena, Resizes, arena::ALIGNMENT, prefetch, prefetch_bytes, push_if};
 
 const FANOUT: usize = 32;
 /// Linux maps nothing higher unless it is asked to.
@@ -27,16 +27,14 @@ unsafe impl<K: Sync, V: Sync> Sync for Tree<K, V> {}
 
 impl<K, V> Default for Tree<K, V> {
     fn default() -> Self {
-        Self { word: ptr::dangling_mut::<u64>().cast(), entries: PhantomData }
+        // It points at something that `find_among_few` may read.
+        static NOTHING: [u64; 2] = [0; _];
+        Self { word: NOTHING.as_ptr().cast_mut().cast(), entries: PhantomData }
     }
 }
 
-/// Where a search ended.
-pub(crate) struct Found<'a, K, V> {
-    leaf: &'a Tree<K, V>,
-    /// It stays valid until a key of the tree is added or removed.
-    pub value: Option<*mut V>,
-}
+/// A tree or one of its nodes, a key to search it for, and a tag of the caller's.
+pub(crate) type Search<'a, K, V, Tag> = (&'a Tree<K, V>, K, Tag);
 
 /// One node. `Item` is always `V` in a leaf, and `Self` above.
 impl<K: Copy + Ord, V> Tree<K, V> {
@@ -201,7 +199,7 @@ impl<K: Copy + Ord, V> Tree<K, V> {
                     copy_without(keys, new.cast(), len, at);
                     copy_without(items, Self::items_at(new, len - 1), len, at);
                 });
-            *self = Self::node(start, len - 1, if len > 1 { self.height() } else { 0 });
+            *self = if len > 1 { Self::node(start, len - 1, self.height()) } else { Self::default() };
             item
         }
     }
@@ -401,33 +399,37 @@ impl<K: Copy + Ord, V> Tree<K, V> {
         trees.for_each(Self::prefetch_node);
     }
 
-    /// Searches many trees together, as [`Trie::get_all`](super::Trie::get_all) does, and starts loading the values.
+    /// Starts loading what adding a key to this leaf would touch.
     #[inline]
-    pub fn find_all<'a, Tag: Copy>(
-        mut searches: Vec<(&'a Self, K, Tag)>,
-        mut visit: impl FnMut(Found<'a, K, V>, K, Tag),
-    ) {
-        let (mut indexes, mut deeper) =
-            (Vec::with_capacity(searches.len()), Vec::with_capacity(searches.len()));
+    pub fn prefetch_insertion<'a>(&self, arena: &'a Arena, resizes: &mut Resizes<'a>) {
+        self.prefetch_node();
+        resizes.expect(arena, self.start(), Self::bytes::<V>(self.len()), Self::bytes::<V>(self.len() + 1));
+    }
+
+    /// Searches many trees together, as [`Trie::get_all`](super::Trie::get_all) does, and starts loading the values.
+    /// `visit` gets each search's leaf and the value's address, or null. That stays valid until the tree gains or loses a key.
+    #[inline]
+    pub fn find_all<'a, Tag: Copy>(mut searches: Vec<Search<'a, K, V, Tag>>, mut visit: impl FnMut(Search<'a, K, V, Tag>, *mut V)) {
+        let (mut deeper, mut ended) = (Vec::with_capacity(searches.len()), Vec::with_capacity(searches.len()));
         while !searches.is_empty() {
             searches.iter().for_each(|(node, ..)| prefetch(node.start()));
             for (node, ..) in &searches {
                 prefetch_bytes(node.start(), Self::bytes::<V>(node.len()), FANOUT * size_of::<K>());
             }
             // With no branch between them, the processor makes several searches at once.
-            indexes.extend(searches.iter().map(|&(node, key, _)| node.search(key)));
-            for ((node, key, tag), index) in searches.drain(..).zip(indexes.drain(..)) {
-                if let Some(subtree) = node.subtrees().get(index) {
-                    prefetch(subtree);
-                    deeper.push((subtree, key, tag));
-                } else {
-                    let value = node.items::<V>().wrapping_add(index);
-                    prefetch(value);
-                    let is_there = node.keys().get(index) == Some(&key);
-                    visit(Found { leaf: node, value: is_there.then_some(value) }, key, tag);
-                }
+            for (node, key, tag) in searches.drain(..) {
+                let index = node.search(key);
+                push_if(node.height() > 0, &mut deeper, (node.items::<Self>().wrapping_add(index), key, tag));
+                push_if(node.height() == 0, &mut ended, ((node, key, tag), index));
             }
-            std::mem::swap(&mut searches, &mut deeper);
+            deeper.iter().for_each(|&(subtree, ..)| prefetch(subtree));
+            // SAFETY: a node above the leaves has a subtree for each key.
+            searches.extend(deeper.drain(..).map(|(subtree, key, tag)| (unsafe { &*subtree }, key, tag)));
+        }
+        for (search @ (leaf, key, _), index) in ended {
+            let value = leaf.items::<V>().wrapping_add(index);
+            prefetch(value);
+            visit(search, select_unpredictable(leaf.keys().get(index) == Some(&key), value, ptr::null_mut()));
         }
     }
 }
@@ -437,7 +439,7 @@ impl<V> Tree<AssetId, V> {
     const LANES: usize = 4;
 
     #[inline]
-    pub fn is_few(&self) -> bool {
+    fn is_few(&self) -> bool {
         self.word.addr() >> ADDRESS_BITS <= 2 * Self::LANES
     }
 
@@ -453,54 +455,17 @@ impl<V> Tree<AssetId, V> {
         });
     }
 
+    /// As [`Self::find_all`] for one key, and with no branch. It finds nothing unless the tree [`is_few`](Self::is_few).
     #[inline]
-    fn find_among_few(&self, AssetId(id): AssetId) -> Option<*mut V> {
-        if !self.is_few() || self.is_empty() {
-            return None;
-        }
+    pub fn find_among_few(&self, AssetId(id): AssetId) -> *mut V {
         let matches = |first: usize| {
-            // SAFETY: a chunk has at least 16 bytes, and 32 if it has over four keys. What lies behind the keys is ignored.
+            // SAFETY: a node has at least 16 bytes, and 32 if it has over four keys. What lies behind the keys is ignored.
             let keys = unsafe { self.start().cast::<i32>().add(first).cast::<[i32; 4]>().read() };
             i32x4::from_array(keys).simd_eq(i32x4::splat(id.cast_signed())).to_bitmask()
         };
-        let upper = matches(if self.len() > Self::LANES { Self::LANES } else { 0 });
-        let found = (matches(0) | upper << Self::LANES).trailing_zeros() as usize;
-        (found < self.len()).then(|| self.items::<V>().wrapping_add(found))
-    }
-
-    /// As [`Self::get`], but it finds nothing unless the tree [`is_few`](Self::is_few).
-    #[inline]
-    pub fn get_among_few(&self, asset: AssetId) -> Option<&V> {
-        // SAFETY: it is one of this tree's values.
-        self.find_among_few(asset).map(|value| unsafe { &*value })
-    }
-
-    #[inline]
-    pub fn get_mut_among_few(&mut self, asset: AssetId) -> Option<&mut V> {
-        // SAFETY: it is one of this tree's values.
-        self.find_among_few(asset).map(|value| unsafe { &mut *value })
-    }
-}
-
-impl<'t, K: Copy + Ord, V> Found<'t, K, V> {
-    /// That a tree of one node lacks a key.
-    #[inline]
-    pub fn nothing(leaf: &'t Tree<K, V>) -> Self {
-        Self { leaf, value: None }
-    }
-
-    /// Starts loading the entries around the key.
-    #[inline]
-    pub fn prefetch_neighbours(&self) {
-        self.leaf.prefetch_node();
-    }
-
-    /// Starts loading what adding the key would touch.
-    #[inline]
-    pub fn prefetch_insertion<'a>(&self, arena: &'a Arena, resizes: &mut Resizes<'a>) {
-        let [before, after] = [0, 1].map(|more| Tree::<K, V>::bytes::<V>(self.leaf.len() + more));
-        self.leaf.prefetch_node();
-        resizes.expect(arena, self.leaf.start(), before, after);
+        let upper = matches(select_unpredictable(self.len() > Self::LANES, Self::LANES, 0));
+        let found = (matches(0) | upper << Self::LANES | 1 << (2 * Self::LANES)).trailing_zeros() as usize;
+        select_unpredictable(self.is_few() & (found < self.len()), self.items::<V>().wrapping_add(found), ptr::null_mut())
     }
 }
 
