@@ -75,6 +75,8 @@ type ByOwner<K, V> = Trie<Tree<K, V>>;
 pub(crate) struct Partition {
     arena: Arena,
     accounts: Trie<Slot>,
+    /// The place at which compaction goes on.
+    compacted: u32,
     authorities: ByOwner<BrokerId, Authority>,
     rows: [Option<Box<ByOwner<RowName, ShortBytes>>>; Table::ALL.len()],
 }
@@ -121,7 +123,7 @@ impl Partition {
         let (first, last) = keys.into_inner();
         let [from, through] = [first, last].map(|key| places_below(number, key.home()));
         let owners = self.rows(first.table).into_iter().flat_map(move |owners| owners.range(from, through));
-        owners
+        read_ahead(owners, |(_, rows)| rows.prefetch_node())
             .flat_map(move |(place, rows)| {
                 rows_from(rows, first.max(RowKey::first(first.table, account_at(number, place).0)))
             })
@@ -147,15 +149,16 @@ impl Partition {
         (slot.balances, slot.width) = (Tree::from_sorted(&mut self.arena, balances), balances.len() as u32);
     }
 
-    /// Replaces a balance with what `change` makes of it, unless that is `None`. Returns the new balance, and whether the
-    /// account's others may have moved.
+    /// Replaces a balance with what `change` makes of it, unless that is `None`. Returns the new balance.
+    /// `moved` is shown each account whose balances may have moved.
     #[inline]
     pub fn update(
         &mut self,
         account: AccountId,
         asset: AssetId,
         change: impl FnOnce(u64) -> Option<u64>,
-    ) -> Option<(Amount, bool)> {
+        mut moved: impl FnMut(AccountId),
+    ) -> Option<Amount> {
         let slot = opened(&mut self.accounts, account);
         let held = slot.balances.get_mut(asset);
         let (amount, width) = (Amount(change(held.as_ref().map_or(0, |held| held.0))?), slot.width);
@@ -171,7 +174,27 @@ impl Partition {
             }
             (None, 0) => {}
         }
-        Some((amount, slot.width != width))
+        if slot.width != width {
+            moved(account);
+            if self.arena.wants_compaction() {
+                self.compact(&mut |place| moved(account_at(account.partition(), place)));
+            }
+        }
+        Some(amount)
+    }
+
+    /// Accounts that outgrow their chunks leave holes, which nothing may ever fill if a book is loaded one asset at a time.
+    #[cold]
+    fn compact(&mut self, moved: &mut dyn FnMut(u32)) {
+        const ACCOUNTS: usize = 512;
+        let slots = Vec::from_iter(self.accounts.range(self.compacted, u32::MAX).take(ACCOUNTS));
+        Tree::prefetch_few(slots.iter().map(|(_, slot)| &slot.balances));
+        let places = Vec::from_iter(slots.into_iter().map(|(place, _)| place));
+        self.compacted = places.get(ACCOUNTS - 1).map_or(0, |last| last + 1);
+        for place in places {
+            self.accounts.get_mut(place).expect("it was just listed").balances.compact(&mut self.arena);
+            moved(place);
+        }
     }
 
     pub fn set_authority(&mut self, account: AccountId, broker: BrokerId, record: Option<Authority>) {
@@ -260,6 +283,6 @@ impl Clone for Partition {
         let rows = self.rows.each_ref().map(|owners| {
             Some(Box::new(copy(owners.as_ref()?, &mut arena, |rows, arena| rows.clone_in(arena, &clone_row))))
         });
-        Self { arena, accounts, authorities, rows }
+        Self { arena, accounts, compacted: 0, authorities, rows }
     }
 }

@@ -11,8 +11,8 @@ use keelhaul_clearing::{
 use crate::{
     State,
     holder::{Flag, Holder, Slot},
-    memory::{Resizes, Search, Tree, Trie, prefetch, prefetch_whole, push_if},
-    partition::place_of,
+    memory::{Resizes, Search, ShortBytes, Tree, Trie, prefetch, prefetch_whole, push_if},
+    partition::{RowName, place_of},
     state::runs,
 };
 
@@ -62,14 +62,27 @@ impl State {
         self.catalog().directory().get_all(&Vec::from_iter(assets), |asset| asset.0);
     }
 
+    /// Starts loading about [`PREFETCH_BATCH`] rows, and their owners' rows around them.
+    pub fn prefetch_rows(&self, keys: impl Iterator<Item = RowKey>) {
+        Tree::find_all(self.row_searches(&Vec::from_iter(keys)), |(leaf, ..), _| leaf.prefetch_node());
+    }
+
+    /// A search for each key whose owner has any row in its table.
+    fn row_searches<'k>(&self, keys: &'k [RowKey]) -> Vec<Search<'_, RowName, ShortBytes, &'k RowKey>> {
+        let owners = keys.iter().filter_map(|key| {
+            Some((self.partition_of(key.home())?.rows(key.table)?, place_of(key.home()), key))
+        });
+        Trie::get_all(owners).map(|(rows, key)| (rows, (*key).into(), key)).collect()
+    }
+
     #[expect(unsafe_code, reason = "the addresses outlive the search")]
-    fn note(&mut self, Loaded { slots, balances, authorities }: Loaded) {
+    fn note(&mut self, Loaded { slots, balances, authorities, rows }: Loaded) {
         // SAFETY: they were just found in this state, every change of which keeps the shortcuts right.
         unsafe {
             self.shortcuts.slots.note_all(slots.into_iter().map(|(slot, wanted)| (wanted.account, slot)));
-            self.shortcuts.balances.note_all(balances.into_iter().map(|(account, asset, it)| (account, asset.0, it)));
-            let authorities = authorities.into_iter().map(|(account, broker, it)| (account, broker.0.into(), it));
-            self.shortcuts.authorities.note_all(authorities);
+            self.shortcuts.balances.note_all(&balances);
+            self.shortcuts.authorities.note_all(&authorities);
+            self.shortcuts.rows.note_all(&rows);
         }
     }
 
@@ -100,14 +113,16 @@ struct Batch<'a> {
     accounts: Vec<Wanted>,
     authorities: Vec<(AccountId, BrokerId)>,
     rows: Vec<RowKey>,
+    found_rows: Vec<(RowKey, *mut ShortBytes)>,
     resizes: Resizes<'a>,
 }
 
 /// Where things were found.
 struct Loaded {
     slots: Vec<(*const Slot, Wanted)>,
-    balances: Vec<(AccountId, AssetId, *mut Amount)>,
-    authorities: Vec<(AccountId, BrokerId, *mut Authority)>,
+    balances: Vec<((AccountId, AssetId), *mut Amount)>,
+    authorities: Vec<((AccountId, BrokerId), *mut Authority)>,
+    rows: Vec<(RowKey, *mut ShortBytes)>,
 }
 
 impl<'a> Batch<'a> {
@@ -119,6 +134,7 @@ impl<'a> Batch<'a> {
             accounts: Vec::with_capacity(2 * touches),
             authorities: Vec::with_capacity(touches),
             rows: Vec::new(),
+            found_rows: Vec::new(),
             resizes: Resizes::default(),
         }
     }
@@ -203,16 +219,22 @@ impl<'a> Batch<'a> {
 
         let mut wanted = Vec::with_capacity(2 * slots.len());
         for &(slot, Wanted { account, touch }) in &slots {
-            let (Touch { accounts, asset, reach, trader }, cash) = (self.touches[touch as usize], self.cash[touch as usize]);
+            let (Touch { accounts, asset, reach, trader }, cash) =
+                (self.touches[touch as usize], self.cash[touch as usize]);
             // Any other account is only paid a fee or a charge.
             let is_party = (account == accounts[0]) | (account == accounts[1]) | (reach == Reach::Issuer);
             let before = wanted.len();
             push_if(is_party & (reach >= Reach::Balances), &mut wanted, (&slot.balances, asset, account));
             push_if(!is_party | (reach >= Reach::Cash), &mut wanted, (&slot.balances, cash, account));
             let is_foreign = (trader != BrokerId::VENUE) & (trader != Holder(slot).record().broker);
-            push_if(is_party & is_foreign & slot.has(Flag::AUTHORITIES), &mut self.authorities, (account, trader));
+            push_if(
+                is_party & is_foreign & slot.has(Flag::AUTHORITIES),
+                &mut self.authorities,
+                (account, trader),
+            );
             if slot.has(Flag::ANY_ROWS) {
-                let keys = wanted[before..].iter().flat_map(|&(_, asset, _)| RowKey::beside_balance(account, asset));
+                let keys =
+                    wanted[before..].iter().flat_map(|&(_, asset, _)| RowKey::beside_balance(account, asset));
                 self.rows.extend(keys.filter(|key| Flag::rows(key.table).is_some_and(|flag| slot.has(flag))));
             }
         }
@@ -220,55 +242,74 @@ impl<'a> Batch<'a> {
         self.load_rows();
         self.resizes.prefetch();
         let slots = slots.into_iter().map(|(slot, wanted)| (std::ptr::from_ref(slot), wanted)).collect();
-        Loaded { slots, balances, authorities }
+        Loaded { slots, balances, authorities, rows: self.found_rows }
     }
 
     /// Which accounts are narrow and which balances are known is too random to branch on.
-    fn load_balances(&mut self, wanted: &[Search<'a, AssetId, Amount, AccountId>]) -> Vec<(AccountId, AssetId, *mut Amount)> {
+    fn load_balances(
+        &mut self,
+        wanted: &[Search<'a, AssetId, Amount, AccountId>],
+    ) -> Vec<((AccountId, AssetId), *mut Amount)> {
         let [mut searches, mut absent] = [(); 2].map(|()| Vec::with_capacity(wanted.len()));
         let mut found = Vec::with_capacity(wanted.len());
         for &search @ (balances, asset, account) in wanted {
-            let (known, among_few) = (self.state.shortcuts.balances.find(account, asset.0), balances.find_among_few(asset));
+            let (known, among_few) =
+                (self.state.shortcuts.balances.find((account, asset)), balances.find_among_few(asset));
             let amount = known.max(among_few);
-            push_if(!amount.is_null(), &mut found, (account, asset, amount));
+            push_if(!amount.is_null(), &mut found, ((account, asset), amount));
             push_if(amount.is_null(), &mut searches, search);
         }
         found.iter().for_each(|&(.., amount)| prefetch(amount));
         Tree::find_all(searches, |search @ (_, asset, account), amount| {
-            push_if(!amount.is_null(), &mut found, (account, asset, amount));
+            push_if(!amount.is_null(), &mut found, ((account, asset), amount));
             push_if(amount.is_null(), &mut absent, search);
         });
         // What is not there is probably about to be added.
-        absent.into_iter().for_each(|search| self.expect_resize(search));
+        absent.into_iter().for_each(|(leaf, _, account)| self.expect_resize(leaf, account));
         // The way to a known balance has not been loaded, so it is noted last, and wins any collision.
         found.reverse();
         found
     }
 
-    fn load_authorities(&self) -> Vec<(AccountId, BrokerId, *mut Authority)> {
-        let [mut found, mut unknown] = [(); 2].map(|()| Vec::with_capacity(self.authorities.len()));
+    fn load_authorities(&self) -> Vec<((AccountId, BrokerId), *mut Authority)> {
+        let count = self.authorities.len();
+        let (mut found, mut unknown) = (Vec::with_capacity(count), Vec::with_capacity(count));
         for &(account, broker) in &self.authorities {
-            let known = self.state.shortcuts.authorities.find(account, broker.0.into());
-            push_if(!known.is_null(), &mut found, (account, broker, known));
-            push_if(known.is_null(), &mut unknown, (account, broker, known));
+            let known = self.state.shortcuts.authorities.find((account, broker));
+            push_if(!known.is_null(), &mut found, ((account, broker), known));
+            push_if(known.is_null(), &mut unknown, (account, broker));
         }
-        let givers = unknown.iter().filter_map(|it| Some((self.state.partition_of(it.0)?.authorities(), place_of(it.0), it)));
-        let searches = Trie::get_all(givers).map(|(given, &(account, broker, _))| (given, broker, account));
-        Tree::find_all(searches.collect(), |(_, broker, account), record| push_if(!record.is_null(), &mut found, (account, broker, record)));
+        let givers = unknown
+            .iter()
+            .filter_map(|it| Some((self.state.partition_of(it.0)?.authorities(), place_of(it.0), it)));
+        let searches = Trie::get_all(givers).map(|(given, &(account, broker))| (given, broker, account));
+        Tree::find_all(searches.collect(), |(_, broker, account), record| {
+            push_if(!record.is_null(), &mut found, ((account, broker), record))
+        });
         found.iter().for_each(|&(.., record)| prefetch_whole(record));
         found
     }
 
     fn load_rows(&mut self) {
         let (state, keys) = (self.state, std::mem::take(&mut self.rows));
-        let owners = keys.iter().filter_map(|key| Some((state.partition_of(key.home())?.rows(key.table)?, place_of(key.home()), key)));
-        let searches = Trie::get_all(owners).map(|(rows, &key)| (rows, key.into(), key.home()));
-        // A row that is there may be about to be removed, which touches as much as adding one.
-        Tree::find_all(searches.collect(), |search, _| self.expect_resize(search));
+        let searches = state.row_searches(&keys);
+        for key in keys.iter().take_while(|_| searches.len() < keys.len()) {
+            if let Some(partition) = state.partition_of(key.home()).filter(|_| key.table.is_by_account())
+                && let Some(owners) = partition.rows(key.table)
+                && owners.prefetch_insertion(place_of(key.home()), partition.arena(), &mut self.resizes)
+            {
+                self.expect_resize(&Tree::<RowName, ShortBytes>::default(), key.home());
+            }
+        }
+        Tree::find_all(searches, |(leaf, _, &key), value| {
+            push_if(!value.is_null(), &mut self.found_rows, (key, value));
+            // A row that is there may be about to be removed, which touches as much as adding one.
+            self.expect_resize(leaf, key.home());
+        });
     }
 
     #[inline]
-    fn expect_resize<K: Copy + Ord, V>(&mut self, (leaf, _, owner): Search<'_, K, V, AccountId>) {
+    fn expect_resize<K: Copy + Ord, V>(&mut self, leaf: &Tree<K, V>, owner: AccountId) {
         if let Some(partition) = self.state.partition_of(owner) {
             leaf.prefetch_insertion(partition.arena(), &mut self.resizes);
         }

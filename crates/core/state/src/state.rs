@@ -61,7 +61,9 @@ impl State {
 
     /// About how many bytes of memory so many accounts and balances take.
     pub fn memory_for(accounts: u64, balances: u64) -> u64 {
-        accounts * 24 + balances * 14
+        // Scattered ids soon need all of the tries' upper tables.
+        const TABLES_BYTES: u64 = 24 << 20;
+        accounts * 24 + balances * 14 + (accounts << 10).min(TABLES_BYTES)
     }
 
     /// How many bytes its accounts, balances, authorities and rows take.
@@ -90,10 +92,7 @@ impl State {
             Write::Authority { account, broker, ref record } if shard.contains(account) => {
                 self.set_authority(account, broker, record.as_deref().copied());
             }
-            Write::Row(ref row) if shard.contains(row.key.home()) => {
-                self.used_tables |= 1 << row.key.table as u32;
-                self.partition_mut(row.key.home()).set_row(row);
-            }
+            Write::Row(ref row) if shard.contains(row.key.home()) => self.set_row(row),
             // The catalog ignores what is left of the writes to accounts, which are those of other shards.
             _ => self.catalog.apply(write),
         }
@@ -278,7 +277,7 @@ impl State {
         asset: AssetId,
         change: impl Fn(u64) -> Option<u64>,
     ) -> Option<Amount> {
-        if let Some(held) = self.shortcuts.balances.get_mut(account, asset.0)
+        if let Some(held) = self.shortcuts.balances.get_mut((account, asset))
             && let amount @ 1.. = change(held.0)?
         {
             *held = Amount(amount);
@@ -294,21 +293,25 @@ impl State {
         asset: AssetId,
         change: impl Fn(u64) -> Option<u64>,
     ) -> Option<Amount> {
-        let (amount, has_moved) = self.partition_mut(account).update(account, asset, change)?;
-        if has_moved {
-            self.shortcuts.balances.forget(account);
-        }
-        Some(amount)
+        let partition =
+            self.partitions[usize::from(account.partition())].as_mut().expect("only open accounts change");
+        partition.update(account, asset, change, |moved| self.shortcuts.balances.forget(moved))
     }
 
     fn set_authority(&mut self, account: AccountId, broker: BrokerId, record: Option<Authority>) {
-        if let Some((known, record)) =
-            self.shortcuts.authorities.get_mut(account, broker.0.into()).zip(record)
-        {
+        if let Some((known, record)) = self.shortcuts.authorities.get_mut((account, broker)).zip(record) {
             *known = record;
         } else {
             self.shortcuts.authorities.forget(account);
             self.partition_mut(account).set_authority(account, broker, record);
+        }
+    }
+
+    fn set_row(&mut self, row: &Row) {
+        if !self.shortcuts.rows.get_mut(row.key).is_some_and(|known| known.overwrite(&row.value)) {
+            self.used_tables |= 1 << row.key.table as u32;
+            self.shortcuts.rows.forget(row.key.home());
+            self.partition_mut(row.key.home()).set_row(row);
         }
     }
 
@@ -369,7 +372,12 @@ impl State {
     fn find_row(&self, key: RowKey) -> Option<&[u8]> {
         match Flag::rows(key.table) {
             Some(flag) if !self.prepared(key.home())?.0.has(flag) => None,
-            _ => self.rows_beside(key)?.get(key.into()).map(ShortBytes::as_slice),
+            _ => self
+                .shortcuts
+                .rows
+                .get(key)
+                .or_else(|| self.rows_beside(key)?.get(key.into()))
+                .map(ShortBytes::as_slice),
         }
     }
 }
@@ -423,7 +431,7 @@ impl View for State {
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
         self.shortcuts
             .authorities
-            .get(account, broker.0.into())
+            .get((account, broker))
             .or_else(|| self.given_by(account)?.get(broker))
             .copied()
     }
@@ -444,7 +452,7 @@ impl View for State {
     #[inline]
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
         let searched = || self.prepared(account).map_or(Amount(0), |holder| holder.balance(asset));
-        self.shortcuts.balances.get(account, asset.0).copied().unwrap_or_else(searched)
+        self.shortcuts.balances.get((account, asset)).copied().unwrap_or_else(searched)
     }
 
     #[inline]

@@ -50,6 +50,7 @@ impl RowTrees {
                 rows.map(|(key, value)| (key.place(), value))
             };
             for batch in stale.chunks(PREFETCH_BATCH) {
+                state.prefetch_rows(batch.iter().map(|&(_, key)| RowKey::at(Table::ALL[number], key)));
                 self.forest.prefetch(batch.iter().map(|&(_, key)| (tree, key)).collect());
                 self.forest.refresh(
                     tree,

@@ -33,6 +33,17 @@ fn class_of(bytes: usize) -> usize {
     CLASSES[bytes.div_ceil(ALIGNMENT)].into()
 }
 
+fn chunks_in_page(class: usize) -> usize {
+    (PAGE_BYTES - size_of::<Header>()) / CLASS_BYTES[class]
+}
+
+/// What a free chunk counts for. Only the small are many enough to be worth gathering.
+#[inline]
+fn spare_bytes_of(class: usize) -> usize {
+    const SMALL_BYTES_MAX: usize = 192;
+    if CLASS_BYTES[class] <= SMALL_BYTES_MAX { CLASS_BYTES[class] } else { 0 }
+}
+
 /// The start of a page.
 struct Header {
     /// The first free chunk, or null. Each begins with the address of the next.
@@ -54,6 +65,9 @@ pub(crate) struct Arena {
     with_room: [*mut Header; CLASS_BYTES.len()],
     pages: Vec<usize>,
     empty_pages: Vec<usize>,
+    /// The free chunks of small classes, in pages that are in use.
+    spare_bytes: usize,
+    has_added_page: bool,
 }
 
 // SAFETY: it owns its pages as a `Vec` owns its buffer, and changes them only through `&mut self`.
@@ -73,6 +87,7 @@ impl Arena {
         if self.with_room[class].is_null() {
             self.add_page(class);
         }
+        self.spare_bytes -= spare_bytes_of(class);
         // SAFETY: a page with room has a header, and a free chunk that links to the next.
         unsafe {
             let page = &mut *self.with_room[class];
@@ -117,7 +132,13 @@ impl Arena {
     /// `chunk` is this arena's and of that size, and is not used again.
     #[inline]
     pub(super) unsafe fn free(&mut self, chunk: *mut u8, bytes: usize) {
-        let (page, first) = (header_of(chunk), &mut self.with_room[class_of(bytes)]);
+        let (page, class) = (header_of(chunk), class_of(bytes));
+        let first = &mut self.with_room[class];
+        self.spare_bytes += spare_bytes_of(class);
+        let mut retire = |page: *mut Header| {
+            self.spare_bytes -= chunks_in_page(class) * spare_bytes_of(class);
+            self.empty_pages.push(page.addr());
+        };
         // SAFETY: the chunk's page has a header, and is in its class's list just if it has a free chunk.
         unsafe {
             let Header { free, used, next, previous } = page.read();
@@ -126,7 +147,7 @@ impl Arena {
             if free.is_null() {
                 // Only the first page may stay when it is empty, which spares a lone chunk a new page each time.
                 if let Some(&Header { used: 0, next, .. }) = first.as_ref() {
-                    self.empty_pages.push(std::mem::replace(first, next).addr());
+                    retire(std::mem::replace(first, next));
                 }
                 if let Some(first) = first.as_mut() {
                     first.previous = page;
@@ -137,8 +158,32 @@ impl Arena {
                 if let Some(next) = next.as_mut() {
                     next.previous = previous;
                 }
-                self.empty_pages.push(page.addr());
+                retire(page);
             }
+        }
+    }
+
+    /// Whether it has needed a page since this was last asked, though a sixteenth of it is spare.
+    #[inline]
+    pub fn wants_compaction(&mut self) -> bool {
+        std::mem::take(&mut self.has_added_page) && self.spare_bytes > self.used_bytes() / 16 + 8 * PAGE_BYTES
+    }
+
+    /// Moves an array into a fuller page if a quarter of its own is free, and returns where it then is.
+    ///
+    /// # Safety
+    /// `chunk` is this arena's and of that size.
+    pub(super) unsafe fn compact(&mut self, chunk: *mut u8, bytes: usize) -> *mut u8 {
+        let (page, class) = (header_of(chunk), class_of(bytes));
+        // SAFETY: the chunk's page has a header, and the new chunk is as large.
+        unsafe {
+            if page == self.with_room[class] || (*page).used * CLASS_BYTES[class] > PAGE_BYTES * 3 / 4 {
+                return chunk;
+            }
+            let new = self.allocate(bytes);
+            new.copy_from_nonoverlapping(chunk, bytes);
+            self.free(chunk, bytes);
+            new
         }
     }
 
@@ -149,13 +194,15 @@ impl Arena {
             (with_exposed_provenance_mut::<u8>(address), CLASS_BYTES[class], null_mut());
         // SAFETY: the page is this arena's and unused, and the header and the chunks lie within it.
         unsafe {
-            for nth in 1..=(PAGE_BYTES - size_of::<Header>()) / bytes {
+            for nth in 1..=chunks_in_page(class) {
                 let chunk = page.add(PAGE_BYTES - nth * bytes);
                 chunk.cast::<*mut u8>().write(std::mem::replace(&mut free, chunk));
             }
             page.cast::<Header>().write(Header { free, used: 0, next: null_mut(), previous: null_mut() });
         }
         self.with_room[class] = page.cast();
+        self.spare_bytes += chunks_in_page(class) * spare_bytes_of(class);
+        self.has_added_page = true;
     }
 }
 

@@ -71,12 +71,15 @@ pub(crate) fn read_ahead<T>(
 ) -> impl Iterator<Item = T> {
     const DISTANCE: usize = 16;
     let (mut items, mut loading) = (items.inspect(start_loading).fuse(), std::collections::VecDeque::new());
+    // It begins slowly, as many callers want only the first few.
+    let mut distance = 1;
     std::iter::from_fn(move || {
-        while loading.len() < DISTANCE
+        while loading.len() < distance
             && let Some(item) = items.next()
         {
             loading.push_back(item);
         }
+        distance = (distance + DISTANCE / 2).min(DISTANCE);
         loading.pop_front()
     })
 }

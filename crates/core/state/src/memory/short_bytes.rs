@@ -42,6 +42,15 @@ impl ShortBytes {
         }
     }
 
+    /// Replaces them if neither the old nor the new need a chunk, and the new are not empty. Says whether it did.
+    #[inline]
+    pub fn overwrite(&mut self, new: &[u8]) -> bool {
+        let (Place::Inline(len, bytes), 1..=INLINE_BYTES) = (&mut self.0, new.len()) else { return false };
+        bytes[..new.len()].copy_from_slice(new);
+        *len = new.len() as u8;
+        true
+    }
+
     #[inline]
     pub fn free(self, arena: &mut Arena) {
         if let Place::Chunk(bytes) = self.0 {

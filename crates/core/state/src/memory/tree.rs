@@ -353,6 +353,18 @@ impl<K: Copy + Ord, V> Tree<K, V> {
         }
     }
 
+    /// Moves the top node, if that helps to empty a page.
+    pub fn compact(&mut self, arena: &mut Arena) {
+        if !self.is_empty() && self.height() == 0 {
+            // SAFETY: it is a leaf of this length.
+            *self = Self::node(
+                unsafe { arena.compact(self.start(), Self::bytes::<V>(self.len())) },
+                self.len(),
+                0,
+            );
+        }
+    }
+
     /// The entries in order, from a key on.
     #[inline]
     pub fn iter_from(&self, first: K) -> Entries<'_, K, V> {
@@ -407,10 +419,14 @@ impl<K: Copy + Ord, V> Tree<K, V> {
     }
 
     /// Searches many trees together, as [`Trie::get_all`](super::Trie::get_all) does, and starts loading the values.
-    /// `visit` gets each search's leaf and the value's address, or null. That stays valid until the tree gains or loses a key.
+    /// `visit` gets each search's leaf and the value's address, or null. That stays valid until the tree gains or loses a key, or is compacted.
     #[inline]
-    pub fn find_all<'a, Tag: Copy>(mut searches: Vec<Search<'a, K, V, Tag>>, mut visit: impl FnMut(Search<'a, K, V, Tag>, *mut V)) {
-        let (mut deeper, mut ended) = (Vec::with_capacity(searches.len()), Vec::with_capacity(searches.len()));
+    pub fn find_all<'a, Tag: Copy>(
+        mut searches: Vec<Search<'a, K, V, Tag>>,
+        mut visit: impl FnMut(Search<'a, K, V, Tag>, *mut V),
+    ) {
+        let (mut deeper, mut ended) =
+            (Vec::with_capacity(searches.len()), Vec::with_capacity(searches.len()));
         while !searches.is_empty() {
             searches.iter().for_each(|(node, ..)| prefetch(node.start()));
             for (node, ..) in &searches {
@@ -465,7 +481,11 @@ impl<V> Tree<AssetId, V> {
         };
         let upper = matches(select_unpredictable(self.len() > Self::LANES, Self::LANES, 0));
         let found = (matches(0) | upper << Self::LANES | 1 << (2 * Self::LANES)).trailing_zeros() as usize;
-        select_unpredictable(self.is_few() & (found < self.len()), self.items::<V>().wrapping_add(found), ptr::null_mut())
+        select_unpredictable(
+            self.is_few() & (found < self.len()),
+            self.items::<V>().wrapping_add(found),
+            ptr::null_mut(),
+        )
     }
 }
 

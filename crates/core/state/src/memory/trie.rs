@@ -5,7 +5,7 @@
 
 use std::{marker::PhantomData, ptr};
 
-use super::{Arena, arena::ALIGNMENT, prefetch};
+use super::{Arena, Resizes, arena::ALIGNMENT, prefetch, prefetch_bytes};
 
 const FANOUT: usize = 64;
 const LEVEL_BITS: u32 = FANOUT.ilog2();
@@ -93,6 +93,12 @@ impl<T> Sparse<T> {
         unsafe { std::slice::from_raw_parts_mut(self.items.add(self.rank(first)), count as usize) }
     }
 
+    fn prefetch_insertion<'a>(&self, arena: &'a Arena, resizes: &mut Resizes<'a>) {
+        let bytes = count_ones(self.present) * size_of::<T>();
+        prefetch_bytes(self.items.cast(), bytes, bytes);
+        resizes.expect(arena, self.items.cast(), bytes, bytes + size_of::<T>());
+    }
+
     fn remove(&mut self, arena: &mut Arena, digit: u32) {
         assert!(self.find(digit).is_some());
         let (old, at, len) = (self.items, self.rank(digit), count_ones(self.present));
@@ -109,16 +115,24 @@ impl<T> Sparse<T> {
 
     /// Its items with their numbers, from the number `from` on, given that its own number is `number`.
     fn numbered(&self, number: u32, from: u32) -> impl Iterator<Item = (u32, &T)> {
-        let first = number << LEVEL_BITS;
-        let mut left = self.present & u64::MAX.unbounded_shl(from.saturating_sub(first));
         // SAFETY: there is an item for each bit.
         let items = unsafe { std::slice::from_raw_parts(self.items, count_ones(self.present)) };
-        items[count_ones(self.present ^ left)..].iter().map(move |item| {
-            let digit = left.trailing_zeros();
-            left &= left - 1;
-            (first + digit, item)
-        })
+        let numbers = numbers(self.present, number, from);
+        let skipped = items.len() - numbers.len();
+        numbers.zip(&items[skipped..])
     }
+}
+
+/// The numbers of a node's children that are `present`, from the number `from` on.
+#[inline]
+fn numbers(present: u64, node: u32, from: u32) -> impl ExactSizeIterator<Item = u32> {
+    let first = node << LEVEL_BITS;
+    let mut left = present & u64::MAX.unbounded_shl(from.saturating_sub(first));
+    (0..count_ones(left)).map(move |_| {
+        let digit = left.trailing_zeros();
+        left &= left - 1;
+        first + digit
+    })
 }
 
 /// Every x86-64 server since 2008 has the instruction, but the compiler does not assume so, and takes a dozen in its place.
@@ -141,6 +155,8 @@ type Table<T> = [Sparse<Sparse<T>>; FANOUT];
 pub(crate) struct Trie<T> {
     /// Each is null until it is first needed, and then stays.
     tables: [*mut Table<T>; FANOUT],
+    /// For each table, a bit for each branch that is not empty, so that a scan costs only what it finds.
+    occupied: [u64; FANOUT],
     values: PhantomData<T>,
 }
 
@@ -150,7 +166,7 @@ unsafe impl<T: Sync> Sync for Trie<T> {}
 
 impl<T> Default for Trie<T> {
     fn default() -> Self {
-        Self { tables: [ptr::null_mut(); _], values: PhantomData }
+        Self { tables: [ptr::null_mut(); _], occupied: [0; _], values: PhantomData }
     }
 }
 
@@ -189,8 +205,20 @@ impl<T: Default> Trie<T> {
             // SAFETY: the chunk is large enough, and aligned.
             unsafe { table.write(std::array::from_fn(|_| Sparse::default())) };
         }
+        self.occupied[digit(first, 3) as usize] |= 1 << digit(first, 2);
         let branch = self.branch_mut(first).expect("the table exists");
         branch.fill(arena, digit(first, 1), 1)[0].fill(arena, digit(first, 0), count)
+    }
+
+    /// Starts loading what adding a place would touch, and says whether it is missing.
+    pub fn prefetch_insertion<'a>(&self, place: u32, arena: &'a Arena, resizes: &mut Resizes<'a>) -> bool {
+        let Some(branch) = self.branch(place) else { return true };
+        match branch.get(digit(place, 1)) {
+            Some(twig) if twig.get(digit(place, 0)).is_some() => return false,
+            Some(twig) => twig.prefetch_insertion(arena, resizes),
+            None => branch.prefetch_insertion(arena, resizes),
+        }
+        true
     }
 
     /// Forgets a value, which must exist.
@@ -200,22 +228,17 @@ impl<T: Default> Trie<T> {
         twig.remove(arena, digit(place, 0));
         if twig.present == 0 {
             branch.remove(arena, digit(place, 1));
+            self.occupied[digit(place, 3) as usize] ^= u64::from(branch.present == 0) << digit(place, 2);
         }
     }
 
     /// The values from one place through another, in order. Either may be past the last place.
     pub fn range(&self, first: u32, last: u32) -> impl Iterator<Item = (u32, &T)> {
-        // The numbers at a level that are within the range, among those below one node.
-        let within = move |level: u32, node: u32| {
-            let [first, last] = [first, last].map(|place| place >> (level * LEVEL_BITS));
-            first.max(node << LEVEL_BITS)..(last + 1).min((node + 1) << LEVEL_BITS)
-        };
-        within(3, 0)
-            .filter(|&table| !self.tables[table as usize].is_null())
-            .flat_map(move |table| within(2, table))
-            .filter_map(|number| {
-                Some((number, self.branch(number << (2 * LEVEL_BITS)).filter(|it| it.present != 0)?))
-            })
+        let (first_branch, last_branch) = (first >> (2 * LEVEL_BITS), last >> (2 * LEVEL_BITS));
+        (first_branch >> LEVEL_BITS..FANOUT as u32)
+            .flat_map(move |table| numbers(self.occupied[table as usize], table, first_branch))
+            .take_while(move |&number| number <= last_branch)
+            .filter_map(|number| Some((number, self.branch(number << (2 * LEVEL_BITS))?)))
             .flat_map(move |(number, branch)| {
                 let twigs = move || branch.numbered(number, first >> LEVEL_BITS);
                 let wanted = twigs().take_while(|&(number, _)| number <= last >> LEVEL_BITS);

@@ -157,7 +157,8 @@ impl Run {
         if self.random.random() { Table::Instruction } else { *Table::ALL.choose(&mut self.random).unwrap() }
     }
 
-    fn write(&mut self, removes: bool) -> Write {
+    fn write(&mut self, removals: f64) -> Write {
+        let removes = self.random.random_bool(removals);
         let (account, asset) = (self.open_account(), AssetId(self.id()));
         let amount = Amount(if removes { 0 } else { self.random.random_range(1..4) });
         match self.random.random_range(0..12) {
@@ -207,11 +208,13 @@ impl Run {
         });
         self.state.prefetch_for(&trades);
         assert_eq!(self.state.prepare(&trades), trades.len());
+        let writes = [(); 3].map(|()| self.write(removals));
+        writes.iter().for_each(|write| self.model.apply(write));
+        self.state.apply_all(writes);
         for leg in legs {
-            let removes = self.random.random_bool(removals);
-            let write = self.write(removes);
+            let write = self.write(removals);
             self.model.apply(&write);
-            self.state.apply_all([write]);
+            self.state.apply(&write);
             assert_eq!(self.state.transfer(leg), self.model.transfer(leg));
         }
     }
@@ -342,4 +345,57 @@ fn partitions_are_built_and_changed_on_their_own_threads_and_joined() {
     taken.into_iter().for_each(|partition| state.adopt(partition));
     credits.iter().for_each(|write| model.apply(write));
     model.assert_is(&state);
+}
+
+#[test]
+fn any_ids_take_at_most_twice_the_memory_of_dense_ones_and_emptied_balances_give_theirs_back() {
+    const ACCOUNTS: u32 = 1_500_000;
+    let fund = |state: &mut State, ids: fn(u32) -> u32, asset: u32, amount| {
+        let holders = (0..ACCOUNTS).filter(|nth| asset <= nth % 4).map(ids).map(AccountId);
+        state.apply_all(holders.map(|account| Write::Balance { account, asset: AssetId(asset), amount }));
+    };
+    let sizes = [IDS[0], IDS[2], IDS[5]].map(|ids| {
+        // One shard stands for all.
+        let mut state = State::genesis(Shard { index: 1, count: 8 });
+        let open = |nth| Write::Accounts { first: AccountId(ids(nth)), count: 1, record: Account::default() };
+        state.apply_all((0..ACCOUNTS).map(open));
+        let opened = state.used_bytes();
+        (0..4).for_each(|asset| fund(&mut state, ids, asset, Amount(1)));
+        let funded = state.used_bytes();
+        (0..4).for_each(|asset| fund(&mut state, ids, asset, Amount(0)));
+        assert!(
+            state.used_bytes() < opened + (funded - opened) / 10,
+            "{opened} {funded} {}",
+            state.used_bytes()
+        );
+        8 * funded
+    });
+    let estimate = State::memory_for(ACCOUNTS.into(), u64::from(ACCOUNTS) * 5 / 2);
+    assert!(
+        sizes.iter().all(|&size| size <= 2 * sizes[0] && size.abs_diff(estimate) < estimate / 2),
+        "{sizes:?}"
+    );
+}
+
+#[test]
+fn balances_stay_right_while_a_partition_is_compacted_in_the_middle_of_batches() {
+    let (mut state, mut model) = (State::genesis(Shard::WHOLE), Model::genesis());
+    let (accounts, mut random) = ((0..20_000).map(IDS[4]).map(AccountId), ChaCha8Rng::seed_from_u64(1));
+    let open = |first| Write::Accounts { first, count: 1, record: Account::default() };
+    let mut writes = Vec::from_iter(accounts.clone().map(open));
+    for newest in 0..12 {
+        for account in accounts.clone().filter(|account| newest <= account.0 % 13) {
+            let amount = Amount(random.random_range(1..1 << 60));
+            writes.extend([newest / 2, newest].map(AssetId).map(|asset| Write::Balance {
+                account,
+                asset,
+                amount,
+            }));
+        }
+    }
+    writes.iter().for_each(|write| model.apply(write));
+    state.apply_all(writes);
+    model.assert_is(&state);
+    let (used, least) = (state.used_bytes(), state.clone().used_bytes());
+    assert!(used < least + least / 4, "{used} {least}");
 }
