@@ -114,7 +114,7 @@ fn plan(catalog: &Catalog, tail: &Tail, mut end: Seq, legs_max: u64) -> (Catalog
     let mut run = Manifest { files: vec![first], ..Manifest::default() };
     for entry in tail.entries(Span { first, last: end }) {
         if let Some((asset, listed)) = entry.listed() {
-            new.add(asset, listed);
+            new.insert(asset, listed);
             run.listed.push((asset, listed));
         }
         if std::mem::replace(&mut date, entry.date) != entry.date {
@@ -123,7 +123,7 @@ fn plan(catalog: &Catalog, tail: &Tail, mut end: Seq, legs_max: u64) -> (Catalog
         run.opened.extend(Opening::of(&entry));
         let had_room = leg_count < legs_max;
         entry.for_each_leg(
-            |asset| catalog.listings.terms(asset).or_else(|| new.terms(asset)),
+            |asset| catalog.listings.terms(asset).or_else(|| new.get(&asset).copied()),
             |_| leg_count += 1,
         );
         if had_room && leg_count >= legs_max {

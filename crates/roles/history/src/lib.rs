@@ -5,7 +5,7 @@
 //!
 //! | module | does |
 //! |---|---|
-//! | `tail`, `annexes` | hold what is executed and not yet stored |
+//! | `tail`, `tail_legs`, `annexes` | hold what is executed and not yet stored |
 //! | `writer`, `append` | decide when to store the next range, and store it |
 //! | `tables` | the files that SQL engines read |
 //! | `index`, `merger` | the same history sorted by account, by reference and by broker, and its upkeep |
@@ -30,6 +30,7 @@ mod settings;
 mod statement;
 mod tables;
 mod tail;
+mod tail_legs;
 mod view;
 mod writer;
 

@@ -2,9 +2,8 @@
 
 use std::io;
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Operation, Seq};
+use keelhaul_clearing::{Amount, AssetId, Date, Operation, Seq};
 use keelhaul_protocol::history::{Line, STATEMENT_LINES_MAX, Statement, StatementQuery};
-use keelhaul_store::in_parallel;
 
 use crate::{
     index::{
@@ -56,9 +55,8 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
 
     let runs = &view.catalog.runs;
     let runs = &runs[..runs.partition_point(|run| run.span.first <= to)];
-    // Each read is a round trip to the store, so they overlap.
     for run in
-        in_parallel(&view.files.store, runs, |run| AccountLines::seek(&view.files, run, query.account, from))
+        view.read_each(runs, |run| AccountLines::seek(&view.files, run, query.account, from))
     {
         let mut run = run?;
         run.earlier.iter().for_each(|&(asset, amount)| add(&mut sums, asset, amount));
@@ -71,21 +69,16 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
         }
     }
 
-    let needs_tail = page.to > view.catalog.stored();
-    let unstored = if needs_tail { view.unstored_listings() } else { Listings::default() };
-    let listings = || view.catalog.listings.iter().chain([&unstored]);
-    // Fees, charges, subscriptions and redemptions touch accounts that the transaction does not name.
-    let is_implied = query.account == AccountId::FEES || listings().any(|it| it.has_issuer(query.account));
-    let may_touch =
-        |it: &Unstored| needs_tail && (is_implied || it.is_administrative() || it.names(query.account));
-    for entry in view.unstored(may_touch) {
-        if entry.seq > page.to {
+    let stored = view.catalog.stored();
+    let listed = if page.to > stored { view.unstored_listings() } else { Listings::default() };
+    let terms = |asset| view.catalog.listings.terms(asset).or_else(|| listed.get(&asset).copied());
+    for unstored in &view.tail {
+        if unstored.bundle.first.max(Seq(stored.0 + 1)) > page.to {
             break;
         }
-        let take = |leg| {
-            for (_, line) in
-                lines::sides(entry.seq, entry.time, leg).filter(|&(account, _)| account == query.account)
-            {
+        let mut take = |(seq, leg)| {
+            let sides = lines::sides(seq, unstored.bundle.time, leg);
+            for (_, line) in sides.filter(|&(account, _)| account == query.account && stored < seq && seq <= to) {
                 if line.seq < from {
                     add(&mut sums, line.asset, line.amount);
                 } else {
@@ -93,7 +86,10 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
                 }
             }
         };
-        entry.for_each_leg(|asset| listings().find_map(|it| it.terms(asset)), take);
+        match unstored.legs(terms) {
+            Some(legs) => legs.of(query.account).for_each(take),
+            None => unstored.bundle.entries().for_each(|it| it.for_each_leg(terms, |leg| take((it.seq, leg)))),
+        }
     }
 
     let opening = balances(&sums)?;

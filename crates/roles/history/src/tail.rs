@@ -5,13 +5,13 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use keelhaul_clearing::{AccountId, Detail, Operation, Seq, SettledLeg};
+use keelhaul_clearing::{AssetId, Operation, Seq, Terms};
 use keelhaul_protocol::{
     RequestId,
     history::{Entry, ExecutedBundle},
 };
 
-use crate::index::Span;
+use crate::{index::Span, tail_legs::LegsByAccount};
 
 /// A bundle of the tail. Workers share it.
 #[derive(Debug)]
@@ -21,12 +21,11 @@ pub(crate) struct Unstored {
     offset: usize,
     /// The first question that passes over the bundle makes this, so that the others can skip it.
     digest: OnceLock<Digest>,
+    legs: OnceLock<LegsByAccount>,
 }
 
 #[derive(Debug, Default)]
 struct Digest {
-    /// The accounts that its movements name or its recorded legs touch, sorted.
-    named: Vec<AccountId>,
     is_administrative: bool,
     /// When the oldest of its ids was made.
     oldest_id_ms: Option<u64>,
@@ -37,19 +36,11 @@ impl Unstored {
         self.digest.get_or_init(|| {
             let mut digest = Digest::default();
             for transaction in self.bundle.transactions.iter() {
-                digest.named.extend(transaction.movements().iter().flat_map(|movement| movement.accounts()));
                 digest.is_administrative |= transaction.operation.is_venue_only()
                     && !matches!(transaction.operation, Operation::SetPrice { .. });
             }
-            for (_, detail) in self.bundle.particulars.details.iter() {
-                if let Detail::Recorded(recorded) = detail {
-                    digest.named.extend(recorded.legs.iter().flat_map(SettledLeg::accounts));
-                }
-            }
             let ids = self.bundle.requests().filter_map(|(.., reference)| reference?.id());
             digest.oldest_id_ms = ids.map(RequestId::made_at_ms).min();
-            digest.named.sort_unstable();
-            digest.named.dedup();
             digest
         })
     }
@@ -64,9 +55,9 @@ impl Unstored {
         self.digest().oldest_id_ms.is_some_and(|oldest| oldest <= time_ms)
     }
 
-    /// Whether one of its movements names an account, or a recorded leg touches it.
-    pub fn names(&self, account: AccountId) -> bool {
-        self.digest().named.binary_search(&account).is_ok()
+    /// Its legs, unless it is administrative: one `issue` can have thousands, which would be too many to keep.
+    pub fn legs(&self, terms: impl Fn(AssetId) -> Option<Terms>) -> Option<&LegsByAccount> {
+        (!self.is_administrative()).then(|| self.legs.get_or_init(|| LegsByAccount::new(&self.bundle, terms)))
     }
 }
 
@@ -126,7 +117,7 @@ impl Tail {
             self.end = bundle.last();
             self.size_bytes += bundle.size_bytes();
             let offset = self.bundles.back().map_or(0, |last| last.offset + last.bundle.size_bytes());
-            self.bundles.push_back(Arc::new(Unstored { bundle, offset, digest: OnceLock::new() }));
+            self.bundles.push_back(Arc::new(Unstored { bundle, offset, digest: OnceLock::new(), legs: OnceLock::new() }));
         }
     }
 

@@ -1,6 +1,6 @@
 //! What a worker is given: all history up to some transaction, partly in the store and partly in memory.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc, time::{Duration, Instant}};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
@@ -9,15 +9,18 @@ use keelhaul_protocol::{
     history::{Entry, ExecutedBundle, Move},
     log::{Recall, Reference, StreamId},
 };
-use keelhaul_store::in_parallel;
+use keelhaul_store::{PARALLEL_CALLS, Store, in_parallel};
 
 use crate::{
-    index::{Span, brokers, catalog::Catalog, listings::Listings, references, sorted::key_of},
+    index::{Manifest, Span, brokers, catalog::Catalog, listings::Listings, references, sorted::key_of},
     parquet_file::{FileReader, ParquetFiles},
     settings::Sizes,
     tables::transactions,
     tail::Unstored,
 };
+
+/// A read that takes longer than this has most likely waited for a network or a disk.
+const QUICK_READ: Duration = Duration::from_millis(3);
 
 pub(crate) struct HistoryView {
     pub files: ParquetFiles,
@@ -29,6 +32,24 @@ pub(crate) struct HistoryView {
 }
 
 impl HistoryView {
+    /// Reads something of each run. Once a read is slow the others overlap, but a quick one costs less than a thread does.
+    pub fn read_each<'a, T: Send>(
+        &self,
+        runs: &'a [Arc<Manifest>],
+        read: impl Fn(&'a Arc<Manifest>) -> T + Sync,
+    ) -> impl Iterator<Item = T> {
+        let (mut rest, mut at_once) = (runs, 1);
+        let batches = std::iter::from_fn(move || {
+            let (began, runs) = (Instant::now(), rest.split_off(..at_once.min(rest.len()).max(1))?);
+            let found = Vec::from_iter(in_parallel(&self.files.store, runs, &read));
+            if began.elapsed() > QUICK_READ && !self.files.store.is_simulated() {
+                at_once = PARALLEL_CALLS;
+            }
+            Some(found)
+        });
+        batches.flatten()
+    }
+
     /// The entries that are not stored, from those bundles of the tail that are `wanted`.
     pub fn unstored(&self, wanted: impl Fn(&Unstored) -> bool) -> impl Iterator<Item = Entry<'_>> {
         let stored = self.catalog.stored();
@@ -112,7 +133,7 @@ impl HistoryView {
     /// The transaction with the last indexed number of a stream up to this one. No other can share its row group.
     fn indexed_before(&self, reference: Reference<&str>) -> io::Result<Option<Seq>> {
         let key = references::key_for(reference);
-        let in_runs = in_parallel(&self.files.store, &self.catalog.runs, |run| {
+        let in_runs = self.read_each(&self.catalog.runs, |run| {
             references::find_number(&self.files, run, key)
         });
         Ok(in_runs.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().max())
@@ -143,7 +164,7 @@ impl HistoryView {
     pub fn find_ids(&self, ids: &[Reference<&str>]) -> io::Result<Vec<Option<Seq>>> {
         let mut keys: Vec<_> = ids.iter().map(|&id| references::key_for(id)).collect();
         keys.sort_unstable();
-        let in_runs = in_parallel(&self.files.store, &self.catalog.runs, |run| {
+        let in_runs = self.read_each(&self.catalog.runs, |run| {
             references::find_ids(&self.files, run, &keys)
         });
         let mut rows = in_runs.collect::<io::Result<Vec<_>>>()?.concat();
@@ -169,7 +190,7 @@ impl HistoryView {
         let runs = &self.catalog.runs;
         let runs = &runs[runs.partition_point(|run| run.span.last < from)..];
         let blocks =
-            in_parallel(&self.files.store, runs, |run| brokers::next_block(&self.files, run, broker, from));
+            self.read_each(runs, |run| brokers::next_block(&self.files, run, broker, from));
         let before = blocks
             .filter_map(Result::transpose)
             .next()
