@@ -55,9 +55,7 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
 
     let runs = &view.catalog.runs;
     let runs = &runs[..runs.partition_point(|run| run.span.first <= to)];
-    for run in
-        view.read_each(runs, |run| AccountLines::seek(&view.files, run, query.account, from))
-    {
+    for run in view.read_each(runs, |run| AccountLines::seek(&view.files, run, query.account, from)) {
         let mut run = run?;
         run.earlier.iter().for_each(|&(asset, amount)| add(&mut sums, asset, amount));
         while !page.has_more
@@ -78,7 +76,9 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
         }
         let mut take = |(seq, leg)| {
             let sides = lines::sides(seq, unstored.bundle.time, leg);
-            for (_, line) in sides.filter(|&(account, _)| account == query.account && stored < seq && seq <= to) {
+            for (_, line) in
+                sides.filter(|&(account, _)| account == query.account && stored < seq && seq <= to)
+            {
                 if line.seq < from {
                     add(&mut sums, line.asset, line.amount);
                 } else {
@@ -88,7 +88,9 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
         };
         match unstored.legs(terms) {
             Some(legs) => legs.of(query.account).for_each(take),
-            None => unstored.bundle.entries().for_each(|it| it.for_each_leg(terms, |leg| take((it.seq, leg)))),
+            None => {
+                unstored.bundle.entries().for_each(|it| it.for_each_leg(terms, |leg| take((it.seq, leg))))
+            }
         }
     }
 

@@ -117,7 +117,12 @@ impl Tail {
             self.end = bundle.last();
             self.size_bytes += bundle.size_bytes();
             let offset = self.bundles.back().map_or(0, |last| last.offset + last.bundle.size_bytes());
-            self.bundles.push_back(Arc::new(Unstored { bundle, offset, digest: OnceLock::new(), legs: OnceLock::new() }));
+            self.bundles.push_back(Arc::new(Unstored {
+                bundle,
+                offset,
+                digest: OnceLock::new(),
+                legs: OnceLock::new(),
+            }));
         }
     }
 

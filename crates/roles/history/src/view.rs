@@ -1,6 +1,11 @@
 //! What a worker is given: all history up to some transaction, partly in the store and partly in memory.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::{Duration, Instant}};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
@@ -133,9 +138,8 @@ impl HistoryView {
     /// The transaction with the last indexed number of a stream up to this one. No other can share its row group.
     fn indexed_before(&self, reference: Reference<&str>) -> io::Result<Option<Seq>> {
         let key = references::key_for(reference);
-        let in_runs = self.read_each(&self.catalog.runs, |run| {
-            references::find_number(&self.files, run, key)
-        });
+        let in_runs =
+            self.read_each(&self.catalog.runs, |run| references::find_number(&self.files, run, key));
         Ok(in_runs.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().max())
     }
 
@@ -164,9 +168,7 @@ impl HistoryView {
     pub fn find_ids(&self, ids: &[Reference<&str>]) -> io::Result<Vec<Option<Seq>>> {
         let mut keys: Vec<_> = ids.iter().map(|&id| references::key_for(id)).collect();
         keys.sort_unstable();
-        let in_runs = self.read_each(&self.catalog.runs, |run| {
-            references::find_ids(&self.files, run, &keys)
-        });
+        let in_runs = self.read_each(&self.catalog.runs, |run| references::find_ids(&self.files, run, &keys));
         let mut rows = in_runs.collect::<io::Result<Vec<_>>>()?.concat();
         let made = |id: &Reference<&str>| id.id().map(RequestId::made_at_ms);
         let times: BTreeSet<_> = ids.iter().filter_map(made).collect();
@@ -189,8 +191,7 @@ impl HistoryView {
     pub fn skip(&self, broker: BrokerId, from: Seq) -> io::Result<Seq> {
         let runs = &self.catalog.runs;
         let runs = &runs[runs.partition_point(|run| run.span.last < from)..];
-        let blocks =
-            self.read_each(runs, |run| brokers::next_block(&self.files, run, broker, from));
+        let blocks = self.read_each(runs, |run| brokers::next_block(&self.files, run, broker, from));
         let before = blocks
             .filter_map(Result::transpose)
             .next()
