@@ -17,10 +17,11 @@ use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Kind, Payload, Signed, S
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{
     NodeId, Role,
+    api::BROKER_QUERY_BALANCES_MAX,
     ledger::{Append, EntryRef, Reply, Request, Rewrite},
     settlement::Header,
 };
-use keelhaul_state::Serial;
+use keelhaul_state::{BalanceProof, Serial};
 use keelhaul_workload::{Params, Workload};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -206,6 +207,37 @@ fn the_ledger_alone_proves_all_that_was_executed_through_kills_and_rewrites() {
     let old: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     let held = past.prove(AccountId(1), AssetId(1)).verify(&past.root()).unwrap();
     assert_eq!((&old["batch"], &old["amount"]), (&json!(batch), &json!(held.to_string())));
+}
+
+#[test]
+fn a_broker_proves_a_balance_of_an_account_that_is_too_wide_for_one_query() {
+    let mut venue = Venue::start(&[]);
+    let by_venue = |fields: String| {
+        keelhaul_clearing::json::parse(format!(r#"{{"by":0,"op":{fields}}}"#).as_bytes(), None).unwrap()
+    };
+    venue.submit([by_venue(r#""open_accounts","first":7,"count":1,"broker":1"#.into())].into_iter());
+    let assets = Vec::from_iter((1..=BROKER_QUERY_BALANCES_MAX as u32 + 1).map(u32::reverse_bits));
+    for some in assets.chunks(2000) {
+        venue.submit(some.iter().flat_map(|asset| {
+            [
+                by_venue(format!(r#""list_asset","asset":{asset},"symbol":"C","kind":"cash""#)),
+                by_venue(format!(r#""issue","asset":{asset},"first":7,"amount":{asset}"#)),
+            ]
+        }));
+    }
+    let manifest = venue.cluster.manifest();
+    let prove = |broker, asset| {
+        let options = keelhaul_client::Options { key: manifest.keys[&broker].clone(), ..keelhaul_client::Options::of(&manifest) };
+        venue.runtime.block_on(async { Client::new(options).unwrap().proof(AccountId(7), AssetId(asset)).await })
+    };
+    for (asset, amount) in [(assets[54_321], assets[54_321]), (5, 0)] {
+        until("the last batch is proved", || {
+            let Ok(reply) = prove(1, asset) else { return false };
+            let proof: BalanceProof = postcard::from_bytes(&hex::decode(reply.proof).unwrap()).unwrap();
+            proof.verify(&venue.serial.root()).is_some_and(|proven| proven.0 == u64::from(amount))
+        });
+    }
+    assert_eq!(prove(2, 5).unwrap_err().code, Code::Forbidden);
 }
 
 #[test]
