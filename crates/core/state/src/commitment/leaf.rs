@@ -11,9 +11,8 @@ use super::{
     Hash,
     forest::{Forest, Tree},
     hash,
-    lanes::{Encode, Lanes, put},
+    lanes::{Encode, Lanes, Ticket, put},
     list::{self, Key, List, PathStep},
-    quad::EMPTY,
     stale::Stale,
 };
 use crate::{Holder, PREFETCH_BATCH, State};
@@ -120,13 +119,9 @@ impl Leaves {
         }
     }
 
-    /// Queues an account's leaf, whether or not it is open.
+    /// Queues an account's leaf.
     #[inline]
-    pub fn push(&mut self, state: &State, account: AccountId, lanes: &mut Lanes) {
-        let Some(holder) = state.holder(account) else {
-            lanes.push_hash(EMPTY);
-            return;
-        };
+    pub fn push(&mut self, state: &State, account: AccountId, holder: Holder<'_>, lanes: &mut Lanes) -> Ticket {
         let authorities = holder.has_authorities().then(|| {
             *self.authorities.entry(account).or_insert_with(|| hash_authorities(state.authorities(account)))
         });
@@ -136,11 +131,11 @@ impl Leaves {
         }
         self.bucket.clear();
         holder.balances().for_each(|(asset, amount)| self.bucket.push((asset.0, amount)));
-        lanes.push(&Leaf(header, List::Bucket(&self.bucket)));
+        lanes.push(&Leaf(header, List::Bucket(&self.bucket)))
     }
 
     #[inline(never)]
-    fn push_wide(&mut self, account: AccountId, holder: Holder<'_>, header: LeafHeader, lanes: &mut Lanes) {
+    fn push_wide(&mut self, account: AccountId, holder: Holder<'_>, header: LeafHeader, lanes: &mut Lanes) -> Ticket {
         let tree = *self.wide.entry(account).or_insert_with(|| {
             // The caller's lanes have leaves in them, so they cannot finish yet.
             let (tree, lanes) = (self.forest.plant(), &mut Lanes::default());
@@ -148,7 +143,7 @@ impl Leaves {
             self.forest.settle([tree], lanes);
             tree
         });
-        lanes.push(&Leaf(header, self.forest.split(tree).expect("it is wide")));
+        lanes.push(&Leaf(header, self.forest.split(tree).expect("it is wide")))
     }
 
     /// `None` if the account is not open.

@@ -6,13 +6,13 @@ use keelhaul_clearing::{AccountId, AssetId};
 use super::{
     Hash, PartitionPath,
     account_tree::AccountTree,
-    lanes::Lanes,
+    lanes::{Lanes, Ticket, put},
     leaf::Leaves,
     quad::{self, EMPTY, Quad},
     rows::RowTrees,
     stale::Stale,
 };
-use crate::State;
+use crate::{Holder, State};
 
 /// Groups that are hashed up to the root in one go. All that they touch stays in the second cache.
 const SLICE_GROUPS: usize = 512;
@@ -60,37 +60,55 @@ impl PartitionTree {
 
     /// Hashes a partition of which nothing is kept yet.
     pub fn build(&mut self, state: &State, lanes: &mut Lanes) {
-        let accounts = state.partition_accounts(self.number, AccountId(0));
-        let groups = itertools::Itertools::dedup(accounts.map(|(account, _)| group_of(account)));
-        self.hash_groups(state, &Vec::from_iter(groups), lanes);
+        self.hash_accounts(state, state.partition_accounts(self.number, AccountId(0)), lanes);
         self.rows.touch_all(state, self.number);
         self.rows.update(state, self.number, lanes);
     }
 
     pub fn update(&mut self, state: &State, lanes: &mut Lanes) {
         self.leaves.update(state, lanes);
-        let groups = self.stale.take();
-        self.hash_groups(state, &groups, lanes);
+        let (number, groups) = (self.number, self.stale.take());
+        let accounts = groups.chunks(PREFETCH_GROUPS).flat_map(|batch| {
+            let accounts = Vec::from_iter(batch.iter().map(|&group| members(number, group))).into_flattened();
+            state.prefetch_accounts(accounts.iter().copied());
+            accounts.into_iter().filter_map(|account| Some((account, state.holder(account)?)))
+        });
+        self.hash_accounts(state, accounts, lanes);
         self.rows.update(state, self.number, lanes);
     }
 
-    fn hash_groups(&mut self, state: &State, groups: &[u32], lanes: &mut Lanes) {
-        let (number, mut hashes) = (self.number, Vec::new());
-        for slice in groups.chunks(SLICE_GROUPS) {
-            for batch in slice.chunks(PREFETCH_GROUPS) {
-                let accounts = Vec::from_iter(batch.iter().flat_map(|&group| members(number, group)));
-                state.prefetch_accounts(accounts.iter().copied());
-                accounts.into_iter().for_each(|account| self.leaves.push(state, account, lanes));
+    /// Takes all the open accounts of some groups, in order.
+    fn hash_accounts<'a>(&mut self, state: &State, accounts: impl Iterator<Item = (AccountId, Holder<'a>)>, lanes: &mut Lanes) {
+        let (mut groups, mut tickets) = (Vec::new(), Vec::new());
+        accounts.for_each(|(account, holder)| {
+            if groups.last() != Some(&group_of(account)) {
+                if groups.len() == SLICE_GROUPS {
+                    self.hash_slice(state, &mut groups, &mut tickets, lanes);
+                }
+                groups.push(group_of(account));
+                tickets.push([Ticket::MAX; 4]);
             }
-            lanes.finish(&mut hashes);
-            for leaves in hashes.as_chunks::<4>().0 {
-                debug_assert_ne!(*leaves, [EMPTY; 4], "only open accounts are written to");
-                lanes.push_bytes(leaves.as_flattened());
-            }
-            lanes.finish(&mut hashes);
-            let hash_group = |group| quad::hash_quad(&leaves_of(&self.leaves, state, number, group));
-            self.accounts.update(slice, &hashes, hash_group, lanes);
+            tickets[groups.len() - 1][account.0 as usize % 4] = self.leaves.push(state, account, holder, lanes);
+        });
+        if !groups.is_empty() {
+            self.hash_slice(state, &mut groups, &mut tickets, lanes);
         }
+    }
+
+    /// Hashes from the leaves that are in the lanes up to the root, and empties both lists. An account that is not open
+    /// has a ticket that was never given out.
+    fn hash_slice(&mut self, state: &State, groups: &mut Vec<u32>, tickets: &mut Vec<[Ticket; 4]>, lanes: &mut Lanes) {
+        let mut hashes = Vec::with_capacity(4 * groups.len());
+        lanes.finish(&mut hashes);
+        for tickets in tickets.drain(..) {
+            lanes.push_with(size_of::<Quad>(), |mut out| {
+                tickets.iter().for_each(|&ticket| put(&mut out, hashes.get(ticket as usize).unwrap_or(&EMPTY)));
+            });
+        }
+        lanes.finish(&mut hashes);
+        let hash_group = |group| quad::hash_quad(&leaves_of(&self.leaves, state, self.number, group));
+        self.accounts.update(groups, &hashes, hash_group, lanes);
+        groups.clear();
     }
 
     pub fn root(&self) -> Hash {
