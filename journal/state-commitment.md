@@ -1,5 +1,7 @@
 # A quad tree of accounts that keeps no leaves
 
+*The format stands. Since 0.5, [other hashes are kept](a-root-costs-what-changed.md), and an update has no slices.*
+
 ## The problem
 
 Every two seconds the executors must hash what changed: on `plain` at 80,000/s, about 590,000 writes to 132,000 accounts. The root must not depend on the number of shards, must prove
