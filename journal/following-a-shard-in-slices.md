@@ -21,6 +21,9 @@ A turn takes one more slice for each 200,000 that wait. So a rule waits for abou
 
 An executor that has loaded a checkpoint passes the seals of the batches that an archive has called finished. It makes its tree once, at the last of them. Later it skips none, even when it lags, since a late vote still shows up a copy that lied.
 
+We saw it on whole venues only with too few cores: nine, shared with other work. With 10,000,000 accounts and 50,000 a second offered, all four hashers took 1.5 µs a transaction, and the root stayed within one batch of the sequence.
+A killed executor was healthy again after 16 s under that load, and after 8 s in an idle venue of 5,000,000. Both include compiling 2,000 rules. These are single runs.
+
 ## More shards, not more copies
 
 The default was at most 16 shards, from [the time when executors fetched their reads](shards-and-reads.md), at a message for each shard. Reads now travel with the chunk, so the default is half the executors, up to the 256 partitions.

@@ -227,8 +227,13 @@ fn a_broker_proves_a_balance_of_an_account_that_is_too_wide_for_one_query() {
     }
     let manifest = venue.cluster.manifest();
     let prove = |broker, asset| {
-        let options = keelhaul_client::Options { key: manifest.keys[&broker].clone(), ..keelhaul_client::Options::of(&manifest) };
-        venue.runtime.block_on(async { Client::new(options).unwrap().proof(AccountId(7), AssetId(asset)).await })
+        let options = keelhaul_client::Options {
+            key: manifest.keys[&broker].clone(),
+            ..keelhaul_client::Options::of(&manifest)
+        };
+        venue
+            .runtime
+            .block_on(async { Client::new(options).unwrap().proof(AccountId(7), AssetId(asset)).await })
     };
     for (asset, amount) in [(assets[54_321], assets[54_321]), (5, 0)] {
         until("the last batch is proved", || {

@@ -121,7 +121,13 @@ impl Leaves {
 
     /// Queues an account's leaf.
     #[inline]
-    pub fn push(&mut self, state: &State, account: AccountId, holder: Holder<'_>, lanes: &mut Lanes) -> Ticket {
+    pub fn push(
+        &mut self,
+        state: &State,
+        account: AccountId,
+        holder: Holder<'_>,
+        lanes: &mut Lanes,
+    ) -> Ticket {
         let authorities = holder.has_authorities().then(|| {
             *self.authorities.entry(account).or_insert_with(|| hash_authorities(state.authorities(account)))
         });
@@ -135,7 +141,13 @@ impl Leaves {
     }
 
     #[inline(never)]
-    fn push_wide(&mut self, account: AccountId, holder: Holder<'_>, header: LeafHeader, lanes: &mut Lanes) -> Ticket {
+    fn push_wide(
+        &mut self,
+        account: AccountId,
+        holder: Holder<'_>,
+        header: LeafHeader,
+        lanes: &mut Lanes,
+    ) -> Ticket {
         let tree = *self.wide.entry(account).or_insert_with(|| {
             // The caller's lanes have leaves in them, so they cannot finish yet.
             let (tree, lanes) = (self.forest.plant(), &mut Lanes::default());

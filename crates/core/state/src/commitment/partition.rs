@@ -78,7 +78,12 @@ impl PartitionTree {
     }
 
     /// Takes all the open accounts of some groups, in order.
-    fn hash_accounts<'a>(&mut self, state: &State, accounts: impl Iterator<Item = (AccountId, Holder<'a>)>, lanes: &mut Lanes) {
+    fn hash_accounts<'a>(
+        &mut self,
+        state: &State,
+        accounts: impl Iterator<Item = (AccountId, Holder<'a>)>,
+        lanes: &mut Lanes,
+    ) {
         let (mut groups, mut tickets) = (Vec::new(), Vec::new());
         accounts.for_each(|(account, holder)| {
             if groups.last() != Some(&group_of(account)) {
@@ -88,7 +93,8 @@ impl PartitionTree {
                 groups.push(group_of(account));
                 tickets.push([Ticket::MAX; 4]);
             }
-            tickets[groups.len() - 1][account.0 as usize % 4] = self.leaves.push(state, account, holder, lanes);
+            tickets[groups.len() - 1][account.0 as usize % 4] =
+                self.leaves.push(state, account, holder, lanes);
         });
         if !groups.is_empty() {
             self.hash_slice(state, &mut groups, &mut tickets, lanes);
@@ -97,12 +103,20 @@ impl PartitionTree {
 
     /// Hashes from the leaves that are in the lanes up to the root, and empties both lists. An account that is not open
     /// has a ticket that was never given out.
-    fn hash_slice(&mut self, state: &State, groups: &mut Vec<u32>, tickets: &mut Vec<[Ticket; 4]>, lanes: &mut Lanes) {
+    fn hash_slice(
+        &mut self,
+        state: &State,
+        groups: &mut Vec<u32>,
+        tickets: &mut Vec<[Ticket; 4]>,
+        lanes: &mut Lanes,
+    ) {
         let mut hashes = Vec::with_capacity(4 * groups.len());
         lanes.finish(&mut hashes);
         for tickets in tickets.drain(..) {
             lanes.push_with(size_of::<Quad>(), |mut out| {
-                tickets.iter().for_each(|&ticket| put(&mut out, hashes.get(ticket as usize).unwrap_or(&EMPTY)));
+                tickets
+                    .iter()
+                    .for_each(|&ticket| put(&mut out, hashes.get(ticket as usize).unwrap_or(&EMPTY)));
             });
         }
         lanes.finish(&mut hashes);
