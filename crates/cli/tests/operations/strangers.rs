@@ -81,8 +81,8 @@ fn a_crowd_of_idle_connections_is_thinned_and_keeps_no_broker_out() {
     let cluster = start(&dir, Options { counts: [(Role::Gateway, 1)].into(), ..Options::default() });
     let manifest = cluster.manifest();
     let connect = |_| TcpStream::connect(manifest.gateways[0].trim_start_matches("http://")).unwrap();
-    // Strangers may have 12,288 connections, and less than half of the files.
-    let count = files.maximum.map_or(u64::MAX, |files| files / 2).min(12_300);
+    // A gateway keeps 20,480 connections that have shown no key, and 4,096 files for itself.
+    let count = files.maximum.map_or(u64::MAX, |files| files - 4_000.min(files / 2)).min(20_500);
     let mut crowd: Vec<TcpStream> = (0..count).map(connect).collect();
     crowd[0].set_read_timeout(Some(TIMEOUT)).unwrap();
     let mut farewell = String::new();

@@ -19,6 +19,7 @@ mod listener;
 mod metered;
 mod pools;
 mod socket;
+mod threads;
 mod turns;
 
 use std::sync::{Mutex, MutexGuard};

@@ -7,7 +7,6 @@ use std::{
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     task::Poll,
-    thread,
     time::{Duration, Instant},
 };
 
@@ -27,7 +26,6 @@ use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     net::{TcpListener, TcpStream},
-    runtime::Handle,
     sync::Semaphore,
     time::{sleep, timeout},
 };
@@ -39,6 +37,7 @@ use crate::{
     connections::Connections,
     metered::{MeteredSocket, OpenRequest, Socket},
     socket::GatedReader,
+    threads::start_thread,
     turns::Turns,
 };
 
@@ -142,17 +141,6 @@ pub async fn serve(
         ),
     }
     Ok(())
-}
-
-/// Starts a thread that lasts as long as the process.
-fn start_thread(routes: Arc<impl Routes>) -> io::Result<(Handle, Arc<Turns>)> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let (handle, turns) = (runtime.handle().clone(), Arc::new(Turns::new()));
-    let own_turns = turns.clone();
-    // As a task it queues behind the others, so that a lap is one pass through them all.
-    let laps = runtime.spawn(async move { own_turns.run(&*routes).await });
-    thread::Builder::new().name("port".into()).spawn(move || runtime.block_on(laps))?;
-    Ok((handle, turns))
 }
 
 /// The next connection for which there is room. Accepting is cheap, so it is the first read that is paced.

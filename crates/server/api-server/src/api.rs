@@ -161,6 +161,7 @@ impl Api {
             quota,
             memory,
             generation,
+            item_count: 0.into(),
             arrived_at: deadline.arrived_at,
         })
     }
@@ -263,7 +264,7 @@ impl Routes for Api {
             };
             let response = match submitted.answer().await {
                 Ok((reply, _)) if caller.form == Form::Typed => {
-                    grpc::respond_once(grpc::encode(&reply, &caller.memory))
+                    grpc::respond_once(grpc::encode(&reply), &caller.memory)
                 }
                 Ok(acknowledgement) => http::submit::acknowledge(acknowledgement),
                 Err(failure) => return refuse(failure, caller.form),

@@ -4,7 +4,7 @@
 //! takes that last message, and would hold its broker's memory for ever. It loses its connection.
 
 use std::{
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::{AtomicUsize, Ordering::Relaxed}},
     time::{Duration, Instant},
 };
 
@@ -25,6 +25,10 @@ use crate::{
 
 /// How often the keys of open calls are checked.
 pub const KEY_CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// An answer with so many items is encoded in under a millisecond.
+const QUICK_ITEMS_MAX: usize = 1_000;
+// A call that has had its effect must not be refused for want of a permit.
+const _: () = assert!(crate::handlers::submit_each::REQUESTS_MAX <= QUICK_ITEMS_MAX);
 
 /// How a transaction is written in an entry.
 #[derive(Clone, Copy, PartialEq)]
@@ -49,6 +53,8 @@ pub struct Caller {
     pub quota: Arc<BrokerQuota>,
     /// The most that it has held of its request and its answer. Buffers do not shrink, so neither does this.
     pub memory: Reservation,
+    /// How many items its answer may have.
+    pub item_count: AtomicUsize,
     /// When it reached the socket.
     pub arrived_at: Instant,
     /// The generation that its header names.
@@ -97,7 +103,20 @@ impl Caller {
 
     /// Reserves the memory for so many more items of the answer, before they are built.
     pub fn expect_items(&self, count: usize) -> Result<(), Failure> {
+        self.item_count.fetch_add(count, Relaxed);
         self.memory.add(count * ITEM_BYTES)
+    }
+
+    /// Encodes its answer. A large one is encoded and dropped away from the threads that serve everybody.
+    pub async fn encode<Answer: Send + 'static, Encoded: Send + 'static>(
+        &self,
+        answer: Answer,
+        encode: fn(&Answer) -> Encoded,
+    ) -> Result<Encoded, Failure> {
+        if self.item_count.load(Relaxed) <= QUICK_ITEMS_MAX {
+            return Ok(encode(&answer));
+        }
+        self.quota.compute(move || Ok(encode(&answer))).await
     }
 
     pub fn require_venue(&self) -> Result<(), Failure> {

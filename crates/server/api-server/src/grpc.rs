@@ -85,10 +85,9 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
     // Boxing each keeps small the future that every call needs.
     macro_rules! one {
         ($module:ident::$handler:ident) => {
-            encode(
-                &handlers::$module::$handler(caller, rpc::decode(bytes, make_room)?).boxed().await?,
-                memory,
-            )
+            async { caller.encode(handlers::$module::$handler(caller, rpc::decode(bytes, make_room)?).await?, encode).await }
+                .boxed()
+                .await?
         };
     }
     let reply = match method {
@@ -120,21 +119,19 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         "RecordFileRun" => one!(file_runs::record),
         "AddKey" => {
             let request = rpc::decode(bytes, make_room)?;
-            encode(&handlers::keys::add_key(caller, &head.headers, request).boxed().await?, memory)
+            encode(&handlers::keys::add_key(caller, &head.headers, request).boxed().await?)
         }
         "RevokeKey" => one!(keys::revoke_key),
         "RenewKey" => {
             let key = bearer(&head.headers).unwrap_or_default();
             encode(
-                &handlers::keys::renew_key(caller, key, rpc::decode(bytes, make_room)?).boxed().await?,
-                memory,
-            )
+                &handlers::keys::renew_key(caller, key, rpc::decode(bytes, make_room)?).boxed().await?)
         }
         "ApproveKeys" => one!(keys::approve_keys),
         "ListKeys" => one!(keys::list_keys),
         _ => return Ok(Status::unimplemented("this release has no such call").into_http()),
     };
-    Ok(respond_once(reply))
+    Ok(respond_once(reply, memory))
 }
 
 async fn only_message(body: &mut Incoming, memory: &Reservation) -> Result<Bytes, Failure> {
@@ -237,9 +234,8 @@ impl Messages {
     }
 }
 
-pub fn encode(message: &impl Message, memory: &Reservation) -> Bytes {
+pub fn encode(message: &impl Message) -> Bytes {
     let length = message.encoded_len();
-    memory.cover(length);
     let mut bytes = Vec::with_capacity(HEAD_BYTES + length);
     bytes.put_u8(0);
     bytes.put_u32(length as u32);
@@ -247,7 +243,8 @@ pub fn encode(message: &impl Message, memory: &Reservation) -> Bytes {
     bytes.into()
 }
 
-pub fn respond_once(message: Bytes) -> Response {
+pub fn respond_once(message: Bytes, memory: &Reservation) -> Response {
+    memory.cover(message.len());
     respond(stream::iter([Frame::data(message), success()]))
 }
 
@@ -257,7 +254,11 @@ fn respond_each(
     caller: Arc<Caller>,
 ) -> Response {
     let frames = messages.map(move |message| match message {
-        Ok(message) => Frame::data(encode(&message, &caller.memory)),
+        Ok(message) => {
+            let bytes = encode(&message);
+            caller.memory.cover(bytes.len());
+            Frame::data(bytes)
+        }
         Err(failure) => {
             let mut trailers = HeaderMap::new();
             status_of(failure).add_header(&mut trailers).expect("a status's message is escaped");

@@ -76,7 +76,7 @@ pub fn files_for_clients() -> anyhow::Result<usize> {
 
 /// Lets this process have as many connections as the system allows. It should be called before any thread is started.
 pub fn allow_many_open_files() -> std::io::Result<()> {
-    /// A gateway's budgets allow nearly this many.
+    /// About as many as a gateway keeps of its brokers' connections.
     const EXPECTED_FILES: u64 = 25_000;
 
     let limit = getrlimit(Resource::Nofile);

@@ -7,7 +7,7 @@ use keelhaul_api_types as rpc;
 use keelhaul_clearing::Seq;
 use keelhaul_http_server::Traffic;
 use keelhaul_protocol::api::Failure;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{
     broker_quota::Work,
@@ -21,6 +21,8 @@ use crate::{
 const HEARTBEAT_PERIOD: Duration = KEY_CHECK_PERIOD;
 /// A batch is made only when the last has been taken, so this is about what a listener that stops reading holds.
 const BATCH_BYTES_MAX: usize = 256 << 10;
+/// A write costs as much as several entries, so a feed that has caught up makes them no more often than this.
+const BATCH_PERIOD_MIN: Duration = Duration::from_millis(16);
 /// About what it takes to show and send an entry.
 const ENTRY_COST: Duration = Duration::from_micros(2);
 
@@ -29,6 +31,8 @@ struct Feed {
     form: Form,
     next: Seq,
     heartbeat_due: Instant,
+    /// Until then it gathers entries.
+    batch_due: Option<Instant>,
     with_permit: Service,
 }
 
@@ -44,12 +48,16 @@ pub async fn open(
         form: if request.packed { Form::Packed } else { caller.form },
         next: Seq(request.from.max(1)),
         heartbeat_due: Instant::now(),
+        batch_due: None,
         with_permit: caller.with_permit(Work::Listening).await?,
     };
     feed.with_permit.ensure_informed(Seq(0)).await?;
     let fetch = Box::pin(fetch(Follower::new(&caller.service, caller.broker), feed.next));
     Ok(stream::unfold(Some((feed, fetch)), async |state| {
         let (mut feed, mut fetching) = state?;
+        if let Some(due) = feed.batch_due.take() {
+            sleep_until(due).await;
+        }
         let batch = loop {
             // The fetch outlives a heartbeat, as it would lose its place in the queues if it began again.
             let Ok((follower, stretch)) = timeout_at(feed.heartbeat_due, &mut fetching).await else {
@@ -104,6 +112,9 @@ impl Feed {
             bytes += size_bytes(&entry);
             entries.push(entry);
             self.next = Seq(seq.0 + 1);
+        }
+        if !entries.is_empty() && self.caller.service.live_log().ends_before(self.next) {
+            self.batch_due = Some(Instant::now() + BATCH_PERIOD_MIN);
         }
         rpc::LogReply { entries, next: self.next.0, caught_up: None }
     }

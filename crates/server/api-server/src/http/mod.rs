@@ -12,16 +12,18 @@ use axum::{
     body::Bytes,
     extract::{Request, State},
     http::{StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
     routing::{MethodRouter, get, post},
 };
 use keelhaul_api_types as rpc;
 use keelhaul_http_server::Coalesced;
 use keelhaul_protocol::api::{Code, Failure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use utoipa::OpenApi;
 
 use crate::{
     api::bearer,
+    caller::Caller,
     error_response::{ErrorBody, ErrorResponse},
     handlers,
     metrics::{PrometheusPage, prometheus_page},
@@ -54,6 +56,11 @@ pub fn routes(service: Service) -> Router {
 type SharedMetrics = Coalesced<Result<PrometheusPage, Failure>>;
 type Answer<T> = Result<Json<T>, ErrorResponse>;
 
+/// An answer that may be large.
+async fn encode(caller: &Caller, reply: impl Serialize + Send + 'static) -> Result<Response, ErrorResponse> {
+    Ok(caller.encode(reply, |reply| Json(reply).into_response()).await?)
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct QueryBody {
@@ -68,7 +75,7 @@ struct QueryBody {
 /// The balances of some accounts, all at one point of the sequence.
 #[utoipa::path(post, path = "/v1/query", request_body = rpc::QueryRequest,
     responses((status = OK, body = rpc::QueryReply)))]
-async fn query(mut request: Request) -> Answer<rpc::QueryReply> {
+async fn query(mut request: Request) -> Result<Response, ErrorResponse> {
     let (caller, body) = input::body::<QueryBody>(&mut request).await?;
     // gRPC cannot tell no assets from all of them, but here a list that turned out empty must not read everything.
     if body.assets.as_ref().is_some_and(Vec::is_empty) {
@@ -83,7 +90,7 @@ async fn query(mut request: Request) -> Answer<rpc::QueryReply> {
         limit: body.limit.map(|limit| limit.0),
         generation: body.generation,
     };
-    Ok(Json(handlers::query::query(&caller, request).await?))
+    encode(&caller, handlers::query::query(&caller, request).await?).await
 }
 
 #[derive(Deserialize)]

@@ -3,16 +3,16 @@
 
 use std::sync::Arc;
 
-use axum::{Extension, Json, Router, routing};
+use axum::{Extension, Router, response::Response, routing};
 use keelhaul_api_types::*;
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
 use super::{
-    Answer,
+    encode,
     input::{Name, Parameters},
 };
-use crate::{caller::Caller, handlers};
+use crate::{caller::Caller, error_response::ErrorResponse, handlers};
 
 /// A row is `name: method path (the path's parts) (the query's parameters) => handler(request) -> reply`.
 macro_rules! table {
@@ -41,8 +41,8 @@ macro_rules! table {
                 Extension(caller): Extension<Arc<Caller>>,
                 Parameters(Query { $($parameter),* }): Parameters<Query>,
                 Name(Parts { $($part),* }): Name<Parts>,
-            ) -> Answer<$reply> {
-                Ok(Json(handlers::$module::$handler(&caller, $request).await?))
+            ) -> Result<Response, ErrorResponse> {
+                encode(&caller, handlers::$module::$handler(&caller, $request).await?).await
             }
         })*
 

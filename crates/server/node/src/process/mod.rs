@@ -42,8 +42,10 @@ pub(crate) use operator_api::PATH as OPERATOR_PATH;
 
 /// Rules run on the role's thread, to their full depth of frames. Untouched pages cost nothing.
 const ROLE_STACK_BYTES: usize = 256 << 20;
-/// A gateway parses and prints on up to this many threads. Every other role needs only one.
-const GATEWAY_THREADS_MAX: usize = 8;
+/// A gateway serves connections on up to this many threads. Each more costs wake-ups, even under a light load.
+const GATEWAY_THREADS_MAX: usize = 4;
+/// All the connections of a country's brokers may return to one gateway at once.
+const GATEWAY_ANONYMOUS_CONNECTIONS: usize = 20_480;
 
 /// Runs the node that a configuration file describes. It returns if the node fails, or has stopped in good order.
 pub fn run(config_path: &Path, data_dir: &Path) -> anyhow::Result<()> {
@@ -109,8 +111,7 @@ impl Process {
         let (stopped, stop) = oneshot::channel();
         tracing::info!(node = %id, port, http_port = self.config.http_port, tls = tls().is_some(), "started");
 
-        let threads = if id.role == Role::Gateway { cores().min(GATEWAY_THREADS_MAX) } else { 1 };
-        let budgets = Budgets { threads, files: crate::files::files_for_clients()?, ..Budgets::default() };
+        let budgets = budgets(id.role)?;
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             if id.role == Role::Gateway {
                 self.stop_in_order_on_sigterm()?;
@@ -134,6 +135,12 @@ impl Process {
         });
         Ok(())
     }
+}
+
+fn budgets(role: Role) -> anyhow::Result<Budgets> {
+    let usual = Budgets { files: crate::files::files_for_clients()?, ..Budgets::default() };
+    let (threads, anonymous_connections) = (cores().min(GATEWAY_THREADS_MAX), GATEWAY_ANONYMOUS_CONNECTIONS);
+    Ok(if role == Role::Gateway { Budgets { threads, anonymous_connections, ..usual } } else { usual })
 }
 
 fn listen(address: impl Into<SocketAddr>) -> anyhow::Result<TcpListener> {
