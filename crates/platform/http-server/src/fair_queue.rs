@@ -18,6 +18,7 @@ pub(crate) struct FairQueue<Flow, Item> {
     /// When the item that was served last would have finished.
     clock: Duration,
     head_count: u64,
+    len: usize,
     /// Whether each flow is served from its two ends in turn.
     pub alternates: bool,
 }
@@ -33,7 +34,12 @@ impl<Flow: Copy + Eq + Hash, Item> FairQueue<Flow, Item> {
         self.heads.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     pub fn push(&mut self, flow: Flow, cost: Duration, item: Item) {
+        self.len += 1;
         if let Some(tail) = self.tails.get_mut(&flow) {
             return tail.items.push_back((cost, item));
         }
@@ -44,7 +50,7 @@ impl<Flow: Copy + Eq + Hash, Item> FairQueue<Flow, Item> {
     /// The next item, and its cost.
     pub fn pop(&mut self) -> Option<(Duration, Item)> {
         let ((finish, _), (flow, cost, item)) = self.heads.pop_first()?;
-        self.clock = finish;
+        (self.clock, self.len) = (finish, self.len - 1);
         let tail = self.tails.get_mut(&flow).expect("each head has a tail");
         tail.took_newest = self.alternates && !tail.took_newest;
         match if tail.took_newest { tail.items.pop_back() } else { tail.items.pop_front() } {

@@ -55,6 +55,8 @@ const UNSENT_IN_KERNEL_BYTES_MAX: u32 = 128 << 10;
 const STOPPING_TIME_MAX: Duration = Duration::from_secs(20);
 /// How soon a port that is full, or out of files, tries again to take a connection.
 const PAUSE: Duration = Duration::from_millis(5);
+/// A congested thread gets so many connections after each such pause. Others wait in the kernel, where they cost nothing.
+const CONGESTED_ACCEPTS: usize = 20;
 
 /// Anything that is to be kept until the last of an answer has left.
 pub type Unsent = Option<Arc<dyn Send + Sync>>;
@@ -113,8 +115,14 @@ pub async fn serve(
     threads[0].0.spawn(async move { own_routes.resident().await });
     // An evicted connection keeps its file until its task has ended.
     let files = Arc::new(Semaphore::new(budgets.files));
+    let mut paced_count = 0;
     for (runtime, turns) in threads.iter().cycle() {
         let next = async {
+            paced_count += usize::from(turns.is_congested());
+            if paced_count == CONGESTED_ACCEPTS * threads.len() {
+                paced_count = 0;
+                sleep(PAUSE).await;
+            }
             let file = files.clone().acquire_owned().await.expect("it is never closed");
             (file, accept(&listener, &connections, turns).await)
         };
@@ -143,7 +151,7 @@ pub async fn serve(
     Ok(())
 }
 
-/// The next connection for which there is room. Accepting is cheap, so it is the first read that is paced.
+/// The next connection for which there is room.
 async fn accept(
     listener: &TcpListener,
     connections: &Arc<Connections>,

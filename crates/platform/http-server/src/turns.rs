@@ -21,6 +21,8 @@ use crate::{Owner, Routes, Traffic, fair_queue::FairQueue, lock, socket::Gate};
 
 /// What the open connections may add to a lap. New ones may add half as much.
 const LAP: Duration = Duration::from_micros(500);
+/// So many waiting reads keep a thread busy for longer than a call usually takes.
+const CONGESTED: usize = 512;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Class {
@@ -84,6 +86,11 @@ impl Turns {
         false
     }
 
+    /// Whether so many wait that more connections would only make the wait longer.
+    pub fn is_congested(&self) -> bool {
+        lock(&self.lines).iter().any(|line| line.queue.len() >= CONGESTED)
+    }
+
     /// Begins lap after lap while anybody waits, but none while the routes have no room.
     pub async fn run(&self, routes: &impl Routes) {
         loop {
@@ -129,4 +136,7 @@ fn new_connections_neither_starve_among_many_brokers_nor_take_most_of_their_time
         waits.map(|waits| waits.into_iter().filter_map(|mut wait| wait.try_recv().ok()).count()),
         [1_000, 500]
     );
+    assert!(turns.is_congested());
+    (0..500).for_each(|_| turns.begin_lap());
+    assert!(!turns.is_congested());
 }

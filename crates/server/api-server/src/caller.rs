@@ -4,7 +4,10 @@
 //! takes that last message, and would hold its broker's memory for ever. It loses its connection.
 
 use std::{
-    sync::{Arc, Weak, atomic::{AtomicUsize, Ordering::Relaxed}},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 

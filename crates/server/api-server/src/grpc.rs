@@ -85,9 +85,16 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
     // Boxing each keeps small the future that every call needs.
     macro_rules! one {
         ($module:ident::$handler:ident) => {
-            async { caller.encode(handlers::$module::$handler(caller, rpc::decode(bytes, make_room)?).await?, encode).await }
-                .boxed()
-                .await?
+            async {
+                caller
+                    .encode(
+                        handlers::$module::$handler(caller, rpc::decode(bytes, make_room)?).await?,
+                        encode,
+                    )
+                    .await
+            }
+            .boxed()
+            .await?
         };
     }
     let reply = match method {
@@ -124,8 +131,7 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         "RevokeKey" => one!(keys::revoke_key),
         "RenewKey" => {
             let key = bearer(&head.headers).unwrap_or_default();
-            encode(
-                &handlers::keys::renew_key(caller, key, rpc::decode(bytes, make_room)?).boxed().await?)
+            encode(&handlers::keys::renew_key(caller, key, rpc::decode(bytes, make_room)?).boxed().await?)
         }
         "ApproveKeys" => one!(keys::approve_keys),
         "ListKeys" => one!(keys::list_keys),
