@@ -31,7 +31,7 @@ async fn a_query_reads_only_the_assets_and_the_page_that_it_asks_for() {
     };
     for (body, balances, next) in [
         (json!({"assets": [9, 6, 5, 9]}), json!({"5": "5", "9": "9"}), None),
-        (json!({"after_asset": 1, "limit": 2}), json!({"5": "5", "7": "7"}), Some(7)),
+        (json!({"assets": [], "after_asset": 1, "limit": 2}), json!({"5": "5", "7": "7"}), Some(7)),
         (json!({"after_asset": 7, "limit": 2}), json!({"9": "9", "4294967295": "4294967295"}), None),
         (json!({"after_asset": u32::MAX}), json!({}), None),
         (json!({"assets": [5, 6, 7, 8, 9], "after_asset": 5, "limit": 1}), json!({"7": "7"}), Some(7)),
@@ -42,7 +42,6 @@ async fn a_query_reads_only_the_assets_and_the_page_that_it_asks_for() {
         assert_eq!((&page["balances"], page["next"].as_u64()), (&balances, next), "{body}");
     }
     assert_refused(query(json!({"limit": 0})).await, 400, "malformed");
-    assert_refused(query(json!({"assets": []})).await, 400, "malformed");
     assert_refused(query(json!({"assets": Vec::from_iter(0..10_001)})).await, 413, "too_large");
     assert_refused(broker.post("/v1/query", json!({"accounts": [20], "limit": 1})).await, 403, "forbidden");
 }

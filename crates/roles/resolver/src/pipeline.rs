@@ -26,6 +26,7 @@ use crate::{
     intake::{Intake, Taken},
     recent_requests::RecentRequests,
     rule_list::RuleList,
+    transaction_queue::TransactionQueue,
     validator::Validator,
 };
 
@@ -39,7 +40,7 @@ pub(crate) struct Pipeline {
     finished: LogIndex,
     executed: Seq,
     /// The transactions after `executed`.
-    transactions: VecDeque<Transaction>,
+    transactions: TransactionQueue,
     /// What came of the entries at the front that are all executed and packed. The engine has the rest.
     packed: VecDeque<Executed>,
     /// Blocks that are no longer needed. Each request is an allocation, so freeing them is a job for the next step.
@@ -62,7 +63,7 @@ impl Pipeline {
             entries: VecDeque::new(),
             finished: position.index,
             executed: position.seq,
-            transactions: VecDeque::new(),
+            transactions: TransactionQueue::default(),
             packed: VecDeque::new(),
             discarded: Vec::new(),
             recent_requests: RecentRequests::default(),
@@ -151,7 +152,7 @@ impl Pipeline {
 
     /// A transaction that is sequenced and not yet executed.
     pub fn transaction(&self, seq: Seq) -> &Transaction {
-        &self.transactions[(seq.0 - self.executed.0 - 1) as usize]
+        self.transactions.get((seq.0 - self.executed.0 - 1) as usize)
     }
 
     /// Whether such a transaction is an `install_rule` that will succeed.
@@ -160,7 +161,7 @@ impl Pipeline {
             Operation::InstallRule { rule, .. } if transaction.by == BrokerId::VENUE => Some(rule),
             _ => None,
         };
-        let earlier = self.transactions.range(..(seq.0 - self.executed.0 - 1) as usize);
+        let earlier = self.transactions.iter().take((seq.0 - self.executed.0 - 1) as usize);
         installs(self.transaction(seq)).is_some_and(|rule| {
             self.state.rule(rule).is_none() && earlier.filter_map(installs).all(|other| other != rule)
         })
@@ -180,7 +181,7 @@ impl Pipeline {
         let has_block = self.entries.front().is_some_and(|entry| entry.fetched.is_some());
         let allowed =
             if has_block && !run_lengths.is_empty() { 0 } else { through.0.saturating_sub(self.executed.0) };
-        let (transactions, _) = self.transactions.as_slices();
+        let transactions = self.transactions.front();
         let transactions = &transactions[..transactions.len().min(allowed as usize)];
         if transactions.is_empty() && run_lengths.is_empty() && intake.weight() == 0 {
             return false;
@@ -205,8 +206,8 @@ impl Pipeline {
 
     /// Moves on past the next transactions, whose effects the state now has.
     fn pass(&mut self, count: usize) {
-        self.rule_list.note(self.executed, self.transactions.range(..count), &self.state);
-        self.transactions.drain(..count);
+        self.rule_list.note(self.executed, self.transactions.iter().take(count), &self.state);
+        self.transactions.drop_first(count);
         self.executed.0 += count as u64;
     }
 

@@ -132,7 +132,8 @@ impl UsageMeter {
             return Vec::new();
         }
         let (mut new_entries, mut end) = (new_entries.iter().peekable(), 0);
-        let mut outcomes = outcomes.iter();
+        // Nothing was run in vain unless some chunk was slow, and only then are the outcomes worth decoding.
+        let mut outcomes = outcomes.iter().take(if self.work.is_empty() { 0 } else { usize::MAX });
         let usage = |disposition: &Disposition| {
             let Disposition::Sequenced { first, count } = *disposition else {
                 return RequestUsage::default();

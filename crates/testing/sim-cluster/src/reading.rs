@@ -59,9 +59,9 @@ pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
             let Question::Accounts(accounts, _) = question else { unreachable!("it was just matched") };
             let query = BalanceQuery::of(accounts.iter().copied());
             let (pages, _) = query.pages(found.clone());
-            let balances = accounts
-                .iter()
-                .map(|account| pages[query.accounts.partition_point(|it| it < account)].balances.clone());
+            let balances = accounts.iter().map(|account| {
+                pages[query.accounts.partition_point(|it| it < account)].balances.iter().collect()
+            });
             Observation::Accounts(*seq, balances.collect())
         }
         [.., Reply::Found(_, ReadResult::Stream(Standing::Known { next, .. }))] => Observation::Stream(*next),

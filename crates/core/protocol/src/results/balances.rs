@@ -1,5 +1,6 @@
 //! Queries of balances, which may ask for only a part of each account.
 
+use bytes::Bytes;
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, BrokerId};
 use serde::{Deserialize, Serialize};
 
@@ -27,13 +28,45 @@ pub struct BalanceQuery {
     pub limit: u32,
 }
 
+/// Balances in a fixed number of bytes each. The threads that send and receive them pass payments on too, and need only copy these.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Balances(Bytes);
+
+const BALANCE_BYTES: usize = size_of::<AssetId>() + size_of::<Amount>();
+
+impl Balances {
+    /// The next balances, up to a `limit` that should not be far above their number.
+    pub fn take(balances: &mut impl Iterator<Item = (AssetId, Amount)>, limit: usize) -> Self {
+        let mut rows = Vec::with_capacity(limit);
+        balances.take(limit).for_each(|(asset, amount)| {
+            let mut row = [0; BALANCE_BYTES];
+            row[..4].copy_from_slice(&asset.0.to_le_bytes());
+            row[4..].copy_from_slice(&amount.0.to_le_bytes());
+            rows.push(row);
+        });
+        Self(rows.into_flattened().into())
+    }
+
+    /// Each of them.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (AssetId, Amount)> {
+        self.0.as_chunks::<BALANCE_BYTES>().0.iter().map(|&[a, b, c, d, amount @ ..]| {
+            (AssetId(u32::from_le_bytes([a, b, c, d])), Amount(u64::from_le_bytes(amount)))
+        })
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.0.len() / BALANCE_BYTES
+    }
+}
+
 /// What a query found of one account.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountPage {
     /// Its record, if it is open.
     pub record: Option<Account>,
     /// Its balances above 0, in order of asset.
-    pub balances: Vec<(AssetId, Amount)>,
+    pub balances: Balances,
     /// What is reserved of those.
     pub reserved: Vec<(AssetId, Amount)>,
     /// Whether the limit left some out.
@@ -77,7 +110,8 @@ impl BalanceQuery {
                 let place = all_reserved.binary_search_by_key(&(account, asset), |it| (it.0, it.1)).ok()?;
                 Some((asset, all_reserved[place].2))
             });
-            AccountPage { record: Some(record), reserved: reserved.collect(), balances, has_more }
+            let kept = Balances::take(&mut balances.iter().copied(), balances.len());
+            AccountPage { record: Some(record), balances: kept, reserved: reserved.collect(), has_more }
         };
         (self.accounts.iter().zip(accounts).map(cut).collect(), reserved.is_some())
     }

@@ -5,16 +5,14 @@
 //! what is committed. An uncommitted transaction has no sequence number yet, so one is guessed, on the assumption
 //! that every request will be accepted unless it is a repeat.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_protocol::{
     Time,
     log::{Command, LogIndex, Reference, Request},
 };
+use rustc_hash::FxHashMap;
 
 use crate::pipeline::Pipeline;
 
@@ -32,8 +30,8 @@ pub(super) struct Uncommitted {
     /// The last committed transaction, which these follow.
     after: Seq,
     transactions: VecDeque<Transaction>,
-    /// The entry that has each request, by which a copy in a later one is known.
-    references: BTreeMap<Reference, LogIndex>,
+    /// The entry that has each request, by which a copy in a later one is known. They are too few to flood a table.
+    references: FxHashMap<Reference, LogIndex>,
     paused_until: Time,
 }
 
@@ -64,7 +62,7 @@ impl Uncommitted {
         pipeline: &Pipeline,
         now: Time,
     ) {
-        if now < self.paused_until {
+        if now < self.paused_until || pipeline.state.catalog().rules_digest() == 0 {
             return;
         }
         for (index, command) in entries {

@@ -157,7 +157,9 @@ fn as_whole_accounts(accounts: &[AccountId], found: ReadResult) -> ReadResult {
         page.reserved.iter().map(move |&(asset, amount)| (account, asset, amount))
     });
     let reserved = reserved.collect();
-    let holdings = |AccountPage { record, balances, .. }| Some(Holdings { record: record?, balances });
+    let holdings = |AccountPage { record, balances, .. }| {
+        Some(Holdings { record: record?, balances: balances.iter().collect() })
+    };
     let found = pages.into_iter().map(holdings).collect();
     if has_reservations {
         ReadResult::AccountsWithReserved(found, reserved)

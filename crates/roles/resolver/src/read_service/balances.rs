@@ -10,7 +10,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::results::{
     ReadResult,
-    balances::{AccountPage, BalanceQuery, balances_max},
+    balances::{AccountPage, BalanceQuery, Balances, balances_max},
 };
 use keelhaul_state::{PREFETCH_BATCH, State};
 
@@ -85,12 +85,12 @@ impl Copying {
     }
 
     fn copy_page(&mut self, place: usize, state: &State) -> Result<(), ReadResult> {
-        self.room += self.pages[place].balances.len();
+        self.room += self.pages[place].balances.count();
         self.time += RECORD_TIME;
         let page = page(self.reader, &self.query, self.query.accounts[place], self.room, state)?;
         self.time +=
-            BALANCE_TIME * (page.balances.len() + page.reserved.len() + self.query.assets.len()) as u32;
-        self.room = self.room.checked_sub(page.balances.len()).ok_or(ReadResult::TooLarge)?;
+            BALANCE_TIME * (page.balances.count() + page.reserved.len() + self.query.assets.len()) as u32;
+        self.room = self.room.checked_sub(page.balances.count()).ok_or(ReadResult::TooLarge)?;
         self.pages[place] = page;
         Ok(())
     }
@@ -140,14 +140,13 @@ fn page(
             return Err(ReadResult::TooLarge);
         }
         let (mut balances, most) = (holder.balances_from(first), most.min(room + 1));
-        page.balances.reserve_exact(most);
-        page.balances.extend(balances.by_ref().take(most));
+        page.balances = Balances::take(&mut balances, most);
         page.has_more = balances.next().is_some();
     } else {
         let named = query.assets.iter().filter(|&&asset| asset >= first);
         let mut balances =
             named.map(|&asset| (asset, state.balance(account, asset))).filter(|it| it.1 > Amount(0));
-        page.balances.extend(balances.by_ref().take(limit));
+        page.balances = Balances::take(&mut balances, limit.min(query.assets.len()));
         page.has_more = balances.next().is_some();
     }
     if state.reserved_of(account).next().is_some() {
@@ -159,15 +158,17 @@ fn page(
 /// What is reserved of some balances. If they `are_consecutive`, one pass over the rows finds that.
 fn reserved(
     account: AccountId,
-    balances: &[(AssetId, Amount)],
+    balances: &Balances,
     are_consecutive: bool,
     state: &State,
 ) -> Vec<(AssetId, Amount)> {
-    if are_consecutive && let &[(first, _), .., (last, _)] = balances {
+    if are_consecutive
+        && let Some(((first, _), (last, _))) = balances.iter().next().zip(balances.iter().next_back())
+    {
         let from = RowKey { major: first.0.into(), ..RowKey::first(Table::Reserved, account.0) };
         let rows = state.rows_from(from).map(Reserved::in_row);
         return rows.map_while(|(_, asset, amount)| (asset <= last).then_some((asset, amount))).collect();
     }
-    let each = balances.iter().map(|&(asset, _)| (asset, Reserved::of(state, account, asset)));
+    let each = balances.iter().map(|(asset, _)| (asset, Reserved::of(state, account, asset)));
     each.filter(|it| it.1 > Amount(0)).collect()
 }

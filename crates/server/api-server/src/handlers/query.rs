@@ -63,7 +63,7 @@ pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::Q
     let place = |&account: &u32| (account, query.accounts.partition_point(|other| other.0 < account));
     let places = Vec::from_iter(request.accounts.iter().map(place));
     // An account may be named many times.
-    let balance_count: usize = places.iter().map(|&(_, place)| pages[place].balances.len()).sum();
+    let balance_count: usize = places.iter().map(|&(_, place)| pages[place].balances.count()).sum();
     if balance_count > balances_max(broker) {
         return Err(too_large(broker));
     }
@@ -77,9 +77,9 @@ pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::Q
         }
         Ok(rpc::AccountBalances {
             account,
-            balances: by_asset(&page.balances),
+            balances: page.balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect(),
             reserved: has_reservations.then(|| rpc::Amounts { amounts: by_asset(&page.reserved) }),
-            next: page.balances.last().filter(|_| page.has_more).map(|(asset, _)| asset.0),
+            next: page.balances.iter().next_back().filter(|_| page.has_more).map(|(asset, _)| asset.0),
         })
     };
     let accounts = build(caller, item_count, move || places.into_iter().map(show).collect()).await?;

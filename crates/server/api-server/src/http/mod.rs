@@ -77,10 +77,6 @@ struct QueryBody {
     responses((status = OK, body = rpc::QueryReply)))]
 async fn query(mut request: Request) -> Result<Response, ErrorResponse> {
     let (caller, body) = input::body::<QueryBody>(&mut request).await?;
-    // gRPC cannot tell no assets from all of them, but here a list that turned out empty must not read everything.
-    if body.assets.as_ref().is_some_and(Vec::is_empty) {
-        return Err(Code::Malformed.because("field `assets` must name an asset, or be left out").into());
-    }
     let numbers = |list: Vec<Whole<u32>>| list.into_iter().map(|number| number.0).collect();
     let request = rpc::QueryRequest {
         accounts: numbers(body.accounts),

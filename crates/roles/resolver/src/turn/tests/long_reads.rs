@@ -94,7 +94,11 @@ fn a_query_that_takes_many_turns_shows_one_state() {
         payments.chain([issue]).collect()
     });
     for (&account, page) in query.accounts.iter().zip(query.pages(found).0) {
-        assert_eq!(page.record.zip(Some(page.balances)), serial.state().holdings(account), "{account}");
+        assert_eq!(
+            page.record.zip(Some(page.balances.iter().collect())),
+            serial.state().holdings(account),
+            "{account}"
+        );
     }
 }
 
