@@ -1,9 +1,10 @@
 //! `keelhaul recover`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::LazyLock, time::Duration};
 
 use anyhow::bail;
-use keelhaul_node::Assurances;
+use indicatif::{HumanCount, ProgressBar};
+use keelhaul_node::{Assurances, Stage};
 use keelhaul_protocol::Timestamp;
 
 /// Checks that the venue could be brought back after a disaster, or brings it back
@@ -56,17 +57,38 @@ fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
     Ok(Timestamp(time.timestamp_millis().try_into()?))
 }
 
+static PROGRESS: LazyLock<ProgressBar> = LazyLock::new(|| {
+    let spinner = ProgressBar::new_spinner();
+    spinner.enable_steady_tick(Duration::from_millis(200));
+    spinner
+});
+
+fn show(stage: Stage) {
+    PROGRESS.set_message(match stage {
+        Stage::Surveying => "Reading the ledger, the store and the folders".to_owned(),
+        Stage::Loading => "Loading a checkpoint".to_owned(),
+        Stage::Replaying { reached, last } => {
+            format!("At transaction {} of {}", HumanCount(reached.0), HumanCount(last.0))
+        }
+        Stage::Succeeding => "Taking over, and waiting for the old venue's lease to run out".to_owned(),
+    });
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let assurances = Assurances {
         are_folders_current: args.folders.map(|folders| folders == Folders::Current),
         ids_made_by: args.ids_made_by,
         unsigned_through: args.accept_unsigned_through.unwrap_or(0),
     };
-    let (report, records) = match args.confirm {
-        true => keelhaul_node::recover(&args.dir, args.take_over, args.hold_keys, assurances)
-            .map(|(report, records)| (report, Some(records)))?,
-        false => (keelhaul_node::rehearse(&args.dir, args.hold_keys, assurances)?, None),
+    let outcome = match args.confirm {
+        true => keelhaul_node::recover(&args.dir, args.take_over, args.hold_keys, assurances, show)
+            .map(|(report, records)| (report, Some(records))),
+        false => {
+            keelhaul_node::rehearse(&args.dir, args.hold_keys, assurances, show).map(|report| (report, None))
+        }
     };
+    PROGRESS.finish_and_clear();
+    let (report, records) = outcome?;
     if args.json {
         say!("{}", serde_json::to_string_pretty(&report)?);
     } else {

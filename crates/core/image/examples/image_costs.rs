@@ -2,15 +2,15 @@
 //!
 //!     cargo run --release -p keelhaul-image --example image_costs -- --workload national --accounts 30000000 --ruled-percent 0
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use itertools::Itertools;
-use keelhaul_clearing::{Amount, PARTITIONS, Packer, Shard, Write, execute};
-use keelhaul_image::{Builder, Piece, Section, Split, core_count, in_pieces, merge, side_by_side};
+use keelhaul_clearing::{Amount, PARTITIONS, Packed, Packer, Shard, Write, execute};
+use keelhaul_image::{Builder, Piece, Section, Split, core_count, in_pieces, merge, side_by_side, writes_in};
 use keelhaul_rule_engine::Runner;
 use keelhaul_state::{Recording, State};
-use keelhaul_workload::{Params, Workload};
+use keelhaul_workload::{Name, Params, Workload};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,6 +20,8 @@ const SPLIT_TRANSACTIONS: usize = 4000;
 
 #[derive(Parser)]
 struct Flags {
+    #[arg(long)]
+    workload: Name,
     #[command(flatten)]
     params: Params,
     /// How many transactions follow the set-up, in layers
@@ -49,9 +51,11 @@ fn show_size(what: &str, sections: &Sections) {
 }
 
 fn image_of(state: &State, section: Section, is_varied: bool) -> Vec<Piece> {
-    let Section::Partition(number) = section else { return in_pieces(state.catalog_writes()) };
+    let (Section::Partition(number), true) = (section, is_varied) else {
+        return keelhaul_image::pieces_of(state, section);
+    };
     let vary = |write| match write {
-        Write::Balance { account, asset, .. } if is_varied => {
+        Write::Balance { account, asset, .. } => {
             let key = (u64::from(account.0) << 32 | u64::from(asset.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             Write::Balance {
                 account,
@@ -64,10 +68,17 @@ fn image_of(state: &State, section: Section, is_varied: bool) -> Vec<Piece> {
     merge(section, &in_pieces(state.partition_writes(number).map(vary))).expect("these are plain writes")
 }
 
+fn merge_through_state(section: Section, lists: &[Packed<Write>]) -> Vec<Piece> {
+    let index = if let Section::Partition(number) = section { number } else { 0 };
+    let mut state = State::genesis(Shard { index, count: PARTITIONS });
+    lists.iter().for_each(|writes| state.apply_all(writes.iter()));
+    in_pieces(state.writes())
+}
+
 fn main() -> std::io::Result<()> {
-    let Flags { params, txs, varied } = Flags::parse();
+    let Flags { workload: name, params, txs, varied } = Flags::parse();
     let (workload, mut state, mut runner) =
-        (Workload::new(params), State::genesis(Shard::WHOLE), Runner::new());
+        (Workload::new(Params { name, ..params }), State::genesis(Shard::WHOLE), Runner::new());
     timed("the set-up", || workload.setup().for_each(|it| _ = execute(&it, &mut state, &mut runner)));
     let (names, threads) = (Vec::from_iter(Section::of(Shard::WHOLE)), core_count());
     let mut sections: Sections = timed(&format!("the image of a state, on {threads} threads"), || {
@@ -99,6 +110,16 @@ fn main() -> std::io::Result<()> {
         timed("merging, on one thread", || {
             sections.iter().try_for_each(|(it, pieces)| merge(*it, pieces).map(drop))
         })?;
+    }
+    for _ in 0..3 {
+        let mut total = Duration::ZERO;
+        for (section, pieces) in &sections {
+            let lists = pieces.iter().map(writes_in).collect::<Result<Vec<_>, _>>()?;
+            let began = Instant::now();
+            merge_through_state(*section, &lists);
+            total += began.elapsed();
+        }
+        println!("merging as 0.4 does: {:.2} s", total.as_secs_f64());
     }
     for threads in [threads, threads, threads, 1] {
         timed(&format!("loading, on {threads}"), || {

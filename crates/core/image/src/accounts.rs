@@ -26,19 +26,25 @@ pub(crate) struct Holdings {
 }
 
 impl Holdings {
-    fn clear(&mut self) {
+    pub fn clear(&mut self) {
         self.record = Account::default();
-        self.authorities.clear();
+        if !self.authorities.is_empty() {
+            self.authorities.clear();
+        }
         self.balances.clear();
     }
 
     /// Adds what an entry's body has, and says whether that goes on from the entry before.
     fn decode(&mut self, mut body: &[u8]) -> Option<bool> {
         let (count, is_continued) = take_count(&mut body)?;
-        let ((record, authorities), mut rest) =
-            postcard::take_from_bytes::<(Account, Vec<(BrokerId, Authority)>)>(body).ok()?;
-        self.record = record;
-        self.authorities.extend(authorities);
+        let broker = BrokerId(take_varint(&mut body)?.try_into().ok()?);
+        let (&[class, frozen], mut rest) = body.split_first_chunk()?;
+        self.record = Account { broker, class, frozen: frozen != 0 };
+        for _ in 0..take_varint(&mut rest)? {
+            let ((broker, terms), later) = postcard::take_from_bytes(rest).ok()?;
+            self.authorities.insert(broker, terms);
+            rest = later;
+        }
         let mut asset = 0;
         for _ in 0..count {
             asset = take_step(&mut rest, asset)?;
@@ -171,15 +177,21 @@ impl Writer {
     }
 
     pub fn push_account(&mut self, account: AccountId, holdings: &Holdings) -> io::Result<()> {
-        let (mut body, mut rest, none) =
-            (std::mem::take(&mut self.body), &holdings.balances[..], BTreeMap::new());
+        let (mut body, mut rest) = (std::mem::take(&mut self.body), &holdings.balances[..]);
         for number in 0..rest.len().div_ceil(ENTRY_BALANCES_MAX).max(1) {
             let balances;
             (balances, rest) = rest.split_at(rest.len().min(ENTRY_BALANCES_MAX));
             body.clear();
             push_varint(&mut body, 2 * balances.len() as u64 + u64::from(number > 0));
-            let head = (holdings.record, if number == 0 { &holdings.authorities } else { &none });
-            body = postcard::to_extend(&head, body).expect("encoding into memory cannot fail");
+            let Account { broker, class, frozen } = holdings.record;
+            push_varint(&mut body, broker.0.into());
+            body.extend([class, frozen.into()]);
+            if number == 0 && !holdings.authorities.is_empty() {
+                body = postcard::to_extend(&holdings.authorities, body)
+                    .expect("encoding into memory cannot fail");
+            } else {
+                body.push(0);
+            }
             let mut before = 0;
             for &(asset, amount) in balances {
                 push_varint(&mut body, (asset.0 - std::mem::replace(&mut before, asset.0)).into());
@@ -234,11 +246,18 @@ fn take_step(bytes: &mut &[u8], before: u32) -> Option<u32> {
     before.checked_add(take_varint(bytes)?.try_into().ok()?)
 }
 
+/// Postcard's own is not inlined, and this runs twice for each balance.
 #[inline]
 fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let value;
-    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
-    Some(value)
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
 }
 
 #[inline]

@@ -12,6 +12,7 @@ mod merge;
 mod split;
 mod spool;
 mod threads;
+mod whole;
 
 use std::io;
 
@@ -23,6 +24,7 @@ pub use merge::{in_pieces, merge, pieces_of};
 pub use split::Split;
 pub use spool::Spool;
 pub use threads::{core_count, side_by_side};
+pub use whole::{Image, images_of};
 
 fn malformed(reason: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason)

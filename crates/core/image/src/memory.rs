@@ -3,9 +3,13 @@
 use std::{fs, path::Path};
 
 const MIB: u64 = 1 << 20;
+/// About what a busy node takes for its queues, blocks and compiled rules.
+const BUFFER_BYTES_MAX: u64 = 1024 * MIB;
 
-/// What to tell the operator, if this process cannot have so many bytes beside those that it holds.
-pub fn memory_shortage(added_bytes: u64) -> Option<String> {
+/// What to tell the operator, if this process cannot work on a state of this size beside what it holds.
+pub fn memory_shortage(state_bytes: u64) -> Option<String> {
+    // A quarter is for its tree of hashes, and for the slack that changes leave.
+    let added_bytes = state_bytes.saturating_add(state_bytes / 4 + state_bytes.min(BUFFER_BYTES_MAX));
     let held_bytes = number_after("VmRSS:", "/proc/self/status")? << 10;
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
@@ -32,5 +36,5 @@ fn number_after(label: &str, path: impl AsRef<Path>) -> Option<u64> {
 #[test]
 fn a_state_that_no_machine_could_hold_is_named_with_its_size() {
     assert_eq!(memory_shortage(MIB), None);
-    assert!(memory_shortage(5_000_000_000 * MIB).unwrap().starts_with("it needs about 50000"));
+    assert!(memory_shortage(5_000_000_000 * MIB).unwrap().starts_with("it needs about 62500"));
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io};
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, AssetId, Authority, BrokerId, PARTITIONS, Packer, Row, RowKey, RowValue,
-    Shard, Write,
+    Shard, Table, Write,
 };
 use keelhaul_state::State;
 
@@ -65,11 +65,20 @@ pub fn merge(section: Section, pieces: &[Piece]) -> io::Result<Vec<Piece>> {
 
 /// The image of one of a state's sections.
 pub fn pieces_of(state: &State, section: Section) -> Vec<Piece> {
-    match section {
-        Section::Catalog => in_pieces(state.catalog_writes()),
-        Section::Partition(number) => merge(section, &in_pieces(state.partition_writes(number)))
-            .expect("only pieces of accounts can be malformed"),
-    }
+    let Section::Partition(number) = section else { return in_pieces(state.catalog_writes()) };
+    let (mut writer, mut holdings) = (Writer::default(), Holdings::default());
+    let written = state.partition_accounts(number, AccountId(0)).try_for_each(|(account, holder)| {
+        holdings.clear();
+        holdings.record = holder.record();
+        holdings
+            .authorities
+            .extend(holder.has_authorities().then(|| state.authorities(account)).into_iter().flatten());
+        holdings.balances.extend(holder.balances());
+        writer.push_account(account, &holdings)
+    });
+    let rows = Table::ALL.iter().flat_map(|&table| state.partition_rows(number, table, 0..=u128::MAX));
+    let rows = in_pieces(rows.map(|(key, value)| Write::Row(Box::new(Row { key, value: value.into() }))));
+    [written.and_then(|()| writer.finish()).expect("encoding into memory cannot fail"), rows].concat()
 }
 
 /// Cuts writes into pieces, each of which ends before an account. Only the catalog, rows or a huge account are cut elsewhere.

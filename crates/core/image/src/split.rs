@@ -119,9 +119,11 @@ impl<'a> Splitter<'a> {
 
     /// Cuts a range wherever it passes from one shard to another.
     fn split_range(&mut self, first: AccountId, count: u32, write: impl Fn(AccountId, u32) -> Write) {
-        let (shards, accounts) = (self.shards.len() as u16, Vec::from_iter(first.range(count)));
-        for run in accounts.chunk_by(|&one, &next| Shard::of(one, shards).contains(next)) {
-            self.shard(run[0]).push(&write(run[0], run.len() as u32));
+        let (shards, mut accounts) = (self.shards.len() as u16, first.range(count).peekable());
+        while let Some(start) = accounts.next() {
+            let shard = Shard::of(start, shards);
+            let others = std::iter::from_fn(|| accounts.next_if(|&next| shard.contains(next))).count();
+            self.shard(start).push(&write(start, 1 + others as u32));
         }
     }
 

@@ -4,7 +4,7 @@
 //! quicker than executing.
 
 use keelhaul_clearing::{Packed, Packer, Shard, Write};
-use keelhaul_image::{Builder, Piece, Section, core_count, pieces_of, side_by_side, writes_in};
+use keelhaul_image::{Builder, Piece, Section, core_count, images_of, writes_in};
 use keelhaul_ledger_format::{BatchEnd, ChainState};
 use keelhaul_protocol::{ledger::EntryRef, settlement::GenerationName};
 use keelhaul_state::Serial;
@@ -20,7 +20,6 @@ type Contents = (ReaderState, EntryRef, BatchEnd, Packed<Write>);
 /// What follows that, except in a file of 0.4: the fold's generation, whether it is signed, and how much it has skipped.
 type Fold = (GenerationName, bool, u64);
 
-const SHARED_WRITES_MIN: usize = 10_000;
 /// The checksum is keyed by this, so a file of another version reads as damaged.
 const FORMAT: &str = "keelhaul audit state 3";
 /// A file of 0.4 has its state as writes. A later one has none there, and ends with the pieces of an image.
@@ -28,12 +27,8 @@ const FORMAT_OF_WRITES: &str = "keelhaul audit state 2";
 
 /// The pieces of some sections of an auditor's state.
 pub(crate) fn pieces(auditor: &Auditor, sections: &[Section]) -> Vec<(Section, Piece)> {
-    let state = auditor.serial.state();
-    // A small state would not repay the threads.
-    let threads = if state.partition_writes(0).nth(SHARED_WRITES_MIN).is_some() { core_count() } else { 1 };
-    let of_section =
-        |&section: &Section| pieces_of(state, section).into_iter().map(move |piece| (section, piece));
-    side_by_side(sections, threads, of_section).flatten().collect()
+    let images = images_of(auditor.serial.state(), sections);
+    images.flat_map(|(section, pieces)| pieces.into_iter().map(move |piece| (section, piece))).collect()
 }
 
 /// The file of an auditor that has just ended a batch, and whose state these pieces rebuild.

@@ -78,6 +78,17 @@ pub fn read_state(source: &dyn SnapshotSource, manifest: &Manifest) -> io::Resul
     builder.finish().map_err(invalid)
 }
 
+/// Deletes the snapshot after a batch.
+pub fn delete(store: &VenueStore, batch: BatchNumber) -> io::Result<()> {
+    remove(store, batch, |key| store.delete(key))
+}
+
+/// The manifest goes first, so that an interruption leaves no snapshot that lacks parts.
+fn remove(store: &VenueStore, batch: BatchNumber, remove: impl Fn(&str) -> io::Result<()>) -> io::Result<()> {
+    remove(&manifest_key(batch))?;
+    store.list(&parts_folder(batch))?.iter().try_for_each(|part| remove(&part.key))
+}
+
 /// Sets aside the snapshots whose manifests are damaged, or whose headers are not wanted.
 ///
 /// What cannot be read stays. It can mislead nobody, as whoever uses a snapshot holds it against the base ledger.
@@ -86,9 +97,7 @@ pub fn retain(store: &VenueStore, is_wanted: impl Fn(&Header) -> bool) -> io::Re
         let manifest = if_intact(store.get(key).and_then(|json| Manifest::decode(&json)))?;
         let is_kept = manifest.is_some_and(|manifest| is_wanted(&manifest.header));
         let Some(batch) = batch_of(key).filter(|_| !is_kept) else { return Ok(()) };
-        // The manifest goes first, so that an interruption leaves no snapshot that lacks parts.
-        store.set_aside(key)?;
-        store.list(&parts_folder(batch))?.iter().try_for_each(|part| store.set_aside(&part.key))
+        remove(store, batch, |key| store.set_aside(key))
     };
     store.list(MANIFESTS_FOLDER)?.iter().try_for_each(|Object { key, .. }| match sift(key) {
         Err(error) if matches!(Fault::of(&error), Some(Fault::Refused | Fault::BadSector)) => Ok(()),

@@ -3,10 +3,11 @@
 #![allow(dead_code, reason = "some helpers serve only the tests that are not repeated here")]
 
 #[path = "archive"]
-mod repeated {
+mod shared {
     pub mod backup;
     pub mod damage;
     pub mod faults;
+    pub mod loading;
     pub mod questions;
     pub mod rig;
     pub mod script;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use keelhaul_archive::Settings;
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Shard, Write};
 use keelhaul_disk::Disk;
-use repeated::*;
+use shared::*;
 
 use crate::{
     faults::contents,

@@ -90,6 +90,22 @@ pub struct Sources<'a> {
     pub keys: KeyPlan,
     /// What the operator says of them.
     pub assurances: Assurances,
+    /// It is told how far the work has come.
+    pub progress: fn(Stage),
+}
+
+/// What a recovery is doing. One that is confirmed goes through the first three twice.
+#[derive(Clone, Copy, Debug)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum Stage {
+    /// Reading through the sources.
+    Surveying,
+    /// Loading and hashing a checkpoint.
+    Loading,
+    /// Going through the history, in which it has `reached` one transaction and will end with about the `last`.
+    Replaying { reached: keelhaul_clearing::Seq, last: keelhaul_clearing::Seq },
+    /// Taking the base ledger, and waiting for the old generation's lease to run out.
+    Succeeding,
 }
 
 /// The generation that a recovery has made.
@@ -172,6 +188,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     survey.assurances.ensure_cover(&rebuilt.kept)?;
     predecessor.qualify(&mut rebuilt.kept);
     report.kept = Some(survey.lineage.with_unfinished(&rebuilt.kept));
+    (survey.progress)(Stage::Succeeding);
     // The generation counts in the store only once no other can win the base ledger.
     let ledger_taken_at = predecessor.yield_ledger(survey.ledger, &successor, &rebuilt.headers)?;
     let keys = survey.keys.succeed(successor.name, &rebuilt.kept);

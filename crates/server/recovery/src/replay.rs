@@ -12,13 +12,14 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
 use keelhaul_clearing::{Amount, Outcome, Seq, Status};
+use keelhaul_image::Image;
 use keelhaul_protocol::{Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber};
 use keelhaul_sequencing::{Annex, AnnexKey, Registry, Submitter};
-use keelhaul_state::{Serial, State};
+use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
 use crate::{
-    Bridged, Kept, Stretch,
+    Bridged, Kept, Stage, Stretch,
     annexes::{self, TabledAnnexes},
     gaps::Gaps,
     ledger::Bodies,
@@ -36,7 +37,7 @@ pub(crate) struct Rebuilt {
     /// The venue's last time. The log's is later, if a jump of the clocks was taken back.
     pub time: Timestamp,
     /// The state and the registry after the last batch that had a header, if those are known exactly.
-    pub checkpoint: Option<(State, Registry)>,
+    pub checkpoint: Option<(Image, Registry)>,
 }
 
 /// Starts from the newest checkpoint that serves. With a `store`, it writes that generation's backup.
@@ -47,10 +48,10 @@ pub(crate) fn run(
     store: Option<&VenueStore>,
     earlier: Option<Rebuilt>,
 ) -> anyhow::Result<Rebuilt> {
-    if let Some(Rebuilt { checkpoint: Some((state, registry)), kept, headers, .. }) = earlier
+    if let Some(Rebuilt { checkpoint: Some((image, registry)), kept, headers, .. }) = earlier
         && survey.has_headers_of(&headers[..registry.position().batch.0 as usize])
     {
-        let mut replay = Replay::new(survey, store, Serial::resume(state), registry)?;
+        let mut replay = Replay::new(survey, store, Serial::resume(image.into_state()), registry)?;
         replay.kept.executed_after = kept.executed_after;
         if replay.gather()? {
             return replay.execute();
@@ -90,7 +91,7 @@ struct Replay<'a, 'b> {
     annex_key: AnnexKey,
     tabled: TabledAnnexes,
     gaps: Gaps,
-    checkpoint: Option<(State, Registry)>,
+    checkpoint: Option<(Image, Registry)>,
     kept: Kept,
 }
 
@@ -441,7 +442,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             && self.kept.lost().next().is_none()
             && !self.gaps.has_losses()
         {
-            self.checkpoint = Some((self.serial.state().clone(), self.registry.clone()));
+            self.checkpoint = Some((Image::of(self.serial.state()), self.registry.clone()));
         }
         let annex = if is_sealed_here { in_seal.unwrap_or_default() } else { self.seal_registry(in_seal)? };
         self.seal(root, annex)
@@ -451,6 +452,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         assert!(!self.is_open_empty(), "no batch is empty");
         let batch = self.open.seal(self.last_seq, &annex).finished(self.sealed.last(), root);
         self.sealed.push(batch);
+        (self.survey.progress)(Stage::Replaying { reached: self.last_seq, last: self.survey.last_shown().1 });
         self.survey.ensure_agrees(&batch.header)?;
         self.output
             .as_mut()

@@ -18,7 +18,7 @@ use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
 use crate::{
-    Assurances, Condition, Folder, Report, Sources,
+    Assurances, Condition, Folder, Report, Sources, Stage,
     keys::OldKeys,
     ledger::Anchors,
     lineage::{self, Lineage},
@@ -47,6 +47,7 @@ pub(crate) struct Survey<'a> {
     /// For each later generation that does not count, how far its backup reaches.
     later_backups: Vec<(u32, Seq)>,
     pub keys: OldKeys,
+    pub progress: fn(Stage),
 }
 
 impl<'a> Survey<'a> {
@@ -54,6 +55,7 @@ impl<'a> Survey<'a> {
     ///
     /// The backup is read after all that is made from it, so that beside a live venue it is ahead of those too.
     pub fn take(sources: &'a mut Sources, report: &mut Report) -> anyhow::Result<Self> {
+        (sources.progress)(Stage::Surveying);
         let anchors = Anchors::read(sources.ledger);
         match &anchors {
             Ok(anchors) => report.note(
@@ -129,6 +131,7 @@ impl<'a> Survey<'a> {
             mended_after,
             keys,
             later_backups,
+            progress: sources.progress,
         })
     }
 
@@ -161,6 +164,7 @@ impl<'a> Survey<'a> {
 
     /// A checkpoint's state and registry, unless it is damaged. Only its root can show that a state is the true one.
     pub fn load(&mut self, position: Position, source: usize) -> anyhow::Result<Option<(Serial, Registry)>> {
+        (self.progress)(Stage::Loading);
         let (header, (name, remains)) = (self.batches[&position.batch].header, &mut self.archives[source]);
         let loaded = remains.load(position).with_context(|| format!("cannot read {name}"))?;
         Ok(loaded.and_then(|(state, registry)| {

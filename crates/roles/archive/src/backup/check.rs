@@ -20,6 +20,7 @@ use super::{
     JobError,
     layout::{self, PAGE_HEADERS, Piece, Place, Stretch},
     snapshot::{self, Snapshot},
+    thinning::NEWEST_KEPT,
     upload::add_piece,
 };
 use crate::{
@@ -298,8 +299,12 @@ impl Check {
     /// Says whether a snapshot was read through and is intact. If it is damaged, a fresh one is called for.
     async fn check_snapshot(&mut self, index: LogIndex) -> Result<bool, JobError> {
         let is_intact = if index > LogIndex(0) { self.is_intact(index).await? } else { None };
-        // It may have been deleted since, if the archives have pruned beyond it.
-        let is_needed = |check: &mut Self| Ok(index >= layout::start(&*check.backup)?);
+        // It may have been deleted since, if the archives have pruned beyond it or have thinned it out.
+        let is_needed = |check: &mut Self| {
+            let listed = Snapshot::list(&*check.backup)?;
+            let is_thinned = !listed.contains(&index) && listed.get(NEWEST_KEPT - 1) > Some(&index);
+            Ok(!is_thinned && index >= layout::start(&*check.backup)?)
+        };
         if is_intact == Some(false) && self.step("start", is_needed).await? == Some(true) {
             tracing::warn!("the newest snapshot is missing or damaged, so a fresh one will be stored");
             let mut notes = self.notes.lock();

@@ -22,6 +22,7 @@ mod rewrite;
 pub(crate) mod salvage;
 mod snapshot;
 mod snapshot_uploader;
+mod thinning;
 mod upload;
 mod uploader;
 mod writes;

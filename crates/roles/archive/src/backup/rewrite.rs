@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, io};
 
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_disk::{Disk, SimulatedDisk};
-use keelhaul_image::{Section, core_count, pieces_of, side_by_side};
+use keelhaul_image::{Section, images_of};
 use keelhaul_protocol::{
     Time, Timestamp,
     archive::{BackupEnd, Position},
@@ -17,7 +17,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_sequencing::Registry;
 use keelhaul_state::State;
-use keelhaul_store::{Store, VenueStore, in_parallel};
+use keelhaul_store::{VenueStore, in_parallel};
 
 use super::{
     layout::{self, Place},
@@ -148,8 +148,7 @@ impl NewBackup {
         layout::mark_start(&*self.store.backup(), self.start.index)?;
         registry.restart_at(position);
         let sections = Vec::from_iter(Section::of(Shard::WHOLE));
-        let threads = if self.store.is_simulated() { 1 } else { core_count() };
-        let images = side_by_side(&sections, threads, |&section| Ok((section, pieces_of(state, section))));
+        let images = images_of(state, &sections).map(Ok);
         Snapshot::put(&self.store, (position, batch), images, registry.into_pages().map(Ok))?;
         Ok(position)
     }

@@ -159,13 +159,8 @@ pub(crate) fn download_snapshot(
 
 /// Reads every snapshot that a generation's backup lists, and says which are damaged.
 pub fn check_snapshots(store: &VenueStore) -> io::Result<Vec<String>> {
-    let is_intact = |index| {
-        let Some(snapshot) = Snapshot::get(&*store.backup(), index)? else { return Ok(false) };
-        let parts = in_parallel(store, &snapshot.parts, |part| Ok(snapshot.read(store, part)?.is_some()));
-        io::Result::Ok(
-            !parts.collect::<io::Result<Vec<_>>>()?.contains(&false) && snapshot.is_published(store)?,
-        )
-    };
+    let is_intact =
+        |index| Snapshot::get(&*store.backup(), index)?.map_or(Ok(false), |it| it.is_intact(store));
     let (backup, mut damaged) = (store.backup(), Vec::new());
     for index in Snapshot::list(&*backup)? {
         damaged.extend((!is_intact(index)?).then_some(index));

@@ -87,6 +87,23 @@ impl Snapshot {
         old.try_for_each(|object| backup.delete(&object.key))
     }
 
+    /// Deletes both its halves. Each description goes before its parts, so that an interruption leaves no damage.
+    pub fn delete(&self, store: &VenueStore) -> io::Result<()> {
+        store.backup().delete(&key(self.position.index))?;
+        for part in &self.parts {
+            if let Part::Registry(key) = part {
+                store.backup().delete(key)?;
+            }
+        }
+        public::delete(store, self.batch.header.number)
+    }
+
+    /// Reads all of it.
+    pub fn is_intact(&self, store: &VenueStore) -> io::Result<bool> {
+        let parts = in_parallel(store, &self.parts, |part| Ok(self.read(store, part)?.is_some()));
+        Ok(!parts.collect::<io::Result<Vec<_>>>()?.contains(&false) && self.is_published(store)?)
+    }
+
     /// Whether auditors find its manifest, as it was written.
     pub fn is_published(&self, store: &VenueStore) -> io::Result<bool> {
         let source: SharedStore = Arc::new(store.clone());

@@ -12,7 +12,7 @@ use keelhaul_disk::Task;
 use keelhaul_protocol::{Report, Time, archive::Position, log::LogIndex, timing::Backoff};
 use keelhaul_store::{Store, VenueStore};
 
-use super::snapshot::Snapshot;
+use super::{snapshot::Snapshot, thinning::thin_out};
 use crate::{
     compaction::merging_threads,
     files::Files,
@@ -23,6 +23,8 @@ use crate::{
 const BYTES_PER_TRANSACTION: u64 = 32;
 /// However large the state is, one is due after this many, which a recovery executes again in about four minutes.
 const INTERVAL_TRANSACTIONS: u64 = 12_000_000;
+/// Those that stay for auditors are no further apart than this, which is about an hour of an audit.
+const SPACING_TRANSACTIONS_MAX: u64 = 8 * INTERVAL_TRANSACTIONS;
 /// A quiet venue's is due after this many batches, which is two and a quarter hours.
 const INTERVAL_BATCHES: u64 = 4096;
 /// Reads add entries to the log too, and the log is pruned only up to a snapshot. This many take about 50 MB.
@@ -150,8 +152,14 @@ impl SnapshotUploader {
                 {
                     return Ok((position, false));
                 }
-                Snapshot::upload(&store, &checkpoint, threads, &mut files)
-                    .map(|()| (checkpoint.position, true))
+                Snapshot::upload(&store, &checkpoint, threads, &mut files)?;
+                let spacing = (checkpoint.weight() / BYTES_PER_TRANSACTION).min(SPACING_TRANSACTIONS_MAX);
+                if spacing > INTERVAL_TRANSACTIONS
+                    && let Err(error) = thin_out(&store, spacing)
+                {
+                    tracing::warn!(%error, "cannot delete a snapshot that is no longer needed");
+                }
+                Ok((checkpoint.position, true))
             });
         }
         self.task.due(now)

@@ -18,7 +18,7 @@ use anyhow::{Context, bail, ensure};
 use keelhaul_ledger_format::SigningKey;
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::{Role, settlement::GenerationName};
-use keelhaul_recovery::{Assurances, BaseLedger, Folder, KeyPlan, Recovered, Report, Sources};
+use keelhaul_recovery::{Assurances, BaseLedger, Folder, KeyPlan, Recovered, Report, Sources, Stage};
 use keelhaul_store::Standing;
 
 use self::folders::Survivors;
@@ -35,12 +35,19 @@ const LEDGERS_MUST_RUN: &str =
     "the base ledger must record the recovery, and does not answer: start the ledgers";
 
 /// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
-pub fn rehearse(dir: &Path, doubts_store: bool, assurances: Assurances) -> anyhow::Result<Report> {
+pub fn rehearse(
+    dir: &Path,
+    doubts_store: bool,
+    assurances: Assurances,
+    progress: fn(Stage),
+) -> anyhow::Result<Report> {
     let plan = Plan::open_existing(dir)?;
     let mut survivors = Survivors::find(&plan)?;
     let mut ledger = ledger::open(&plan, &mut survivors, Instant::now())?;
-    let (mut sources, others) =
-        (gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, assurances)?, survivors.others);
+    let (mut sources, others) = (
+        gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, assurances, progress)?,
+        survivors.others,
+    );
     let mut report = with_others(keelhaul_recovery::rehearse(&mut sources).report, &others);
     folders::heed_unreadable(&others, &mut report);
     report.warnings.extend((sources.ledger.is_stopped() && !plan.is_local).then(|| LEDGERS_MUST_RUN.into()));
@@ -55,6 +62,7 @@ pub fn recover(
     take_over: bool,
     doubts_store: bool,
     assurances: Assurances,
+    progress: fn(Stage),
 ) -> anyhow::Result<(Report, PathBuf)> {
     crate::files::keep_new_files_private();
     let dir = Plan::open_existing(dir)?.dir;
@@ -66,8 +74,10 @@ pub fn recover(
     }
     let began_at = Instant::now();
     let (mut ledger, mut on_own_folders) = (ledger::open(&plan, &mut survivors, began_at)?, None);
-    let (mut sources, others) =
-        (gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, assurances)?, survivors.others);
+    let (mut sources, others) = (
+        gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, assurances, progress)?,
+        survivors.others,
+    );
     let mut rehearsal = keelhaul_recovery::rehearse(&mut sources);
     folders::heed_unreadable(&others, &mut rehearsal.report);
     if rehearsal.report.refusal.is_some() {
@@ -124,6 +134,7 @@ fn gather<'a>(
     ledger: &'a mut dyn BaseLedger,
     doubts_store: bool,
     assurances: Assurances,
+    progress: fn(Stage),
 ) -> anyhow::Result<Sources<'a>> {
     let resolver = plan.nodes(Role::Resolver).next().context("a cluster needs at least one resolver")?;
     let archive = archive_config(plan)?;
@@ -142,6 +153,7 @@ fn gather<'a>(
         signing_key: SigningKey::derive(&archive.store_owner()?.key),
         successor: GenerationName(rand::random()),
         assurances,
+        progress,
     })
 }
 

@@ -143,6 +143,7 @@ impl Run {
             disk: cluster.drive(node).share(),
         };
         work(&mut Sources {
+            progress: drop,
             folders: survivors.iter().map(folder).collect(),
             store: cluster.venue_store(),
             founders: cluster.scenario.topology.founders_of(Role::Sequencer).collect(),
