@@ -1,6 +1,6 @@
 # Checkpoints without the state
 
-*The merge stands. Checkpoints are now taken a third as often, hold less in memory, and [run at a low priority](background-work.md).*
+*Checkpoints are now [images and layers](images-and-layers.md), and [run at a low priority](background-work.md).*
 
 **The problem.** Restart time and disk must not grow with history, so somebody must write out the state: 136 MB at
 3,000,000 accounts and 1.5 GB at 30,000,000. Resolvers and executors hold it, but they are on the path to the broker.

@@ -21,7 +21,7 @@ use crate::{
 
 /// A snapshot is due after one transaction for each this many bytes of the state.
 const BYTES_PER_TRANSACTION: u64 = 32;
-/// However large the state is, one is due after this many, which a recovery executes again in about four minutes.
+/// However large the state is, one is due after this many, which a recovery executes again in about five minutes.
 const INTERVAL_TRANSACTIONS: u64 = 12_000_000;
 /// Those that stay for auditors are no further apart than this, which is about an hour of an audit.
 const SPACING_TRANSACTIONS_MAX: u64 = 8 * INTERVAL_TRANSACTIONS;
