@@ -106,8 +106,13 @@ impl Caller {
 
     /// Reserves the memory for so many more items of the answer, before they are built.
     pub fn expect_items(&self, count: usize) -> Result<(), Failure> {
-        self.item_count.fetch_add(count, Relaxed);
+        self.count_items(count);
         self.memory.add(count * ITEM_BYTES)
+    }
+
+    /// Notes that its answer has so many more items.
+    pub fn count_items(&self, count: usize) {
+        self.item_count.fetch_add(count, Relaxed);
     }
 
     /// Encodes its answer. A large one is encoded and dropped away from the threads that serve everybody.

@@ -87,18 +87,24 @@ pub async fn log(caller: &Caller, request: rpc::LogRequest) -> Result<rpc::LogRe
         }
         let stretch = fetch::stretch(service, from, count).await?;
         skipper.note(&stretch);
-        let known = service.directory().known();
-        while !page.is_full {
-            match stretch.next_visible(broker, Seq(page.reply.next)) {
-                Some(seq) if request.brief => page.add(stretch.show_briefly(seq, broker, form, &known)),
-                Some(seq) => page.add(stretch.show(seq, broker, form, &known)),
-                None => {
-                    page.reply.next = stretch.end().0;
-                    break;
-                }
-            };
-        }
+        let (is_quick, service, is_brief) = (count <= LIMIT_DEFAULT, service.clone(), request.brief);
+        let fill = move || {
+            let known = service.directory().known();
+            while !page.is_full {
+                match stretch.next_visible(broker, Seq(page.reply.next)) {
+                    Some(seq) if is_brief => page.add(stretch.show_briefly(seq, broker, form, &known)),
+                    Some(seq) => page.add(stretch.show(seq, broker, form, &known)),
+                    None => {
+                        page.reply.next = stretch.end().0;
+                        break;
+                    }
+                };
+            }
+            Ok(page)
+        };
+        page = if is_quick { fill() } else { caller.quota.compute(fill).await }?;
     }
+    caller.count_items(page.reply.entries.len());
     Ok(page.reply)
 }
 
