@@ -118,7 +118,8 @@ pub async fn serve(
     let mut paced_count = 0;
     for (runtime, turns) in threads.iter().cycle() {
         let next = async {
-            paced_count += usize::from(turns.is_congested());
+            // Without TLS a client writes its call before it is accepted, and one that the kernel then drops is in doubt.
+            paced_count += usize::from(turns.is_congested() && tls().is_some());
             if paced_count == CONGESTED_ACCEPTS * threads.len() {
                 paced_count = 0;
                 sleep(PAUSE).await;
