@@ -44,20 +44,23 @@ At full size that would be an image of about 4 GB, 40 s of a core to merge, and 
 
 ## On a running venue
 
-These are single runs of `national` without rules, with 20,000 bonds, 200 brokers and one archive, at 100,000 transactions a second. All nodes and the load shared nine cores, **which builds were using too, so the times are starved.**
-Each of two executors held the whole state, and still copied it once more before hashing. We did not run 0.4 beside it.
+These are single runs of `national` without rules, with 20,000 bonds, 200 brokers and one archive, at 100,000 transactions a second. All nodes and the load shared nine cores. We did not run 0.4 beside it, or check these runs against serial execution, though a rehearsal of `recover` from transaction 1 passed after each.
 
-| accounts | 10,000,000 | 30,000,000 |
-|---|--:|--:|
-| a killed resolver is healthy again | 1.3 s | 4.1 s |
-| an executor | 7.0 s | 18.0 s |
-| everything restarts | 7.8 s | 18.3 s |
-| `export balances`, and its memory | 9.6 s, 614 MiB | 31.5 s, 558 MiB |
-| refused | none | none |
+The first two runs were starved, as builds used the same cores. In those, each of two executors held the whole state, and copied it once more before hashing. The last had four executors with half each, and no such copy.
+
+| accounts | 10,000,000 | 30,000,000 | 30,000,000, last |
+|---|--:|--:|--:|
+| a killed resolver is healthy again | 1.3 s | 4.1 s | 1.2 s |
+| an executor | 7.0 s | 18.0 s | 2.5 s |
+| the longest wait meanwhile; none was refused | 276 ms | 442 ms | 169 ms |
+| everything restarts, without load | 7.8 s | 18.3 s | 6.5 s |
+| `export balances`, and its memory | 9.6 s, 614 MiB | 31.5 s, 558 MiB | 22.0 s, 618 MiB |
+
+In the last, the archive's own thread took 1.2 µs a transaction, layers 0.24 and the backup 0.22. No image or snapshot fell into that time. A rehearsal took 2,693 MiB, where it had taken 4,183 while it kept a second state in place of an image.
 
 ## What it still costs
 
-- An archive merges once in about 60,000,000 transactions at full size, which is 0.7 µs each. Layers take 0.2.
+- By extrapolation, an archive merges once in about 60,000,000 transactions at full size, which is 0.7 µs each. Layers take 0.2.
 - **A snapshot is a whole merge too, on one archive, every 12,000,000 transactions: about 3 µs each at full size.** That does not follow what changed, and is twice the floor for all of the archives' work. The interval is set by `recover`, which executes
   everything after the snapshot. If it applied the stored writes instead, and checked the root, snapshots could be five times as far apart.
 - While an image is being merged no other checkpoint is made, so a node that starts just then has more blocks to follow.
