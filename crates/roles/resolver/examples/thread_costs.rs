@@ -3,6 +3,7 @@
 //!     cargo run --release -p keelhaul-resolver --example thread_costs -- --workload national --accounts 30000000 --ruled-percent 0
 //!
 //! It takes any workload's flags. Each request has an id and its broker's key. Times are the thread's processor time.
+//! Set `MIMALLOC_ALLOW_THP=0`, as a resolver does for itself, or the heap's huge pages make the longest turns.
 
 use std::{collections::VecDeque, num::NonZero, time::Duration};
 
