@@ -55,7 +55,7 @@ The same build and machine, once, with 2,000,000 accounts and 10,000,000 open in
 An instruction takes 96 bytes, with its share of the tree.
 
 We had guessed about 200 ns for finding a row. It is several times that: a quarter of the profile is the `BTreeMap`'s search, and an eighth is marking the tree. Rows and their accounts are not prefetched, as a movement's balances are.
-So on one core an instructed trade costs nearly ten plain ones, counting the hashing. That is the layout in memory, which can change without changing the root. Prefetching a `settle`'s items and keeping an account's reserved amounts beside its balances are the first things to try.
+So on one core an instructed trade costs nearly ten plain ones, counting the hashing. That is the layout in memory, which can change without changing the root. Prefetching a `settle`'s items and keeping an account's reserved amounts beside its balances are the first things to try. The [new layout](a-layout-for-any-ids.md#level-2) does the first.
 
 ## What level 1 pays
 

@@ -1,6 +1,6 @@
 # One cache line an account
 
-*The slots and the page table stand. The sorted list of further balances has since [become a hash table](retired/overlapping-waves.md#the-choice). The figures are of version 0.1.*
+*Version 0.5 [replaced this layout](a-layout-for-any-ids.md). Before that, the sorted list of further balances had [become a hash table](retired/overlapping-waves.md#the-choice). The figures are of version 0.1.*
 
 ## The problem
 
