@@ -62,7 +62,7 @@ def room(venue: Venue) -> dict[str, object]:
 def behind(venue: Venue, rate: int) -> dict[str, float]:
     status = json.loads(subprocess.run(venue.command("status"), capture_output=True, check=False).stdout or "{}")
     reached = {name: status.get(name) for name in ("backed_up", "stored")}
-    reached["root"] = status.get("batch", {}).get("last")
+    reached["root"] = (status.get("batch") or {}).get("last")
     return {name: round((int(status["executed"]) - int(seq)) / rate, 1) for name, seq in reached.items() if seq}
 
 

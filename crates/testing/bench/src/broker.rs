@@ -3,10 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use keelhaul_clearing::{AccountId, Packed, Transaction};
-use keelhaul_client::{Client, Failure, Options, Results, Stream};
+use keelhaul_client::{Client, Failure, Options, Part, Results, Stream};
 use keelhaul_manifest::Manifest;
+use tokio::runtime::Runtime;
 
 use crate::{Trial, plain_calls::PlainCalls, report::MISS_LATENCY};
+
+/// The most that a broker may read at once. Of a wider account, a session reads that first page.
+const READ_BALANCES: u32 = 100_000;
 
 /// How requests travel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
@@ -52,12 +56,17 @@ impl Connections {
     }
 
     /// For each lane, the connections of each of the manifest's keys. A broker has its own, which all lanes use. If
-    /// they are shared, each lane has one set for all brokers.
-    pub fn of_lanes(trial: &Trial<'_>) -> anyhow::Result<Vec<Vec<Self>>> {
+    /// they are shared, each lane has one set for all brokers. If not, the brokers are dealt out to any `homes`.
+    pub fn of_lanes(trial: &Trial<'_>, homes: &[Runtime]) -> anyhow::Result<Vec<Vec<Self>>> {
         let keys = trial.manifest.keys.range(..=trial.source.last_broker()).map(|(_, key)| key.as_str());
         let open = |key: &str| Self::open(trial.manifest, trial.protocol, key);
         if !trial.shares_connections {
-            return Ok(vec![keys.map(open).collect::<Result<_, _>>()?; trial.lanes as usize]);
+            let mut homes = homes.iter().cycle();
+            let open_at_home = |key| {
+                let _context = homes.next().map(Runtime::enter);
+                open(key)
+            };
+            return Ok(vec![keys.map(open_at_home).collect::<Result<_, _>>()?; trial.lanes as usize]);
         }
         let of_lane = |_| {
             let shared = open(&Options::of(trial.manifest).key)?;
@@ -103,7 +112,8 @@ impl Broker {
     pub async fn read(&self, account: AccountId, is_latest: bool) -> Result<(), Failure> {
         match self {
             Self::Session(client, _) => {
-                client.query_at(&[account], (!is_latest).then(|| client.seen())).await.map(drop)
+                let part = Part { limit: Some(READ_BALANCES), ..Part::default() };
+client.query_part(&[account], &part, (!is_latest).then(|| client.seen())).await.map(drop)
             }
             Self::Plain(calls) => calls.read(account, is_latest).await,
         }

@@ -116,11 +116,16 @@ impl Trial<'_> {
     }
 
     fn run_lanes(&self, logs: &[Arc<Log>], executed: Seq, progress: &ProgressBar) -> anyhow::Result<()> {
-        let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let runtime =
-            runtime.worker_threads(self.workers as usize).thread_name("connections").enable_all().build()?;
+        let with_threads = |count: u32| {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads(count as usize).thread_name("connections").enable_all().build()
+        };
+        // A message of a session passes through five tasks, which costs less if they stay on one thread.
+        let has_own_sessions = !self.shares_connections && matches!(self.protocol, Protocol::Session | Protocol::Streams);
+        let homes = (0..self.workers).filter(|_| has_own_sessions).map(|_| with_threads(1));
+        let (homes, runtime) = (homes.collect::<Result<Vec<_>, _>>()?, with_threads(self.workers)?);
         let context = runtime.enter();
-        let connections = Connections::of_lanes(self)?;
+        let connections = Connections::of_lanes(self, &homes)?;
         if self.part.index == 0 {
             back_office::start(self, executed, &logs[0])?;
         }
