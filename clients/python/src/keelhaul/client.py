@@ -79,8 +79,8 @@ class AsyncClient(BaseClient):
     ) -> Balances:
         """Balances that include all that this client has written or queried, which needs no majority.
 
-        With `latest`, they include all that anybody was acknowledged. `assets` reads only those. `limit` bounds the
-        balances of each account, and the answer's `next` has the `after_asset` to go on with.
+        With `latest`, they include all that anybody was acknowledged. With any `assets`, it reads only those.
+        `limit` bounds the balances of each account, and the answer's `next` has the `after_asset` to go on with.
         """
         query = {
             "accounts": list(accounts),

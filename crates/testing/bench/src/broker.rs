@@ -113,7 +113,7 @@ impl Broker {
         match self {
             Self::Session(client, _) => {
                 let part = Part { limit: Some(READ_BALANCES), ..Part::default() };
-client.query_part(&[account], &part, (!is_latest).then(|| client.seen())).await.map(drop)
+                client.query_part(&[account], &part, (!is_latest).then(|| client.seen())).await.map(drop)
             }
             Self::Plain(calls) => calls.read(account, is_latest).await,
         }

@@ -121,7 +121,8 @@ impl Trial<'_> {
             builder.worker_threads(count as usize).thread_name("connections").enable_all().build()
         };
         // A message of a session passes through five tasks, which costs less if they stay on one thread.
-        let has_own_sessions = !self.shares_connections && matches!(self.protocol, Protocol::Session | Protocol::Streams);
+        let has_own_sessions =
+            !self.shares_connections && matches!(self.protocol, Protocol::Session | Protocol::Streams);
         let homes = (0..self.workers).filter(|_| has_own_sessions).map(|_| with_threads(1));
         let (homes, runtime) = (homes.collect::<Result<Vec<_>, _>>()?, with_threads(self.workers)?);
         let context = runtime.enter();
