@@ -149,10 +149,8 @@ impl ReadService {
         let part = load.part(reader) + size;
         while load.pending_size + size > PENDING_SIZE_MAX {
             let Some(&(most, holder)) = load.by_size.last().filter(|&&(most, _)| most > part) else { return };
-            let held = &mut self.readers.get_mut(&holder).expect("it has reads waiting").pending;
-            let mut of_gateway = held.extract_if((gateway, 0)..=(gateway, u64::MAX), |_, _| true);
-            let (_, dropped) = of_gateway.next().expect("its part is made of them");
-            load.set_part(holder, most - dropped.size());
+            let freed = self.readers.get_mut(&holder).and_then(|reads| reads.drop_one(gateway));
+            load.set_part(holder, most - freed.expect("its part is made of its reads"));
         }
         load.set_part(reader, part);
         let reads = self.readers.entry(reader).or_default();
@@ -219,6 +217,15 @@ impl ReadService {
 impl BrokerReads {
     fn has(&self, asker: (NodeId, u64)) -> bool {
         self.pending.contains_key(&asker) || self.under_way.as_ref().is_some_and(|it| it.asker == asker)
+    }
+
+    /// Drops a read of this gateway's that waits, or else the one under way, and gives its size.
+    fn drop_one(&mut self, gateway: NodeId) -> Option<usize> {
+        self.none_ready_at = None;
+        let waiting = self.pending.extract_if((gateway, 0)..=(gateway, u64::MAX), |_, _| true).next();
+        waiting
+            .map(|(_, it)| it.size())
+            .or_else(|| Some(self.under_way.take_if(|it| it.asker.0 == gateway)?.size))
     }
 
     fn serve(&mut self, broker: BrokerId, slice: &mut Slice) -> Time {

@@ -233,3 +233,26 @@ fn a_turn_serves_only_a_slice_of_the_reads_and_the_next_goes_on_with_other_broke
         assert!(io.answers.drain(..).map(|(id, _)| id).eq([1_000 + turn, 4 * turn, 4 * turn + 1]));
     }
 }
+
+#[test]
+fn a_read_that_is_under_way_makes_way_too_if_its_broker_has_most_of_a_full_room() {
+    let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
+    let push = |service: &mut ReadService, reader: u16, count| {
+        let query =
+            keelhaul_protocol::results::balances::BalanceQuery::of((5_000..).take(count).map(AccountId));
+        let pending = PendingRead {
+            min_seq: Seq(0),
+            min_index: LogIndex(0),
+            read: Read::Balances(query),
+            asked_at: Time::ZERO,
+        };
+        service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, reader.into(), pending);
+    };
+    push(&mut service, 0, 200_000);
+    service.serve(&pipeline, &mut io);
+    assert!(service.long_query().is_some());
+    (1..=410).for_each(|reader| push(&mut service, reader, 10_000));
+    service.serve_due(&pipeline, &mut io);
+    assert!(io.answers.iter().map(|(id, _)| *id).eq(1..=410));
+    assert!(service.gateways.values().all(|load| load.pending_size == 0));
+}
