@@ -74,7 +74,7 @@ fn execute(params: Params, count: u64) -> Receiver<ExecutedBundle> {
                 transactions: transactions.iter().collect(),
                 outcomes: outcomes.take(),
                 particulars: Particulars { date, details: details.take() },
-revocation_count: 0,
+                revocation_count: 0,
             };
             if transactions.is_empty() || sender.send(executed).is_err() {
                 println!("executing took {:.1} s", seconds_in("/proc/thread-self/stat"));
@@ -96,10 +96,11 @@ struct Driver {
 
 impl Driver {
     fn step(&mut self) {
-        let due = self
-            .historian
-            .advance(Seq(u64::MAX), |seq| Some(self.last).filter(|&last| seq <= last), self.began.elapsed())
-;
+        let due = self.historian.advance(
+            Seq(u64::MAX),
+            |seq| Some(self.last).filter(|&last| seq <= last),
+            self.began.elapsed(),
+        );
         // It keeps no history of its own against which to confirm the store's.
         if let Some(wanted) = self.historian.wanted().filter(|&wanted| wanted <= self.fed) {
             self.historian.set_held(Seq(wanted.0 + 1)..Seq(u64::MAX));
@@ -224,7 +225,8 @@ fn main() -> std::io::Result<()> {
         driver.lines(opened[rng.random_range(0..opened.len())], 1, 10_000)
     });
     let traffic = Vec::from_iter(workload.traffic().take(10_000));
-    let busy = Vec::from_iter(traffic.iter().flat_map(|it| it.named_accounts()).map(|(account, _)| account.0));
+    let busy =
+        Vec::from_iter(traffic.iter().flat_map(|it| it.named_accounts()).map(|(account, _)| account.0));
     driver.time("100 lines of a trading account's, from anywhere", |driver| {
         driver.lines(busy[rng.random_range(0..busy.len())], rng.random_range(1..transactions), 100)
     });

@@ -110,7 +110,11 @@ fn measure<T: Table>(traffic: &str, ids_per_ms: usize) {
                 _ => (rng.random_range(1..=200), rng.random_range(0..10)),
             };
             let reference = Some(Reference::Id(BrokerId(broker), RequestId::new(now - age, rng.random())));
-            Request::Submit { reference, transactions: Packed::from_parts(1, Default::default()), recall: None }
+            Request::Submit {
+                reference,
+                transactions: Packed::from_parts(1, Default::default()),
+                recall: None,
+            }
         };
         let requests = (0..ids_per_ms).map(request).collect();
         let bundle = Bundle { requests, time: Timestamp(now), ..Bundle::new(channel, number, []) };
@@ -130,7 +134,8 @@ fn measure<T: Table>(traffic: &str, ids_per_ms: usize) {
 
 fn main() {
     let traffic = std::env::args().nth(2).unwrap_or_default();
-    let ids_per_ms = std::env::args().nth(3).map_or(IDS_PER_MS, |rate| rate.parse::<usize>().unwrap() / 1_000);
+    let ids_per_ms =
+        std::env::args().nth(3).map_or(IDS_PER_MS, |rate| rate.parse::<usize>().unwrap() / 1_000);
     match std::env::args().nth(1).as_deref() {
         Some("sorted-pages") => measure::<Registry>(&traffic, ids_per_ms),
         Some("hash-buckets") => measure::<HashBuckets>(&traffic, ids_per_ms),
