@@ -367,7 +367,8 @@ impl LocalCluster {
 
 impl Drop for LocalCluster {
     fn drop(&mut self) {
-        // All die before any is waited for, so that none lives to see the others go.
+        // All are frozen first, so that none lives to see the others go, and holds an election.
+        self.children.keys().for_each(|&id| _ = self.pause(id));
         self.children.values_mut().for_each(|child| _ = child.kill());
         self.children.values_mut().for_each(|child| _ = child.wait());
     }
