@@ -9,6 +9,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -44,7 +45,8 @@ def main() -> None:
         [gateway] = venue.of("gateway")
         venue.stop_node(gateway)
         os.sched_setaffinity(0, cores[:count])
-        venue.start_node(gateway)
+        gateway["pid"] = venue.spawn(*gateway["command"], stderr=subprocess.DEVNULL).pid
+        time.sleep(1)
         os.sched_setaffinity(0, cores[-count:])
         command = [str(HERE / "target/release/plain-load"), "tls=true", f"lanes={count}", f"pid={gateway['pid']}"]
         command.append(f"port={gateway['url'].rpartition(':')[2]}")
