@@ -47,7 +47,7 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     LogEntry.id Error.generation StatusReply.store_unknown SubmitOutcome.reply SubmitOutcome.error
     Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
 
-const FIELDS: [(&str, &str); 12] = [
+const FIELDS: [(&str, &str); 13] = [
     ("SubmitOutcome.reply SubmitOutcome.error", "#[schema(nullable = false)]"),
     (
         OPTIONAL_DECIMALS,
@@ -74,6 +74,7 @@ const FIELDS: [(&str, &str); 12] = [
         r#"#[serde(serialize_with = "crate::json::decimal", skip_serializing_if = "crate::json::is_zero")]
            #[schema(value_type = String, required = false)]"#,
     ),
+    ("QueryRequest.assets", "#[schema(required = false)]"),
     (BINARY, "#[serde(skip)]"),
     (OPTIONAL, r#"#[serde(skip_serializing_if = "Option::is_none")]"#),
     ("LogEntry.tx", r#"#[serde(serialize_with = "crate::json::raw")] #[schema(value_type = Transaction)]"#),
