@@ -198,7 +198,7 @@ fn recover_from_a_disaster(operator: &mut Operator) {
             _ => fs::remove_dir_all(folder).unwrap(),
         }
     }
-    keelhaul(&operator.dir, "recover --dir venue --confirm");
+    keelhaul(&operator.dir, "recover --dir venue --confirm --folders current");
     for node in with_disks {
         fs::rename(folders.join(&node.name), operator.path(&host_of(node), "data")).unwrap();
     }
