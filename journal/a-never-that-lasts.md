@@ -23,14 +23,26 @@ Three tests of the simulation showed the first, and were kept as expected failur
 The note is [a postscript](../docs/internals/annex.md#changes-that-no-transaction-follows). It looks like 0.4's memos, which we deleted, and differs in the two things that made those harmful. It is sealed with the annexes' key, so a poster cannot forge one.
 And a recovery draws no conclusion from its absence, so nothing has to guess. It says only what is true for ever, so order and repeats do not matter.
 
-A note is never pruned, and any broker can have an id called too old. So ids get one note a slot, and only while no batch is open. Revocations need the venue's key, and are not held back.
+A note is never pruned, and any broker can have an id called too old. So ids get one note a slot, and only while no batch is open. Revocations need the venue's key, and each gets onto the board.
+
+## A wrong guess
+
+At first revocations too were posted only while no batch was open, though this page said that they "are not held back". We took it that an open batch would tell the ledger in "up to a slot".
+But a trading venue nearly always has one open, a header takes 30 to 64 s, and a body with its annex far longer under a backlog. So a key that was revoked just after a payment could be renewed after a disaster 10 s later,
+with a healthy ledger. Our test had revoked only in an idle venue. A review found it by reading.
+
+To drop that condition is not enough, as the draft empties at each seal, and a queue in memory is lost in a restart. So an archive now owes the board every revocation of the registry's that it has not read there.
+It walks all keys when it starts, and then follows their changes. A venue from 0.4 thus posts its old revocations once, after the switch, ten to a note.
 
 ## What is impossible
 
 Take a venue that says "never" while the ledger is away, and whose disks and store are then put back to the moment before. Take another that died at that moment. `recover` reads the same bytes in both, so it cannot tell them apart.
 The only ways out are to refuse revocations whenever the ledger is away, though the contract confirms them on the store alone, or to ask for approval in every disaster. So `--hold-keys` stays, for an operator who knows of both failures.
 
-The ledger need not have failed for long. It is enough that the disaster came before the postscript, or before the header of a batch that followed, which takes up to a slot. We did not make the answers wait for that, as a call has 5 s and a slot 12.
-Many brokers' expired ids take longer still, at ten a slot. In each case the store must also lose what it had confirmed.
+## What is left by choice
+
+The ledger need not have failed. It is enough that the disaster came in the moment before a revocation's note, as the answer does not wait for that.
+An `expired` is exposed for longer: up to a slot in an idle venue, and more for many brokers' ids, at ten a slot. In a trading venue it lasts until that batch is on the ledger, which is half a minute at best, and a call has 5 s.
+In each case the store must also lose what it had confirmed.
 
 This let us delete no code.

@@ -1,4 +1,4 @@
-//! Puts on the notice board what an idle venue has ended for good, so that a store which loses its end does not undo that.
+//! Puts on the notice board what the venue has ended for good, so that a store which loses its end does not undo that.
 //!
 //! It learns what is posted by reading the board, so a restart or a second archive costs at most a repeat.
 
@@ -10,7 +10,7 @@ use keelhaul_protocol::{
     ledger::{LedgerMessage, Reply, Request},
     recoveries::Closure,
 };
-use keelhaul_sequencing::AnnexKey;
+use keelhaul_sequencing::{AnnexKey, Registry};
 
 /// So many fit in a note.
 const CLOSURES_MAX: usize = 10;
@@ -18,8 +18,13 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(25);
 
 pub(crate) struct Postscripts<N> {
     key: AnnexKey,
-    closures_of: fn(&N) -> Vec<Closure>,
-    posted: BTreeSet<Closure>,
+    registry_of: fn(&N) -> &Registry,
+    /// The version of the keys at the last review.
+    keys_version: Option<u64>,
+    /// The revocations that the board has yet to show, the latest last. A start finds them among all the registry's.
+    owed_keys: Vec<Closure>,
+    posted_keys: BTreeSet<Closure>,
+    posted_ids: BTreeSet<Closure>,
     review_at: Time,
     /// Any broker can have ids closed, so those get only one note a slot.
     ids_due_at: Time,
@@ -29,18 +34,37 @@ pub(crate) struct Postscripts<N> {
 }
 
 impl<N> Postscripts<N> {
-    pub fn new(key: AnnexKey, closures_of: fn(&N) -> Vec<Closure>, slot: Duration) -> Self {
-        let (posted, review_at, ids_due_at, next) = Default::default();
-        Self { key, closures_of, posted, review_at, ids_due_at, slot, next }
+    pub fn new(key: AnnexKey, registry_of: fn(&N) -> &Registry, slot: Duration) -> Self {
+        let (keys_version, owed_keys, posted_keys, posted_ids, review_at, ids_due_at, next) =
+            Default::default();
+        Self {
+            key,
+            registry_of,
+            keys_version,
+            owed_keys,
+            posted_keys,
+            posted_ids,
+            review_at,
+            ids_due_at,
+            slot,
+            next,
+        }
     }
 
     pub fn receive(&mut self, message: &Message, now: Time) {
         let Message::Ledger(LedgerMessage::Response { response, .. }) = message else { return };
         let Reply::Notes(notes) = &response.reply else { return };
         for sealed in notes.iter().filter_map(Notice::postscript) {
-            self.posted.extend(self.key.open_postscript(&sealed));
+            for closure in self.key.open_postscript(&sealed) {
+                if matches!(closure, Closure::Key(_)) {
+                    self.posted_keys.insert(closure);
+                } else {
+                    self.posted_ids.insert(closure);
+                }
+            }
             (self.next, self.ids_due_at) = (None, now + self.slot);
         }
+        self.owed_keys.retain(|key| !self.posted_keys.contains(key));
     }
 
     pub fn review(&mut self, archive: &N, now: Time) {
@@ -48,10 +72,13 @@ impl<N> Postscripts<N> {
             return;
         }
         self.review_at = now + REVIEW_PERIOD;
-        let (posted, mut fresh): (Vec<_>, Vec<_>) =
-            (self.closures_of)(archive).into_iter().partition(|closure| self.posted.contains(closure));
-        self.posted = BTreeSet::from_iter(posted);
-        fresh.truncate(CLOSURES_MAX);
+        let registry = (self.registry_of)(archive);
+        let revoked = registry.revocations_since(self.keys_version.replace(registry.keys_version()));
+        self.owed_keys.extend(revoked.into_iter().filter(|key| !self.posted_keys.contains(key)));
+        let (posted, ids): (Vec<_>, Vec<_>) =
+            registry.last_expiries().into_iter().partition(|ids| self.posted_ids.contains(ids));
+        self.posted_ids = BTreeSet::from_iter(posted);
+        let fresh = Vec::from_iter(self.owed_keys.iter().rev().copied().chain(ids).take(CLOSURES_MAX));
         let is_due =
             fresh.first().is_some_and(|first| matches!(first, Closure::Key(_)) || now >= self.ids_due_at);
         self.next = is_due.then(|| Request::Post { body: note(&self.key, &fresh), stamp: 0 });

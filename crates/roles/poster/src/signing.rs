@@ -10,9 +10,8 @@ use keelhaul_protocol::{
     Fatal, Formats, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     archive::ArchiveMessage,
     ledger::{Append, LedgerMessage, Request},
-    recoveries::Closure,
 };
-use keelhaul_sequencing::AnnexKey;
+use keelhaul_sequencing::{AnnexKey, Registry};
 
 use crate::{Compression, Observer, composer::Composer, postscripts::Postscripts};
 
@@ -95,10 +94,10 @@ impl<N: Node> Signing<N> {
         }
     }
 
-    /// Has it also post the archive's closures that no batch follows.
+    /// Has it also post the archive's revocations, and the expired ids that no batch follows.
     #[must_use]
-    pub fn with_postscripts(self, key: AnnexKey, closures_of: fn(&N) -> Vec<Closure>) -> Self {
-        Self { postscripts: Some(Postscripts::new(key, closures_of, self.topology.slot)), ..self }
+    pub fn with_postscripts(self, key: AnnexKey, registry_of: fn(&N) -> &Registry) -> Self {
+        Self { postscripts: Some(Postscripts::new(key, registry_of, self.topology.slot)), ..self }
     }
 
     fn is_switched(&self) -> bool {

@@ -219,7 +219,7 @@ impl Cluster {
                 let (key, has_unsigned_past) = (SigningKey::derive(&[0; 32]), topology.formats.is_old());
                 let signer = Signer { key, has_unsigned_past, compression };
                 let signing = Signing::new(archive, Archive::formats, id, topology, signer)
-                    .with_postscripts(keelhaul_archive::annex_key(&destination), Archive::last_closures);
+                    .with_postscripts(keelhaul_archive::annex_key(&destination), Archive::registry);
                 world.start(id, Leaseholder::archive(signing, id, topology, destination));
             }
             Role::Poster => world.start(id, Poster::new(id, topology, compression)),

@@ -1,11 +1,11 @@
-//! A *postscript* tells the base ledger of closures that no transaction follows, and that no annex may carry for days.
+//! A *postscript* tells the base ledger of closures at once, which no annex may carry there for days.
 //!
 //! A closure is true for ever. So postscripts need no order, and one that is repeated or read again does no harm.
 
 use bytes::Bytes;
 use keelhaul_protocol::recoveries::Closure;
 
-use super::{AnnexKey, Change};
+use super::AnnexKey;
 use crate::Registry;
 
 impl AnnexKey {
@@ -25,17 +25,19 @@ impl AnnexKey {
 }
 
 impl Registry {
-    /// The closures since the last batch, with revocations first. There are none once the next batch has begun.
-    pub fn last_closures(&self) -> Vec<Closure> {
+    /// The revocations since a version of the keys, or all if that is unknown or too long ago.
+    pub fn revocations_since(&self, version: Option<u64>) -> Vec<Closure> {
+        let changes = version.and_then(|it| self.key_changes_since(it)).unwrap_or_else(|| self.keys());
+        changes.into_iter().filter(|(_, grant)| grant.is_none()).map(|(id, _)| Closure::Key(id)).collect()
+    }
+
+    /// The ids that have expired since the last batch. There are none once the next batch has begun.
+    pub fn last_expiries(&self) -> Vec<Closure> {
         if self.position.seq > self.sealed {
             return Vec::new();
         }
-        let keys = self.draft.annex.changes.iter().filter_map(|(_, change)| match *change {
-            Change::Key(id, None) => Some(Closure::Key(id)),
-            _ => None,
-        });
         let ids = self.draft.annex.expired.iter();
-        keys.chain(ids.map(|(broker, times)| Closure::Ids(broker, *times.start(), *times.end()))).collect()
+        ids.map(|(broker, times)| Closure::Ids(broker, *times.start(), *times.end())).collect()
     }
 
     /// Takes a closure in after a recovery, and says whether it is a revocation that was lost.

@@ -204,9 +204,9 @@ impl Archive {
         self.storage.registry.formats()
     }
 
-    /// The revocations and expired ids that no transaction has followed.
-    pub fn last_closures(&self) -> Vec<keelhaul_protocol::recoveries::Closure> {
-        self.storage.registry.last_closures()
+    /// What the log says, as far as this archive has taken it in.
+    pub fn registry(&self) -> &keelhaul_sequencing::Registry {
+        &self.storage.registry
     }
 
     fn on_settlement(&mut self, settlement: SettlementProgress) -> Result<(), Fatal> {

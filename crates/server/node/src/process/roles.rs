@@ -76,7 +76,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let start = move || {
                 let archive = Archive::new(id, &topology, settings, disk, store.clone())?;
                 let signing = Signing::new(archive, Archive::formats, id, &topology, signer)
-                    .with_postscripts(keelhaul_archive::annex_key(&store), Archive::last_closures);
+                    .with_postscripts(keelhaul_archive::annex_key(&store), Archive::registry);
                 Ok(Leaseholder::archive(signing, id, &topology, store))
             };
             process.host(start, no_api)

@@ -417,3 +417,45 @@ fn a_revocation_that_no_transaction_follows_outlives_the_end_of_the_store() -> R
     }
     Ok(())
 }
+
+/// The ledger is healthy, but no batch reaches it in time. Or it is away until the archives have lost their memory.
+#[test]
+fn a_revocation_among_payments_outlives_the_end_of_the_store() -> Result<(), Violation> {
+    for (count, do_archives_restart) in [(0, false), (1, false), (12, false), (12, true)] {
+        let mut run = Run::with_right_clocks()?;
+        let keys = Vec::from_iter((0..count).map(|number| KeyProof::of(&format!("{number}")).key_id()));
+        let set = |key, grant| Call::SetKey { key, grant, author: crate::cluster::venue_key() };
+        for &key in &keys {
+            run.cluster.call_and_wait(set(key, Some(KeyGrant::full(BrokerId(1)))))?;
+        }
+        assert_eq!(run.try_one(run.requests(0..1).remove(0)), Ok(()));
+        run.await_finality()?;
+        run.pass(Duration::from_secs(2))?;
+        let spared = run.objects("");
+        run.nemesis.keep_down(&run.cluster.of(Role::Poster), &mut run.cluster);
+        let ledgers = run.cluster.of(Role::Ledger);
+        ledgers.iter().for_each(|&id| run.cluster.world.set_paused(id, do_archives_restart));
+        for (&key, payment) in keys.iter().zip(run.requests(1..1 + count)) {
+            assert_eq!(run.try_one(Submission { reference: None, ..payment }), Ok(()));
+            run.cluster.call_and_wait(set(key, None))?;
+        }
+        if do_archives_restart {
+            run.pass(Duration::from_secs(2))?;
+            for id in run.cluster.of(Role::Archive) {
+                run.cluster.kill(id);
+                run.cluster.start(id);
+            }
+            ledgers.iter().for_each(|&id| run.cluster.world.set_paused(id, false));
+        }
+        run.pass(Duration::from_secs(10))?;
+        run.strike(Loss::Everything)?;
+        let objects = ["backup", "transactions", "legs", "index"].map(|folder| run.objects(folder)).concat();
+        run.delete(&Vec::from_iter(objects.into_iter().filter(|object| !spared.contains(object))));
+        let loss = run.recover()?.may_have_lost;
+        assert_eq!(loss == keelhaul_protocol::recoveries::Loss::Revocations, count > 0, "of {count} keys");
+        let read = Call::Read { reader: BrokerId::VENUE, read: Read::Keys, min_seq: None };
+        let (_, known) = run.cluster.call_and_wait(read)?.unwrap_found().1.unwrap_keys();
+        assert!(known.iter().all(|(id, grant)| grant.is_none() || !keys.contains(id)), "{known:?}");
+    }
+    Ok(())
+}
