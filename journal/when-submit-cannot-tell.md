@@ -8,7 +8,7 @@ where the venue had forgotten, lost or might not show the earlier file, it answe
 | A finished file grows after its stream or its run is forgotten | A finished run leaves its first line in a Bloom filter. Once anything of that broker's is forgotten, a file that begins so needs a name. |
 | The venue finished it, and the broker sends it grown | The broker is told that a file of the venue's began with this line of its own. |
 | A node of 0.4 is up | It was a warning, and is a refusal. |
-| A stopped file gets another first line and another path | It is compared with 48 of the lines that each unfinished run has applied. If those cannot be read, it needs a name. |
+| A stopped file gets another first line and another path | It is compared with [all the lines](#a-sample-was-not-enough) that each stopped run has applied. If those cannot be read, it needs a name. |
 | A named file from a gap without annexes comes with the other key | If that key's runs are lost, its stream of that name counts as a run, unless it is surely unused. |
 
 Writing the rule down showed two more. A pipe that finished under a name has no digest of its contents, so the same lines in a file were paid again, and a test of ours required that.
@@ -24,7 +24,7 @@ None but the chosen ones was built.
 | | Ask the history about each beginning | It finds a stream by name, and the lengths that say which beginnings to try are what was forgotten. |
 | the venue's file | Tell the broker the lengths of the venue's streams | It shows how large a file of other brokers' lines is. |
 | stopped files | Ask while any run is unfinished | Exact, and ten lines. But a run in progress is unfinished too, so no broker could send two files at once. |
-| | Compare every applied line, as 0.4 did after a gap | Any two large files share some payment, so this is the row above at a higher price. |
+| | Compare every applied line, as 0.4 did after a gap | Any two large files share some payment, so we took this for the row above at a higher price. It is now done for runs that stand still. |
 | | Put a sketch of the file in its record | It would know the lines not yet applied. But it is a new format, makes each run several times as dear on the ledger, and misses 0.4's runs. |
 
 We first had `submit` look the lines up itself. But a key cannot name the other key's stream, so each of the venue's stopped runs held up all of a broker's files. The test of runs through a recovery
@@ -32,12 +32,21 @@ caught that. The gateway now takes the sample, and gives a broker only the diges
 
 The sample has the last applied lines because the likeliest edit of a stopped file is to cut off what its sender believes was paid, and the sender's count is always too low.
 
+## A sample was not enough
+
+We first compared only 48 applied lines, and called the rest impossible. It was not: a stopped file that kept only other lines was paid again, and the table has an exact fix.
+We still do not take that one. 0.4's manual refuses only a file with an unfinished run's path or first transaction, so programs may send different files at once, or after one has stopped.
+
+Instead `submit` reads every applied line of an unfinished run from the log, for as long as its stream stands still. If the file has one of them, and the stream has not moved in 3 s, it asks for a name.
+The price is that reading, and a digest in memory for each line of the file. We have timed neither. A run that is only stalled counts as stopped, so an unrelated file that shares a payment with it needs a name too.
+
+The sample alone still decides for a run that is moving, and for one on a stream that this key cannot name. That is [a bug](../docs/known-issues.md), and no limit.
+
 ## What cannot be done
 
 **A finished file with a line changed or removed.** Take two brokers. Each sends the lines A, B. The first then corrects B, and sends A, C, meaning only C. The second has a standing order A, and sends its next file A, C, meaning both.
 The venue sees the same bytes, paths, keys and times from both. So it can only pay both in full, or ask both. To ask whenever a file shares a line with any finished one needs every line ever sent,
-and is in effect a name for every file, where the interface says that a file is known by its contents. The same holds for a stopped file that keeps only lines which the sample misses:
-those are under a sixteenth of it in any one stretch, as in an unrelated file. A sender who gives names is safe from both.
+and is in effect a name for every file, where the interface says that a file is known by its contents. A sender who gives names is safe.
 
 **What 0.4 did not record.** Its list of runs does not say whether any had to make room. We take that for possible if the list is half full. It can be less only if over 512 unnamed runs of one broker
 were unfinished at once, and then the registry equals one that forgot nothing. And 0.4's own `submit` asks none of these questions.

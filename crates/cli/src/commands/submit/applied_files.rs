@@ -20,7 +20,7 @@ use super::{
 
 /// A run that has just begun elsewhere gets this long to apply a line that can be compared, or to finish.
 const FIRST_LINE_WAIT: Duration = Duration::from_secs(3);
-const POLL_PAUSE: Duration = Duration::from_millis(100);
+pub const POLL_PAUSE: Duration = Duration::from_millis(100);
 
 pub const NEW_NAME: &str =
     "If this is another file, and all its lines are to be applied, give it a new name with --stream";
@@ -82,7 +82,7 @@ pub async fn ensure_unambiguous(
     }
     files.retain(|file| Some(&*file.stream) != abandoned);
     let Some(file) = files.iter().max_by_key(|file| file.count) else {
-        return doubtful_runs::rule_out(run, &doubts, || snapshot.lines(broker));
+        return doubtful_runs::rule_out(client, run, &doubts, || snapshot.lines(broker)).await;
     };
     ensure!(file.broker == run.whose(&file.stream), other_key(file.broker));
     let (count, stream) = (file.count, &file.stream);
