@@ -1,7 +1,10 @@
 # A fork that no roster avoids
 
 **Problem.** [The roster's model](the-roster-in-the-log.md#what-stays) forks when C is excused, A is replaced while it still runs, and B's disk is put back. 0.4 survived that.
-We wanted to close it, or to know that no design can. No design can, so long as the replicas decide among themselves.
+We wanted to close it, or to know that no design can. No design can if A's successor starts on a *copy* of A's disk, so long as the replicas decide among themselves.
+
+**The proof does not cover a successor that starts empty**, though we first wrote as if it did. An empty disk can be told from a restart, so that fork could be closed by letting only an operator admit one (the table's fourth row).
+We keep it by choice, for availability.
 
 ## Terms
 
@@ -11,7 +14,7 @@ The network may drop any message. A copy of a disk, with the node's file and key
 - **Progress.** Once C has been gone for long enough, A or B may stop, for any finite time, and start again on its own disk. If the two then hear each other, they commit new requests with no operator. This is what the roster is for.
 - **Safety.** Whatever is committed comes after all that was acknowledged before it.
 
-**Claim.** A protocol with progress has a run without safety, in which C is gone, A has a second process, and B's disk is put back once.
+**Claim.** A protocol with progress has a run without safety, in which C is gone, A has a second process on a copy of its disk, and B's disk is put back once.
 
 ## Proof
 
@@ -39,7 +42,7 @@ Nothing was assumed of rosters, terms or quorums. 0.4 is safe in run 3 only beca
 | A lease, after which the old A withdraws | The clocks were perfect. In run 2 the same lease runs out, and A must still come back. |
 | A′ waits until the old A must have given up | That only makes t1 later. |
 | A mark of a clean stop, or a count of starts on each disk | *a* and *b* bear whatever the true disks of runs 1 and 2 bear. |
-| Only an operator may admit an empty disk | A′ starts on a copy. It would also stop a venue whose one remaining fault is an emptied disk. |
+| Only an operator may admit an empty disk | A′ starts on a copy. It would close the fork for an empty successor, but stop a venue whose one remaining fault is an emptied disk. |
 | Counting C again sooner | C says nothing in any run. |
 
 ## What it leaves open
