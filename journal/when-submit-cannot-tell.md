@@ -40,6 +40,9 @@ We still do not take that one. 0.4's manual refuses only a file with an unfinish
 Instead `submit` reads every applied line of an unfinished run from the log, for as long as its stream stands still. If the file has one of them, and the stream has not moved in 3 s, it asks for a name.
 The price is that reading, and a digest in memory for each line of the file. We have timed neither. A run that is only stalled counts as stopped, so an unrelated file that shares a payment with it needs a name too.
 
+A test of recovery then refused a new file now and then. The end of the file before it had come after the last seal, and was lost. To call a run finished once all its lines are applied would pay twice,
+as one that is killed with its last requests in flight looks the same. So such an end now goes into [a postscript](a-never-that-lasts.md), with the stream's length. The end of a named run can still be lost, which costs only a name.
+
 The sample alone still decides for a run that is moving, and for one on a stream that this key cannot name. That is [a bug](../docs/known-issues.md), and no limit.
 
 ## What cannot be done

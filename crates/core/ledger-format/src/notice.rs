@@ -40,7 +40,7 @@ pub enum Notice {
         /// See [`PublishedKey::has_unsigned_past`].
         has_unsigned_past: bool,
     },
-    /// Revocations and expired ids that no batch has followed, encrypted as an annex is. Only a recovery needs them.
+    /// Revocations, and other closures that no batch has followed, encrypted as an annex is. Only a recovery needs them.
     Postscript(#[serde(with = "keelhaul_protocol::text::bytes")] Bytes),
 }
 

@@ -13,7 +13,7 @@
 //! | `pace` | decides when that compression yields to other work |
 //! | `schedule` | decides when in a slot to post |
 //! | `composer` | joins those three, and makes the next entry |
-//! | `postscripts` | tells the ledger of revocations, and of expired ids that no batch follows |
+//! | `postscripts` | tells the ledger of revocations, and of other closures that no batch follows |
 //! | `signing`, `poster` | are the two nodes |
 
 mod composer;

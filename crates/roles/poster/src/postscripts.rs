@@ -24,10 +24,10 @@ pub(crate) struct Postscripts<N> {
     /// The revocations that the board has yet to show, the latest last. A start finds them among all the registry's.
     owed_keys: Vec<Closure>,
     posted_keys: BTreeSet<Closure>,
-    posted_ids: BTreeSet<Closure>,
+    posted_others: BTreeSet<Closure>,
     review_at: Time,
-    /// Any broker can have ids closed, so those get only one note a slot.
-    ids_due_at: Time,
+    /// Any broker can have ids closed and finish files, so those get only one note a slot.
+    others_due_at: Time,
     slot: Duration,
     /// The note that waits for the ledger to be free.
     pub next: Option<Request>,
@@ -35,7 +35,7 @@ pub(crate) struct Postscripts<N> {
 
 impl<N> Postscripts<N> {
     pub fn new(key: AnnexKey, registry_of: fn(&N) -> &Registry, slot: Duration) -> Self {
-        let (keys_version, owed_keys, posted_keys, posted_ids, review_at, ids_due_at, next) =
+        let (keys_version, owed_keys, posted_keys, posted_others, review_at, others_due_at, next) =
             Default::default();
         Self {
             key,
@@ -43,9 +43,9 @@ impl<N> Postscripts<N> {
             keys_version,
             owed_keys,
             posted_keys,
-            posted_ids,
+            posted_others,
             review_at,
-            ids_due_at,
+            others_due_at,
             slot,
             next,
         }
@@ -59,10 +59,10 @@ impl<N> Postscripts<N> {
                 if matches!(closure, Closure::Key(_)) {
                     self.posted_keys.insert(closure);
                 } else {
-                    self.posted_ids.insert(closure);
+                    self.posted_others.insert(closure);
                 }
             }
-            (self.next, self.ids_due_at) = (None, now + self.slot);
+            (self.next, self.others_due_at) = (None, now + self.slot);
         }
         self.owed_keys.retain(|key| !self.posted_keys.contains(key));
     }
@@ -75,12 +75,12 @@ impl<N> Postscripts<N> {
         let registry = (self.registry_of)(archive);
         let revoked = registry.revocations_since(self.keys_version.replace(registry.keys_version()));
         self.owed_keys.extend(revoked.into_iter().filter(|key| !self.posted_keys.contains(key)));
-        let (posted, ids): (Vec<_>, Vec<_>) =
-            registry.last_expiries().into_iter().partition(|ids| self.posted_ids.contains(ids));
-        self.posted_ids = BTreeSet::from_iter(posted);
-        let fresh = Vec::from_iter(self.owed_keys.iter().rev().copied().chain(ids).take(CLOSURES_MAX));
+        let (posted, others): (Vec<_>, Vec<_>) =
+            registry.last_closures().into_iter().partition(|it| self.posted_others.contains(it));
+        self.posted_others = BTreeSet::from_iter(posted);
+        let fresh = Vec::from_iter(self.owed_keys.iter().rev().copied().chain(others).take(CLOSURES_MAX));
         let is_due =
-            fresh.first().is_some_and(|first| matches!(first, Closure::Key(_)) || now >= self.ids_due_at);
+            fresh.first().is_some_and(|first| matches!(first, Closure::Key(_)) || now >= self.others_due_at);
         self.next = is_due.then(|| Request::Post { body: note(&self.key, &fresh), stamp: 0 });
     }
 }
@@ -92,7 +92,11 @@ fn note(key: &AnnexKey, closures: &[Closure]) -> bytes::Bytes {
 #[test]
 fn the_longest_postscript_fits_in_a_note() {
     let ids = Closure::Ids(keelhaul_clearing::BrokerId(u16::MAX), u64::MAX, u64::MAX);
-    for closure in [Closure::Key([255; 32]), ids] {
+    for closure in [
+        Closure::Key([255; 32]),
+        ids,
+        Closure::File(keelhaul_clearing::BrokerId(u16::MAX), [255; 16], u64::MAX),
+    ] {
         let body = note(&AnnexKey([1; 32]), &[closure; CLOSURES_MAX]);
         assert!(body.len() <= keelhaul_protocol::ledger::NOTE_BYTES_MAX);
     }

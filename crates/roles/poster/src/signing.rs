@@ -94,7 +94,7 @@ impl<N: Node> Signing<N> {
         }
     }
 
-    /// Has it also post the archive's revocations, and the expired ids that no batch follows.
+    /// Has it also post the archive's revocations, and the other closures that no batch follows.
     #[must_use]
     pub fn with_postscripts(self, key: AnnexKey, registry_of: fn(&N) -> &Registry) -> Self {
         Self { postscripts: Some(Postscripts::new(key, registry_of, self.topology.slot)), ..self }
