@@ -23,7 +23,7 @@ use crate::{
 /// Whose key a connection has shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Owner {
-    /// One that can stop an abuse. It has turns that no broker can take, and is never refused room.
+    /// One that can stop an abuse. It is never refused room.
     Venue,
     /// Any other, by its broker's number.
     Broker(u16),
@@ -49,6 +49,8 @@ pub(crate) struct Record {
     pub turns: Arc<Turns>,
     table: Arc<Connections>,
     owner: OnceLock<(Owner, Arc<Account>)>,
+    /// Says whether the key that gave it priority still holds.
+    priority: Mutex<Option<Box<dyn Fn() -> bool + Send>>>,
     pub last_arrival: Mutex<Instant>,
     /// Whether it waits to be read, or has yet to be looked at.
     pub has_unread: AtomicBool,
@@ -73,6 +75,7 @@ impl Connection {
             turns,
             table,
             owner: OnceLock::new(),
+            priority: None.into(),
             last_arrival: Instant::now().into(),
             has_unread: true.into(),
             request_count: 0.into(),
@@ -91,6 +94,23 @@ impl Connection {
     #[must_use]
     pub fn identify(&self, owner: Owner) -> bool {
         self.owner().is_some() || self.0.table.promote(self, owner, Instant::now())
+    }
+
+    /// Gives one of the venue's its turns and bandwidth until the key that it has just shown no longer holds. That is asked
+    /// before each turn, and from then on it takes turns as a stranger, until this is called again.
+    pub fn give_priority_while(&self, key_holds: impl Fn() -> bool + Send + 'static) {
+        *lock(&self.0.priority) = Some(Box::new(key_holds));
+    }
+
+    fn has_priority(&self) -> bool {
+        let mut priority = lock(&self.0.priority);
+        priority.take_if(|key_holds| !key_holds());
+        priority.is_some()
+    }
+
+    /// Whose turns and bandwidth it takes now.
+    fn payer(&self) -> Option<Owner> {
+        self.owner().filter(|&owner| owner != Owner::Venue || self.has_priority())
     }
 
     /// Since when the bytes that were read last had been seen to wait. A request's deadline counts from there.
@@ -120,7 +140,7 @@ impl Connection {
 
     /// Where it queues, once it has made a request.
     pub(crate) fn place(&self, traffic: Traffic) -> (Class, Flow) {
-        match (self.owner(), traffic) {
+        match (self.payer(), traffic) {
             // Each is a flow of its own, so that a freeze does not wait behind the venue's other calls either.
             (Some(Owner::Venue), Traffic::Calls) => (Class::Venue, Flow::Connection(self.0.number)),
             (owner, _) => (Class::Brokers, Flow::Owner(owner, traffic)),
@@ -128,11 +148,16 @@ impl Connection {
     }
 
     pub(crate) fn pay_for(&self, traffic: Traffic, bytes: usize) -> Throttle {
-        if bytes < BULK_BYTES || (self.owner(), traffic) == (Some(Owner::Venue), Traffic::Calls) {
+        if bytes < BULK_BYTES {
             return Throttle::default();
         }
+        let account = match (self.payer(), traffic) {
+            (Some(Owner::Venue), Traffic::Calls) => return Throttle::default(),
+            (Some(_), _) => self.account(),
+            (None, _) => &self.0.table.anonymous,
+        };
         Throttle::pay(
-            &mut lock(&self.account().buckets[traffic as usize]),
+            &mut lock(&account.buckets[traffic as usize]),
             bytes,
             &self.0.table.empty_buckets,
         )

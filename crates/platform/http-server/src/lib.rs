@@ -10,6 +10,7 @@
 //! A page that needs no key must cost little however often it is asked for. [`Coalesced`] makes it so.
 
 mod account;
+mod backlog;
 mod coalesced;
 mod connection;
 mod connections;

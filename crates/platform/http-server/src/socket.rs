@@ -4,7 +4,7 @@
 
 use std::{
     io,
-    mem::{replace, take},
+    mem::replace,
     pin::Pin,
     sync::{
         Arc, Mutex,
@@ -15,6 +15,7 @@ use std::{
 };
 
 use futures_util::FutureExt;
+use rustix::io::ioctl_fionread;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, Interest, ReadBuf},
     net::tcp::OwnedReadHalf,
@@ -23,6 +24,7 @@ use tokio::{
 use crate::{
     Connection, Traffic,
     account::Throttle,
+    backlog::Backlog,
     lock,
     turns::{Class, Flow, Waiter},
 };
@@ -96,8 +98,7 @@ pub(crate) struct GatedReader {
     gate: Arc<Gate>,
     gate_waker: Waker,
     throttle: Throttle,
-    /// Whether the last read may have left something in the socket.
-    was_full: bool,
+    backlog: Backlog,
 }
 
 impl GatedReader {
@@ -111,7 +112,7 @@ impl GatedReader {
             may_be_late: false,
         };
         let gate = Arc::new(Gate { connection, is_open: false.into(), next: next.into() });
-        Self { socket, gate_waker: gate.clone().into(), gate, throttle: Throttle::default(), was_full: false }
+        Self { socket, gate_waker: gate.clone().into(), gate, throttle: Throttle::default(), backlog: Backlog::default() }
     }
 
     /// Waits for something to read and a turn to read it in. Says how much may be read, and since when it has waited.
@@ -154,17 +155,18 @@ impl AsyncRead for GatedReader {
             return Poll::Pending;
         }
         ready!(this.throttle.poll(context));
-        let ((allowed, arrived_at), before) = (ready!(this.poll_turn())?, buffer.filled().len());
-        let (wanted, was_full) = (allowed.min(buffer.remaining()), take(&mut this.was_full));
+        let ((allowed, asked_at), before) = (ready!(this.poll_turn())?, buffer.filled().len());
+        let (arrived_at, as_old) = this.backlog.oldest().unwrap_or((asked_at, usize::MAX));
+        let wanted = allowed.min(buffer.remaining()).min(as_old);
         let mut socket = (&mut this.socket).take(wanted as u64);
         ready!(Pin::new(&mut socket).poll_read(&mut Context::from_waker(&this.gate_waker), buffer))?;
         let bytes = buffer.filled().len() - before;
         lock(&this.gate.next).bytes = (2 * bytes).clamp(READ_BYTES_MIN, READ_BYTES_MAX);
-        (this.throttle, this.was_full) = (connection.pay_for(Traffic::Calls, bytes), bytes == wanted);
-        // HTTP/1.1 leaves pipelined calls in the socket while it serves one, and they are as old as that.
-        if !was_full || connection.0.is_multiplexed.load(Relaxed) {
-            *lock(&connection.0.last_arrival) = arrived_at;
-        }
+        this.throttle = connection.pay_for(Traffic::Calls, bytes);
+        let may_be_pipelined = bytes == wanted && !connection.0.is_multiplexed.load(Relaxed);
+        let unread = if may_be_pipelined { ioctl_fionread(this.socket.as_ref()).unwrap_or(0) } else { 0 };
+        this.backlog.note_read(bytes, unread as usize, asked_at);
+        *lock(&connection.0.last_arrival) = arrived_at;
         connection.note_received(bytes);
         Poll::Ready(Ok(()))
     }

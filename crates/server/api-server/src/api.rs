@@ -142,6 +142,10 @@ impl Api {
                 Code::Overloaded.because("this gateway has no room for another connection of this broker's")
             );
         }
+        if owner == Owner::Venue {
+            let service = self.service.clone();
+            connection.give_priority_while(move || service.authenticate(&key).is_ok());
+        }
         deadline.ensure_time()?;
         let quota = self.service.quota_of_key(grant);
         let (service, connection, memory) = (

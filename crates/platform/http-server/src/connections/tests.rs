@@ -1,4 +1,12 @@
+use futures_util::FutureExt;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    task::unconstrained,
+};
+
 use super::*;
+use crate::{Traffic, socket::GatedReader};
 
 struct Port {
     table: Arc<Connections>,
@@ -125,6 +133,35 @@ fn a_pool_that_grows_past_the_budget_loses_only_what_has_fallen_idle() {
     let new: Vec<_> = (0..30).map(|_| port.connect_busy(1)).collect();
     assert!(busy.iter().chain(&new[..10]).all(is_kept));
     assert!(idle.iter().all(Connection::is_closed) && !new.iter().any(Connection::is_closed));
+}
+
+#[tokio::test]
+async fn a_connection_that_waits_to_be_read_is_not_idle() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    for is_waiting in [true, false] {
+        let (mut port, mut sockets) = (Port::new(), Vec::new());
+        let pool: Vec<_> = (0..18).map(|_| port.connect(1, Some(1))).collect();
+        for connection in &pool {
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (reader, writer) = listener.accept().await.unwrap().0.into_split();
+            let mut reader = GatedReader::new(reader, connection.clone(), false);
+            client.write_all(b"ab").await.unwrap();
+            reader.read_u8().await.unwrap();
+            connection.0.request_count.store(1, Relaxed);
+            if is_waiting {
+                // This spends the lap, and nothing here begins another.
+                connection.take_turn(Traffic::Calls, Duration::from_secs(1)).await;
+            }
+            assert_eq!(unconstrained(reader.read_u8()).now_or_never().is_none(), is_waiting);
+            sockets.push((client, reader, writer));
+        }
+        port.now = Instant::now();
+        for _ in 0..3 {
+            port.now += LEAVING_TIME;
+            (0..30).for_each(|_| drop(port.connect_busy(1)));
+        }
+        assert!(pool.iter().all(if is_waiting { is_kept } else { Connection::is_closed }), "{is_waiting}");
+    }
 }
 
 /// A pool also holds connections that it has opened for calls which then found others, and which so have shown no key.

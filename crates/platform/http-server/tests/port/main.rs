@@ -1,6 +1,8 @@
 //! A real port on loopback, as its clients see it.
 
+mod closing;
 mod crowds;
+mod pipelining;
 mod rig;
 mod turns;
 mod unread_answers;

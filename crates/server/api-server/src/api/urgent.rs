@@ -270,3 +270,56 @@ async fn a_read_only_key_of_the_venues_has_only_a_few_listings_of_the_keys_under
         _ = socket.read_u8() => panic!("the key that can revoke it was refused too"),
     }
 }
+
+/// The thief has a broker's key too, so that the order in which its calls are read shows at the gateway.
+#[tokio::test]
+async fn a_freeze_does_not_wait_behind_the_connections_of_a_revoked_key_of_the_venues() {
+    const FLOOD: usize = 300;
+    let (stall, stalls) = oneshot::channel::<std::sync::mpsc::Receiver<()>>();
+    let (stalled, has_stalled) = oneshot::channel();
+    let resident = async move {
+        let resumed = stalls.await.unwrap();
+        stalled.send(()).unwrap();
+        _ = resumed.recv();
+    };
+    let mut rig = Rig::start(&[KEYS, &[("stolen", BrokerId::VENUE)]].concat(), resident.boxed());
+    let send = async |socket: &mut TcpStream, key: &str| {
+        let body = match key {
+            "broker" => r#"{"txs":[{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}]}"#,
+            _ => r#"{"txs":[{"op":"set_frozen","account":1,"frozen":true}]}"#,
+        };
+        let head = format!("authorization: Bearer {key}\r\ncontent-length: {}", body.len());
+        let call = format!("POST /v1/transactions HTTP/1.1\r\n{head}\r\n\r\n{body}");
+        socket.write_all(call.as_bytes()).await.unwrap();
+    };
+    let answer = async |socket: &mut TcpStream| {
+        let mut answer = Vec::new();
+        while !answer.ends_with(b"}}") {
+            assert!(socket.read_buf(&mut answer).await.unwrap() > 0, "the connection was closed");
+        }
+        String::from_utf8(answer).unwrap()
+    };
+    let mut pool = Vec::new();
+    for key in std::iter::repeat_n("stolen", FLOOD).chain(["venue"]) {
+        let mut socket = TcpStream::connect(rig.address).await.unwrap();
+        send(&mut socket, key).await;
+        rig.calls.recv().await.unwrap().ticket.answer(Err(Code::Halted.because("the test says so")));
+        answer(&mut socket).await;
+        pool.push(socket);
+    }
+    let kept = KEYS.iter().map(|&(key, broker)| (KeyProof::of(key).key_id(), KeyGrant::full(broker)));
+    rig.keyring.send_replace(Some(Arc::new(kept.collect())));
+
+    let (resume, resumed) = std::sync::mpsc::channel();
+    stall.send(resumed).unwrap();
+    has_stalled.await.unwrap();
+    for (place, socket) in pool.iter_mut().enumerate() {
+        send(socket, if place < FLOOD { "broker" } else { "venue" }).await;
+    }
+    drop(resume);
+    for place in 0..=FLOOD {
+        rig.calls.recv().await.unwrap().ticket.answer(Err(Code::Halted.because(format!("#{place}#"))));
+    }
+    let place: usize = answer(&mut pool[FLOOD]).await.split('#').nth(1).unwrap().parse().unwrap();
+    assert!(place < 120, "{place} calls were taken before the freeze");
+}
