@@ -156,11 +156,7 @@ impl Connection {
             (Some(_), _) => self.account(),
             (None, _) => &self.0.table.anonymous,
         };
-        Throttle::pay(
-            &mut lock(&account.buckets[traffic as usize]),
-            bytes,
-            &self.0.table.empty_buckets,
-        )
+        Throttle::pay(&mut lock(&account.buckets[traffic as usize]), bytes, &self.0.table.empty_buckets)
     }
 
     pub(crate) fn owner(&self) -> Option<Owner> {

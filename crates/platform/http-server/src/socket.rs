@@ -112,7 +112,13 @@ impl GatedReader {
             may_be_late: false,
         };
         let gate = Arc::new(Gate { connection, is_open: false.into(), next: next.into() });
-        Self { socket, gate_waker: gate.clone().into(), gate, throttle: Throttle::default(), backlog: Backlog::default() }
+        Self {
+            socket,
+            gate_waker: gate.clone().into(),
+            gate,
+            throttle: Throttle::default(),
+            backlog: Backlog::default(),
+        }
     }
 
     /// Waits for something to read and a turn to read it in. Says how much may be read, and since when it has waited.

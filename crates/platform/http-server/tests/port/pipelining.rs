@@ -29,7 +29,10 @@ async fn a_call_in_a_pipeline_that_never_empties_is_not_timed_from_before_it_was
     for number in 0..4 * DEPTH {
         let (arrived_at, release) = calls.recv().await.unwrap();
         // The turn in which it was first seen may have been asked for as the call before it was sent.
-        assert!(arrived_at >= sent_at[number.saturating_sub(2)], "call {number} is taken for older than it is");
+        assert!(
+            arrived_at >= sent_at[number.saturating_sub(2)],
+            "call {number} is taken for older than it is"
+        );
         sent_at.push(Instant::now());
         socket.write_all(call.as_bytes()).await.unwrap();
         drop(release);

@@ -7,7 +7,8 @@ use std::{
 
 use futures_util::stream;
 use keelhaul_api_types::{
-    Submission, Submissions, SubmitRequest, Transaction, Transfer, keelhaul_client::KeelhaulClient, transaction::Operation,
+    Submission, Submissions, SubmitRequest, Transaction, Transfer, keelhaul_client::KeelhaulClient,
+    transaction::Operation,
 };
 
 use super::{rig::*, *};
