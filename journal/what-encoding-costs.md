@@ -23,7 +23,7 @@ The resolver also decodes a job's transactions into one list, where it had one f
 | resolvers | 3.83, 3.69, 3.46 | 3.72, 3.71, 3.45 |
 | all nodes | 25.5, 24.4, 24.6 | 25.0, 25.1, 24.5 |
 
-We had read the allocator's share of the profile as its work. More likely it is the first touch of cold memory, which a slab pays too, and a slab's count of references is atomic.
+We had read the allocator's share of the profile as its work. More likely it is the first touch of cold memory, which a slab pays too, and a slab's count of references is atomic. The slab also could not read JSON, so it [was removed](../experiments/shared-slabs/slabs.patch).
 
 The archives take 15 of those 25 µs, and their own threads under 2. The rest is background work: each compresses every body and makes every checkpoint, and one makes the tables. That is where to look next.
 

@@ -1,12 +1,9 @@
 //! Lists kept in their canonical encoding, so that nodes pass them on without decoding.
 
-use std::{cell::RefCell, marker::PhantomData};
+use std::marker::PhantomData;
 
-use bytes::{Buf, Bytes, BytesMut};
-use serde::{
-    Deserialize, Deserializer, Serialize,
-    de::{self, DeserializeOwned},
-};
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smart_default::SmartDefault;
 
 use crate::{Outcome, Write};
@@ -17,47 +14,13 @@ const SHORT_VARINT_END: u64 = 1 << 56;
 /// A buffer that one huge list made larger than this is cut down again.
 const KEPT_BYTES_MAX: usize = 1 << 20;
 
-/// Lists of up to so many bytes share a *slab*, which is freed with the last of them.
-const SHARED_BYTES_MAX: usize = 256;
-const SLAB_BYTES: usize = 4 << 10;
-
 /// Items in postcard, back to back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, SmartDefault)]
 #[serde(bound = "")]
 pub struct Packed<T> {
     count: u32,
-    #[serde(deserialize_with = "deserialize_shared")]
     bytes: Bytes,
     item: PhantomData<fn() -> T>,
-}
-
-/// A bundle has thousands of lists of one transaction, and an allocation for each would cost more than decoding it.
-fn deserialize_shared<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
-    struct Visitor;
-    thread_local!(static SLAB: RefCell<BytesMut> = RefCell::default());
-
-    impl de::Visitor<'_> for Visitor {
-        type Value = Bytes;
-
-        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-            formatter.write_str("bytes")
-        }
-
-        fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Bytes, E> {
-            if !(1..=SHARED_BYTES_MAX).contains(&bytes.len()) {
-                return Ok(Bytes::copy_from_slice(bytes));
-            }
-            SLAB.with_borrow_mut(|slab| {
-                if slab.capacity() < bytes.len() {
-                    *slab = BytesMut::with_capacity(SLAB_BYTES);
-                }
-                slab.extend_from_slice(bytes);
-                Ok(slab.split().freeze())
-            })
-        }
-    }
-
-    from.deserialize_byte_buf(Visitor)
 }
 
 impl<T> Packed<T> {
