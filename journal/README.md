@@ -19,27 +19,49 @@ If you read only a few, read these, in this order:
 
 **The decisions of version 0.5**
 
+- [A fork that no roster avoids](a-fork-that-no-roster-avoids.md)
+- [A layout for any ids](a-layout-for-any-ids.md)
+- [A "never" must outlive a disaster](a-never-that-lasts.md)
 - [A refusal is not damage](a-refusal-is-not-damage.md)
+- [A root costs what changed](a-root-costs-what-changed.md)
 - [A recovery keeps a true prefix](a-true-prefix.md)
+- [A failed transaction was shown to the broker of an account that was opened later](accounts-opened-later.md)
 - [Asking for a file's name](asking-for-a-files-name.md)
 - [A batch ends before each `set_date`](batches-end-at-dates.md)
+- [Cheaper calls, with the same costs](cheaper-calls.md)
 - [An event remembers paid ranges, not paid holders](entitlements.md)
+- [Following a shard in slices](following-a-shard-in-slices.md)
+- [Hashing in lanes](hashing-in-lanes.md)
+- [The history of a large book](history-of-a-large-book.md)
+- [Images and layers](images-and-layers.md)
 - [The independent check of version 0.4](independent-check-of-0.4.md)
 - [The independent check of 0.5's recovery](independent-check-of-0.5.md)
 - [One kind of keyed row, hashed beside the catalog](keyed-rows.md)
 - [Keys that end with a recovery](keys-that-end-with-a-recovery.md)
 - [Four things that level 2 broke outside `clearing`](level-2-in-the-cluster.md)
+- [One order at the door](one-order-at-the-door.md)
 - [One successor](one-successor.md)
 - [One switch for all new formats](one-switch-for-formats.md)
+- [Readers pin checkpoints](readers-pin-checkpoints.md)
+- [Reads in slices](reads-in-slices.md)
+- [Sending only the keys that changed](sending-only-the-changed-keys.md)
 - [Showing a broker part of an entry](showing-part-of-an-entry.md)
 - [Signing whole entries](signing-whole-entries.md)
+- [Sixty million ids](sixty-million-ids.md)
 - [The annex: a recovery that does not guess](the-annex.md)
 - [A workload shaped like a country's register](the-national-workload.md)
+- [The resolver's thread on a real book](the-resolvers-thread-on-a-real-book.md)
 - [The roster in the log](the-roster-in-the-log.md)
 - [Telling a stop from a jump by the store's clock](the-stores-clock.md)
+- [Thousands of rules, and an executor's cores](thousands-of-rules.md)
 - [Timeouts that follow distance](timeouts-that-follow-distance.md)
+- [Turns at being read](turns-at-being-read.md)
 - [What 0.4 does on a real book](what-0.4-does-on-a-real-book.md)
+- [What encoding costs](what-encoding-costs.md)
+- [A recovery claims only what its sources prove](what-only-the-operator-knows.md)
 - [What the console does not know](what-the-console-does-not-know.md)
+- [What the new port missed](what-the-new-port-missed.md)
+- [When `submit` cannot tell](when-submit-cannot-tell.md)
 
 **Executing transactions**
 

@@ -92,8 +92,8 @@ def must_take_nothing(venue, brokers, why):
     require(any(venue.health(name)[0] != 200 for name in venue.named("gateway")), f"healthy though {why}")
 
 
-def rehearse(venue, folder=None):
-    done = venue.run("recover", "--dir", folder or venue.dir, "--json")
+def rehearse(venue, folder=None, flags=()):
+    done = venue.run("recover", "--dir", folder or venue.dir, "--json", *flags)
     report = json.loads(done.stdout or "{}")
     require(done.returncode == 0, f"the venue cannot be recovered: {report.get('refusal')} {done.stderr}")
     require(int(report["certain_through"]) <= int(report["kept_through"]), f"more is certain than kept: {report}")

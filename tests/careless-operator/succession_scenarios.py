@@ -98,7 +98,8 @@ def leave_one_log_that_lags(venue, brokers):
 
 
 def must_own_up_to_a_loss(venue, brokers):
-    report, acknowledged = rehearse(venue), brokers.highest()
+    """Even if the operator wrongly vouches for the folders."""
+    report, acknowledged = rehearse(venue, flags=("--folders", "current")), brokers.highest()
     require(int(report["kept_through"]) < acknowledged, "nothing was lost, so this shows nothing")
     is_honest = report["may_have_lost"] != "nothing" and not report["is_end_known"]
     require(is_honest, f"recover keeps {report['kept_through']} of {acknowledged}, and says that nothing is lost")
