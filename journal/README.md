@@ -21,6 +21,7 @@ If you read only a few, read these, in this order:
 
 - [A fork that no roster avoids](a-fork-that-no-roster-avoids.md)
 - [A layout for any ids](a-layout-for-any-ids.md)
+- [When the benchmark measured itself, or its neighbours](a-load-that-measured-itself.md)
 - [A "never" must outlive a disaster](a-never-that-lasts.md)
 - [A refusal is not damage](a-refusal-is-not-damage.md)
 - [A root costs what changed](a-root-costs-what-changed.md)
