@@ -54,14 +54,19 @@ fn the_vectors_of_level_2_are_refused_until_it_is_activated_and_then_settle_and_
         fs::write(dir.path().join(name), text).unwrap();
     }
     let cluster = start(&dir, options());
+    let mut name = "";
     for (words, place) in
         [("submit early.jsonl --cluster cluster.json", "1 to 1"), ("replay early.jsonl", "line 1")]
     {
         let message = failure(Command::new(PROGRAM).args(words.split(' ')).current_dir(&dir));
         assert!(message.contains("`keelhaul activate 2`") && message.contains(place), "{message}");
+        // A second copy that is unanswered could land after the activation, so `submit` then asks for the next file's name.
+        if message.contains("outcome_unknown") {
+            name = " --stream rest";
+        }
     }
     keelhaul(&dir, "activate 2 --cluster cluster.json");
-    keelhaul(&dir, "submit rest.jsonl --cluster cluster.json");
+    keelhaul(&dir, &format!("submit rest.jsonl --cluster cluster.json{name}"));
     assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
     for what in EXPORTS {
         assert!(
