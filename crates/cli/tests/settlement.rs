@@ -121,8 +121,14 @@ impl Venue {
     /// Appends with the venue's token, and waits until the entry is final.
     fn append(&mut self, child_of: impl FnOnce(EntryRef) -> Append) {
         let tip = self.ledger.head().unwrap().tip();
-        let reply = self.ledger.ask(Request::Append(child_of(tip))).unwrap().reply;
-        assert!(matches!(reply, Reply::Accepted(_)), "{reply:?}");
+        let append = child_of(tip);
+        // The client repeats a call whose answer is lost, and a repeat is stale. So the chain says whether it was taken.
+        let reply = self.ledger.ask(Request::Append(append.clone())).unwrap().reply;
+        let page = Request::Entries { from: append.height, limit: 1, pending: true };
+        let found = self.ledger.ask(page).unwrap().reply;
+        let is_taken =
+            matches!(&found, Reply::Entries(it) if it.iter().any(|it| it.payload == append.payload));
+        assert!(is_taken, "{reply:?}, and in its place is {found:?}");
         until("the entry is final", || self.ledger.head().unwrap().finalized.height > tip.height);
     }
 
