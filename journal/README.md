@@ -58,6 +58,7 @@ If you read only a few, read these, in this order:
 - [Timeouts that follow distance](timeouts-that-follow-distance.md)
 - [Turns at being read](turns-at-being-read.md)
 - [What 0.4 does on a real book](what-0.4-does-on-a-real-book.md)
+- [Measuring 0.5 as a whole](measuring-0.5.md)
 - [What encoding costs](what-encoding-costs.md)
 - [A recovery claims only what its sources prove](what-only-the-operator-knows.md)
 - [What the console does not know](what-the-console-does-not-know.md)

@@ -70,7 +70,7 @@ From the failing seed's trace we had taken A for the whole cause. All of this is
 ## What the default costs
 
 We offered `market` at 80,000 a second for 24 s to 0.4 (`48b8ed49`) and to 0.5 (`d633df9b`), with the check off and on. They took turns in three rounds, each with a new seed and another order.
-Each had `up`'s four executors, on one machine of 32 cores. [The commands](../docs/performance.md#version-05-on-one-machine) and [the raw lines](../benchmarks/results/release-0.5/market.txt) are kept.
+Each had `up`'s four executors, on one machine of 32 cores. [The raw lines](../benchmarks/results/release-0.5/market.txt) of `benchmarks/in-turn.py` are kept.
 Nothing was refused or unknown. Once for each column, the log's results and the root were checked against serial execution, and agreed. The host was busiest in the second round.
 
 | | 0.4 | 0.5, check off | 0.5, check on |
