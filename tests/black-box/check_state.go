@@ -30,6 +30,11 @@ func (c *checker) stops(tabs []*tab) map[uint64][]stop {
 			at(q.Seq, func(b *books, state *model.State) { b.compareQuery(q, state) })
 		}
 	}
+	for i := range c.Parts {
+		if part := &c.Parts[i]; part.Code == "ok" {
+			at(part.Seq, func(b *books, state *model.State) { b.comparePart(part, state) })
+		}
+	}
 	for i := range c.Looks {
 		if look := &c.Looks[i]; look.Code == "ok" {
 			at(look.Seq, func(b *books, state *model.State) { b.compareLook(look, state) })

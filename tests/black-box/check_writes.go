@@ -138,7 +138,7 @@ func (c *checker) checkOrder() {
 // Any request may get these, with these HTTP statuses.
 var passingTroubles = map[string]int{"overloaded": 429, "settlement_backlog": 429, "storage_full": 507, "unavailable": 503, "outcome_unknown": 504, notConnected: 0, noAnswer: 0}
 
-var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "unauthenticated": 401, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409, "already_applied": 409}
+var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "unauthenticated": 401, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409, "already_applied": 409, "id_conflict": 409}
 
 // resultsKept is how long a repeat is promised its results.
 const resultsKept = 10 * time.Minute
@@ -234,6 +234,9 @@ func (c *checker) checkAnswers() {
 	for _, lookup := range c.Lookups {
 		c.counts["lookup: "+lookup.Code]++
 		c.checkAnswer("a lookup by reference", &lookup.Call, "ok")
+	}
+	for _, part := range c.Parts {
+		c.checkAnswer("a page of an account", &part.Call, "ok")
 	}
 	for _, look := range c.Looks {
 		c.checkAnswer("a record", &look.Call, "ok")

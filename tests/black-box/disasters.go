@@ -55,6 +55,41 @@ func disasters() (bool, error) {
 	})
 }
 
+// statedFolders tells `recover` the truth about the sequencers' folders, as docs/operators/old-copies.md asks.
+func statedFolders() (bool, error) {
+	o, err := newOperator(firstMachines, func(*process) {})
+	if err != nil {
+		return false, err
+	}
+	for _, age := range []string{"current", "old"} {
+		var struck time.Duration
+		o.load(*rate, func() {
+			o.awaitHealth()
+			o.expectService("recovery: the venue serves and settles", "before the folders are "+age)
+			if age == "current" {
+				struck = o.strike("lost-every-archive", o.role("archive"))
+			} else {
+				struck = o.restoreCopy()
+			}
+			o.abandoned.Store(true)
+		})
+		o.finishFeeds(0)
+		if err := o.recover(struck, false, "--folders", age); err != nil {
+			return false, err
+		}
+	}
+	return o.underLoad(func() { o.expectService("recovery: the venue serves and settles", "afterwards") })
+}
+
+func (o *operator) expectNothingLost(kept uint64) {
+	const claim = "recovery: with current folders nothing is lost, and the keys stay"
+	o.observe(claim, kept >= o.acknowledged.Load(), "%d of %d", kept, o.acknowledged.Load())
+	for broker := range o.Keys {
+		call := o.ask(o.anyGateway(), broker, "/v1/status", nil, nil)
+		o.observe(claim, call.Code == "ok", "broker %d %s", broker, call.describe())
+	}
+}
+
 // takeStoreAway puts a plain file in the place of the store's folder, in one step, so that nobody can make a new folder there.
 func (o *operator) takeStoreAway() {
 	const claim, absence = "store: while it is away trading goes on, and it catches up afterwards", 8 * time.Second
@@ -130,7 +165,7 @@ func (o *operator) restoreCopy() time.Duration {
 }
 
 // recover goes by the row "recover from a disaster". It may first start the command and kill it, at ever later moments.
-func (o *operator) recover(struck time.Duration, interrupted bool) error {
+func (o *operator) recover(struck time.Duration, interrupted bool, flags ...string) error {
 	office := filepath.Join(*folder, "venue")
 	at := func(p *process) string { return filepath.Join(office, "data", p.Name) }
 	must(os.MkdirAll(filepath.Join(office, "data"), 0o700))
@@ -149,7 +184,7 @@ func (o *operator) recover(struck time.Duration, interrupted bool) error {
 		}
 		o.note("recover-interrupted", o.now(), nil)
 	}
-	output, err := exec.Command(*program, "recover", "--confirm", "--dir", office).CombinedOutput()
+	output, err := exec.Command(*program, append([]string{"recover", "--confirm", "--dir", office}, flags...)...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("recover: %s", output)
 	}
@@ -175,7 +210,11 @@ func (o *operator) recover(struck time.Duration, interrupted bool) error {
 	}
 	said := strings.Contains(strings.ReplaceAll(string(output), ",", ""), fmt.Sprint(answer.Seq))
 	o.observe("recovery: it reports the last transaction that it kept", said, "%d: %s", answer.Seq, output)
-	o.renewKeys(answer.Seq)
+	if slices.Contains(flags, "current") {
+		o.expectNothingLost(answer.Seq)
+	} else {
+		o.renewKeys(answer.Seq)
+	}
 	for gateway := range o.Gateways {
 		o.noteAbsence(gateway, Span{struck, o.now()})
 	}

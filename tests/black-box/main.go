@@ -16,7 +16,7 @@ import (
 
 const usage = `usage: independent-check local --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check remote --cluster FILE --seconds S --quiet S [--keelhaul PROGRAM]
-       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters|surges|bucket|archives|halt|catchup|stranded|overload|thefts|sessions|markers --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
+       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters|folders|surges|bucket|archives|halt|catchup|stranded|overload|thefts|sessions|markers --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
        independent-check surface|limits|false-root --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check recheck --record FILE
        independent-check tamper --record FILE
@@ -34,6 +34,7 @@ var (
 	drain      = flag.Bool("drain", false, "remote: wait until every body is final, and not only every header")
 	pruning    = flag.Bool("pruning", false, "the archives are set to keep little, so old results may be gone, and the log is exported")
 	clients    = flag.Bool("clients", false, "half of the requests go by gRPC, and the Python client and the commands join in")
+	batches    = flag.Bool("batches", false, "more brokers send many requests in each call, also through the Python client, and accounts are read in pages")
 	surges     = flag.Bool("surges", false, "surges of cheap transactions come every 8 s, and a request in doubt is often sent again in pieces")
 	bucket     = flag.String("bucket", "", "serve the folder of --store as the S3 bucket `venue`, at this HOST:PORT")
 	follow     = flag.Bool("follow", false, "an audit follows the ledger throughout")
@@ -47,7 +48,7 @@ var (
 
 func main() {
 	modes := map[string]func() (bool, error){"local": local, "remote": remote, "recheck": recheck, "surface": surface, "limits": limits, "false-root": falseRoot,
-		"operations": operations, "endurance": endurance, "cuts": cuts, "sites": sites, "impatient": impatient, "upgrade": upgrade, "disasters": disasters,
+		"operations": operations, "endurance": endurance, "cuts": cuts, "sites": sites, "impatient": impatient, "upgrade": upgrade, "disasters": disasters, "folders": statedFolders,
 		"archives": archives, "halt": haltAmidRotation, "surges": surging, "bucket": failingBucket, "catchup": catchingUp,
 		"stranded": strandedReads, "overload": overloadOfPlainCalls, "thefts": thefts, "sessions": pausedSessions, "markers": folderMarkers,
 		"tamper": func() (bool, error) { return tamper(*recordPath), nil }}

@@ -262,6 +262,7 @@ type Record struct {
 	Pieces      map[int][]int // the chunks that have taken the place of each one that was split
 	Attempts    []Attempt
 	Queries     []Query
+	Parts       []Part
 	Looks       []Look
 	Pages       []Page
 	Positions   []Position

@@ -54,6 +54,9 @@ func (r *run) load(rate float64, meanwhile func()) {
 	r.say("LOAD BEGINS at Unix time %d", time.Now().Unix())
 	r.startWriters(&calls, rate)
 	r.startReaders(&calls)
+	if *batches {
+		r.startBatches(&calls)
+	}
 	if *clients {
 		r.startLibraries(&calls)
 	}
