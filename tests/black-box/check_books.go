@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sort"
 	"sync/atomic"
 	"time"
@@ -178,7 +179,7 @@ func (b *books) showToViews(s step, entry *Entry) {
 			return true
 		}
 		shown, due := len(v.rest) > 0 && uint64(v.rest[0].Seq) == s.seq, public || audience>>v.broker&1 == 1
-		if shown != due && (due || !b.Upgraded || audience&maybeAnyone == 0) {
+		if shown != due && (due || !b.mayReachLaterBrokers(s, entry)) {
 			b.hold(v.claim, false, "%d to broker %d: shown is %t %s", s.seq, v.broker, shown, v.source)
 			return true
 		}
@@ -233,10 +234,28 @@ func excerpt(entry Entry, s step, broker uint32, day string) *Entry {
 	return &entry
 }
 
+// mayReachLaterBrokers is the exception of docs/brokers/what-you-see.md: before the switch, a failed transaction of the venue's
+// is shown to whoever gets one of its accounts later, and so its part of a group or range depends on when it asks.
+func (b *books) mayReachLaterBrokers(s step, entry *Entry) bool {
+	return b.Upgraded && s.state.Level() == 1 && s.tx.By == 0 && entry.Status.String() != "ok" && audienceOf(s.tx, s.state)&maybeAnyone != 0
+}
+
+// mayBeShownWhole says whether a gateway of 0.4 ran after an entry was sequenced. That shows all of another's group or range.
+func (b *books) mayBeShownWhole(entry *Entry) bool {
+	return b.Upgraded && slices.ContainsFunc(b.Faults, func(f Fault) bool {
+		return f.Kind == "upgraded-in-turn" && strings.HasPrefix(f.Nodes[0], "gateway") && entry.Time <= b.Began.Add(f.End).UnixMilli()
+	})
+}
+
 func (b *books) compareSighting(v *view, s step, entry *Entry) {
 	seen, due := v.rest[0], entry.sighting()
 	if v.broker != 0 && v.broker != s.tx.By {
-		due = excerpt(*entry, s, v.broker, b.dayText).sighting()
+		if seen.Common != due.Common || !b.mayBeShownWhole(entry) {
+			due = excerpt(*entry, s, v.broker, b.dayText).sighting()
+		}
+		if b.mayReachLaterBrokers(s, entry) && (s.tx.Op == "atomic" || s.tx.Count > 0) {
+			due.Common = seen.Common
+		}
 		due.Legs = 0
 		for _, leg := range s.state.Legs() {
 			if touched(leg, s.state)>>v.broker&1 == 1 {

@@ -102,17 +102,18 @@ func payOn(connection net.Conn, key string) error {
 	return err
 }
 
+// connectionCount needs nodes that may open 20,000 files, as `run` arranges.
 func (r *run) connectionCount() {
-	const claim = "a gateway closes no connection while it has room, and keeps no more than 12,288 of strangers or 9,216 of brokers"
-	const payer = 1
+	const claim = "a gateway closes no connection while it has room, and keeps 4,096 of its 20,000 files for its own work"
+	const payer, room = 1, 20000 - 4096
 	for _, trial := range []struct {
 		key                 string
 		count, fewest, most int
 	}{
 		{"", 5000, 0, 0},
-		{r.Keys[80], 5000, 0, 0},
-		{"", 12288 + 200, 200, 12288 + 200 - 4096},
-		{r.Keys[80], 9216 + 200, 200 + payer, 9216 + 200 + payer - 4096},
+		{r.Keys[80], 15000 - 100, 0, 0},
+		{"", room + 200, 200, room + 200 - 4096},
+		{r.Keys[80], room + 200, 200 + payer, room + 200 + payer - 4096},
 	} {
 		r.client.CloseIdleConnections()
 		closed := r.crowd(claim, trial.count, trial.key)

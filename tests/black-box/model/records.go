@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// Level is the feature level in force.
+func (s *State) Level() uint32 { return s.level }
+
 // DescribeAccount gives an open account's broker, class, freeze, balances and authorities.
 func (s *State) DescribeAccount(id uint32) string {
 	a := s.accounts.get(id)
