@@ -30,6 +30,7 @@ If you read only a few, read these, in this order:
 - [Asking for a file's name](asking-for-a-files-name.md)
 - [A batch ends before each `set_date`](batches-end-at-dates.md)
 - [Cheaper calls, with the same costs](cheaper-calls.md)
+- [Clients that batch by themselves](clients-that-batch.md)
 - [An event remembers paid ranges, not paid holders](entitlements.md)
 - [Following a shard in slices](following-a-shard-in-slices.md)
 - [Hashing in lanes](hashing-in-lanes.md)
@@ -37,9 +38,11 @@ If you read only a few, read these, in this order:
 - [Images and layers](images-and-layers.md)
 - [The independent check of version 0.4](independent-check-of-0.4.md)
 - [The independent check of 0.5's recovery](independent-check-of-0.5.md)
+- [The independent check of 0.5's redesign](independent-check-of-the-redesign.md)
 - [One kind of keyed row, hashed beside the catalog](keyed-rows.md)
 - [Keys that end with a recovery](keys-that-end-with-a-recovery.md)
 - [Four things that level 2 broke outside `clearing`](level-2-in-the-cluster.md)
+- [Measuring 0.5 as a whole](measuring-0.5.md)
 - [One order at the door](one-order-at-the-door.md)
 - [One successor](one-successor.md)
 - [One switch for all new formats](one-switch-for-formats.md)
@@ -58,7 +61,6 @@ If you read only a few, read these, in this order:
 - [Timeouts that follow distance](timeouts-that-follow-distance.md)
 - [Turns at being read](turns-at-being-read.md)
 - [What 0.4 does on a real book](what-0.4-does-on-a-real-book.md)
-- [Measuring 0.5 as a whole](measuring-0.5.md)
 - [What encoding costs](what-encoding-costs.md)
 - [A recovery claims only what its sources prove](what-only-the-operator-knows.md)
 - [What the console does not know](what-the-console-does-not-know.md)
