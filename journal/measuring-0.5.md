@@ -45,3 +45,8 @@ The runs of `market` and `plain` began about 4 s after their set-up, and may bea
 ## Not tried
 
 The full book, several machines or sites, TLS, other faults, `recover`, overload, attackers, audits, `depository`, and clients other than Rust's. We did not look for each workload's capacity, so no step was to exactly 0.8 of it.
+
+## Afterwards, at full size
+
+Scaled from a seventh, loading would have taken 7 minutes, a restart 53 s, and a resolver 15.6 GiB. [One run at full size](../docs/performance.md#at-full-size) was well under all three.
+The assets, the rules and the wait for an anchor do not grow with the accounts, and that run had one archive. But its p99 was over twice a seventh's, which is not traced.
