@@ -23,7 +23,7 @@ Three tests of the simulation showed the first, and were kept as expected failur
 The note is [a postscript](../docs/internals/annex.md#changes-that-no-transaction-follows). It looks like 0.4's memos, which we deleted, and differs in the two things that made those harmful. It is sealed with the annexes' key, so a poster cannot forge one.
 And a recovery draws no conclusion from its absence, so nothing has to guess. It says only what is true for ever, so order and repeats do not matter.
 
-A note is never pruned, and any broker can have an id called too old. So ids get one note a slot, and only while no batch is open. Revocations need the venue's key, and each gets onto the board.
+A note is never pruned, and any broker can have an id called too old. So ids [have a budget](#expired-in-a-trading-venue). Revocations need the venue's key, and each gets onto the board.
 
 ## A wrong guess
 
@@ -39,10 +39,29 @@ It walks all keys when it starts, and then follows their changes. A venue from 0
 Take a venue that says "never" while the ledger is away, and whose disks and store are then put back to the moment before. Take another that died at that moment. `recover` reads the same bytes in both, so it cannot tell them apart.
 The only ways out are to refuse revocations whenever the ledger is away, though the contract confirms them on the store alone, or to ask for approval in every disaster. So `--hold-keys` stays, for an operator who knows of both failures.
 
+## `expired` in a trading venue
+
+Ids at first got one note a slot, and only while no batch was open. That was the same wrong guess as for revocations, and we listed it as a known issue: in a trading venue an `expired` waited for its batch's body.
+Posting each at once does not work for ids, because any broker can make them, at times of its own choosing.
+
+| option | verdict |
+|---|---|
+| One note a slot, also while trading | It is exposed for up to 12 s, and for an hour when 3,000 brokers resend after an outage. |
+| One horizon for the whole venue, posted a minute ahead | One note a minute would cover everybody. But a horizon from a false future closes the true present for all brokers after the next recovery, and for ever, as no note is taken back. |
+| Post at once within a budget, and answer without waiting | Beyond the budget the hole is back, and a hostile broker opens it for the others. |
+| **Hold the answer until the board has it** | Taken. The budget then costs only time: beyond it a broker gets `unavailable`, which promises nothing. |
+
+The gateway already asks an archive whether the old id was applied. So the archive's signer holds that one answer, and no message or format changed. Only ids that somebody is told about cost a note.
+A span is the broker's whole closed stretch around the id, and its end is rounded up to a slot. A broker whose clock is slow all day thus costs one span a slot, and both archives make the same bytes, which the board takes once.
+
+The budgets come from two cases. After an outage of over a minute all 3,000 brokers may have an expired id, which is 300 notes. And a lasting flood should take under 1% of the ledger: 4 notes of 512 bytes beside an entry of 256 KiB.
+Brokers that have used the least go first, so a flood delays an honest answer by 3 s at most.
+
 ## What is left by choice
 
-The ledger need not have failed. It is enough that the disaster came in the moment before a revocation's note, as the answer does not wait for that.
-An `expired` is exposed for longer: up to a slot in an idle venue, and more for many brokers' ids, at ten a slot. In a trading venue it lasts until that batch is on the ledger, which is half a minute at best, and a call has 5 s.
+A revocation's answer does not wait for its note, which follows within milliseconds.
+An `expired` is said without its note once the ledger has taken none for 1.5 s. To refuse it would close even that case, but would leave brokers in doubt for as long as the ledger is away.
+It is posted when the ledger returns. If the archives that held it have restarted by then, it goes with its batch.
 In each case the store must also lose what it had confirmed.
 
 This let us delete no code.

@@ -22,6 +22,10 @@ impl Closed {
         self.0.get(broker).is_some_and(|spans| spans.contains(time))
     }
 
+    pub fn around(&self, broker: BrokerId, time: u64) -> Option<RangeInclusive<u64>> {
+        self.0.get(broker)?.iter().find(|times| times.contains(&time))
+    }
+
     pub fn add(&mut self, broker: BrokerId, times: RangeInclusive<u64>, formats: Formats) {
         self.0.or_default(broker).add(times, formats);
     }

@@ -13,10 +13,12 @@
 //! | `pace` | decides when that compression yields to other work |
 //! | `schedule` | decides when in a slot to post |
 //! | `composer` | joins those three, and makes the next entry |
+//! | `expiries` | keeps an id from being called expired before the ledger knows |
 //! | `postscripts` | tells the ledger of revocations, and of other closures that no batch follows |
 //! | `signing`, `poster` | are the two nodes |
 
 mod composer;
+mod expiries;
 mod feeds;
 mod fork_check;
 mod ledger_watcher;

@@ -6,15 +6,19 @@ use std::{collections::BTreeSet, time::Duration};
 
 use keelhaul_ledger_format::Notice;
 use keelhaul_protocol::{
-    Message, Time,
+    Io, Message, NodeId, Time,
     ledger::{LedgerMessage, Reply, Request},
     recoveries::Closure,
 };
 use keelhaul_sequencing::{AnnexKey, Registry};
 
+use crate::expiries::Expiries;
+
 /// So many fit in a note.
 const CLOSURES_MAX: usize = 10;
 const REVIEW_PERIOD: Duration = Duration::from_millis(25);
+/// A ledger that takes no note for this long is away. That outlasts an election, and leaves a call time for its answer.
+const LEDGER_PATIENCE: Duration = Duration::from_millis(1_500);
 
 pub(crate) struct Postscripts<N> {
     key: AnnexKey,
@@ -26,9 +30,12 @@ pub(crate) struct Postscripts<N> {
     posted_keys: BTreeSet<Closure>,
     posted_others: BTreeSet<Closure>,
     review_at: Time,
-    /// Any broker can have ids closed and finish files, so those get only one note a slot.
+    /// Any broker can finish files, so those get only one note a slot. It also has the ids that a restart has left unposted.
     others_due_at: Time,
     slot: Duration,
+    pub expiries: Expiries,
+    /// Since when a note has been due, with none appearing on the board.
+    waiting_since: Option<Time>,
     /// The note that waits for the ledger to be free.
     pub next: Option<Request>,
 }
@@ -47,6 +54,8 @@ impl<N> Postscripts<N> {
             review_at,
             others_due_at,
             slot,
+            expiries: Expiries::new(slot),
+            waiting_since: None,
             next,
         }
     }
@@ -55,22 +64,38 @@ impl<N> Postscripts<N> {
         let Message::Ledger(LedgerMessage::Response { response, .. }) = message else { return };
         let Reply::Notes(notes) = &response.reply else { return };
         for sealed in notes.iter().filter_map(Notice::postscript) {
-            for closure in self.key.open_postscript(&sealed) {
-                if matches!(closure, Closure::Key(_)) {
-                    self.posted_keys.insert(closure);
-                } else {
-                    self.posted_others.insert(closure);
+            let closures = self.key.open_postscript(&sealed);
+            self.expiries.on_posted(&closures, now);
+            for closure in closures {
+                match closure {
+                    Closure::Key(_) => _ = self.posted_keys.insert(closure),
+                    Closure::File(..) => _ = self.posted_others.insert(closure),
+                    Closure::Ids(..) => {}
                 }
             }
-            (self.next, self.others_due_at) = (None, now + self.slot);
+            (self.next, self.waiting_since) = (None, None);
+            (self.review_at, self.others_due_at) = (now, now + self.slot);
         }
         self.owed_keys.retain(|key| !self.posted_keys.contains(key));
     }
 
-    pub fn review(&mut self, archive: &N, now: Time) {
-        if now < self.review_at {
-            return;
+    /// Keeps a message of the archive's that [must be held](Expiries::must_hold).
+    pub fn hold(&mut self, to: NodeId, message: &Message, archive: &N) {
+        self.expiries.hold(to, message, (self.registry_of)(archive));
+    }
+
+    /// Makes the next note, sends the answers that waited for the last, and says when to be called again.
+    pub fn advance(&mut self, archive: &N, io: &mut dyn Io) -> Time {
+        let now = io.now();
+        if now >= self.review_at {
+            self.review(archive, now);
+            self.waiting_since = self.next.as_ref().map(|_| self.waiting_since.unwrap_or(now));
+            self.expiries.release(self.waiting_since.is_some_and(|since| now >= since + LEDGER_PATIENCE), io);
         }
+        if self.expiries.is_holding() { self.review_at } else { Time::MAX }
+    }
+
+    fn review(&mut self, archive: &N, now: Time) {
         self.review_at = now + REVIEW_PERIOD;
         let registry = (self.registry_of)(archive);
         let revoked = registry.revocations_since(self.keys_version.replace(registry.keys_version()));
@@ -78,10 +103,11 @@ impl<N> Postscripts<N> {
         let (posted, others): (Vec<_>, Vec<_>) =
             registry.last_closures().into_iter().partition(|it| self.posted_others.contains(it));
         self.posted_others = BTreeSet::from_iter(posted);
-        let fresh = Vec::from_iter(self.owed_keys.iter().rev().copied().chain(others).take(CLOSURES_MAX));
-        let is_due =
-            fresh.first().is_some_and(|first| matches!(first, Closure::Key(_)) || now >= self.others_due_at);
-        self.next = is_due.then(|| Request::Post { body: note(&self.key, &fresh), stamp: 0 });
+        let is_posted = |it: &Closure| matches!(*it, Closure::Ids(broker, first, last) if self.expiries.is_posted(broker, &(first..=last)));
+        let others = others.into_iter().filter(|it| now >= self.others_due_at && !is_posted(it));
+        let urgent = self.owed_keys.iter().rev().copied().chain(self.expiries.due(now));
+        let fresh = Vec::from_iter(urgent.chain(others).take(CLOSURES_MAX));
+        self.next = (!fresh.is_empty()).then(|| Request::Post { body: note(&self.key, &fresh), stamp: 0 });
     }
 }
 

@@ -44,7 +44,7 @@ pub struct Signing<N> {
 struct Loopback<'a> {
     io: &'a mut dyn Io,
     is_local: &'a dyn Fn(NodeId, &Message) -> bool,
-    kept: Vec<Message>,
+    kept: Vec<(NodeId, Message)>,
 }
 
 impl Io for Loopback<'_> {
@@ -61,7 +61,7 @@ impl Io for Loopback<'_> {
     }
 
     fn send(&mut self, to: NodeId, message: Message) {
-        if (self.is_local)(to, &message) { self.kept.push(message) } else { self.io.send(to, message) }
+        if (self.is_local)(to, &message) { self.kept.push((to, message)) } else { self.io.send(to, message) }
     }
 
     fn flush(&mut self) {
@@ -106,17 +106,23 @@ impl<N: Node> Signing<N> {
 
     /// Lets the archive work, and says whether it has answered the signer meanwhile.
     fn with_archive<T>(&mut self, io: &mut dyn Io, work: impl FnOnce(&mut N, &mut dyn Io) -> T) -> (T, bool) {
-        let mut loopback = Loopback { io, is_local: &|to, _| to == NodeId::SIGNER, kept: Vec::new() };
+        let is_local = |to, message: &Message| {
+            to == NodeId::SIGNER || self.postscripts.iter().any(|it| it.expiries.must_hold(to, message))
+        };
+        let mut loopback = Loopback { io, is_local: &is_local, kept: Vec::new() };
         let outcome = work(&mut self.archive, &mut loopback);
-        if let Some((observer, composer)) = &mut self.parts {
-            for message in &loopback.kept {
-                observer.receive(message, loopback.now());
+        let kept = loopback.kept;
+        for (to, message) in &kept {
+            if *to != NodeId::SIGNER {
+                self.postscripts.iter_mut().for_each(|it| it.hold(*to, message, &self.archive));
+            } else if let Some((observer, composer)) = &mut self.parts {
+                observer.receive(message, io.now());
                 if let Message::Archive(ArchiveMessage::LookupResult { id, result }) = message {
                     composer.receive(*id, result);
                 }
             }
         }
-        (outcome, !loopback.kept.is_empty())
+        (outcome, !kept.is_empty())
     }
 
     fn advance_signer(&mut self, io: &mut dyn Io) -> Time {
@@ -140,11 +146,9 @@ impl<N: Node> Signing<N> {
             );
         }
         let mut publication = observer.watcher.key().is_none().then(|| signer.publication());
+        let wake = self.postscripts.iter_mut().fold(wake, |wake, it| wake.min(it.advance(&self.archive, io)));
         let write = match &mut self.postscripts {
-            Some(postscripts) if publication.is_none() && objection.is_none() => {
-                postscripts.review(&self.archive, io.now());
-                &mut postscripts.next
-            }
+            Some(postscripts) if publication.is_none() && objection.is_none() => &mut postscripts.next,
             _ => &mut publication,
         };
         let wake = wake.min(observer.advance_writing(write, io));
@@ -191,7 +195,14 @@ impl<N: Node> Node for Signing<N> {
             }
             // On a thief's word it would prune what is not yet published.
             Message::Settlement(_) if from.role == Role::Poster && self.is_switched() => {}
-            _ => self.with_archive(io, |archive, io| archive.receive(from, message, io)).0?,
+            _ => {
+                if self.is_switched() {
+                    self.postscripts
+                        .iter_mut()
+                        .for_each(|it| it.expiries.on_request(from, &message, io.now()));
+                }
+                self.with_archive(io, |archive, io| archive.receive(from, message, io)).0?;
+            }
         }
         Ok(())
     }
@@ -205,7 +216,9 @@ impl<N: Node> Node for Signing<N> {
         let signer_due = if self.is_switched() { self.advance_signer(&mut loopback) } else { Time::MAX };
         let for_archive = loopback.kept;
         let (archive_due, has_answered) = self.with_archive(io, |archive, io| {
-            for_archive.into_iter().try_for_each(|message| archive.receive(NodeId::SIGNER, message, io))?;
+            for_archive
+                .into_iter()
+                .try_for_each(|(_, message)| archive.receive(NodeId::SIGNER, message, io))?;
             archive.advance(io)
         });
         Ok(archive_due?.min(if has_answered { io.now() } else { signer_due }))

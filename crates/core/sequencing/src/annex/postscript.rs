@@ -2,7 +2,10 @@
 //!
 //! A closure is true for ever. So postscripts need no order, and one that is repeated or read again does no harm.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
+use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
     file_runs::{RunChange, stream_name},
     log::StreamId,
@@ -33,6 +36,11 @@ impl Registry {
     pub fn revocations_since(&self, version: Option<u64>) -> Vec<Closure> {
         let changes = version.and_then(|it| self.key_changes_since(it)).unwrap_or_else(|| self.keys());
         changes.into_iter().filter(|(_, grant)| grant.is_none()).map(|(id, _)| Closure::Key(id)).collect()
+    }
+
+    /// A closed time of a broker's, with all those around it that are known to be closed too.
+    pub fn closed_around(&self, broker: BrokerId, time: u64) -> RangeInclusive<u64> {
+        self.ids.closed.around(broker, time).unwrap_or(time..=time)
     }
 
     /// The ids that have expired since the last batch, and the files that have finished. There are none once the next batch has begun.

@@ -459,3 +459,83 @@ fn a_revocation_among_payments_outlives_the_end_of_the_store() -> Result<(), Vio
     }
     Ok(())
 }
+
+impl Run {
+    /// A venue that has a batch open after each refusal, and gets none onto its healthy ledger. Gives what the store has.
+    fn with_backlog() -> Result<(Self, Vec<Object>), Violation> {
+        let mut run = Self::with_right_clocks()?;
+        assert_eq!(run.try_one(Submission { reference: None, ..run.requests(0..1).remove(0) }), Ok(()));
+        run.await_finality()?;
+        run.pass(Duration::from_secs(2))?;
+        run.nemesis.keep_down(&run.cluster.of(Role::Poster), &mut run.cluster);
+        let stored = run.objects("");
+        Ok((run, stored))
+    }
+
+    /// Sends a payment, and with it requests whose ids have these ages. Gives those that are called `expired`.
+    fn expire(&mut self, ages: impl Iterator<Item = u64>) -> Vec<Submission> {
+        let (payment, now) = (self.requests(1..2).remove(0), self.true_time());
+        let late = ages.map(|age| under_id(&payment, RequestId::new(now - age, 7)));
+        let requests =
+            Vec::from_iter([Submission { reference: None, ..payment.clone() }].into_iter().chain(late));
+        let answers = self.send(&requests);
+        assert!(answers[0].is_ok() && answers[1..].iter().all(Result::is_err));
+        requests.into_iter().zip(answers).filter(|(_, it)| *it == Err(Code::Expired)).map(|it| it.0).collect()
+    }
+
+    /// Loses all that came after `stored` at once, and sends each request again to clocks that have gone back to its time.
+    fn resend_after_disaster(
+        &mut self,
+        stored: &[Object],
+        expired: Vec<Submission>,
+    ) -> Result<(), Violation> {
+        self.strike(Loss::Everything)?;
+        let objects = ["backup", "transactions", "legs", "index"].map(|folder| self.objects(folder)).concat();
+        self.delete(&Vec::from_iter(objects.into_iter().filter(|object| !stored.contains(object))));
+        let made_at = |it: &Submission| it.reference.as_ref().unwrap().id().unwrap().made_at_ms();
+        self.recover_at(made_at(&expired[0]))?;
+        for late in expired {
+            self.set_time(made_at(&late))?;
+            assert_eq!(self.try_one(late), Err(Code::Expired));
+        }
+        Ok(())
+    }
+
+    fn note_count(&mut self) -> u64 {
+        self.with_sources(&[], |sources| sources.ledger.head().unwrap().notes)
+    }
+}
+
+#[test]
+fn an_id_that_expired_among_payments_outlives_the_end_of_the_store() -> Result<(), Violation> {
+    for (count, step) in [(1, 70_000), (12, 70_000), (12, HOUR)] {
+        let (mut run, stored) = Run::with_backlog()?;
+        let expired = run.expire((1..=count).rev().map(|turn| turn * step));
+        assert_eq!(expired.len() as u64, count);
+        run.resend_after_disaster(&stored, expired)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_flood_of_old_ids_costs_the_ledger_little_and_is_called_expired_only_as_far_as_that_is_posted()
+-> Result<(), Violation> {
+    let (mut run, stored) = Run::with_backlog()?;
+    let before = run.note_count();
+    let expired = run.expire((1..=200).rev().map(|turn| turn * HOUR));
+    assert!(expired.len() >= 32 && run.note_count() - before <= 64, "{} expired", expired.len());
+    run.resend_after_disaster(&stored, expired.into_iter().step_by(4).collect())
+}
+
+#[test]
+fn an_id_expires_while_the_ledger_is_away_and_is_posted_when_that_returns() -> Result<(), Violation> {
+    let (mut run, stored) = Run::with_backlog()?;
+    let ledgers = run.cluster.of(Role::Ledger);
+    ledgers.iter().for_each(|&id| run.cluster.world.set_paused(id, true));
+    let expired = run.expire([HOUR, 70_000].into_iter());
+    assert_eq!(expired.len(), 2);
+    run.pass(Duration::from_secs(5))?;
+    ledgers.iter().for_each(|&id| run.cluster.world.set_paused(id, false));
+    run.pass(Duration::from_secs(5))?;
+    run.resend_after_disaster(&stored, expired)
+}
