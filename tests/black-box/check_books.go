@@ -58,6 +58,7 @@ type books struct {
 	storeBroken   bool
 	day           int64
 	dayText       string
+	switchTime    int64 // of the log's entry that raised the level
 
 	batchTransactions, batchResults []byte // encoded, since the last header that the replay passed
 }
@@ -123,6 +124,9 @@ func (b *books) enter(s step) {
 			return fmt.Sprintf("%d of %+v should have %s and member %d", s.seq, *s.chunk, b.dayText, s.state.FailedMember())
 		})
 	b.holdOften("entries: the time never decreases", entry.Time > 0 && (s.seq == 1 || entry.Time >= b.Log[s.seq-2].Time), func() string { return fmt.Sprint(s.seq, " has ", entry.Time) })
+	if s.tx.Op == "set_feature_level" && entry.Status.String() == "ok" {
+		b.switchTime = entry.Time
+	}
 	b.showToViews(s, entry)
 	b.addToTabs(s.seq, entry.Time, legs)
 	b.compareWithStore(s, entry)
@@ -131,21 +135,45 @@ func (b *books) enter(s step) {
 // maybeAnyone marks a transaction that names an account which did not exist yet, which 0.4's formats do not record.
 const maybeAnyone = 1 << 63
 
+// carriers gives an account's broker, and whether it has one.
+type carriers func(account uint32) (uint32, bool)
+
+// evidentCarriers leaves out the accounts that a transaction of the venue's could have named before they were opened, and still have failed so.
+func evidentCarriers(s step, status string) carriers {
+	passed := !slices.Contains([]string{"unknown_asset", "wrong_kind", "unknown_account"}, status)
+	return func(account uint32) (uint32, bool) {
+		evident := false
+		switch s.tx.Op {
+		case "transfer", "sweep", "trade", "subscribe", "redeem", "issue", "retire":
+			evident = passed
+		case "open_accounts":
+			evident = s.tx.Count == 1
+		case "atomic":
+			for i, t := range s.tx.Txs[:s.state.FailedMember()+1] {
+				named := slices.Contains([]uint32{t.From, t.To, t.Buyer, t.Seller, t.Account}, account)
+				evident = evident || named && (passed || i < s.state.FailedMember())
+			}
+		}
+		broker, open := s.state.Carrier(account)
+		return broker, open && evident
+	}
+}
+
 // audienceOf has a bit for each broker whose accounts a transaction names.
-func audienceOf(t *tx, state *model.State) (audience uint64) {
+func audienceOf(t *tx, carrier carriers) (audience uint64) {
 	named := []uint32{t.From, t.To, t.Buyer, t.Seller, t.Account, t.Issuer}
 	for i := range t.Count {
 		named = append(named, t.First+i)
 	}
 	for _, account := range named {
-		if broker, open := state.Carrier(account); open {
+		if broker, open := carrier(account); open {
 			audience |= 1 << broker
 		} else {
 			audience |= maybeAnyone
 		}
 	}
 	for i := range t.Txs {
-		audience |= audienceOf(&t.Txs[i], state)
+		audience |= audienceOf(&t.Txs[i], carrier)
 	}
 	return audience
 }
@@ -167,7 +195,7 @@ func (b *books) showToViews(s step, entry *Entry) {
 	}
 	audience, ok := uint64(1|1<<s.tx.By), entry.Status.String() == "ok"
 	if ok || s.tx.By == 0 {
-		audience |= audienceOf(s.tx, s.state)
+		audience |= audienceOf(s.tx, s.state.Carrier)
 	}
 	public := ok && slices.Contains([]string{"set_date", "list_asset", "set_rule"}, s.tx.Op)
 	for _, leg := range s.state.Legs() {
@@ -179,6 +207,9 @@ func (b *books) showToViews(s step, entry *Entry) {
 			return true
 		}
 		shown, due := len(v.rest) > 0 && uint64(v.rest[0].Seq) == s.seq, public || audience>>v.broker&1 == 1
+		if due && v.broker != 0 && b.mayLackOpenings(s, entry) && audienceOf(s.tx, evidentCarriers(s, entry.Status.String()))>>v.broker&1 == 0 {
+			due = shown
+		}
 		if shown != due && (due || !b.mayReachLaterBrokers(s, entry)) {
 			b.hold(v.claim, false, "%d to broker %d: shown is %t %s", s.seq, v.broker, shown, v.source)
 			return true
@@ -197,14 +228,14 @@ func (b *books) closeView(v *view) {
 }
 
 // excerpt is an entry as it is due to a broker that did not submit it, but for its legs and its reference.
-func excerpt(entry Entry, s step, broker uint32, day string) *Entry {
+func excerpt(entry Entry, s step, broker uint32, day string, carrierOf carriers) *Entry {
 	shown := *s.tx
 	switch s.tx.Op {
 	case "atomic":
 		shown.Txs = nil
 		failed := model.NoMember
 		for i := range s.tx.Txs {
-			audience := audienceOf(&s.tx.Txs[i], s.state)
+			audience := audienceOf(&s.tx.Txs[i], carrierOf)
 			for _, leg := range s.state.MemberLegs(i) {
 				audience |= touched(leg, s.state)
 			}
@@ -219,7 +250,7 @@ func excerpt(entry Entry, s step, broker uint32, day string) *Entry {
 	case "issue", "open_accounts":
 		shown.Count = 0
 		for i := range s.tx.Count {
-			if carrier, open := s.state.Carrier(s.tx.First + i); open && carrier == broker {
+			if carrier, open := carrierOf(s.tx.First + i); open && carrier == broker {
 				shown.Count++
 			} else if shown.Count == 0 {
 				shown.First++
@@ -234,10 +265,15 @@ func excerpt(entry Entry, s step, broker uint32, day string) *Entry {
 	return &entry
 }
 
-// mayReachLaterBrokers is the exception of docs/brokers/what-you-see.md: before the switch, a failed transaction of the venue's
-// is shown to whoever gets one of its accounts later, and so its part of a group or range depends on when it asks.
+// mayLackOpenings is the exception of docs/brokers/what-you-see.md: up to the switch, a failed transaction of the venue's does
+// not say which of its accounts were open, and is due only to the brokers of those that evidently were.
+func (b *books) mayLackOpenings(s step, entry *Entry) bool {
+	return b.Upgraded && (s.state.Level() == 1 || entry.Time == b.switchTime) && s.tx.By == 0 && entry.Status.String() != "ok"
+}
+
+// mayReachLaterBrokers says whether a gateway of 0.4 may have shown such a transaction to whoever got one of its accounts later.
 func (b *books) mayReachLaterBrokers(s step, entry *Entry) bool {
-	return b.Upgraded && s.state.Level() == 1 && s.tx.By == 0 && entry.Status.String() != "ok" && audienceOf(s.tx, s.state)&maybeAnyone != 0
+	return b.mayLackOpenings(s, entry) && b.mayBeShownWhole(entry) && audienceOf(s.tx, s.state.Carrier)&maybeAnyone != 0
 }
 
 // mayBeShownWhole says whether a gateway of 0.4 ran after an entry was sequenced. That shows all of another's group or range.
@@ -251,7 +287,10 @@ func (b *books) compareSighting(v *view, s step, entry *Entry) {
 	seen, due := v.rest[0], entry.sighting()
 	if v.broker != 0 && v.broker != s.tx.By {
 		if seen.Common != due.Common || !b.mayBeShownWhole(entry) {
-			due = excerpt(*entry, s, v.broker, b.dayText).sighting()
+			due = excerpt(*entry, s, v.broker, b.dayText, s.state.Carrier).sighting()
+		}
+		if seen.Common != due.Common && b.mayLackOpenings(s, entry) {
+			due = excerpt(*entry, s, v.broker, b.dayText, evidentCarriers(s, entry.Status.String())).sighting()
 		}
 		if b.mayReachLaterBrokers(s, entry) && (s.tx.Op == "atomic" || s.tx.Count > 0) {
 			due.Common = seen.Common

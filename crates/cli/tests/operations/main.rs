@@ -38,6 +38,7 @@ mod status;
 mod stores;
 mod strangers;
 mod up;
+mod upgraded;
 
 use std::path::Path;
 

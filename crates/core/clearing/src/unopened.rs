@@ -1,13 +1,14 @@
 //! Which of a failed transaction's accounts were not open when it ran.
 //!
 //! The brokers of its accounts see a transaction of the venue's even if it failed. An account may be opened afterwards,
-//! and the state does not say when, so only execution can tell that nobody carried it.
+//! and the state does not say when, so only execution can tell that nobody carried it. 0.4 did not record that, so
+//! without a record an account counts as open only if the way in which the transaction failed shows it.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, BrokerId, Detail, Reason, Status, Transaction, View};
+use crate::{AccountId, BrokerId, Detail, Operation, Reason, Status, Transaction, View};
 
-/// The [`Detail`] of a failed transaction of the venue's that named an account which was not open.
+/// The [`Detail`] of a failed transaction of the venue's whose failure does not show that all its accounts were open.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unopened {
     /// A bit for each account that it names, in order, which is set if that was not open. A range may name thousands.
@@ -20,16 +21,56 @@ fn named(transaction: &Transaction) -> impl Iterator<Item = (usize, AccountId)> 
     transaction.named_accounts().flat_map(|(first, count)| first.range(count)).enumerate()
 }
 
+/// Whether a transaction of the venue's can have failed so only if this account, which it names, was open.
+fn shows_open(
+    transaction: &Transaction,
+    status: Status,
+    detail: Option<&Detail>,
+    account: AccountId,
+) -> bool {
+    let passed_accounts =
+        !matches!(status, Status::UnknownAsset | Status::WrongKind | Status::UnknownAccount);
+    match &transaction.operation {
+        Operation::Move(_) => passed_accounts,
+        Operation::Atomic(members) => {
+            let failed = detail.and_then(Detail::failed_member).map_or(0, usize::from);
+            let checked = members.iter().take(failed + usize::from(passed_accounts));
+            checked.flat_map(|member| member.accounts()).any(|it| it == account)
+        }
+        Operation::OpenAccounts { count, .. } => *count == 1,
+        Operation::Issue { .. } => status == Status::Overflow,
+        Operation::Retire { .. } => status == Status::InsufficientFunds,
+        _ => false,
+    }
+}
+
 impl Unopened {
     /// Completes the `detail` of a transaction that was just executed on `view`. 0.4 cannot read the result.
     #[inline]
     pub fn note(transaction: &Transaction, status: Status, view: &impl View, detail: &mut Option<Detail>) {
-        if status != Status::Ok && transaction.by == BrokerId::VENUE {
+        if status != Status::Ok
+            && transaction.by == BrokerId::VENUE
+            && named(transaction)
+                .any(|(_, account)| !shows_open(transaction, status, detail.as_ref(), account))
+        {
             Self::mark(transaction, |account| view.account(account).is_none(), detail);
         }
     }
 
-    /// Adds some of a failed transaction's accounts to its `detail`, which stays as it is if there are none.
+    /// Whether an account that a failed transaction of the venue's names is known to have been open then.
+    pub fn was_open(
+        transaction: &Transaction,
+        status: Status,
+        detail: Option<&Detail>,
+        account: AccountId,
+    ) -> bool {
+        match detail {
+            Some(Detail::Unopened(unopened)) => !unopened.contains(transaction, account),
+            _ => shows_open(transaction, status, detail, account),
+        }
+    }
+
+    /// Adds some of a failed transaction's accounts to its `detail`. That there are none is recorded too.
     #[cold]
     pub fn mark(
         transaction: &Transaction,
@@ -41,10 +82,8 @@ impl Unopened {
             bits.resize(place / 8 + 1, 0);
             bits[place / 8] |= 1 << (place % 8);
         }
-        if !bits.is_empty() {
-            let (reason, member) = detail.take().map_or((None, None), |it| (it.reason(), it.failed_member()));
-            *detail = Some(Detail::Unopened(Box::new(Self { bits, reason, member })));
-        }
+        let (reason, member) = detail.take().map_or((None, None), |it| (it.reason(), it.failed_member()));
+        *detail = Some(Detail::Unopened(Box::new(Self { bits, reason, member })));
     }
 
     /// The accounts, in the order in which its transaction names them.
@@ -53,7 +92,7 @@ impl Unopened {
     }
 
     /// Whether an account is one of them. It takes one step for each range, however long that is.
-    pub fn contains(&self, transaction: &Transaction, account: AccountId) -> bool {
+    fn contains(&self, transaction: &Transaction, account: AccountId) -> bool {
         let mut before = 0;
         for (first, count) in transaction.named_accounts() {
             if let Some(offset) = account.0.checked_sub(first.0).filter(|&offset| offset < count) {

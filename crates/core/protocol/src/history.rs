@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Operation, Outcome, Packed, Packer, Reason,
-    Seq, SettledLeg, Status, Terms, Transaction, for_each_leg,
+    Seq, SettledLeg, Status, Terms, Transaction, Unopened, for_each_leg,
 };
 use serde::{Deserialize, Serialize};
 
@@ -108,10 +108,11 @@ impl Entry<'_> {
         self.detail.as_ref()?.failed_member()
     }
 
-    /// Whether it names this account, and that was not open yet. An entry in 0.4's formats does not say.
+    /// Whether it failed, and this account of those that it names may not have been open yet.
     #[inline]
-    pub fn names_unopened(&self, account: AccountId) -> bool {
-        matches!(&self.detail, Some(Detail::Unopened(unopened)) if unopened.contains(&self.transaction, account))
+    pub fn may_precede_opening(&self, account: AccountId) -> bool {
+        let status = self.outcome.status;
+        status != Status::Ok && !Unopened::was_open(&self.transaction, status, self.detail.as_ref(), account)
     }
 
     /// Why a rule stopped it, if one did.

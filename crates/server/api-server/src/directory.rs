@@ -67,7 +67,7 @@ impl Carriers {
 
     /// Who carried an account of one of the entries, after that entry.
     pub fn broker(&self, account: AccountId, entry: &Entry, known: &Known) -> Option<BrokerId> {
-        if entry.names_unopened(account) {
+        if entry.may_precede_opening(account) {
             return None;
         }
         known.moves.broker(account, entry.seq).or_else(|| {
