@@ -1918,13 +1918,17 @@ type StatusReply struct {
 	Sequenced uint64 `protobuf:"varint,2,opt,name=sequenced,proto3" json:"sequenced,omitempty"`
 	// Has its result.
 	Executed uint64 `protobuf:"varint,3,opt,name=executed,proto3" json:"executed,omitempty"`
-	// Its batch's header is on the base ledger. This and the next two are left out by a gateway that has not been able to
-	// look there since it started.
+	// Its batch's header is on the base ledger. This and the next three are left out by a gateway that has not been able
+	// to look there since it started.
 	Anchored *uint64 `protobuf:"varint,4,opt,name=anchored,proto3,oneof" json:"anchored,omitempty"`
-	// Its batch's transactions are there too.
+	// Its batch's transactions are there too, and so are all before them.
 	Published *uint64 `protobuf:"varint,5,opt,name=published,proto3,oneof" json:"published,omitempty"`
-	// Published, and deeper than any rewrite.
+	// Its batch's transactions are there, or else the mirrors' certificate for them.
+	Certified *uint64 `protobuf:"varint,61,opt,name=certified,proto3,oneof" json:"certified,omitempty"`
+	// Certified, and deeper than any rewrite.
 	Final *uint64 `protobuf:"varint,6,opt,name=final,proto3,oneof" json:"final,omitempty"`
+	// The referee has executed it again. It is left out by a gateway that has not heard the referee.
+	Checked *uint64 `protobuf:"varint,60,opt,name=checked,proto3,oneof" json:"checked,omitempty"`
 	// It is in the object store's Parquet files.
 	Stored uint64 `protobuf:"varint,30,opt,name=stored,proto3" json:"stored,omitempty"`
 	// Every running archive has seen it in the store's backup, so it would survive the loss of every disk.
@@ -2022,9 +2026,23 @@ func (x *StatusReply) GetPublished() uint64 {
 	return 0
 }
 
+func (x *StatusReply) GetCertified() uint64 {
+	if x != nil && x.Certified != nil {
+		return *x.Certified
+	}
+	return 0
+}
+
 func (x *StatusReply) GetFinal() uint64 {
 	if x != nil && x.Final != nil {
 		return *x.Final
+	}
+	return 0
+}
+
+func (x *StatusReply) GetChecked() uint64 {
+	if x != nil && x.Checked != nil {
+		return *x.Checked
 	}
 	return 0
 }
@@ -2340,7 +2358,7 @@ func (x *TransactionRequest) GetSeq() uint64 {
 type TransactionReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Entry *LogEntry              `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	// `executed`, `anchored`, `published` or `final`, or `unknown` while the status leaves those stages out.
+	// `executed`, `anchored`, `published`, `certified` or `final`, or `unknown` while the status leaves those stages out.
 	Stage string `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Its batch, once that has a root.
 	Batch         *uint64 `protobuf:"varint,3,opt,name=batch,proto3,oneof" json:"batch,omitempty"`
@@ -2455,7 +2473,7 @@ type Batch struct {
 	Root             string                 `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	TransactionsHash string                 `protobuf:"bytes,8,opt,name=transactions_hash,json=transactionsHash,proto3" json:"transactions_hash,omitempty"`
 	ResultsHash      string                 `protobuf:"bytes,9,opt,name=results_hash,json=resultsHash,proto3" json:"results_hash,omitempty"`
-	// `executed`, `anchored`, `published` or `final`, or `unknown` while the status leaves those stages out.
+	// `executed`, `anchored`, `published`, `certified` or `final`, or `unknown` while the status leaves those stages out.
 	Stage         string `protobuf:"bytes,10,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4011,35 +4029,42 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\a_memberB\t\n" +
 	"\a_reasonB\x05\n" +
 	"\x03_id\"\x0f\n" +
-	"\rStatusRequest\"\xcd\x06\n" +
+	"\rStatusRequest\"\xa9\a\n" +
 	"\vStatusReply\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelhaul.v1.NodeStatusR\x05nodes\x12\x1c\n" +
 	"\tsequenced\x18\x02 \x01(\x04R\tsequenced\x12\x1a\n" +
 	"\bexecuted\x18\x03 \x01(\x04R\bexecuted\x12\x1f\n" +
 	"\banchored\x18\x04 \x01(\x04H\x00R\banchored\x88\x01\x01\x12!\n" +
-	"\tpublished\x18\x05 \x01(\x04H\x01R\tpublished\x88\x01\x01\x12\x19\n" +
-	"\x05final\x18\x06 \x01(\x04H\x02R\x05final\x88\x01\x01\x12\x16\n" +
+	"\tpublished\x18\x05 \x01(\x04H\x01R\tpublished\x88\x01\x01\x12!\n" +
+	"\tcertified\x18= \x01(\x04H\x02R\tcertified\x88\x01\x01\x12\x19\n" +
+	"\x05final\x18\x06 \x01(\x04H\x03R\x05final\x88\x01\x01\x12\x1d\n" +
+	"\achecked\x18< \x01(\x04H\x04R\achecked\x88\x01\x01\x12\x16\n" +
 	"\x06stored\x18\x1e \x01(\x04R\x06stored\x12\x1b\n" +
 	"\tbacked_up\x18( \x01(\x04R\bbackedUp\x12(\n" +
-	"\rstore_unknown\x18) \x01(\bH\x03R\fstoreUnknown\x88\x01\x01\x12#\n" +
+	"\rstore_unknown\x18) \x01(\bH\x05R\fstoreUnknown\x88\x01\x01\x12#\n" +
 	"\rbacklog_bytes\x18\a \x01(\x04R\fbacklogBytes\x120\n" +
 	"\x14backlog_budget_bytes\x18\b \x01(\x04R\x12backlogBudgetBytes\x12,\n" +
-	"\x0fbacklog_seconds\x18\t \x01(\x04H\x04R\x0ebacklogSeconds\x88\x01\x01\x12\x1a\n" +
+	"\x0fbacklog_seconds\x18\t \x01(\x04H\x06R\x0ebacklogSeconds\x88\x01\x01\x12\x1a\n" +
 	"\brewrites\x18\n" +
 	" \x01(\x04R\brewrites\x12\x1b\n" +
-	"\x06halted\x18\v \x01(\x04H\x05R\x06halted\x88\x01\x01\x12-\n" +
-	"\x05batch\x18\f \x01(\v2\x12.keelhaul.v1.BatchH\x06R\x05batch\x88\x01\x01\x121\n" +
+	"\x06halted\x18\v \x01(\x04H\aR\x06halted\x88\x01\x01\x12-\n" +
+	"\x05batch\x18\f \x01(\v2\x12.keelhaul.v1.BatchH\bR\x05batch\x88\x01\x01\x121\n" +
 	"\ahottest\x18\r \x03(\v2\x17.keelhaul.v1.HotAccountR\ahottest\x12\x16\n" +
 	"\x06broker\x18\x0e \x01(\rR\x06broker\x12\x1b\n" +
-	"\x06outage\x18\x0f \x01(\tH\aR\x06outage\x88\x01\x01\x12#\n" +
+	"\x06outage\x18\x0f \x01(\tH\tR\x06outage\x88\x01\x01\x12#\n" +
 	"\rfeature_level\x18\x1f \x01(\rR\ffeatureLevel\x12#\n" +
 	"\n" +
-	"generation\x182 \x01(\tH\bR\n" +
+	"generation\x182 \x01(\tH\n" +
+	"R\n" +
 	"generation\x88\x01\x01B\v\n" +
 	"\t_anchoredB\f\n" +
 	"\n" +
-	"_publishedB\b\n" +
-	"\x06_finalB\x10\n" +
+	"_publishedB\f\n" +
+	"\n" +
+	"_certifiedB\b\n" +
+	"\x06_finalB\n" +
+	"\n" +
+	"\b_checkedB\x10\n" +
 	"\x0e_store_unknownB\x12\n" +
 	"\x10_backlog_secondsB\t\n" +
 	"\a_haltedB\b\n" +

@@ -13,7 +13,7 @@ use keelhaul_audit::LedgerSource;
 use keelhaul_base_ledger::http;
 use keelhaul_clearing::{AccountId, AssetId, Packed, Transaction, files};
 use keelhaul_client::{Client, Code, Failure, Results};
-use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Kind, Payload, Signed, SigningKey, compose};
+use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Payload, Signed, SigningKey, compose};
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{
     NodeId, Role,
@@ -145,7 +145,7 @@ impl Venue {
             serde_json::from_slice(&std::fs::read(self.folder.path().join("venue/plan.json")).unwrap())
                 .unwrap();
         let key = SigningKey::derive(&hex::FromHex::from_hex(plan["store_key"].as_str().unwrap()).unwrap());
-        let entry = Signed { generation: Default::default(), kind: Kind::Batches, payload };
+        let entry = Signed::batches(Default::default(), payload);
         self.append(|tip| entry.sign(&key, tip));
     }
 }
@@ -272,7 +272,7 @@ fn the_ledger_token_can_neither_stop_the_venue_nor_add_to_its_history() {
     venue.wait_until_final();
     let payload = venue.next_batch(traffic.next().unwrap(), None);
     venue.append(|tip| Append::after(tip, payload.encode()));
-    let foreign = Signed { generation: Default::default(), kind: Kind::Batches, payload };
+    let foreign = Signed::batches(Default::default(), payload);
     venue.append(|tip| foreign.sign(&SigningKey::derive(&[6; 32]), tip));
     venue.append(|tip| Append::after(tip, "twelve bytes".into()));
     let mut rehearsal = Command::new(PROGRAM);

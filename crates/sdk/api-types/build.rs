@@ -20,7 +20,8 @@ const DECIMALS: &str = "TransactionResult.amount QueryReply.seq LogReply.next
 /// The same, for those that are left out when absent.
 const OPTIONAL_DECIMALS: &str =
     "Statement.next AuthorityRecord.limit AssetRecord.price AssetRecord.param AssetRecord.charge_max
-    StatusReply.anchored StatusReply.published StatusReply.final Error.kept_through";
+    StatusReply.anchored StatusReply.published StatusReply.certified StatusReply.final StatusReply.checked
+    Error.kept_through";
 
 /// What only gRPC carries.
 const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed

@@ -155,6 +155,10 @@ class Status:
     stored: int | None
     backlog_bytes: int
     nodes: list[Node]
+    certified: int | None = None
+    """Its batch's body is on the base ledger, or else the mirrors' certificate for it."""
+    checked: int | None = None
+    """The referee has executed it again."""
 
 
 def _optional(number: str | None) -> int | None:
@@ -237,6 +241,7 @@ def status(body: dict[str, Any]) -> Status:
         Node(node["name"], node["role"], node["up"], node["ready"], node["leader"], node["metrics"])
         for node in body["nodes"]
     ]
-    settled: dict[str, Any] = {name: _optional(body.get(name)) for name in ("anchored", "published", "final")}
+    stages = ("anchored", "published", "certified", "final", "checked")
+    settled: dict[str, Any] = {name: _optional(body.get(name)) for name in stages}
     settled |= {name: None if body.get("store_unknown") else int(body[name]) for name in ("backed_up", "stored")}
     return Status(**{name: int(body[name]) for name in names}, **settled, nodes=nodes)

@@ -179,7 +179,7 @@ class Client(BaseClient):
         return _run(self._inner.assets())
 
     def stage(self, seq: int) -> str:
-        """How far a transaction has come: `executed`, `anchored`, `published` or `final`."""
+        """How far a transaction has come: `executed`, `anchored`, `published`, `certified` or `final`."""
         return _run(self._inner.stage(seq))
 
     def status(self) -> Status:

@@ -158,7 +158,7 @@ class AsyncClient(BaseClient):
         return assets
 
     async def stage(self, seq: int) -> str:
-        """How far a transaction has come: `executed`, `anchored`, `published` or `final`."""
+        """How far a transaction has come: `executed`, `anchored`, `published`, `certified` or `final`."""
         return str((await self._read(f"/v1/transactions/{seq:d}"))["stage"])
 
     async def status(self) -> Status:

@@ -74,7 +74,9 @@ fn print_stages(status: &StatusReply) {
         ("executed", Some(status.executed)),
         ("anchored", status.anchored),
         ("published", status.published),
+        ("certified", status.certified),
         ("final", status.r#final),
+        ("checked", status.checked),
         ("backed up", heard(status.backed_up)),
         ("stored", heard(status.stored)),
     ];

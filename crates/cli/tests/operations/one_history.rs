@@ -250,7 +250,7 @@ fn resume_asks_for_the_silent_sequencer_whose_disk_may_be_the_only_true_one() {
 
 #[test]
 fn machines_begin_only_at_the_operators_word_and_only_once() {
-    let counts = Role::ALL.map(|role| (role, if matches!(role, Role::Sequencer) { 3 } else { 1 }));
+    let counts = Role::CORE.map(|role| (role, if matches!(role, Role::Sequencer) { 3 } else { 1 }));
     let mut operator = Operator::before_bootstrap(counts, &format!("--slot-ms {SLOT_MS}"));
     let manifest = operator.manifest();
     for name in ["sequencer-0", "ledger-0", "gateway-0"] {

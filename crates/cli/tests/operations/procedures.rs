@@ -218,7 +218,7 @@ fn every_procedure_in_the_guide_loses_nothing_when_it_is_followed_to_the_letter(
         "the guide and this test list the same procedures"
     );
 
-    let counts = Role::ALL.map(|role| match role {
+    let counts = Role::CORE.map(|role| match role {
         _ if DURABLE_ROLES.contains(&role) => (role, 3),
         Role::Referee => (role, 1),
         _ => (role, 2),

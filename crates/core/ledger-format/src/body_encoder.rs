@@ -54,6 +54,8 @@ pub(crate) struct BodyEnd {
 /// A window on the body stream, which grows at its end and is let go at its start.
 #[derive(Debug, smart_default::SmartDefault)]
 pub struct BodyEncoder {
+    /// The [origin](crate::Watermarks::origin) of the stream that it makes.
+    pub origin: CodecSegment,
     encoder: Encoder,
     /// It is made from the encoder when the first frame of a segment is to be checked.
     checker: Option<FrameChecker>,
@@ -94,9 +96,10 @@ impl BodyEncoder {
         Self { segment_bytes_max, ..self }
     }
 
-    /// Forgets everything but its settings, and starts again at the start of a segment.
-    pub fn restart(&mut self, segment: CodecSegment) {
-        *self = Self::new(segment).with_segment_bytes(self.segment_bytes_max);
+    /// Forgets everything but its settings, and starts again at the start of a segment, or at `origin` if that is later.
+    pub fn restart(&mut self, origin: CodecSegment, segment: CodecSegment) {
+        let start = if segment.after > origin.after { segment } else { origin };
+        *self = Self { origin, ..Self::new(start).with_segment_bytes(self.segment_bytes_max) };
     }
 
     /// Whether the next batch has not begun.

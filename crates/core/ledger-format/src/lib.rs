@@ -5,12 +5,15 @@
 //! compressed. The [`BodyEncoder`] makes that stream from the log alone, and every payload has [`Watermarks`] that
 //! say how far the headers and the stream have come. So [`compose`] can continue after any payload, whoever wrote it.
 //!
+//! In a venue with mirrors, an entry may have a [`Certificate`] in the place of bodies, and the stream then passes them over.
+//!
 //! An entry counts only if it is [`Signed`] with the archives' key. `fold` has that rule, and [`ChainTail`] applies it to
 //! the end of the chain.
 //!
 //! docs/reference/ledger-entries.md specifies the bytes.
 
 mod body_encoder;
+mod certificate;
 mod compose;
 mod fold;
 mod frame;
@@ -21,7 +24,8 @@ mod signing;
 mod tail;
 
 pub use body_encoder::{BodyEncoder, BodyMismatch};
-pub use compose::compose;
+pub use certificate::{Certificate, Certified};
+pub use compose::{anchor, compose};
 pub use fold::{ChainState, Claim, Ruling};
 pub use frame::Frame;
 pub use notice::{Notice, Verdict};

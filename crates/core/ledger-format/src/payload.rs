@@ -9,13 +9,17 @@ use keelhaul_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{PublicKey, SigningKey, signing::Signature};
+use crate::{Certificate, Certified, PublicKey, SigningKey, signing::Signature};
 
 /// How an entry begins. The last byte is the version of the format.
 const SIGNED_MAGIC: &[u8] = b"KEEL\x03";
+/// That of a chain's first certificate, and of every entry after it.
+const CERTIFIED_MAGIC: &[u8] = b"KEEL\x04";
 const UNSIGNED_MAGIC: &[u8] = b"KEEL\x02";
 /// How much longer a payload is when it is signed: the signature, the generation and the kind.
 pub(crate) const SIGNING_BYTES: usize = size_of::<Signature>() + size_of::<GenerationName>() + 1;
+/// The most that [`Certified`] adds to that: six varints.
+pub(crate) const CERTIFIED_BYTES_MAX: usize = 55;
 
 /// The end of a batch. The default is the start of the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,12 +82,15 @@ pub struct Watermarks {
     pub anchored: BatchEnd,
     /// That header's hash.
     pub header_hash: Hash,
-    /// The last batch whose whole body is.
+    /// The last batch whose whole body is, or else a certificate for it.
     pub published: BatchEnd,
-    /// The segment that holds that batch.
+    /// The segment that holds that batch, or that follows its certificate.
     pub segment: CodecSegment,
     /// The end of the body stream.
     pub cursor: Cursor,
+    /// Absent until the first certificate. It is written apart from the rest, whose form is that of 0.4.
+    #[serde(skip)]
+    pub certified: Option<Certified>,
 }
 
 /// The venue's payload.
@@ -217,30 +224,53 @@ pub struct Signed {
     pub kind: Kind,
     /// What it adds to the chain.
     pub payload: Payload,
+    /// What takes the place of the bodies up to the watermarks' `published`.
+    pub certificate: Option<Certificate>,
 }
 
 impl Signed {
+    /// An entry of headers and bodies.
+    pub fn batches(generation: GenerationName, payload: Payload) -> Self {
+        Self { generation, kind: Kind::Batches, payload, certificate: None }
+    }
+
     /// The entry for a succession, which repeats the watermarks before it.
     pub fn succession(Succession { previous, name, cut }: Succession, watermarks: Watermarks) -> Self {
         let payload = Payload { headers: Vec::new(), watermarks, body: Bytes::new() };
-        Self { generation: name, kind: Kind::Succession { previous, cut }, payload }
+        Self { generation: name, kind: Kind::Succession { previous, cut }, payload, certificate: None }
     }
 
     /// Signs it as the child of `parent`. Anywhere else it counts for nothing, so it cannot be replayed.
     pub fn sign(&self, key: &SigningKey, parent: EntryRef) -> Append {
-        let start = postcard::to_stdvec(&(self.generation, self.kind));
+        let Self { generation, kind, certificate, .. } = self;
+        let (magic, start) = match self.payload.watermarks.certified {
+            None => (SIGNED_MAGIC, postcard::to_stdvec(&(generation, kind))),
+            Some(certified) => {
+                (CERTIFIED_MAGIC, postcard::to_stdvec(&(generation, kind, certified, certificate)))
+            }
+        };
         let contents = self.payload.encode_after(start.expect("encoding into memory cannot fail"));
-        let signature = key.sign(&message(&parent.hash, &contents));
-        Append::after(parent, [SIGNED_MAGIC, &signature, &contents].concat().into())
+        let signature = key.sign(&message(magic, &parent.hash, &contents));
+        Append::after(parent, [magic, &signature, &contents].concat().into())
     }
 
     /// Reads an entry, if this key has signed it.
     pub(crate) fn verify(entry: &LedgerEntry, key: &PublicKey) -> Option<Result<Self, DecodeError>> {
-        let (signature, contents) = entry.payload.strip_prefix(SIGNED_MAGIC)?.split_first_chunk()?;
-        key.has_signed(&message(&entry.parent, contents), signature).then(|| {
+        let magic = signed_magic(&entry.payload)?;
+        let (signature, contents) = entry.payload[magic.len()..].split_at_checked(size_of::<Signature>())?;
+        key.has_signed(&message(magic, &entry.parent, contents), signature).then(|| {
             let ((generation, kind), rest) =
                 postcard::take_from_bytes(contents).map_err(|_| DecodeError::Foreign)?;
-            Ok(Self { generation, kind, payload: Payload::decode_rest(&entry.payload, rest)? })
+            let (certified, certificate, rest) = if magic == CERTIFIED_MAGIC {
+                let ((certified, certificate), rest) =
+                    postcard::take_from_bytes(rest).map_err(|_| DecodeError::Foreign)?;
+                (Some(certified), certificate, rest)
+            } else {
+                (None, None, rest)
+            };
+            let mut payload = Payload::decode_rest(&entry.payload, rest)?;
+            payload.watermarks.certified = certified;
+            Ok(Self { generation, kind, payload, certificate })
         })
     }
 
@@ -253,18 +283,23 @@ impl Signed {
     }
 }
 
-fn message(parent: &Hash, contents: &[u8]) -> Vec<u8> {
-    [SIGNED_MAGIC, parent, contents].concat()
+fn message(magic: &[u8], parent: &Hash, contents: &[u8]) -> Vec<u8> {
+    [magic, parent, contents].concat()
+}
+
+fn signed_magic(payload: &[u8]) -> Option<&'static [u8]> {
+    [SIGNED_MAGIC, CERTIFIED_MAGIC].into_iter().find(|magic| payload.starts_with(magic))
 }
 
 pub(crate) fn has_signed_form(payload: &[u8]) -> bool {
-    payload.starts_with(SIGNED_MAGIC)
+    signed_magic(payload).is_some()
 }
 
 #[test]
 fn the_format_is_pinned() {
     keelhaul_golden::Schema::default()
         .with::<(GenerationName, Kind)>("what follows a signature")
+        .with::<(Certified, Option<Certificate>)>("what follows that, from the first certificate on")
         .with::<Front>("what precedes the body")
         .assert_pinned("ledger-payload");
 }

@@ -16,7 +16,7 @@ pub(crate) type Signature = [u8; 64];
 pub struct SigningKey(Arc<Ed25519KeyPair>);
 
 /// The public half.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PublicKey(#[serde(with = "keelhaul_protocol::text::hash")] pub [u8; 32]);
 
 /// The key as the notice board gives it.
@@ -40,7 +40,12 @@ impl SigningKey {
     /// The key of the venue whose store has this one. So it lasts through every rotation and recovery.
     pub fn derive(store_key: &Hash) -> Self {
         let seed = digest(&SHA256, &[b"keelhaul ledger signing key", &store_key[..]].concat());
-        Self(Arc::new(Ed25519KeyPair::from_seed_unchecked(seed.as_ref()).expect("any 32 bytes are a seed")))
+        Self::from_seed(seed.as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+    }
+
+    /// The key that is made of these random bytes, as a mirror's is.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(Arc::new(Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed")))
     }
 
     /// Its public half.
@@ -54,7 +59,7 @@ impl SigningKey {
 }
 
 impl PublicKey {
-    pub(crate) fn has_signed(&self, message: &[u8], signature: &Signature) -> bool {
+    pub(crate) fn has_signed(&self, message: &[u8], signature: &[u8]) -> bool {
         UnparsedPublicKey::new(&ED25519, self.0).verify(message, signature).is_ok()
     }
 }

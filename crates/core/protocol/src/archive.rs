@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, TooOld, Write};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, TooOld, Transaction, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -133,11 +133,13 @@ pub enum Lookup {
     /// What the history `through` this transaction says of a stream. It needs the store. There is none if the index
     /// shows a use of the stream that the tables have lost.
     Recall { stream: StreamId, through: Seq },
-    /// The annexes of some sealed batches from the one that has the transactions `first` to `last` on. Only the archive's own signer is answered.
+    /// The annexes of some sealed batches from the one that has the transactions `first` to `last` on. Only mirrors and the archive's own signer are answered.
     Annexes { from: BatchNumber, first: Seq, last: Seq },
     /// The moves of accounts to other brokers `after` one transaction and `through` another, in order. The answer says up
     /// to which transaction it has them all.
     Moves { after: Seq, through: Seq },
+    /// As `Entries`, for a mirror, which must learn no more than the base ledger would.
+    Transactions { from: Seq, limit: u32 },
 }
 
 /// The answer to the [`Lookup`] of the same name.
@@ -156,9 +158,18 @@ pub enum LookupResult {
     Recall(Option<Recall>),
     Annexes(Vec<(BatchNumber, Bytes)>),
     Moves(Vec<Move>, Seq),
+    /// Consecutive ones, and the number of the first.
+    Transactions(Seq, Packed<Transaction>),
 }
 
 impl LookupResult {
+    /// Leaves of entries only their transactions.
+    pub fn into_transactions(self) -> Self {
+        let Self::Entries(bundles) = self else { return self };
+        let first = bundles.first().map_or(Seq(0), |bundle| bundle.first);
+        Self::Transactions(first, Packed::concat(bundles.iter().map(|bundle| &bundle.transactions)))
+    }
+
     /// Cuts entries down to the `limit` that begin with `from`, so that a few do not cost their reader a large bundle.
     pub fn cut(self, from: Seq, limit: u32) -> Self {
         let Self::Entries(bundles) = self else { return self };

@@ -16,6 +16,7 @@ pub mod keys;
 pub mod lease;
 pub mod ledger;
 pub mod log;
+pub mod mirror;
 mod node;
 mod permissions;
 pub mod recoveries;
@@ -82,6 +83,8 @@ pub enum Message {
     ComingRules(Vec<(keelhaul_clearing::AssetId, keelhaul_clearing::RuleId, u32)>),
     /// About the sequencers' lease.
     Lease(lease::LeaseMessage),
+    /// About mirrors and their certificates.
+    Mirror(mirror::MirrorMessage),
 }
 
 /// How much room a node's disk has left.

@@ -13,12 +13,13 @@ use std::fmt;
 
 use crate::{
     Message, NodeId,
-    Role::{self, Archive, Executor, Gateway, Ledger, Poster, Referee, Resolver, Sequencer},
+    Role::{self, Archive, Executor, Gateway, Ledger, Mirror, Poster, Referee, Resolver, Sequencer},
     api::REQUEST_BYTES_MAX,
     archive::{ArchiveMessage, Lookup},
     lease::LeaseMessage,
     ledger::{LedgerMessage, Request},
     log::{Bundle, LogMessage, Reference, STREAM_NAME_BYTES_MAX},
+    mirror::MirrorMessage,
     results::ResultMessage,
     speculation::{SpeculationMessage, Traces},
 };
@@ -54,6 +55,7 @@ impl Message {
             Self::Speculation(message) => permits_speculation(message, link),
             Self::Archive(message) => permits_archive(message, link),
             Self::Ledger(message) => permits_ledger(message, link),
+            Self::Mirror(message) => permits_mirror(message, link),
             Self::Settlement(_) => link.is(&[Poster, Archive], &[Gateway, Archive]),
             Self::ForkCheck(_) => link.is(&[Poster, Archive], &[Gateway]),
             Self::KeysVersion(_) | Self::ComingRules(_) => link.is(&[Gateway], &[Gateway]),
@@ -181,19 +183,35 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::GetRoots(_) => link.is(&[Archive], &[Executor]),
         ArchiveMessage::GetProof { .. } => link.is(&[Gateway], &[Executor]),
         ArchiveMessage::Proof { .. } => link.is(&[Executor], &[Gateway]),
+        // Another firm may run a mirror or the referee, so they may ask only for what the base ledger would show.
+        ArchiveMessage::Lookup {
+            lookup: Lookup::Headers { .. } | Lookup::Annexes { .. } | Lookup::Transactions { .. },
+            ..
+        } if link.is(&[Mirror, Referee], &[Archive]) => true,
         ArchiveMessage::Lookup { lookup, .. } => {
             // An archive cuts its answers short by itself, whatever limit is asked for.
             let is_modest = match lookup {
                 Lookup::Reference { reference: Reference::Stream(stream, _), .. }
                 | Lookup::Recall { stream, .. } => stream.name.len() <= STREAM_NAME_BYTES_MAX,
-                // It never leaves its node.
+                // A signer's never leaves its node.
                 Lookup::Annexes { .. } => false,
                 _ => true,
             };
             link.is(&[Gateway, Archive, Poster], &[Archive]) && is_modest
         }
-        ArchiveMessage::LookupResult { .. } => link.is(&[Archive], &[Gateway, Archive, Poster]),
+        ArchiveMessage::LookupResult { .. } => {
+            link.is(&[Archive], &[Gateway, Archive, Poster, Mirror, Referee])
+        }
         ArchiveMessage::Status(_) => link.is(&[Archive], &[Gateway, Resolver, Executor, Archive]),
+    }
+}
+
+fn permits_mirror(message: &MirrorMessage, link: Link) -> bool {
+    match message {
+        MirrorMessage::Overflowing => link.is(&[Gateway], &[Archive]),
+        MirrorMessage::Ask(_) | MirrorMessage::Auditors(_) => link.is(&[Archive], &[Mirror]),
+        MirrorMessage::Receipt(_) => link.is(&[Mirror], &[Archive]),
+        MirrorMessage::Settlement(..) => link.is(&[Poster, Archive], &[Gateway]),
     }
 }
 

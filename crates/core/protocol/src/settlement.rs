@@ -128,8 +128,8 @@ pub struct SettlementProgress {
     pub revision: u64,
     /// The last transaction whose header is on the ledger.
     pub anchored: Seq,
-    /// The last whose whole batch is.
-    pub published: Seq,
+    /// The last whose whole batch is, or else a certificate for it.
+    pub certified: Seq,
     /// The last whose batch is deeper than any rewrite.
     pub finalized: Seq,
     /// The last that no poster will need to read from an archive again.
@@ -138,4 +138,14 @@ pub struct SettlementProgress {
     pub drain_bytes_per_second: u64,
     /// How many rewrites the ledger has made.
     pub rewrites: u64,
+    /// The last transaction before the first certificate. It travels apart from the rest, whose form is that of 0.4.
+    #[serde(skip)]
+    pub before_certificates: Option<Seq>,
+}
+
+impl SettlementProgress {
+    /// The last transaction up to which the ledger has every body.
+    pub fn published(&self) -> Seq {
+        self.before_certificates.unwrap_or(self.certified)
+    }
 }

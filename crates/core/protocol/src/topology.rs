@@ -83,6 +83,8 @@ pub struct Topology {
     pub generation_name: crate::settlement::GenerationName,
     /// Those with which this generation of the venue began. The log says whether they have changed since.
     pub formats: Formats,
+    /// Which bodies go to the base ledger.
+    pub publish: crate::mirror::Publish,
 }
 
 impl Topology {

@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use strum::VariantArray;
 
 /// A job that a process does.
 #[derive(
@@ -38,11 +39,15 @@ pub enum Role {
     Ledger,
     /// Decides challenges.
     Referee,
+    /// Keeps and serves bodies, and signs for those that the base ledger does not get.
+    Mirror,
 }
 
 impl Role {
     /// Every role, in the order that a transaction meets them.
-    pub const ALL: [Self; 8] = *<Self as strum::VariantArray>::VARIANTS.as_array().unwrap();
+    pub const ALL: [Self; Self::VARIANTS.len()] = *Self::VARIANTS.as_array().unwrap();
+    /// Those that carry a transaction from a broker to the base ledger, and check it there.
+    pub const CORE: [Self; 8] = *Self::VARIANTS.first_chunk().unwrap();
 }
 
 impl FromStr for Role {

@@ -64,4 +64,6 @@ pub enum Defect {
         .0.0, .1
     )]
     OtherVersion(Height, u8),
+    #[error("the certificate at height {} does not hold", .0.0)]
+    FalseCertificate(Height),
 }

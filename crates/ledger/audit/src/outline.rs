@@ -23,7 +23,7 @@ pub struct Anchored {
     pub header: Header,
     /// The entry that holds it.
     pub height: Height,
-    /// Whether the venue's watermarks say that the batch's transactions are on the ledger too.
+    /// Whether the venue's watermarks say that the batch's transactions are on the ledger too, or their certificate.
     pub is_published: bool,
     /// Whether they are, and deeper than any rewrite.
     pub is_final: bool,
@@ -35,6 +35,8 @@ pub(crate) struct Milestone {
     entry: EntryRef,
     pub anchored: BatchNumber,
     pub published: BatchNumber,
+    /// The last batch of the newest certificate.
+    pub certified: BatchNumber,
     pub offset: u64,
     segment: CodecSegment,
     generation: GenerationName,
@@ -141,6 +143,7 @@ impl Outline {
                     entry: self.state.link,
                     anchored: anchored.batch,
                     published: published.batch,
+                    certified: self.state.watermarks.origin().after.batch,
                     offset: cursor.offset,
                     segment,
                     generation,
@@ -165,7 +168,9 @@ impl Outline {
     /// Where to begin decoding, to come to the end of a batch: at the segment that the entries before its own name.
     pub(crate) fn segment_before(&self, batch: BatchNumber) -> CodecSegment {
         let earlier = &self.milestones[..self.milestones.partition_point(|at| at.published < batch)];
-        let named = earlier.last().filter(|at| at.segment.after.batch < at.published);
+        let named = earlier
+            .last()
+            .filter(|at| at.segment.after.batch < at.published || at.segment.after.batch == at.certified);
         named.map_or_else(CodecSegment::default, |at| at.segment)
     }
 

@@ -3,14 +3,16 @@
 //! Headers run ahead of bodies, so a bad header does not stop the reader: an earlier batch may yet turn out
 //! to be the first that is wrong. It stops when the bodies reach the fault, or are themselves at fault.
 
-use std::collections::VecDeque;
+mod certificates;
+
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::{Buf, Bytes};
 use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_codec::Decoder;
 use keelhaul_ledger_format::{
-    BatchEnd, ChainState, Claim, CodecSegment, Cursor, DecodeError, Frame, Payload, PublishedKey, Ruling,
-    Watermarks,
+    BatchEnd, Certificate, ChainState, Claim, CodecSegment, Cursor, DecodeError, Frame, Payload, PublicKey,
+    PublishedKey, Ruling, Signed, Watermarks,
 };
 use keelhaul_protocol::{
     Hash,
@@ -51,6 +53,9 @@ pub(crate) struct ReaderState {
     /// It is read from the ledger anew at each start.
     #[serde(skip)]
     pub key: Option<PublishedKey>,
+    /// Those that have signed the certificates so far. A state file has them apart too.
+    #[serde(skip)]
+    pub mirror_keys: BTreeSet<PublicKey>,
 }
 
 /// The transactions of one frame.
@@ -60,7 +65,7 @@ pub struct DecodedFrame {
     pub header: Header,
     /// The number of the first.
     pub first: Seq,
-    /// The transactions.
+    /// The transactions. There are none if a certificate takes the place of the batch, or of the rest of it.
     pub transactions: Vec<Transaction>,
     /// If they are the batch's first, its annex.
     pub annex: Bytes,
@@ -90,13 +95,19 @@ impl ReaderState {
     }
 
     /// Puts the next entry through the fold, and gives its payload if it counts.
-    fn admit(&mut self, entry: &ledger::LedgerEntry) -> Result<Option<Payload>, Defect> {
+    fn admit(
+        &mut self,
+        entry: &ledger::LedgerEntry,
+    ) -> Result<Option<(Payload, Option<Certificate>)>, Defect> {
         self.link = entry.link();
         let claim = Claim::of(entry, self.key.as_ref());
         let ruling = self.chain.step(&claim);
         self.bytes += if ruling == Ruling::Skipped { 0 } else { entry.payload.len() as u64 };
         match ruling {
-            Ruling::Counts => Ok(claim.into_payload()),
+            Ruling::Counts => Ok(match claim {
+                Claim::Signed(Signed { payload, certificate, .. }) => Some((payload, certificate)),
+                claim => claim.into_payload().map(|payload| (payload, None)),
+            }),
             Ruling::Skipped => Ok(None),
             Ruling::Unreadable(DecodeError::Version(version)) => {
                 Err(Defect::OtherVersion(entry.height, version))
@@ -153,13 +164,18 @@ impl ReaderState {
     pub fn skim(&mut self, entry: &ledger::LedgerEntry) -> Result<bool, InvalidBatch> {
         let batch = self.watermarks.published.next_batch();
         let wrong = |defect| InvalidBatch { batch, defect };
-        let Some(Payload { headers, watermarks: claimed, body }) = self.admit(entry).map_err(wrong)? else {
+        let Some((Payload { headers, watermarks: claimed, body }, certificate)) =
+            self.admit(entry).map_err(wrong)?
+        else {
             return Ok(false);
         };
         let mut next = self.clone();
         next.anchor_all(headers);
         next.headers.clear();
         next.invalid.map_or(Ok(()), Err)?;
+        if let Some(certificate) = certificate {
+            next.watermarks = next.check_certificate(&certificate, &claimed, &body).map_err(wrong)?;
+        }
         let Watermarks { published, segment, .. } = claimed;
         let cursor = self.watermarks.cursor.past(&body);
         next.watermarks = Watermarks { published, segment, cursor, ..next.watermarks };
@@ -212,9 +228,12 @@ impl Reader {
     /// after the reader has stopped.
     pub fn take(&mut self, entry: &ledger::LedgerEntry) -> Vec<Header> {
         let admitted = self.state.admit(entry).inspect_err(|&defect| self.state.reject_open_batch(defect));
-        let Ok(Some(payload)) = admitted else { return Vec::new() };
+        let Ok(Some((payload, certificate))) = admitted else { return Vec::new() };
         if !self.is_stopped() {
-            self.take_payload(&payload);
+            match certificate {
+                Some(certificate) => self.take_certificate(&payload, &certificate),
+                None => self.take_payload(&payload),
+            }
         }
         payload.headers
     }
@@ -234,6 +253,9 @@ impl Reader {
     pub fn next_frame(&mut self) -> Option<DecodedFrame> {
         if self.is_stopped() {
             return None;
+        }
+        if let Some(frame) = self.next_certified() {
+            return Some(frame);
         }
         self.read_frame().unwrap_or_else(|defect| {
             self.state.reject_open_batch(defect);

@@ -91,7 +91,9 @@ fn find_segment(
     last: Option<BatchNumber>,
 ) -> Result<Option<ReaderState>, Error> {
     let Some((from, before)) = outline.find_header(source, after.batch)? else { return Ok(None) };
-    let Some(entry) = outline.first_entry_where(source, |at| at.offset > start.offset)? else {
+    let Some(entry) =
+        outline.first_entry_where(source, |at| at.offset > start.offset || at.certified >= after.batch)?
+    else {
         return Ok(None);
     };
     let Some(mut state) = ReaderState::at_segment(&entry, &before, start) else { return Ok(None) };

@@ -9,6 +9,7 @@ use keelhaul_protocol::{
     api::Failure,
     archive::{ArchiveStatus, Limits},
     log::{LogIndex, SequencerStatus},
+    mirror::Publish,
     results::Progress,
     settlement::{ForkCheck, SettlementProgress},
     timing::{FAILOVER_MAX, REPORT_TIMEOUT, RESOLVER_TIMEOUT, SEQUENCER_PING_TIMEOUT},
@@ -185,6 +186,11 @@ impl ClusterView {
         }
     }
 
+    /// Whether the mirrors are to take the backlog over. At half the budget no broker is over its share yet.
+    pub fn is_overflowing(&self) -> bool {
+        self.topology.publish == Publish::Overflow && self.backlog_bytes > self.backlog_budget_bytes / 2
+    }
+
     /// Why the disks have no room for a job, if they have none.
     pub fn lack_of_room(&self, growth: Growth, now: Time) -> Option<Failure> {
         let archive = |id| self.archives.get(&id).filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
@@ -201,7 +207,7 @@ impl ClusterView {
     pub fn backlog(&self) -> Backlog {
         Backlog {
             bytes: self.backlog_bytes,
-            published: self.settled.as_ref().map_or(Seq(0), |settled| settled.published),
+            published: self.settled.as_ref().map_or(Seq(0), |settled| settled.certified),
             executed: self.progress.executed,
             limits: self.limits,
         }

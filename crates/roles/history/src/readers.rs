@@ -49,7 +49,7 @@ pub(crate) struct Readers {
 /// The last transaction that a view must hold to answer a question. `None` if it is not for the historian.
 pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
     match *lookup {
-        Lookup::Entries { from, .. } => Some(from),
+        Lookup::Entries { from, .. } | Lookup::Transactions { from, .. } => Some(from),
         Lookup::Statement(query) => Some(query.to),
         Lookup::Reference { min_seq, .. } => Some(min_seq),
         Lookup::Recall { through, .. } | Lookup::Moves { through, .. } => Some(through),
@@ -90,6 +90,10 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
         Lookup::Entries { from, limit, repeater, .. } => {
             let found = LookupResult::Entries(Vec::from_iter(view.tail.last().map(|it| it.bundle.clone())));
             if repeater.is_some() { found.cut(from, limit) } else { found }
+        }
+        Lookup::Transactions { from, limit } => {
+            let entries = Lookup::Entries { from, limit, min_seq: from, repeater: None };
+            answer(view, &[entries])?.remove(0).into_transactions()
         }
         Lookup::Statement(query) => LookupResult::Statement(statement(view, query)?),
         Lookup::Reference { ref reference, .. } => {

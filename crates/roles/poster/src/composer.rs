@@ -7,13 +7,17 @@
 use std::time::Duration;
 
 use keelhaul_clearing::Seq;
-use keelhaul_ledger_format::{BodyEncoder, Cursor, Payload, Watermarks, compose};
+use keelhaul_ledger_format::{
+    BatchEnd, BodyEncoder, Certificate, ChainState, Cursor, Payload, Watermarks, anchor, compose,
+};
 use keelhaul_protocol::{
     Formats, Hash, Io, NodeId, Report, Time, Topology, archive::LookupResult, ledger::ENTRY_BYTES_MAX,
+    mirror::Publish, settlement::BatchNumber,
 };
 
 use crate::{
     Observer,
+    certifier::Certifier,
     feeds::{BodyFeed, HeaderFeed},
     ledger_watcher::LedgerView,
     schedule::{Action, SlotState, next_action},
@@ -55,8 +59,15 @@ impl StreamStatus {
     }
 }
 
+/// An entry that is yet to be signed.
+pub(crate) type Draft = (Payload, Option<Certificate>);
+
 pub(crate) struct Composer {
     slot: Duration,
+    publish: Publish,
+    /// Those with which this generation began.
+    first_formats: Formats,
+    pub certifier: Certifier,
     headers: HeaderFeed,
     bodies: BodyFeed,
     /// The parent of the last entry that was made, and when another may be made for it.
@@ -67,10 +78,13 @@ pub(crate) struct Composer {
 }
 
 impl Composer {
-    /// With the old formats it asks for no annex.
+    /// With the old formats it asks for no annex, and for no certificate.
     pub fn new(id: NodeId, topology: &Topology, formats: Formats, compression: Compression) -> Self {
         Self {
             slot: topology.slot,
+            publish: topology.publish,
+            first_formats: topology.formats,
+            certifier: if formats.is_old() { Certifier::default() } else { Certifier::new(id, topology) },
             headers: HeaderFeed::new(id, topology),
             bodies: BodyFeed::new(id, topology, formats, compression),
             offered: Default::default(),
@@ -79,7 +93,8 @@ impl Composer {
         }
     }
 
-    pub fn receive(&mut self, id: u64, result: &LookupResult) {
+    pub fn receive(&mut self, id: u64, result: &LookupResult, now: Time) {
+        self.certifier.on_lookup_result(id, result, now);
         self.headers.receive(id, result);
         self.bodies.receive(id, result);
     }
@@ -94,13 +109,18 @@ impl Composer {
     }
 
     /// Keeps the feeds going. It gives the child of the observer's tip if that is due, and says when to be called again.
-    pub fn advance(&mut self, observer: &Observer, io: &mut dyn Io) -> (Option<Payload>, Time) {
+    pub fn advance(&mut self, observer: &Observer, io: &mut dyn Io) -> (Option<Draft>, Time) {
         let (Observer { watcher, fork_checker, .. }, now) = (observer, io.now());
         let Some(view) = &watcher.view else { return (None, Time::MAX) };
         let (finalized, tip) = (&view.standing.finalized.watermarks, &view.standing.tip.watermarks);
         let (mut payload, mut wake) = (None, self.headers.advance(tip, io));
+        let newest = self.newest_batch(tip);
+        wake = wake.min(self.certifier.advance(newest, io));
         self.bodies.collect(finalized, now);
-        self.review_stream(tip);
+        let publishes = self.publishes(&view.standing.tip);
+        if publishes {
+            self.review_stream(tip);
+        }
         if watcher.upheld.is_none() && watcher.next_request().is_none() && fork_checker.is_safe_to_post(now) {
             match self.next_action(view, now) {
                 Action::Post => payload = self.compose(view, now),
@@ -108,10 +128,27 @@ impl Composer {
                 Action::Skip => {}
             }
         }
-        if fork_checker.has_matched() {
+        if fork_checker.has_matched() && publishes {
             wake = wake.min(self.bodies.advance(finalized, tip, io));
         }
         (payload, wake)
+    }
+
+    /// Whether the next entry will be signed, and so can have a certificate.
+    fn may_certify(&self, tip: &ChainState) -> bool {
+        tip.is_signed || !self.first_formats.is_old()
+    }
+
+    fn publishes(&self, tip: &ChainState) -> bool {
+        self.publish != Publish::Never || !self.may_certify(tip)
+    }
+
+    fn certificate(&self, tip: &ChainState, now: Time) -> Option<(&Certificate, BatchEnd)> {
+        self.certifier.certificate(tip.watermarks.published, now).filter(|_| self.may_certify(tip))
+    }
+
+    fn newest_batch(&mut self, tip: &Watermarks) -> BatchNumber {
+        self.headers.waiting().last().map_or(tip.anchored.batch, |header| header.number)
     }
 
     fn review_stream(&mut self, tip: &Watermarks) {
@@ -135,36 +172,51 @@ impl Composer {
     }
 
     fn next_action(&mut self, LedgerView { standing, slot_end }: &LedgerView, now: Time) -> Action {
+        let tip = &standing.tip.watermarks;
+        let newest = self.newest_batch(tip);
         // A job has the encoder for a moment, and the next does not begin before this has had its turn.
         let Some(encoder) = &self.bodies.encoder else { return Action::Skip };
         if self.offered.0 == standing.head.tip().hash && now < self.offered.1 {
             return Action::Wait(self.offered.1 - now);
         }
-        let tip = &standing.tip.watermarks;
-        let newest = self.headers.waiting().last().map_or(tip.anchored.batch, |header| header.number);
+        let needs_body = self.publishes(&standing.tip) && self.certificate(&standing.tip, now).is_none();
         let fills_entry = encoder.ready().saturating_sub(tip.cursor.offset) >= ENTRY_BYTES_MAX as u64;
         next_action(SlotState {
             slot: self.slot,
             slot_left: slot_end.saturating_sub(now),
             // Past the slot's end the head is stale, and it is read again first.
             slot_is_free: standing.head.next_slot_is_free() && now <= *slot_end + self.slot / 12,
-            body_is_ready: fills_entry || encoder.done().batch >= newest,
+            body_is_ready: !needs_body || fills_entry || encoder.done().batch >= newest,
             is_contested: standing.is_tip_skipped,
         })
     }
 
-    fn compose(&mut self, LedgerView { standing, .. }: &LedgerView, now: Time) -> Option<Payload> {
+    fn compose(&mut self, LedgerView { standing, .. }: &LedgerView, now: Time) -> Option<Draft> {
         let watermarks = standing.tip.watermarks;
+        let mut payload = anchor(&watermarks, self.headers.waiting());
+        let certificate =
+            self.certificate(&standing.tip, now).filter(|&(_, end)| payload.watermarks.may_certify(end));
+        let certificate = certificate.map(|(certificate, end)| {
+            payload.watermarks = payload.watermarks.certifying(end);
+            certificate.clone()
+        });
+        if certificate.is_none() && self.publishes(&standing.tip) {
+            payload = compose(&watermarks, self.headers.waiting(), self.bodies.encoder.as_ref()?)
+                .unwrap_or(payload);
+        }
         // Unsigned entries count until a signed one, so that does not wait for more trading.
         let must_sign = !standing.tip.is_signed && self.is_past_switch(&watermarks);
-        let empty = must_sign.then(|| Payload { headers: Vec::new(), watermarks, body: Default::default() });
-        let payload =
-            compose(&watermarks, self.headers.waiting(), self.bodies.encoder.as_ref()?).or(empty)?;
+        if payload.watermarks == watermarks && !must_sign {
+            return None;
+        }
+        self.certifier.explain_absence(now);
         self.offered = (standing.head.tip().hash, now + RETRY_PERIOD);
-        Some(payload)
+        Some((payload, certificate))
     }
 }
 
 fn has_diverged(encoder: &BodyEncoder, tip: &Watermarks) -> bool {
-    encoder.ready() >= tip.cursor.offset && encoder.following(tip.cursor, tip.anchored.batch).is_none()
+    encoder.origin == tip.origin()
+        && encoder.ready() >= tip.cursor.offset
+        && encoder.following(tip.cursor, tip.anchored.batch).is_none()
 }

@@ -11,6 +11,7 @@ use keelhaul_protocol::{
     Formats, Io, NodeId, ReplicaClient, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup, LookupResult},
     ledger::ENTRY_BYTES_MAX,
+    mirror::Publish,
     settlement::{BatchNumber, Header},
 };
 
@@ -102,6 +103,7 @@ impl HeaderFeed {
 pub(crate) struct BodyFeed {
     archives: ReplicaClient,
     formats: Formats,
+    publish: Publish,
     /// Absent while a job has it.
     pub encoder: Option<Box<BodyEncoder>>,
     job: Task<(Box<BodyEncoder>, Result<(), BodyMismatch>)>,
@@ -122,6 +124,7 @@ impl BodyFeed {
         Self {
             archives: ReplicaClient::new(id, Role::Archive, topology),
             formats,
+            publish: topology.publish,
             encoder: Some(
                 compression.segment_bytes.into_iter().fold(encoder, BodyEncoder::with_segment_bytes).into(),
             ),
@@ -175,6 +178,11 @@ impl BodyFeed {
     pub fn advance(&mut self, finalized: &Watermarks, tip: &Watermarks, io: &mut dyn Io) -> Time {
         let now = io.now();
         let Some(mut encoder) = self.encoder.take() else { return self.job.due(now) };
+        // A certificate makes another stream of what follows it, and so does the rewrite that takes one back.
+        if encoder.origin != tip.origin() {
+            encoder.origin = tip.origin();
+            self.restart(&mut encoder, finalized.segment);
+        }
         // A node that has just started, or has fallen behind another, skips the segments that are final.
         if encoder.done() < finalized.segment.after {
             tracing::info!(
@@ -224,10 +232,16 @@ impl BodyFeed {
             let Some(annex) = self.annex_of(&header).filter(|_| !self.transactions.is_empty()) else { break };
             let next = self.unfetched.0 - self.transactions.len() as u64;
             let count = (header.last.0 + 1).saturating_sub(next).min(self.transactions.len() as u64);
-            let transactions = Vec::from_iter(self.transactions.drain(..count as usize));
             if !annex.is_empty() {
                 self.last_old_batch.get_or_insert(BatchNumber(header.number.0 - 1));
-            } else if !self.formats.is_old() && transactions.iter().any(Formats::is_switched_by) {
+            }
+            // A venue from 0.4 must publish up to its switch of formats, before it can have a certificate.
+            if self.publish == Publish::Never && self.last_old_batch.is_some_and(|last| header.number > last)
+            {
+                break;
+            }
+            let transactions = Vec::from_iter(self.transactions.drain(..count as usize));
+            if !self.formats.is_old() && transactions.iter().any(Formats::is_switched_by) {
                 self.last_old_batch.get_or_insert(header.number);
             }
             work.push(Work { header, annex, transactions });
@@ -248,10 +262,10 @@ impl BodyFeed {
     }
 
     fn restart(&mut self, encoder: &mut BodyEncoder, segment: CodecSegment) {
-        encoder.restart(segment);
+        encoder.restart(encoder.origin, segment);
         self.queue = HeaderQueue::default();
         self.transactions.clear();
-        self.unfetched = segment.after.next_seq();
+        self.unfetched = encoder.done().next_seq();
     }
 }
 

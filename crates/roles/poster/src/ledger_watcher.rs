@@ -26,12 +26,13 @@ impl LedgerView {
         SettlementProgress {
             revision: head.revision,
             anchored: included.watermarks.anchored.seq,
-            published: included.watermarks.published.seq,
+            certified: included.watermarks.published.seq,
             finalized: finalized.watermarks.published.seq,
             // After a restart the whole segment is compressed again, so archives keep it from its start.
             released: finalized.watermarks.segment.after.seq,
             drain_bytes_per_second: 0,
             rewrites: head.rewrites,
+            before_certificates: included.watermarks.certified.map(|certified| certified.after.seq),
         }
     }
 }

@@ -12,11 +12,13 @@
 //! | `feeds` | fetches headers, annexes and transactions, and has the transactions compressed |
 //! | `pace` | decides when that compression yields to other work |
 //! | `schedule` | decides when in a slot to post |
-//! | `composer` | joins those three, and makes the next entry |
+//! | `certifier` | gathers the mirrors' signatures |
+//! | `composer` | joins those four, and makes the next entry |
 //! | `expiries` | keeps an id from being called expired before the ledger knows |
 //! | `postscripts` | tells the ledger of revocations, and of other closures that no batch follows |
 //! | `signing`, `poster` | are the two nodes |
 
+mod certifier;
 mod composer;
 mod expiries;
 mod feeds;

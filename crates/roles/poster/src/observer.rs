@@ -7,6 +7,7 @@ use keelhaul_protocol::{
     Io, Message, NodeId, ReplicaClient, Role, Time, Topology,
     archive::ArchiveMessage,
     ledger::{LedgerMessage, Request},
+    mirror::MirrorMessage,
     settlement::{ForkCheck, SettlementProgress},
     timing::Periodic,
 };
@@ -100,9 +101,9 @@ impl Observer {
     }
 
     pub(crate) fn check_invariants(&self) {
-        if let Some(SettlementProgress { released, finalized, published, anchored, .. }) = self.progress() {
+        if let Some(SettlementProgress { released, finalized, certified, anchored, .. }) = self.progress() {
             assert!(
-                [released, finalized, published, anchored].is_sorted(),
+                [released, finalized, certified, anchored].is_sorted(),
                 "no stage is ahead of the one before"
             );
         }
@@ -127,10 +128,14 @@ impl Observer {
             self.announced = stages;
             let is_stale = self.view_confirmed_at.is_none_or(|at| io.now() > at + VIEW_AGE_MAX);
             if let Some(progress) = progress {
-                let message = Message::Settlement(SettlementProgress { drain_bytes_per_second, ..progress });
+                let progress = SettlementProgress { drain_bytes_per_second, ..progress };
+                let message = match progress.before_certificates {
+                    Some(published) => MirrorMessage::Settlement(progress.clone(), published).into(),
+                    None => Message::Settlement(progress.clone()),
+                };
                 // A gateway that has restarted could not tell that it has shown later stages before.
-                io.send_each(topology.of(Role::Gateway).filter(|_| !is_stale), message.clone());
-                io.send_each(topology.of(Role::Archive), message);
+                io.send_each(topology.of(Role::Gateway).filter(|_| !is_stale), message);
+                io.send_each(topology.of(Role::Archive), progress);
             }
             // This lets a gateway start, so it comes after the stages.
             if let Some(check) = self.fork_check() {

@@ -67,7 +67,7 @@ impl Poster {
         self.composer.take_if(|_| self.observer.watcher.key().is_some());
         let Some(composer) = &mut self.composer else { return Time::MAX };
         let (payload, wake) = composer.advance(&self.observer, io);
-        if let Some((payload, view)) = payload.zip(self.observer.watcher.view.as_ref()) {
+        if let Some(((payload, _), view)) = payload.zip(self.observer.watcher.view.as_ref()) {
             let tip = view.standing.head.tip();
             self.carry(Append::after(tip, payload.encode()), io.now());
         }
@@ -94,7 +94,7 @@ impl Node for Poster {
                 }
             }
             Message::Archive(ArchiveMessage::LookupResult { id, result }) => {
-                self.composer.iter_mut().for_each(|composer| composer.receive(id, &result));
+                self.composer.iter_mut().for_each(|composer| composer.receive(id, &result, now));
             }
             Message::Results(ResultMessage::Progress(progress)) => {
                 progress.feature_level.ensure_supported()?;

@@ -5,15 +5,21 @@
 //!
 //! It asks its own archive what any poster could, under the name [`NodeId::SIGNER`], and those messages never leave the node.
 
-use keelhaul_ledger_format::{Kind, Notice, Payload, Signed, SigningKey};
+use keelhaul_ledger_format::{Notice, Signed, SigningKey};
 use keelhaul_protocol::{
     Fatal, Formats, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     archive::ArchiveMessage,
+    keys::Keyring,
     ledger::{Append, LedgerMessage, Request},
+    mirror::{Auditors, MirrorMessage},
 };
 use keelhaul_sequencing::{AnnexKey, Registry};
 
-use crate::{Compression, Observer, composer::Composer, postscripts::Postscripts};
+use crate::{
+    Compression, Observer,
+    composer::{Composer, Draft},
+    postscripts::Postscripts,
+};
 
 /// What an archive needs in order to sign.
 #[derive(Clone, Debug)]
@@ -38,6 +44,7 @@ pub struct Signing<N> {
     /// Why it last found that it may not sign.
     objection: Option<&'static str>,
     postscripts: Option<Postscripts<N>>,
+    registry_of: Option<fn(&N) -> &Registry>,
 }
 
 /// The node's own world, but that it keeps back the messages between the archive and its signer.
@@ -91,6 +98,7 @@ impl<N: Node> Signing<N> {
             parts: None,
             objection: None,
             postscripts: None,
+            registry_of: None,
         }
     }
 
@@ -98,6 +106,27 @@ impl<N: Node> Signing<N> {
     #[must_use]
     pub fn with_postscripts(self, key: AnnexKey, registry_of: fn(&N) -> &Registry) -> Self {
         Self { postscripts: Some(Postscripts::new(key, registry_of, self.topology.slot)), ..self }
+    }
+
+    /// Has it also tell the mirrors of the auditors' keys.
+    #[must_use]
+    pub fn with_auditors(self, registry_of: fn(&N) -> &Registry) -> Self {
+        Self { registry_of: Some(registry_of), ..self }
+    }
+
+    fn on_mirror_message(&mut self, from: NodeId, message: &MirrorMessage, io: &mut dyn Io) {
+        let Some((_, Composer { certifier, .. })) = &mut self.parts else { return };
+        match message {
+            MirrorMessage::Overflowing => certifier.on_overflowing(io.now()),
+            MirrorMessage::Receipt(receipt) => {
+                certifier.on_receipt(from, receipt, io.now());
+                let registry = self.registry_of.map(|registry_of| registry_of(&self.archive));
+                if let Some(registry) = registry.filter(|it| Some(it.keys_version()) > receipt.keys_version) {
+                    io.send(from, MirrorMessage::Auditors(auditors(registry)).into());
+                }
+            }
+            _ => {}
+        }
     }
 
     fn is_switched(&self) -> bool {
@@ -118,7 +147,7 @@ impl<N: Node> Signing<N> {
             } else if let Some((observer, composer)) = &mut self.parts {
                 observer.receive(message, io.now());
                 if let Message::Archive(ArchiveMessage::LookupResult { id, result }) = message {
-                    composer.receive(*id, result);
+                    composer.receive(*id, result, io.now());
                 }
             }
         }
@@ -156,6 +185,17 @@ impl<N: Node> Signing<N> {
     }
 }
 
+fn auditors(registry: &Registry) -> Auditors {
+    let grants = registry.keys_for_gateways(&Keyring::default()).into_iter();
+    let keys = grants.filter_map(|(id, grant)| {
+        Some((
+            id,
+            grant.filter(|it| it.is_read_only && it.broker == keelhaul_clearing::BrokerId::VENUE)?.expires,
+        ))
+    });
+    Auditors { keys_version: registry.keys_version(), keys: keys.collect() }
+}
+
 impl Signer {
     fn publication(&self) -> Request {
         let notice = Notice::Key { key: self.key.public(), has_unsigned_past: self.has_unsigned_past };
@@ -172,7 +212,7 @@ impl Signer {
 
     fn sign(
         &self,
-        payload: Payload,
+        (payload, certificate): Draft,
         Observer { watcher, .. }: &Observer,
         composer: &Composer,
     ) -> Option<Append> {
@@ -182,7 +222,7 @@ impl Signer {
         if watcher.key()?.has_unsigned_past && !tip.is_signed && !composer.is_past_switch(&tip.watermarks) {
             return Some(Append::after(parent, payload.encode()));
         }
-        Some(Signed { generation: tip.generation, kind: Kind::Batches, payload }.sign(&self.key, parent))
+        Some(Signed { certificate, ..Signed::batches(tip.generation, payload) }.sign(&self.key, parent))
     }
 }
 
@@ -193,6 +233,7 @@ impl<N: Node> Node for Signing<N> {
                 self.postscripts.iter_mut().for_each(|it| it.receive(&message, io.now()));
                 self.parts.iter_mut().for_each(|(observer, _)| observer.receive(&message, io.now()))
             }
+            Message::Mirror(message) => self.on_mirror_message(from, &message, io),
             // On a thief's word it would prune what is not yet published.
             Message::Settlement(_) if from.role == Role::Poster && self.is_switched() => {}
             _ => {
@@ -234,7 +275,10 @@ impl<N: Node> Node for Signing<N> {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
-        self.parts.iter_mut().for_each(|(observer, _)| observer.reconfigure(topology));
+        if let Some((observer, composer)) = &mut self.parts {
+            observer.reconfigure(topology);
+            composer.certifier.reconfigure(topology);
+        }
         self.archive.reconfigure(topology);
     }
 

@@ -13,6 +13,7 @@ use keelhaul_clearing::{BrokerId, PARTITIONS};
 use keelhaul_protocol::{
     Formats, Hash, NodeId, Role, Site, Topology,
     keys::{HaltKey, KeyGrant, Keyring},
+    mirror::{Publish, signatures_needed},
     recoveries::Recoveries,
     settlement::GenerationName,
 };
@@ -24,6 +25,8 @@ use crate::plan::VOTING_ROLES;
 
 /// A sixth of a slot is the batch period, and timers count in milliseconds.
 const SLOT_MS_MIN: u64 = 12;
+/// All but one must sign, so more would seldom be up together.
+const MIRRORS_MAX: usize = 32;
 
 /// The file's contents. It has no `Debug`, so that its secrets cannot slip into a log.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -55,6 +58,9 @@ pub struct Config {
     /// Those with which this generation began. 0.4 cannot read a file that names them.
     #[serde(default, skip_serializing_if = "Formats::is_old")]
     pub formats: Formats,
+    /// Which bodies go to the base ledger.
+    #[serde(default, skip_serializing_if = "Publish::is_always")]
+    pub publish: Publish,
     /// The object store's URL.
     pub store: String,
     /// For an archive or a sequencer: the secret by which the store's objects prove that they are this venue's.
@@ -87,7 +93,7 @@ pub struct Config {
     pub halt_key: Option<String>,
     /// For a sequencer, while that key is being replaced: the next or the previous one, which is accepted too.
     pub other_halt_key: Option<String>,
-    /// For a sequencer or a ledger: the BLAKE3 of each token with which the operator's commands may give it orders.
+    /// For a sequencer, a ledger or a mirror: the BLAKE3 of each token with which the operator's commands may give it orders.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub operator_hashes: Vec<String>,
     /// For a gateway or a resolver: the id of each API key that the cluster started with, and its broker. For a
@@ -222,6 +228,7 @@ impl Config {
             founders: self.founders.clone(),
             leaving: self.leaving.clone(),
             formats: self.formats,
+            publish: self.publish,
             generation_name: self.generation_name.unwrap_or_default(),
         }
     }
@@ -373,15 +380,23 @@ fn check_settings(config: &Config) -> anyhow::Result<()> {
         Role::Resolver => config.settings::<keelhaul_resolver::Settings>().map(drop),
         Role::Archive => config.settings::<keelhaul_archive::Settings>().map(drop),
         Role::Ledger => config.settings::<keelhaul_base_ledger::Settings>().map(drop),
-        Role::Executor | Role::Poster | Role::Referee => config.settings::<NoSettings>().map(drop),
+        Role::Executor | Role::Poster | Role::Referee | Role::Mirror => {
+            config.settings::<NoSettings>().map(drop)
+        }
     }
 }
 
 fn check_topology(topology: &Topology) -> anyhow::Result<()> {
-    for role in Role::ALL {
+    for role in Role::CORE {
         let present = topology.of(role).next().is_some();
         ensure!(present || role == Role::Referee, "a cluster needs at least one {role}");
     }
+    let (publish, mirrors) = (topology.publish, topology.of(Role::Mirror).count());
+    ensure!(mirrors <= MIRRORS_MAX, "there can be at most {MIRRORS_MAX} mirrors");
+    ensure!(
+        publish.is_always() || mirrors >= signatures_needed(mirrors),
+        "`--publish {publish}` needs at least 2 mirrors, and 3 to go on when one fails: add `--mirrors 3`"
+    );
     let shards = topology.shards;
     ensure!((1..=PARTITIONS).contains(&shards), "shards must be from 1 to {PARTITIONS}");
     for shard in 0..shards {

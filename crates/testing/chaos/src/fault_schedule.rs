@@ -251,7 +251,7 @@ impl FaultSchedule {
     }
 
     fn role(&mut self) -> Role {
-        Role::ALL[self.rng.random_range(0..Role::ALL.len())]
+        Role::CORE[self.rng.random_range(0..Role::CORE.len())]
     }
 
     fn count(&self, role: Role) -> usize {
@@ -261,7 +261,7 @@ impl FaultSchedule {
 
 #[test]
 fn a_seed_deals_the_same_rounds_and_soon_every_kind_both_alone_and_in_company() {
-    let nodes = Role::ALL.into_iter().flat_map(|role| (0..3).map(move |index| NodeId { role, index }));
+    let nodes = Role::CORE.into_iter().flat_map(|role| (0..3).map(move |index| NodeId { role, index }));
     let topology =
         Topology { nodes: nodes.collect(), shards: 1, slot: Duration::from_secs(1), ..Topology::default() };
     let rounds = |seed| {

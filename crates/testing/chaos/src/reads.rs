@@ -31,9 +31,14 @@ pub(crate) async fn ask(
         }
         Question::Status => {
             let status = client.status().await?;
-            let [sequenced, executed, anchored, published, finalized] =
-                [status.sequenced, status.executed, status.anchored(), status.published(), status.r#final()]
-                    .map(Seq);
+            let [sequenced, executed, anchored, published, finalized] = [
+                status.sequenced,
+                status.executed,
+                status.anchored(),
+                status.certified.unwrap_or(status.published()),
+                status.r#final(),
+            ]
+            .map(Seq);
             keep_status(status);
             Observation::Status(Stages { sequenced, executed, anchored, published, finalized })
         }

@@ -16,6 +16,7 @@ use keelhaul_executor::Executor;
 use keelhaul_gateway::{Call, Gateway, Reply};
 use keelhaul_history_checker::{Check, Violation};
 use keelhaul_ledger_format::SigningKey;
+use keelhaul_mirror::Mirror;
 use keelhaul_poster::{Compression, Poster, Signer, Signing};
 use keelhaul_protocol::{
     Fatal, NodeId, Report, Role,
@@ -219,11 +220,16 @@ impl Cluster {
                 let (key, has_unsigned_past) = (SigningKey::derive(&[0; 32]), topology.formats.is_old());
                 let signer = Signer { key, has_unsigned_past, compression };
                 let signing = Signing::new(archive, Archive::formats, id, topology, signer)
-                    .with_postscripts(keelhaul_archive::annex_key(&destination), Archive::registry);
+                    .with_postscripts(keelhaul_archive::annex_key(&destination), Archive::registry)
+                    .with_auditors(Archive::registry);
                 world.start(id, Leaseholder::archive(signing, id, topology, destination));
             }
             Role::Poster => world.start(id, Poster::new(id, topology, compression)),
             Role::Ledger => world.start(process, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
+            Role::Mirror => {
+                let (epoch, seed) = (self.keys.recoveries.key_epoch(), rand::Rng::random(world.rng()));
+                world.start(id, Mirror::new(id, topology, epoch, seed, disk)?);
+            }
             Role::Referee => world.start(id, Referee::new(id, topology, HALT_KEY, disk)),
         }
         Ok(())

@@ -38,7 +38,7 @@ pub(crate) struct ScriptBuilder<'a> {
 impl ScriptBuilder<'_> {
     /// `None` if the cluster or the fault model has no room for this fault now.
     pub fn build(mut self, kind: FaultKind) -> Option<Script> {
-        let (node, durable) = (self.one_of(&Role::ALL), self.one_of(&DURABLE));
+        let (node, durable) = (self.one_of(&Role::CORE), self.one_of(&DURABLE));
         let (executor, rest) = (self.one_of(&[Role::Executor]), self.all_but(&[node]));
         match kind {
             FaultKind::Kill => self.kill(vec![node]),

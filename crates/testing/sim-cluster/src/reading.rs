@@ -140,7 +140,7 @@ fn stages(Overview { progress, settled, .. }: &Overview) -> Stages {
         sequenced: progress.sequenced.max(executed),
         executed,
         anchored: settled.anchored,
-        published: settled.published,
+        published: settled.certified,
         finalized: settled.finalized,
     }
 }

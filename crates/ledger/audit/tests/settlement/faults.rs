@@ -271,7 +271,7 @@ fn a_long_backlog_that_fills_the_ledger_is_not_taken_for_withholding() {
     let mut stage = Stage::new(1, Rc::new(History::new(huge_modules(100), [100])));
     stage.start_poster(0);
     stage.run_for(SLOT * 20);
-    assert_eq!(stage.shared.borrow().settled.published.0, 0);
+    assert_eq!(stage.shared.borrow().settled.certified.0, 0);
     assert_eq!(stage.chain().withheld().unwrap(), None);
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use keelhaul_audit::{Defect, Error, LedgerSource, confirm_published};
 use keelhaul_base_ledger::Chain;
 use keelhaul_ledger_format::{
-    BatchEnd, BodyEncoder, ChainTail, CodecSegment, Kind, Notice, Payload, Signed, SigningKey, Succession,
+    BatchEnd, BodyEncoder, ChainTail, CodecSegment, Notice, Payload, Signed, SigningKey, Succession,
     Watermarks, compose,
 };
 use keelhaul_protocol::{
@@ -38,7 +38,7 @@ fn next_batch(history: &History, tip: &Watermarks) -> Payload {
 }
 
 fn batches(generation: GenerationName, payload: Payload) -> Signed {
-    Signed { generation, kind: Kind::Batches, payload }
+    Signed::batches(generation, payload)
 }
 
 /// One of each thing that can be appended without the key.

@@ -213,7 +213,7 @@ impl Archive {
         if self.settlement.as_ref().is_some_and(|known| known.revision > settlement.revision) {
             return Ok(());
         }
-        let published = self.settlement.insert(settlement).published;
+        let published = self.settlement.insert(settlement).certified;
         let noted = self.storage.batches.publish(&mut self.files, published);
         self.tolerate(noted).map(drop)
     }
@@ -339,7 +339,9 @@ impl Archive {
     /// Whether a lookup is not for the archive's own files.
     fn is_for_historian(&self, lookup: &Lookup) -> bool {
         match *lookup {
-            Lookup::Entries { from, .. } => from <= self.storage.floor().seq && !self.historian.lacks(from),
+            Lookup::Entries { from, .. } | Lookup::Transactions { from, .. } => {
+                from <= self.storage.floor().seq && !self.historian.lacks(from)
+            }
             Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moves { .. } => true,
             Lookup::Annexes { from, .. } => from <= self.storage.floor().batch,
             Lookup::Skip { .. } => self.historian.can_answer(lookup),

@@ -183,7 +183,11 @@ impl Responder<'_> {
             }
             Lookup::Headers { from, .. } if from > batches.rooted() && self.batch_elsewhere >= from => None,
             Lookup::Headers { from, limit } => {
-                let last = if pending.from.role == Role::Poster { self.anchorable } else { batches.rooted() };
+                let last = if matches!(pending.from.role, Role::Poster | Role::Mirror) {
+                    self.anchorable
+                } else {
+                    batches.rooted()
+                };
                 let count = last.0.saturating_sub(from.0.saturating_sub(1)).min(limit.into());
                 let found = batches.read(files, from, count as u32)?;
                 Some(LookupResult::Headers(found.iter().map(|batch| batch.header).collect()))
@@ -211,6 +215,9 @@ impl Responder<'_> {
             Lookup::Entries { from, limit, min_seq, repeater } => {
                 let found = self.entries(from.max(Seq(1)), limit, min_seq, pending.is_half_over(io.now()))?;
                 found.map(|found| if repeater.is_some() { found.cut(from, limit) } else { found })
+            }
+            Lookup::Transactions { from, limit } => {
+                self.entries(from.max(Seq(1)), limit, from, false)?.map(LookupResult::into_transactions)
             }
             Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moves { .. } => None,
         })

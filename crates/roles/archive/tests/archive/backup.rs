@@ -22,7 +22,7 @@ fn keeping_nothing() -> Settings {
 
 fn settle_everything(rig: &mut Rig) {
     let seq = rig.position().seq;
-    rig.post(&SettlementProgress { published: seq, finalized: seq, released: seq, ..Default::default() });
+    rig.post(&SettlementProgress { certified: seq, finalized: seq, released: seq, ..Default::default() });
 }
 
 /// The last transaction whose header an archive gives to a poster.

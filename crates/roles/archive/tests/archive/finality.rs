@@ -12,7 +12,7 @@ fn history_that_is_published_but_not_final_is_neither_pruned_nor_released() {
     rig.play_out();
     let all = rig.script.headers.last().unwrap().last;
     let published =
-        SettlementProgress { revision: 1, anchored: all, published: all, ..SettlementProgress::default() };
+        SettlementProgress { revision: 1, anchored: all, certified: all, ..SettlementProgress::default() };
     rig.post(&published);
     assert_eq!((rig.metric(0, "pruned_seq"), rig.released(0)), (0, None));
 

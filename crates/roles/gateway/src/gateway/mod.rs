@@ -26,6 +26,7 @@ use keelhaul_protocol::{
     archive::ArchiveMessage,
     keys::Keyring,
     log::{KeyChange, LogIndex, LogMessage, StreamId},
+    mirror::MirrorMessage,
     results::ResultMessage,
     timing::{FAILOVER_MAX, Periodic},
 };
@@ -298,10 +299,19 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Archive(ArchiveMessage::Status(holding)) => {
                 let known = &mut self.keys.progress.backed_up_through;
                 *known = holding.backup.map_or(*known, |end| end.position.index.max(*known));
-                self.cluster.on_archive_status(from, *holding, now)
+                self.cluster.on_archive_status(from, *holding, now);
+                if self.cluster.is_overflowing() {
+                    io.send(from, MirrorMessage::Overflowing.into());
+                }
             }
             Message::Archive(message) => self.on_archive_message(from, message, io),
             Message::Settlement(settled) if self.cluster.believes(from) => self.cluster.on_settled(settled),
+            Message::Mirror(MirrorMessage::Settlement(mut settled, published))
+                if self.cluster.believes(from) =>
+            {
+                settled.before_certificates = Some(published);
+                self.cluster.on_settled(settled);
+            }
             Message::ForkCheck(check) if self.cluster.believes(from) => {
                 self.cluster.on_posters_check(check, now)
             }

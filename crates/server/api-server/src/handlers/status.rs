@@ -45,8 +45,9 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
     let (progress, settled) = (&overview.progress, overview.settled.as_ref());
     let header = timeout(HEADER_WAIT_MAX, header(service, overview.rooted)).await.ok().and_then(Result::ok);
     // The stages are heard of from different nodes. A later one proves all that come before it.
-    let published = settled.map(|it| it.published.max(it.finalized));
-    let anchored = settled.map(|it| it.anchored).max(published);
+    let certified = settled.map(|it| it.certified.max(it.finalized));
+    let published = settled.and_then(|it| it.before_certificates).or(certified);
+    let anchored = settled.map(|it| it.anchored).max(certified);
     let in_store = overview.stored.max(overview.backed_up);
     let executed =
         progress.executed.max(anchored.unwrap_or_default()).max(in_store).max(reached.unwrap_or_default());
@@ -58,6 +59,8 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
         executed: executed.0,
         anchored: anchored.map(|seq| seq.0),
         published: published.map(|seq| seq.0),
+        certified: certified.map(|seq| seq.0),
+        checked: None,
         r#final: settled.map(|it| it.finalized.0),
         stored: overview.stored.0,
         backed_up: overview.backed_up.0,
@@ -104,8 +107,12 @@ pub async fn header(service: &Service, number: BatchNumber) -> Result<Option<Hea
 /// The stage of a transaction that is executed.
 pub fn stage(seq: Seq, settled: Option<&SettlementProgress>) -> &'static str {
     let Some(settled) = settled else { return "unknown" };
-    let stages =
-        [(settled.finalized, "final"), (settled.published, "published"), (settled.anchored, "anchored")];
+    let stages = [
+        (settled.finalized, "final"),
+        (settled.published(), "published"),
+        (settled.certified, "certified"),
+        (settled.anchored, "anchored"),
+    ];
     stages.into_iter().find(|&(last, _)| seq <= last).map_or("executed", |(_, name)| name)
 }
 

@@ -64,7 +64,7 @@ impl Snapshots {
         let work = spawn_blocking(move || {
             let _permit = permit;
             let mut found = store.newest_through(through.min(overview.rooted))?;
-            while let Some(early) = found.take_if(|manifest| manifest.header.last > settled.published) {
+            while let Some(early) = found.take_if(|manifest| manifest.header.last > settled.published()) {
                 found = store.newest_through(BatchNumber(early.batch().0.saturating_sub(1)))?;
             }
             read(&store, found)

@@ -14,6 +14,7 @@ fn default_count(role: Role) -> u16 {
         Role::Sequencer | Role::Archive | Role::Ledger => 3,
         Role::Gateway | Role::Resolver | Role::Poster => 2,
         Role::Referee => 1,
+        Role::Mirror => 0,
     }
 }
 
@@ -25,11 +26,13 @@ impl Options {
         let mut nodes = Vec::new();
         for role in Role::ALL {
             let numbered = |count| (0..count).map(|index| NodeId { role, index }).collect::<Vec<_>>();
-            nodes.extend(match self.counts.get(&role) {
-                Some(&wanted) if wanted != count(&before, role) => numbered(wanted),
-                None if before.is_empty() => numbered(default_count(role)),
-                _ => before.keys().copied().filter(|id| id.role == role).collect(),
-            });
+            nodes.extend(
+                match self.counts.get(&role).or(self.mirrors.as_ref().filter(|_| role == Role::Mirror)) {
+                    Some(&wanted) if wanted != count(&before, role) => numbered(wanted),
+                    None if before.is_empty() => numbered(default_count(role)),
+                    _ => before.keys().copied().filter(|id| id.role == role).collect(),
+                },
+            );
         }
         let leaving = plan.replicas_besides(&nodes);
         nodes.extend(&leaving);

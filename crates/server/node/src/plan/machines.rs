@@ -26,16 +26,31 @@ struct MachineList {
     sites: Sites,
 }
 
+impl MachineList {
+    fn hosts_of(&self, wanted: Role) -> Vec<String> {
+        self.nodes.iter().filter(|(_, role)| *role == wanted).map(|(host, _)| host.clone()).collect()
+    }
+}
+
 /// Writes the files for a list of machines into `dir`. If a plan is there already, its secrets are kept, and
 /// so are the names and ports of the nodes that stay where they are.
 pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Plan> {
     let text = fs::read_to_string(machines).with_context(|| format!("cannot read {}", machines.display()))?;
-    let list = parse(&text).with_context(|| format!("{} is wrong", machines.display()))?;
+    let mut list = parse(&text).with_context(|| format!("{} is wrong", machines.display()))?;
     let mut plan = Plan::open(&std::path::absolute(dir)?)?;
     ensure!(
         options.store.is_some() || !plan.is_new(),
         "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
     );
+    plan.mirrors = options.mirrors.or(plan.mirrors);
+    let listed = list.hosts_of(Role::Mirror).len();
+    ensure!(
+        options.mirrors.is_none_or(|wanted| usize::from(wanted) >= listed),
+        "the list has {listed} mirrors, which is more than --mirrors asks for"
+    );
+    let spare_hosts = list.hosts_of(Role::Archive).into_iter().cycle();
+    let unlisted = usize::from(plan.mirrors.unwrap_or(0)).saturating_sub(listed);
+    list.nodes.extend(spare_hosts.take(unlisted.min(NODES_MAX)).map(|host| (host, Role::Mirror)));
     let store_before = (!plan.is_new()).then(|| plan.store());
     let executors = list.nodes.iter().filter(|(_, role)| *role == Role::Executor).count();
     let shards = options.shards.unwrap_or(plan.shards_for(executors as u16));

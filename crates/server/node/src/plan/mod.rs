@@ -21,7 +21,7 @@ use std::{
 use anyhow::{Context, ensure};
 use keelhaul_clearing::BrokerId;
 use keelhaul_manifest::{Manifest, NodeEntry};
-use keelhaul_protocol::{Formats, NodeId, Role, keys::KeyProof, recoveries::Recoveries};
+use keelhaul_protocol::{Formats, NodeId, Role, keys::KeyProof, mirror::Publish, recoveries::Recoveries};
 use keelhaul_replicated_log::REPLICAS_MAX;
 use keelhaul_runtime::Faults;
 use keelhaul_store::{Standing, VenueStore};
@@ -94,6 +94,11 @@ pub struct Plan {
     /// Settled once the nodes are placed. It then stays as executors come and go.
     pub(crate) shards: Option<u16>,
     slot_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Publish::is_always")]
+    publish: Publish,
+    /// How many mirrors `init` was told to have, whether or not its list names them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    mirrors: Option<u16>,
     pub(crate) venue: String,
     pub(crate) generation: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -392,6 +397,7 @@ impl Plan {
             generation_name: self.generation_name,
             tables_kept: self.tables_kept.clone(),
             formats: self.formats(),
+            publish: self.publish,
             store: self.store(),
             store_key: matches!(id.role, Role::Archive | Role::Sequencer).then(|| self.store_key.clone()),
             memo_key: (id.role == Role::Poster && self.formats().is_old())
@@ -415,12 +421,12 @@ impl Plan {
                 .map(Secrets::halt_key),
             operator_hashes: self
                 .accepted_secrets()
-                .filter(|_| matches!(id.role, Role::Sequencer | Role::Ledger))
+                .filter(|_| matches!(id.role, Role::Sequencer | Role::Ledger | Role::Mirror))
                 .map(|secrets| blake3::hash(secrets.operator_token(id).as_bytes()).to_string())
                 .collect(),
             key_hashes: self.key_hashes(id.role),
             recoveries: match id.role {
-                Role::Gateway | Role::Resolver => self.recoveries.clone(),
+                Role::Gateway | Role::Resolver | Role::Mirror => self.recoveries.clone(),
                 _ => Recoveries::default(),
             },
             recoveries_hash: recoveries_hash(&self.recoveries),

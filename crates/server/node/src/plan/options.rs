@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Context;
-use keelhaul_protocol::Role;
+use keelhaul_protocol::{Role, mirror::Publish};
 use keelhaul_store::Location;
 
 use super::{Plan, count};
@@ -35,6 +35,13 @@ pub struct Options {
     /// How many brokers of a new venue get a key in cluster.json [default: 200]
     #[arg(long, value_name = "N")]
     pub brokers: Option<u16>,
+    /// Nodes that keep and serve bodies. `init` puts those that its list lacks on the archives' machines [default: 0]
+    #[arg(long, value_name = "N")]
+    pub mirrors: Option<u16>,
+    /// Which bodies go to the base ledger. With `overflow` the mirrors' certificate replaces a backlog of over half its
+    /// budget, and with `never` every body [default: always]
+    #[arg(long, value_name = "always|overflow|never")]
+    pub publish: Option<Publish>,
     /// Use TLS even on loopback
     #[arg(long)]
     pub tls: bool,
@@ -64,6 +71,7 @@ impl Plan {
         options.brokers.into_iter().try_for_each(|brokers| self.begin_with_brokers(brokers))?;
         self.base_port = options.base_port.or(self.base_port);
         self.slot_ms = options.slot_ms.or(self.slot_ms);
+        self.publish = options.publish.unwrap_or(self.publish);
         self.tls |= options.tls;
         if let Some(certificate) = &options.public_certificate {
             self.public_certificate = Some(certificate.clone());

@@ -268,6 +268,8 @@ fn a_second_init_keeps_every_option_that_it_leaves_out() {
     let dir = TempDir::new().unwrap();
     // Every field is named, so that a new option must be tried here too.
     let options = Options {
+        mirrors: Some(2),
+        publish: Some(keelhaul_protocol::mirror::Publish::Never),
         base_port: Some(9000),
         brokers: Some(5),
         shards: Some(3),

@@ -8,6 +8,7 @@ use keelhaul_base_ledger::Ledger;
 use keelhaul_executor::Executor;
 use keelhaul_gateway::Gateway;
 use keelhaul_ledger_format::SigningKey;
+use keelhaul_mirror::Mirror;
 use keelhaul_poster::{Compression, Poster, Signer, Signing};
 use keelhaul_protocol::Role;
 use keelhaul_recovery::Leaseholder;
@@ -76,7 +77,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let start = move || {
                 let archive = Archive::new(id, &topology, settings, disk, store.clone())?;
                 let signing = Signing::new(archive, Archive::formats, id, &topology, signer)
-                    .with_postscripts(keelhaul_archive::annex_key(&store), Archive::registry);
+                    .with_postscripts(keelhaul_archive::annex_key(&store), Archive::registry)
+                    .with_auditors(Archive::registry);
                 Ok(Leaseholder::archive(signing, id, &topology, store))
             };
             process.host(start, no_api)
@@ -100,6 +102,16 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             process.host(move || Ledger::new(id, &topology, settings, disk), api)
         }
         Role::Poster => process.host(move || Ok(Poster::new(id, &topology, COMPRESSION)), no_api),
+        Role::Mirror => {
+            let (epoch, disk) = (config.recoveries.key_epoch(), data.patient_disk()?);
+            let operator_hashes = process.watcher.operator_hashes.subscribe();
+            process.host(
+                move || Mirror::new(id, &topology, epoch, rand::random(), disk),
+                |handle, routes| {
+                    routes.merge(keelhaul_mirror::http::router(handle, config.publish, operator_hashes))
+                },
+            )
+        }
         Role::Referee => {
             let (halt_keys, disk) = (process.watcher.halt_keys.clone(), data.disk()?);
             process.host(move || Ok(Referee::new(id, &topology, halt_keys, disk)), no_api)

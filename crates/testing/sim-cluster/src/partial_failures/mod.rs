@@ -67,7 +67,7 @@ impl Cut {
         let mut cuts = Vec::new();
         for &node in &nodes {
             let later_nodes = nodes.iter().filter(|&&other| other > node).map(|&other| Peers::Node(other));
-            for peers in later_nodes.chain(Role::ALL.map(Peers::Role)) {
+            for peers in later_nodes.chain(Role::CORE.map(Peers::Role)) {
                 let directions = [Direction::Outgoing, Direction::Incoming, Direction::Both];
                 cuts.extend(directions.map(|direction| Self { node, peers, direction }));
             }

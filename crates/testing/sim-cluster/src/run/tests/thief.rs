@@ -1,7 +1,7 @@
 //! A thief who has a poster's file, and so may append to the base ledger and send all that a poster may.
 
 use keelhaul_audit::LedgerSource;
-use keelhaul_ledger_format::{BodyEncoder, Kind, Signed, SigningKey, compose};
+use keelhaul_ledger_format::{BodyEncoder, Signed, SigningKey, compose};
 use keelhaul_protocol::{
     Message,
     ledger::{Append, LedgerMessage},
@@ -28,8 +28,7 @@ fn append_a_forgery(run: &mut Run, thief: NodeId, round: u32) {
     let append = match round % 3 {
         0 => Append::after(tip, "twelve bytes".into()),
         1 => Append::after(tip, payload.encode()),
-        _ => Signed { generation: standing.tip.generation, kind: Kind::Batches, payload }
-            .sign(&SigningKey::derive(&[6; 32]), tip),
+        _ => Signed::batches(standing.tip.generation, payload).sign(&SigningKey::derive(&[6; 32]), tip),
     };
     run.clients.record.forgeries.push(append.payload.to_vec());
     let ledger = run.cluster.of(Role::Ledger)[0];
@@ -47,7 +46,7 @@ fn lie_about_the_ledger(run: &mut Run, thief: NodeId) {
     let settled = SettlementProgress {
         revision: u64::MAX,
         anchored,
-        published,
+        certified: published,
         finalized,
         released,
         ..Default::default()

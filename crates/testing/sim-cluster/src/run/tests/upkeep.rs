@@ -164,7 +164,7 @@ fn a_backlog_that_only_the_tables_hold_is_published_with_its_annexes() -> Result
     let mut run = season(run)?;
     run.nemesis.keep_down(&run.cluster.of(Role::Poster), &mut run.cluster);
     run.pass(Duration::from_secs(3))?;
-    let (published, backup) = (settlement(&mut run)?.unwrap().published, run.cluster.venue_store().backup());
+    let (published, backup) = (settlement(&mut run)?.unwrap().certified, run.cluster.venue_store().backup());
     let old_pieces = backup.list("pieces/").unwrap();
     // A refill can pass over the hole only to a later snapshot.
     let newest_snapshot = || backup.list("snapshots/").unwrap().into_iter().map(|it| it.key).max();
