@@ -3067,8 +3067,8 @@ type EarlierRun struct {
 	Stream   string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
 	SameFile bool   `protobuf:"varint,3,opt,name=same_file,json=sameFile,proto3" json:"same_file,omitempty"`
 	Finished bool   `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
-	// Only among `doubts`: the digests of some of its applied lines that the caller may see, one after another.
-	Sample        []byte `protobuf:"bytes,5,opt,name=sample,proto3" json:"sample,omitempty"`
+	// Only among `doubts`: the sequence number of its last applied line, which shows whether it is still sending.
+	LastSeq       uint64 `protobuf:"varint,5,opt,name=last_seq,json=lastSeq,proto3" json:"last_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3131,11 +3131,11 @@ func (x *EarlierRun) GetFinished() bool {
 	return false
 }
 
-func (x *EarlierRun) GetSample() []byte {
+func (x *EarlierRun) GetLastSeq() uint64 {
 	if x != nil {
-		return x.Sample
+		return x.LastSeq
 	}
-	return nil
+	return 0
 }
 
 type EarlierRuns struct {
@@ -4144,14 +4144,14 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x06finish\x18\x02 \x01(\v2\x14.keelhaul.v1.FileRunH\x00R\x06finish\x12\x1a\n" +
 	"\aabandon\x18\x03 \x01(\tH\x00R\aabandonB\b\n" +
 	"\x06change\"\x11\n" +
-	"\x0fFileRunRecorded\"\x8d\x01\n" +
+	"\x0fFileRunRecorded\"\x90\x01\n" +
 	"\n" +
 	"EarlierRun\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x1b\n" +
 	"\tsame_file\x18\x03 \x01(\bR\bsameFile\x12\x1a\n" +
-	"\bfinished\x18\x04 \x01(\bR\bfinished\x12\x16\n" +
-	"\x06sample\x18\x05 \x01(\fR\x06sample\":\n" +
+	"\bfinished\x18\x04 \x01(\bR\bfinished\x12\x19\n" +
+	"\blast_seq\x18\x05 \x01(\x04R\alastSeq\":\n" +
 	"\vEarlierRuns\x12+\n" +
 	"\x04runs\x18\x01 \x03(\v2\x17.keelhaul.v1.EarlierRunR\x04runs\"7\n" +
 	"\vFileVersion\x12\x12\n" +

@@ -65,6 +65,10 @@ impl ClusterArgs {
         &self.cluster
     }
 
+    pub fn timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
+    }
+
     pub fn manifest(&self) -> anyhow::Result<Manifest> {
         Ok(Manifest::read(&self.cluster)?)
     }
@@ -93,7 +97,7 @@ impl ClusterArgs {
         let key = key.with_context(|| {
             format!("{} has no key of broker {broker}: give --key", self.cluster.display())
         })?;
-        let timeout = Duration::from_secs(self.timeout.into());
+        let timeout = self.timeout();
         Ok(Options { key: key.clone(), timeout, on_refusal: OnRefusal::Retry, ..Options::of(&manifest) })
     }
 

@@ -26,7 +26,7 @@ const OPTIONAL_DECIMALS: &str =
 /// What only gRPC carries.
 const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed
     LogEntry.transaction AddKeyRequest.seed FileRun.contents FileRun.first FileRun.path
-    AppliedFilesRequest.first EarlierRun.sample";
+    AppliedFilesRequest.first";
 
 /// Left out when absent, as a transaction may not hold a null.
 const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Issue.count SetRule.param

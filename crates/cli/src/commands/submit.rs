@@ -66,10 +66,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let mut lines = input::lines(pipe, &args.file, broker);
             let first = lines.next().transpose()?;
             let survey = Survey::of_beginning(first.as_ref())?;
-            let run = Run::choose(&args, &survey, &client, broker).await?;
-            run.begin().await?;
+            let mut run = Run::choose(&args, &survey, &client, broker).await?;
             let unreported =
-                apply(&args, &client, &run, first.map(Ok).into_iter().chain(lines), None).await?;
+                apply(&args, &client, &mut run, first.map(Ok).into_iter().chain(lines), None).await?;
             finish(&args, &run, unreported).await
         });
     }
@@ -78,17 +77,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let broker = BrokerId(status.broker.try_into()?);
         // A line that is malformed or forbidden is best found before anything is sent.
         let survey = Survey::of(snapshot.lines(broker)?)?;
-        let run = Run::choose(&args, &survey, &client, broker).await?;
+        let mut run = Run::choose(&args, &survey, &client, broker).await?;
         if args.stream.is_none() {
             applied_files::ensure_can_be_found(&status, &run)?;
-            applied_files::ensure_unambiguous(&client, &run, &snapshot, broker, args.abandon.as_deref())
+            applied_files::ensure_unambiguous(&client, &run, &snapshot, broker, &args)
                 .await?;
         }
         let ensure_current = || if args.stream.is_some() { Ok(()) } else { snapshot.ensure_current(&survey) };
         ensure_current()?;
-        run.begin().await?;
-        let name = run.stream();
-        let unreported = apply(&args, &client, &run, snapshot.lines(broker)?, Some(survey.count)).await?;
+        let name = run.stream().to_owned();
+        let unreported = apply(&args, &client, &mut run, snapshot.lines(broker)?, Some(survey.count)).await?;
         ensure_current().with_context(|| format!("to apply only what is new, give --stream {name}"))?;
         finish(&args, &run, unreported).await
     })
@@ -113,15 +111,16 @@ async fn finish(args: &Args, run: &Run<'_>, unreported: u64) -> anyhow::Result<(
 async fn apply(
     args: &Args,
     client: &Client,
-    run: &Run<'_>,
+    run: &mut Run<'_>,
     lines: impl Iterator<Item = Line>,
     total: Option<u64>,
 ) -> anyhow::Result<u64> {
-    let (name, applied) = (run.stream(), run.applied);
-    let mut lines = lines.inspect(warn_of_uncapped_rule()).fuse();
+    let (name, applied) = (run.stream().to_owned(), run.applied);
+    run.begin_if_resumed().await?;
+    let mut lines = lines.inspect(warn_of_uncapped_rule()).fuse().peekable();
     let began = Instant::now();
     let output = args.results.as_deref().map(Output::create).transpose()?;
-    let (stream, progress) = (client.fresh_stream(name, 1), progress_bar(total));
+    let (stream, progress) = (client.fresh_stream(&name, 1), progress_bar(total));
     let mut sender =
         Sender { stream, progress, output, may_skip: run.is_only_version, succeeded: 0, unreported: 0 };
     let sent = async {
@@ -131,6 +130,10 @@ async fn apply(
             count == applied,
             "the stream has applied {applied} transactions, and this file has only {count}"
         );
+        // A run that stops before this holds up no other file.
+        if lines.peek().is_some_and(Result::is_ok) {
+            run.begin().await?;
+        }
         sender.send(lines, next_size).await
     };
     let (sent, confirmed) = (sent.await, sender.progress.position());

@@ -5,7 +5,9 @@ mod stopped_files;
 
 use std::{fs, io::Write, process::Stdio};
 
+use keelhaul_clearing::{BrokerId, Packed, Transaction, files};
 use keelhaul_client::{Client, OnRefusal, Options, rpc};
+use keelhaul_protocol::file_runs::{digest, digest_of_first, stream_name};
 use keelhaul_sequencing::FILE_RUNS_MAX;
 use serde_json::{Value, json};
 
@@ -28,6 +30,23 @@ impl Venue {
     /// Runs `submit` so that it stops once its lines are applied, and gives the name that it offers.
     fn submit_unfinished(&self, words: &str) -> String {
         offered(&self.refusal(&submit(&format!("{words} --results /dev/full")))).to_owned()
+    }
+
+    /// Leaves what a run of this file does that is killed with its first request on its way, and gives its name.
+    async fn begin_only(&self, file: &str, owner: u16) -> String {
+        let lines = files::read_lines(&*self.read(file)).map(|line| line.unwrap().1).collect::<Vec<_>>();
+        let contents = digest(blake3::hash(Packed::<Transaction>::from_iter(&lines).bytes()));
+        let run = rpc::FileRun {
+            stream: stream_name(BrokerId(owner), &contents),
+            contents: contents.to_vec().into(),
+            first: digest_of_first(lines.first()).to_vec().into(),
+            first_by: lines[0].by.0.into(),
+            ..Default::default()
+        };
+        let client =
+            Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&self.manifest) }).unwrap();
+        client.record_run(rpc::file_run_change::Change::Begin(run.clone())).await.unwrap();
+        run.stream
     }
 
     /// Writes the cluster's file as another machine has it, with these brokers' keys.
@@ -184,8 +203,7 @@ async fn a_file_that_is_mended_so_that_only_the_venue_may_submit_it_is_not_paid_
 async fn a_mended_file_is_not_paid_twice_if_the_first_runs_request_lands_late() {
     let venue = Venue::funded().await;
     venue.write("file", &[&payment(1, 1)]);
-    // The run begins, and stops before it has sent anything.
-    venue.refusal(&submit("file --as 1 --results missing/results"));
+    venue.begin_only("file", 1).await;
     venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
     let name = offered(&venue.refusal(&submit("file --as 1"))).to_owned();
     // This is what a gateway that was paused would pass on.
@@ -318,7 +336,7 @@ async fn a_file_that_is_mended_with_a_first_line_of_the_venues_is_not_paid_twice
 async fn a_broker_does_not_pay_again_what_is_left_of_a_file_that_the_venue_has_mended() {
     let venue = Venue::funded().await;
     venue.write("file", &[&payment(1, 1), &payment(2, 2)]);
-    venue.refusal(&submit("file --results missing/results"));
+    venue.begin_only("file", 0).await;
     venue.write("file", &[&payment(1, 1)]);
     let name = offered(&venue.refusal(&submit("file"))).to_owned();
     venue.run(&submit(&format!("file --stream {name}")));

@@ -294,7 +294,7 @@ pub enum ReadResult {
     AccountsWithReserved(Vec<Option<Holdings>>, ReservedAmounts),
     /// And this stands for [`Self::Assets`]. It adds the lifecycle of each, and the business date.
     AssetsWithLifecycles(Vec<(AssetId, Asset)>, Vec<Lifecycle>, Date),
-    /// Those files, the lengths that any other may have, the runs that neither rules out with their lengths, and the business date.
+    /// Those files, the lengths that any other may have, the runs that neither rules out with their last transactions, and the business date.
     AppliedFiles(Vec<AppliedFile>, Vec<u64>, Vec<(EarlierRun, u64)>, Date),
     /// One page for each account, and whether the venue's level has reservations.
     Balances(Vec<AccountPage>, bool),

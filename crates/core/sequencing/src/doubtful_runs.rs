@@ -17,8 +17,8 @@ use crate::{
 };
 
 impl Registry {
-    /// Every unfinished run that `reader` may know of, and the finished ones that began with this line and that
-    /// [`Self::applied_files`] may miss, each with its stream's length. The gateway shows a broker neither that nor the name of the venue's.
+    /// Every unfinished run that may have lines of `reader`'s, and the finished ones that began with this line and that
+    /// [`Self::applied_files`] may miss, each with its stream's last transaction. The gateway shows a broker no name of the venue's.
     pub fn doubtful_runs(
         &self,
         reader: BrokerId,
@@ -35,21 +35,20 @@ impl Registry {
                 && self.streams.kept.get(StreamKey::of(&run.stream)).is_some()
         };
         let is_doubtful = |Remembered { run, is_finished }: &&Remembered| {
-            (is_own(&run.stream) || run.first_by == reader)
-                && (!is_finished
-                    || run.first == first && owners.contains(&run.stream.broker) && !can_be_compared(run))
+            let begins_alike = run.first == first && run.first_by == first_by;
+            !is_finished || begins_alike && owners.contains(&run.stream.broker) && !can_be_compared(run)
         };
         let lists = self.file_runs.lists.iter().filter(|(owner, _)| is_venue || owners.contains(owner));
         let known = lists.flat_map(|(_, runs)| runs.iter().filter(is_doubtful));
         let forgotten = owners.iter().filter_map(|&owner| {
             let stream = StreamId { broker: owner, name: name_of_forgotten(owner) };
-            let has_unfinished = is_own(&stream) && self.file_runs.forgotten.has_unfinished(owner);
+            let has_unfinished = self.file_runs.forgotten.has_unfinished(owner);
             (has_unfinished || self.may_have_forgotten(owner, reader, first_by, &first))
                 .then_some((stream, !has_unfinished))
         });
         let shown = |(stream, is_finished): (StreamId, bool)| {
-            let length = self.streams.kept.get(StreamKey::of(&stream)).map_or(0, |kept| kept.next - 1);
-            (EarlierRun { stream, is_same_file: false, is_finished }, length)
+            let last = self.streams.kept.get(StreamKey::of(&stream)).map_or(0, |kept| kept.last_used.0);
+            (EarlierRun { stream, is_same_file: false, is_finished }, last)
         };
         known.map(|it| (it.run.stream.clone(), it.is_finished)).chain(forgotten).map(shown).collect()
     }

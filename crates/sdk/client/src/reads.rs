@@ -139,22 +139,6 @@ impl Client {
             .map(drop)
     }
 
-    /// For `keelhaul submit`: some of a stream's transactions from a used number on, and the number to go on from. The
-    /// venue's key may also get some of another broker's stream of that name.
-    pub async fn stream_page(&self, stream: &str, number: u64) -> Result<(Vec<Transaction>, u64), Failure> {
-        let from = self.stream_entry(stream, number).await?.seq;
-        let request = rpc::LogRequest { from, limit: Some(4_096), packed: true, ..Default::default() };
-        let mut entries = call!(self, SLOW_CALL_HEDGE_DELAY, get_log, request)?.entries;
-        entries.retain(|entry| entry.stream.as_deref() == Some(stream));
-        let Some(&rpc::LogEntry { seq, number: Some(last), .. }) = entries.last() else {
-            return Err(Code::NotFound.because(format_args!("this broker has no transaction {from}")));
-        };
-        let is_own = self.stream_entry(stream, last).await.is_ok_and(|entry| entry.seq == seq);
-        let page: Result<_, _> = entries.iter().map(|entry| postcard::from_bytes(&entry.packed)).collect();
-        let page = page.map_err(|_| Code::Malformed.because("the cluster is newer than this client"))?;
-        Ok((page, 1 + if is_own { last } else { number }))
-    }
-
     /// Up to `limit` entries of the log, perhaps fewer.
     pub async fn log(&self, from: Seq, limit: u64) -> Result<LogPage, Failure> {
         let request =

@@ -2,8 +2,6 @@
 //!
 //! Such a file may be the old one again, or a new one with the same payments. Only its sender knows, so it needs a name.
 
-use std::time::{Duration, Instant};
-
 use anyhow::{Context, bail, ensure};
 use keelhaul_clearing::{BrokerId, Date, FeatureLevel};
 use keelhaul_client::{
@@ -13,14 +11,10 @@ use keelhaul_client::{
 use keelhaul_protocol::file_runs::{FILE_VERSIONS_MAX, digest_of_first, stream_name};
 
 use super::{
-    doubtful_runs,
+    Args, doubtful_runs,
     earlier_runs::{Run, other_key},
     input::Snapshot,
 };
-
-/// A run that has just begun elsewhere gets this long to apply a line that can be compared, or to finish.
-const FIRST_LINE_WAIT: Duration = Duration::from_secs(3);
-pub const POLL_PAUSE: Duration = Duration::from_millis(100);
 
 pub const NEW_NAME: &str =
     "If this is another file, and all its lines are to be applied, give it a new name with --stream";
@@ -44,7 +38,7 @@ pub async fn ensure_unambiguous(
     run: &Run<'_>,
     snapshot: &Snapshot<'_>,
     broker: BrokerId,
-    abandoned: Option<&str>,
+    args: &Args,
 ) -> anyhow::Result<()> {
     let (survey, failure) = (run.survey, "cannot ask about earlier files");
     let Some(first_by) = survey.first.as_ref().map(|first| first.by.0.into()) else { return Ok(()) };
@@ -59,19 +53,15 @@ pub async fn ensure_unambiguous(
     };
     let whole = FileVersion { name: stream_name(survey.owner, &survey.contents), count: survey.count };
     let doubted = Vec::from_iter(survey.brokers.iter().copied().chain([0]).filter(|_| run.applied == 0));
+    let is_own = |stream: &str| stream == run.stream() || Some(stream) == args.abandon.as_deref();
     let ask = async || {
         let mut found = find(vec![whole.clone()], doubted.clone()).await.context(failure)?;
-        let is_own = |stream: &str| stream == run.stream() || Some(stream) == abandoned;
         found.doubts.retain(|it| !is_own(&it.stream));
         anyhow::Ok(found)
     };
-    let (mut found, deadline) = (ask().await?, Instant::now() + FIRST_LINE_WAIT);
+    let found = doubtful_runs::after_running_ones(ask, args.cluster.timeout()).await?;
     if run.applied > 0 {
         return ensure_same_date(client, run, &found.date).await;
-    }
-    while found.doubts.iter().any(|it| !it.finished && it.sample.is_empty()) && Instant::now() < deadline {
-        tokio::time::sleep(POLL_PAUSE).await;
-        found = ask().await?;
     }
     let (mut files, mut lengths, doubts) = (found.files, found.stream_lengths, found.doubts);
     lengths.retain(|length| (1..survey.count).contains(length));
@@ -80,9 +70,9 @@ pub async fn ensure_unambiguous(
         let found = find(beginnings.to_vec(), Vec::new()).await.context(failure)?.files;
         files.extend(found.into_iter().filter(|file| !file.has_grown));
     }
-    files.retain(|file| Some(&*file.stream) != abandoned);
+    files.retain(|file| !is_own(&file.stream));
     let Some(file) = files.iter().max_by_key(|file| file.count) else {
-        return doubtful_runs::rule_out(client, run, &doubts, || snapshot.lines(broker)).await;
+        return doubtful_runs::ensure_none(run, &doubts);
     };
     ensure!(file.broker == run.whose(&file.stream), other_key(file.broker));
     let (count, stream) = (file.count, &file.stream);

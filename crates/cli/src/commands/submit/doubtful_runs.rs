@@ -1,102 +1,70 @@
 //! Runs that may have sent lines of a file, though it has neither their path nor their contents.
 //!
-//! A stopped file may be mended anywhere and saved elsewhere, so it is known by the lines that its run has applied. Of a
-//! run that is still applying lines only a sample counts, or no two large files could be sent at once.
+//! An unfinished run's file may be edited and saved anywhere, and nobody can list the lines that it still has on their
+//! way. So no file without a name goes past it: the file waits for the run to finish, or needs a name.
 
-use std::{
-    collections::HashMap,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use keelhaul_client::{Client, Failure, rpc::EarlierRun};
-use keelhaul_protocol::file_runs::{Digest, digest_of_first};
+use anyhow::{bail, ensure};
+use keelhaul_client::rpc::{AppliedFiles, EarlierRun};
 
 use super::{
-    applied_files::{NEW_NAME, POLL_PAUSE},
+    applied_files::NEW_NAME,
     earlier_runs::{Run, forgotten, is_forgotten, other_key},
-    input::Line,
 };
 
-/// A run that applies no line for this long counts as stopped.
-const STANDSTILL: Duration = Duration::from_secs(3);
-const INCOMPARABLE: &str = "cannot be compared with this file";
+const POLL_PAUSE: Duration = Duration::from_millis(100);
+/// Runs that apply nothing through this many answers count as stopped. An outage gives none, and so does not count.
+const STANDSTILL_POLLS: u32 = 30;
 
-/// Fails unless each of these runs shows that it sent another file.
-pub async fn rule_out<Lines: Iterator<Item = Line>>(
-    client: &Client,
-    run: &Run<'_>,
-    doubts: &[EarlierRun],
-    read_lines: impl FnOnce() -> anyhow::Result<Lines>,
-) -> anyhow::Result<()> {
-    for doubt @ EarlierRun { broker, stream, finished, .. } in doubts {
-        ensure!(!doubt.sample.is_empty() || *broker == run.whose(stream), other_key(*broker));
-        match (is_forgotten(doubt), finished) {
-            (true, true) => bail!(
-                "this file may continue one that was applied long ago, and the venue no longer has that one's name. To \
-                 apply only what is new, give --stream with the name that it had. {NEW_NAME}"
-            ),
-            (true, false) => bail!(forgotten(doubt)),
-            (false, true) => bail!(
-                "this file begins like one that was applied. To apply only what is new, give --stream {stream}. {NEW_NAME}"
-            ),
-            (false, false) => {}
-        }
+/// Asks until the runs that are under way now have finished or stopped. Those that begin later are left out, as this file
+/// was read before they sent anything.
+pub async fn after_running_ones(
+    ask: impl AsyncFn() -> anyhow::Result<AppliedFiles>,
+    timeout: Duration,
+) -> anyhow::Result<AppliedFiles> {
+    let is_running = |run: &EarlierRun| !run.finished && !is_forgotten(run);
+    let (mut found, deadline, mut unchanged) = (ask().await?, Instant::now() + timeout, 0);
+    let awaited = Vec::from_iter(found.doubts.iter().filter(|run| is_running(run)).cloned());
+    if !awaited.is_empty() {
+        remark!("Waiting for an earlier run to finish. A file with a --stream name need not wait.");
     }
-    for doubt in doubts {
-        ensure!(!doubt.sample.is_empty(), unfinished(run, doubt, INCOMPARABLE));
+    while found.doubts.iter().any(is_running) && unchanged < STANDSTILL_POLLS && Instant::now() < deadline {
+        tokio::time::sleep(POLL_PAUSE).await;
+        let before = std::mem::replace(&mut found, ask().await?);
+        found.doubts.retain(|run| {
+            !is_running(run) || awaited.iter().any(|it| (it.broker, &it.stream) == (run.broker, &run.stream))
+        });
+        unchanged = if found.doubts == before.doubts { unchanged + 1 } else { 0 };
     }
-    if doubts.is_empty() {
-        return Ok(());
-    }
-    let mut numbers = HashMap::new();
-    for line in read_lines()? {
-        let (number, transaction) = line?;
-        numbers.entry(digest_of_first(Some(&transaction))).or_insert(number);
-    }
-    for doubt in doubts {
-        let mut shared =
-            doubt.sample.as_chunks().0.iter().find_map(|line: &Digest| numbers.get(line).copied());
-        // A key cannot name the other key's stream.
-        if shared.is_none() && doubt.broker == run.whose(&doubt.stream) {
-            let found = shared_if_stopped(client, &doubt.stream, &numbers).await;
-            shared = found.with_context(|| unfinished(run, doubt, INCOMPARABLE))?;
-        }
-        if let Some(number) = shared {
-            bail!(unfinished(run, doubt, &format!("has applied what line {number} of this file says")));
-        }
-    }
-    Ok(())
+    Ok(found)
 }
 
-/// The number of one of these lines that a stream has applied, unless it is seen to apply more.
-async fn shared_if_stopped(
-    client: &Client,
-    stream: &str,
-    numbers: &HashMap<Digest, u64>,
-) -> Result<Option<u64>, Failure> {
-    let (end, deadline) = (client.stream_next(stream).await?, Instant::now() + STANDSTILL);
-    let (mut next, mut shared) = (1, None);
-    while client.stream_next(stream).await? == end {
-        if shared.is_none() && next < end {
-            let page;
-            (page, next) = client.stream_page(stream, next).await?;
-            shared = page.iter().find_map(|line| numbers.get(&digest_of_first(Some(line))).copied());
-        } else if shared.is_some() && Instant::now() < deadline {
-            tokio::time::sleep(POLL_PAUSE).await;
-        } else {
-            return Ok(shared);
-        }
+/// Fails if there is any such run, and says how to go on.
+pub fn ensure_none(run: &Run<'_>, doubts: &[EarlierRun]) -> anyhow::Result<()> {
+    let is_others = |doubt: &EarlierRun| doubt.broker != run.whose(&doubt.stream);
+    let likeliest = doubts.iter().max_by_key(|it| (it.finished, is_forgotten(it), !is_others(it)));
+    let Some(doubt @ EarlierRun { broker, stream, finished, .. }) = likeliest else { return Ok(()) };
+    let own_name = format!("{NEW_NAME}, such as {}", run.stream());
+    if is_others(doubt) {
+        ensure!(!finished, other_key(*broker));
+        bail!(
+            "a run with broker {broker}'s key did not finish, and may have sent lines of this file: to go on with it, use that \
+             key. {own_name}"
+        );
     }
-    Ok(None)
-}
-
-fn unfinished(run: &Run<'_>, EarlierRun { broker, stream, .. }: &EarlierRun, finding: &str) -> String {
-    if *broker != run.whose(stream) {
-        return other_key(*broker);
+    match (is_forgotten(doubt), finished) {
+        (true, true) => bail!(
+            "this file may continue one that was applied long ago, and the venue no longer has that one's name. To apply only \
+             what is new, give --stream with the name that it had. {NEW_NAME}"
+        ),
+        (true, false) => bail!(forgotten(doubt)),
+        (false, true) => bail!(
+            "this file begins like one that was applied. To apply only what is new, give --stream {stream}. {NEW_NAME}"
+        ),
+        (false, false) => bail!(
+            "a run that did not finish may have sent lines of this file. To go on where it stopped, give --stream {stream}. \
+             {own_name}, or give that run up with --abandon {stream}"
+        ),
     }
-    format!(
-        "a run that did not finish {finding}. To go on where it stopped, give --stream {stream}. {NEW_NAME}, or give that \
-         run up with --abandon {stream}"
-    )
 }

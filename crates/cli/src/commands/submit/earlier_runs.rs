@@ -28,7 +28,9 @@ pub struct Run<'a> {
     pub applied: u64,
     /// Whether its stream is named after these contents, and no other version of the file has used it.
     pub is_only_version: bool,
-    has_new_lines: bool,
+    /// Whether it has new lines for a stream whose run is unfinished.
+    is_resumed: bool,
+    has_begun: bool,
     /// Whether its stream is unused and has a name of the user's.
     claims_name: bool,
     /// Whether the venue lacks or has to change its record of this file, even if no line is new.
@@ -84,8 +86,9 @@ impl<'a> Run<'a> {
         ensure!(survey.count == 0 || takes_all_lines(holder), only_for(holder, &file.stream));
         let mut versions = earlier.iter().filter(|run| run.stream == file.stream && run.broker == holder);
         let is_only_version = file.stream == own_name && versions.clone().all(|run| run.same_file);
-        let is_first = applied == 0 && versions.clone().all(|run| run.finished);
-        let is_record_stale = versions.clone().any(|run| !run.finished)
+        let is_unfinished = versions.clone().any(|run| !run.finished);
+        let is_first = applied == 0 && !is_unfinished;
+        let is_record_stale = is_unfinished
             || (file.stream != own_name && !versions.any(|run| run.same_file));
         Ok(Self {
             client,
@@ -94,7 +97,8 @@ impl<'a> Run<'a> {
             broker,
             applied,
             is_only_version,
-            has_new_lines: applied < survey.count,
+            is_resumed: is_unfinished && applied < survey.count,
+            has_begun: false,
             claims_name: args.stream.is_some() && applied == 0,
             is_record_stale,
             is_first,
@@ -110,9 +114,14 @@ impl<'a> Run<'a> {
         stream_of(self.broker, name.to_owned()).broker.0.into()
     }
 
-    /// A run that only asks for results again must work while the venue takes nothing new.
-    pub async fn begin(&self) -> anyhow::Result<()> {
-        if !self.has_new_lines {
+    /// Makes this version of an unfinished file known at once, which holds up nothing that the earlier one does not.
+    pub async fn begin_if_resumed(&mut self) -> anyhow::Result<()> {
+        if self.is_resumed { self.begin().await } else { Ok(()) }
+    }
+
+    /// It must come before the first new line. A run that only asks for results again writes nothing.
+    pub async fn begin(&mut self) -> anyhow::Result<()> {
+        if std::mem::replace(&mut self.has_begun, true) {
             return Ok(());
         }
         let failure = "cannot begin, and has sent none of the new lines";
@@ -142,10 +151,10 @@ impl<'a> Run<'a> {
 
     /// Ends this run, and those of the file's earlier versions.
     pub async fn finish(&self) -> Result<(), Failure> {
-        if !self.has_new_lines && self.is_record_stale {
+        if !self.has_begun && self.is_record_stale {
             self.client.record_run(Change::Begin(self.file.clone())).await?;
         }
-        if self.has_new_lines || self.is_record_stale {
+        if self.has_begun || self.is_record_stale {
             self.client.record_run(Change::Finish(self.file.clone())).await?;
         }
         Ok(())

@@ -50,32 +50,38 @@ fn submit_again_after_losing(folders: &[&str]) {
     write("mended", &[1, 6]);
     let go_on = format!("mended --stream {stream}");
     keelhaul(&venue.dir, &submit(&go_on));
-    let stopped = ["plain", "named --stream monday", "own --as 1", "own-named --stream tuesday --as 1"];
-    stopped.iter().for_each(|words| _ = stop(words));
+    stop("plain");
+    let said = venue.refusal("own --as 1");
+    let own = format!("own --as 1 --stream {}", said.split_once("such as ").unwrap().1.split(',').next().unwrap());
+    let stopped = ["plain", "named --stream monday", &own, "own-named --stream tuesday --as 1"];
+    stopped[1..].iter().for_each(|words| _ = stop(words));
 
     let cluster = venue.leave_a_gap(cluster, 7, folders);
     let cluster = venue.leave_a_gap(cluster, 7, folders);
     for words in ["daily", "mended", &go_on] {
         keelhaul(&venue.dir, &submit(words));
     }
-    for (name, place) in ["plain", "named", "own", "own-named"].into_iter().zip(2..) {
-        for key in ["", " --as 1"] {
-            write(name, &[7, place]);
-            assert_is_refused(&format!("{name}{key}"));
-            for lines in [[place, 7], [7, place]] {
-                write("elsewhere", &lines);
-                assert_is_refused(&format!("elsewhere{key}"));
+    // Each of these first waits to see whether the runs have stopped.
+    std::thread::scope(|scope| {
+        for (name, place) in ["plain", "named", "own", "own-named"].into_iter().zip(2..) {
+            for (suffix, lines) in [("", [7, place]), ("-grown", [place, 7]), ("-moved", [7, place])] {
+                write(&format!("{name}{suffix}"), &lines);
+                for key in ["", " --as 1"] {
+                    scope.spawn(move || assert_is_refused(&format!("{name}{suffix}{key}")));
+                }
             }
         }
-    }
+    });
     for words in ["named --stream monday --as 1", "own-named --stream tuesday"] {
         assert_is_refused(words);
     }
     await_settlement(&Connection::new(&cluster.manifest()), 7);
 
-    // A stopped run goes on, and a new file needs no name, even if one of its lines is in the gap too.
-    write("named", &[3, 8]);
-    keelhaul(&venue.dir, &submit(stopped[1]));
+    // The stopped runs go on, and a new file then needs no name, even if one of its lines is in the gap too.
+    for (words, places) in stopped.into_iter().zip([&[2][..], &[3, 8], &[4], &[5]]) {
+        write(words.split(' ').next().unwrap(), places);
+        keelhaul(&venue.dir, &submit(words));
+    }
     write("daily", &[9, 0]);
     keelhaul(&venue.dir, &submit("daily"));
     await_settlement(&Connection::new(&cluster.manifest()), 10);

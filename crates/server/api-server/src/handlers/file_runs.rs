@@ -2,31 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use futures_util::future::join_all;
 use keelhaul_api_types::{self as rpc, file_run_change::Change};
-use keelhaul_clearing::{BrokerId, Seq, Transaction};
+use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::Call;
 use keelhaul_protocol::{
     api::{Code, Failure},
     file_runs::{
-        Digest, EarlierRun, FILE_VERSIONS_MAX, FileRun, FileVersion, RunChange, digest_of_first, parse_name,
+        Digest, EarlierRun, FILE_VERSIONS_MAX, FileRun, FileVersion, RunChange, parse_name,
     },
-    log::{Reference, StreamId},
     results::Read,
 };
 
-use super::log;
 use crate::{
     broker_quota::Work,
     caller::Caller,
-    entries, fetch,
-    service::{Service, stream_id},
+    service::stream_id,
 };
-
-/// So many of a run's applied lines are taken at its start, at its end, and spread evenly. To compare all would take any
-/// two large files for each other, as some payment is in both.
-const SAMPLE_LINES: u64 = 16;
-const SAMPLED_RUNS_MAX: usize = 32;
 
 pub async fn list(caller: &Caller, file: rpc::FileRun) -> Result<rpc::EarlierRuns, Failure> {
     let read = Read::FileRuns(checked(caller, file)?);
@@ -41,7 +32,7 @@ fn shown(run: EarlierRun) -> rpc::EarlierRun {
         stream: run.stream.name,
         same_file: run.is_same_file,
         finished: run.is_finished,
-        sample: Default::default(),
+        last_seq: 0,
     }
 }
 
@@ -59,7 +50,7 @@ pub async fn find_applied(
     let files =
         files.ok_or_else(|| Code::Malformed.because("field `name` is not that of a file's contents"))?;
     let read = Read::AppliedFiles(first_by(request.first_by)?, digest(&request.first)?, files);
-    let (seq, found) = caller.with_permit(Work::ReadingLatest(usize::MAX)).await?.read(read, None).await?;
+    let (_, found) = caller.with_permit(Work::ReadingLatest(usize::MAX)).await?.read(read, None).await?;
     let (files, stream_lengths, mut doubts, date) = found.unwrap_applied_files();
     let doubted = BTreeSet::from_iter(request.doubted_brokers);
     doubts.retain(|(run, _)| doubted.contains(&run.stream.broker.0.into()));
@@ -71,45 +62,13 @@ pub async fn find_applied(
         count: file.count,
         has_grown: file.has_grown,
     });
-    let doubts = with_samples(caller, doubts, seq).await?;
-    Ok(rpc::AppliedFiles { files: files.collect(), stream_lengths, doubts, date: date.to_string() })
-}
-
-/// A run whose lines cannot be read gets no sample, and `submit` then asks for a name.
-async fn with_samples(
-    caller: &Caller,
-    runs: Vec<(EarlierRun, u64)>,
-    seq: Seq,
-) -> Result<Vec<rpc::EarlierRun>, Failure> {
-    let service = &caller.with_permit(Work::Lookup).await?;
-    let may_see = |broker| [BrokerId::VENUE, broker].contains(&caller.broker);
-    let show = |(place, (mut run, length)): (usize, (EarlierRun, u64))| async move {
-        let length = if run.is_finished || place >= SAMPLED_RUNS_MAX { 0 } else { length };
-        let lines = sample(service, &run.stream, length, seq).await.unwrap_or_default();
-        let sample = lines
-            .iter()
-            .filter(|line| may_see(line.by))
-            .flat_map(|line| digest_of_first(Some(line)))
-            .collect();
-        if !may_see(run.stream.broker) {
+    let doubts = Vec::from_iter(doubts.into_iter().map(|(mut run, last_seq)| {
+        if ![BrokerId::VENUE, run.stream.broker].contains(&caller.broker) {
             run.stream.name.clear();
         }
-        rpc::EarlierRun { sample, ..shown(run) }
-    };
-    Ok(join_all(runs.into_iter().enumerate().map(show)).await)
-}
-
-async fn sample(service: &Service, stream: &StreamId, length: u64, min_seq: Seq) -> Option<Vec<Transaction>> {
-    let steps = 1..=SAMPLE_LINES.min(length);
-    let numbers = steps.flat_map(|step| [step, length + 1 - step, (length * step).div_ceil(SAMPLE_LINES)]);
-    let mut lines = Vec::new();
-    for number in BTreeSet::from_iter(numbers) {
-        let (seq, _) =
-            log::find(service, &Reference::Stream(stream.clone(), number), min_seq).await.ok()??;
-        let bundles = fetch::bundles(service, seq, 1, seq).await.ok()?;
-        lines.push(entries::entries_from(&bundles, seq).next()?.transaction);
-    }
-    Some(lines)
+        rpc::EarlierRun { last_seq, ..shown(run) }
+    }));
+    Ok(rpc::AppliedFiles { files: files.collect(), stream_lengths, doubts, date: date.to_string() })
 }
 
 pub async fn record(caller: &Caller, request: rpc::FileRunChange) -> Result<rpc::FileRunRecorded, Failure> {
