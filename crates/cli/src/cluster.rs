@@ -103,10 +103,18 @@ impl ClusterArgs {
 
     /// Submits one movement and prints its result.
     pub fn submit_one(&self, movement: Movement) -> anyhow::Result<()> {
+        self.submit_and_say(Operation::Move(movement), |amount| format!("amount {amount}"))
+    }
+
+    /// Submits one operation, and prints what `describe` makes of its result's amount.
+    pub fn submit_and_say<T: std::fmt::Display>(
+        &self,
+        operation: Operation,
+        describe: impl FnOnce(Amount) -> T,
+    ) -> anyhow::Result<()> {
         self.run(async |client, status| {
-            let (seq, amount) =
-                submit_alone(&client, BrokerId(status.broker.try_into()?), Operation::Move(movement)).await?;
-            say!("Transaction {seq}: ok, amount {amount}");
+            let (seq, amount) = submit_alone(&client, BrokerId(status.broker.try_into()?), operation).await?;
+            say!("Transaction {seq}: ok, {}", describe(amount));
             Ok(())
         })
     }

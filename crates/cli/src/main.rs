@@ -9,6 +9,7 @@ mod output;
 mod cluster;
 mod commands;
 mod ledger;
+mod listing;
 
 use std::process::{ExitCode, Termination};
 

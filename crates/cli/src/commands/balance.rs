@@ -64,10 +64,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn print(reply: &QueryReply) {
-    say!("After transaction {}:\n{:>10} {:>10} {:>20}", reply.seq, "account", "asset", "amount");
+    let has_reserved = reply.accounts.iter().flat_map(|held| &held.reserved).any(|it| !it.amounts.is_empty());
+    let last_column = |text: &str| if has_reserved { format!(" {text:>20}") } else { String::new() };
+    let heading = last_column("of which reserved");
+    say!("After transaction {}:\n{:>10} {:>10} {:>20}{heading}", reply.seq, "account", "asset", "amount");
     for held in &reply.accounts {
         for (asset, amount) in &held.balances {
-            say!("{:>10} {asset:>10} {amount:>20}", held.account);
+            let reserved = held.reserved.as_ref().and_then(|it| it.amounts.get(asset)).unwrap_or(&0);
+            say!("{:>10} {asset:>10} {amount:>20}{}", held.account, last_column(&reserved.to_string()));
         }
     }
 }

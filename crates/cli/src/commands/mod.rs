@@ -10,20 +10,26 @@ mod challenge;
 mod chaos;
 mod compile_rule;
 mod demo;
+mod event;
 mod export;
 mod feed;
 mod id;
 mod init;
+mod instruction;
 mod keys;
 mod node;
 mod one_core;
+mod open_day;
+mod order;
 mod prove;
 mod reap;
 mod recover;
 mod replay;
+mod reservation;
 mod resume;
 mod rotate;
 mod rule;
+mod set;
 mod show;
 mod simulate;
 mod statement;
@@ -66,6 +72,12 @@ commands! {
     Status: status,
     Transfer: transfer,
     Trade: trade,
+    Instruction: instruction,
+    Reservation: reservation,
+    Order: order,
+    Event: event,
+    OpenDay: open_day,
+    Set: set,
     Balance: balance,
     Statement: statement,
     Feed: feed,

@@ -80,8 +80,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let mut run = Run::choose(&args, &survey, &client, broker).await?;
         if args.stream.is_none() {
             applied_files::ensure_can_be_found(&status, &run)?;
-            applied_files::ensure_unambiguous(&client, &run, &snapshot, broker, &args)
-                .await?;
+            applied_files::ensure_unambiguous(&client, &run, &snapshot, broker, &args).await?;
         }
         let ensure_current = || if args.stream.is_some() { Ok(()) } else { snapshot.ensure_current(&survey) };
         ensure_current()?;

@@ -13,6 +13,7 @@ mod gateways;
 mod ids;
 mod level_2;
 mod memory;
+mod open_day;
 mod privacy;
 #[path = "../common/programs.rs"]
 mod programs;

@@ -138,7 +138,26 @@ impl Coupon {
         })
     }
 
-    /// The same in the second period of a long first coupon, which still owes the interest of the first.
+    /// For how long the coupon of a coupon date after the dated date pays. Only an odd first one depends on the day count.
+    pub(crate) fn paid_on(&self, date: Date, first_coupon: Option<Date>) -> YearFraction {
+        let Period { previous, next, .. } = self.period(Date(date.0 - 1)).expect("it is a coupon date");
+        let (frequency, dated) =
+            (self.frequency.into(), self.dated.map(|dated| (dated, dated.0 + EPOCH_DAYS)));
+        match dated {
+            Some((dated, start)) if start < previous && first_coupon == Some(date) => {
+                self.long_accrual(dated, next, next).expect("it is dated before its maturity")
+            }
+            Some((_, start)) if start > previous => match self.day_count {
+                DayCount::ActAct => {
+                    YearFraction { days: next - start, days_a_year: frequency * (next - previous) }
+                }
+                DayCount::Thirty360 => YearFraction { days: days_360(start, next), days_a_year: 360 },
+            },
+            _ => YearFraction { days: 1, days_a_year: frequency },
+        }
+    }
+
+    /// The accrual in the second period of a long first coupon, which still owes the interest of the first.
     #[cold]
     fn long_accrual(&self, dated: Date, today: u32, next: u32) -> Option<YearFraction> {
         let (Period { previous: before, next: previous, .. }, start) =

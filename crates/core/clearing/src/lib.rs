@@ -19,6 +19,7 @@ mod profile;
 mod reason;
 mod records;
 mod row;
+mod schedule;
 mod shard;
 mod tables;
 mod transaction;
@@ -38,6 +39,7 @@ pub use packed::{Packed, Packer};
 pub use reason::Reason;
 pub use records::{Account, Accrual, Asset, Authority, Coupon, DayCount, Listing, Security, Write};
 pub use row::{Row, RowKey, RowValue, Table};
+pub use schedule::{Payment, Schedule};
 pub use shard::{PARTITIONS, Shard};
 pub use tables::{
     Cycle, Entitlement, Event, Instruction, Lifecycle, OpenItems, Order, Record, Reservation, Reserved,

@@ -9,7 +9,7 @@ use crate::{
 /// A price is for this many units.
 const LOT_UNITS: u64 = 1_000_000;
 /// An event's rate is for this many.
-const RATE_UNITS: u64 = 1_000_000_000_000;
+pub(crate) const RATE_UNITS: u64 = 1_000_000_000_000;
 
 /// A trade's own checks, and what the buyer owes the seller.
 #[inline]

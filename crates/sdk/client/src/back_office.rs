@@ -66,11 +66,16 @@ impl Client {
         call!(self, HEDGE_DELAY, get_asset, rpc::AssetRequest { asset: asset.0 })
     }
 
+    /// One page of the assets, from this one on.
+    pub async fn assets_from(&self, AssetId(from): AssetId) -> Result<rpc::AssetsReply, Failure> {
+        call!(self, SLOW_CALL_HEDGE_DELAY, list_assets, rpc::AssetsRequest { from })
+    }
+
     /// Every asset, in order.
     pub async fn assets(&self) -> Result<Vec<rpc::AssetRecord>, Failure> {
         let (mut assets, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next {
-            let page = call!(self, SLOW_CALL_HEDGE_DELAY, list_assets, rpc::AssetsRequest { from })?;
+            let page = self.assets_from(AssetId(from)).await?;
             assets.extend(page.assets);
             next = page.next;
         }

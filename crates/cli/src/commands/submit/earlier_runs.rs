@@ -88,8 +88,8 @@ impl<'a> Run<'a> {
         let is_only_version = file.stream == own_name && versions.clone().all(|run| run.same_file);
         let is_unfinished = versions.clone().any(|run| !run.finished);
         let is_first = applied == 0 && !is_unfinished;
-        let is_record_stale = is_unfinished
-            || (file.stream != own_name && !versions.any(|run| run.same_file));
+        let is_record_stale =
+            is_unfinished || (file.stream != own_name && !versions.any(|run| run.same_file));
         Ok(Self {
             client,
             survey,

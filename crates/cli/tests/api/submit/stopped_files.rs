@@ -93,7 +93,8 @@ async fn a_file_waits_for_a_run_that_is_sending_and_goes_on_only_if_that_finishe
         let (stop, stopped) = mpsc::channel::<()>();
         thread::spawn(move || {
             let lines = (payment(1, 5_000) + "\n").repeat(100);
-            while stopped.try_recv() == Err(TryRecvError::Empty) && pipe.write_all(lines.as_bytes()).is_ok() {}
+            while stopped.try_recv() == Err(TryRecvError::Empty) && pipe.write_all(lines.as_bytes()).is_ok() {
+            }
         });
         until(async || (venue.executed().await > before).then_some(())).await;
 

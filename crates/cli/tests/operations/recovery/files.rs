@@ -52,7 +52,8 @@ fn submit_again_after_losing(folders: &[&str]) {
     keelhaul(&venue.dir, &submit(&go_on));
     stop("plain");
     let said = venue.refusal("own --as 1");
-    let own = format!("own --as 1 --stream {}", said.split_once("such as ").unwrap().1.split(',').next().unwrap());
+    let own =
+        format!("own --as 1 --stream {}", said.split_once("such as ").unwrap().1.split(',').next().unwrap());
     let stopped = ["plain", "named --stream monday", &own, "own-named --stream tuesday --as 1"];
     stopped[1..].iter().for_each(|words| _ = stop(words));
 

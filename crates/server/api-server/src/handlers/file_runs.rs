@@ -7,17 +7,11 @@ use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::Call;
 use keelhaul_protocol::{
     api::{Code, Failure},
-    file_runs::{
-        Digest, EarlierRun, FILE_VERSIONS_MAX, FileRun, FileVersion, RunChange, parse_name,
-    },
+    file_runs::{Digest, EarlierRun, FILE_VERSIONS_MAX, FileRun, FileVersion, RunChange, parse_name},
     results::Read,
 };
 
-use crate::{
-    broker_quota::Work,
-    caller::Caller,
-    service::stream_id,
-};
+use crate::{broker_quota::Work, caller::Caller, service::stream_id};
 
 pub async fn list(caller: &Caller, file: rpc::FileRun) -> Result<rpc::EarlierRuns, Failure> {
     let read = Read::FileRuns(checked(caller, file)?);

@@ -1,0 +1,75 @@
+//! `keelhaul event`.
+
+use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Operation, RANGE_ACCOUNTS_MAX};
+
+use crate::cluster::ClusterArgs;
+
+/// Pay all holders of an asset, as for a distribution or a call
+///
+/// A bond's coupons and its redemption need none of this: `open-day` declares those.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Set the record date. The asset is suspended from then until the event is declared
+    #[command(group(clap::ArgGroup::new("when").required(true)))]
+    Announce {
+        /// The bond or fund
+        #[arg(long)]
+        asset: AssetId,
+        /// The record date
+        #[arg(long, group = "when", value_name = "YYYY-MM-DD")]
+        record_date: Option<Date>,
+        /// Remove the record date
+        #[arg(long, group = "when")]
+        clear: bool,
+    },
+    /// Fix who is entitled, and reserve the issuer's cash for them all
+    Declare {
+        /// The bond or fund
+        #[arg(long)]
+        asset: AssetId,
+        /// Cash units for 1,000,000,000,000 units that are held, or that are retired if any are
+        #[arg(long)]
+        rate: Amount,
+        /// For the venue: the millionths of each holding to retire
+        #[arg(long, value_name = "PPM", default_value_t = 0)]
+        retire_ppm: u32,
+        /// The next event's record date
+        #[arg(long, value_name = "YYYY-MM-DD")]
+        next: Option<Date>,
+    },
+    /// Where no clerk runs: pay those in a range of accounts who are entitled
+    Pay {
+        /// The bond or fund
+        #[arg(long)]
+        asset: AssetId,
+        /// The first account
+        #[arg(long, value_name = "ACCOUNT")]
+        first: AccountId,
+        /// How many accounts
+        #[arg(long, default_value_t = RANGE_ACCOUNTS_MAX)]
+        count: u32,
+    },
+}
+
+pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
+    match action {
+        Action::Announce { asset, record_date, clear } => cluster
+            .submit_and_say(Operation::Announce { asset, record_date }, |_| {
+                if clear { "cleared" } else { "announced" }
+            }),
+        Action::Declare { asset, rate, retire_ppm, next } => cluster
+            .submit_and_say(Operation::Declare { asset, rate, retire_ppm, next }, |pot| {
+                format!("declared, with {pot} reserved")
+            }),
+        Action::Pay { asset, first, count } => cluster
+            .submit_and_say(Operation::PayHolders { asset, first, count }, |cash| format!("paid {cash}")),
+    }
+}

@@ -1,0 +1,138 @@
+//! `keelhaul instruction`.
+
+use anyhow::{Context, bail};
+use keelhaul_clearing::{Amount, AssetId, Date, Deal, InstructionId, Item, Operation};
+use keelhaul_client::rpc::InstructionRecord;
+
+use crate::{cluster::ClusterArgs, listing::Listing};
+
+/// Agree, hold, cancel, settle or list deliveries between two brokers
+///
+/// An instruction is named SELLER/BUYER/REF: two accounts, and a number on which their brokers agree.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+#[derive(clap::Args)]
+struct Named {
+    /// The instruction
+    #[arg(value_name = "SELLER/BUYER/REF", value_parser = parse_id)]
+    id: InstructionId,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Agree to one for your side. It is matched once the other side has given the same terms
+    Add {
+        #[command(flatten)]
+        named: Named,
+        /// The bond or fund
+        #[arg(long)]
+        asset: AssetId,
+        /// How many units
+        #[arg(long)]
+        quantity: Amount,
+        /// What the buyer pays in all, with any accrued interest. 0 makes it free of payment
+        #[arg(long, value_name = "AMOUNT")]
+        cash_amount: Amount,
+        /// The first business date on which it may settle
+        #[arg(long, value_name = "YYYY-MM-DD")]
+        settle_date: Date,
+        /// Allow it to settle in parts
+        #[arg(long)]
+        partial: bool,
+        /// Put it on hold at once
+        #[arg(long)]
+        held: bool,
+    },
+    /// Keep one from settling
+    Hold(Named),
+    /// Lift your hold
+    Release(Named),
+    /// Ask to cancel one. A matched one stays until both sides have asked
+    Cancel(Named),
+    /// Settle some at once, all or none, on their net amounts
+    Settle {
+        /// The instructions, and how much of each if not all
+        #[arg(required = true, value_name = "SELLER/BUYER/REF[=QUANTITY]", value_parser = parse_item)]
+        items: Vec<Item>,
+    },
+    /// Print one as JSON
+    Show(Named),
+    /// List your open ones, and what each is waiting for
+    List {
+        /// Only those that are matched, unmatched or ready, or that wait for this, such as cash
+        #[arg(long)]
+        state: Option<String>,
+        #[command(flatten)]
+        listing: Listing,
+    },
+}
+
+fn parse_id(text: &str) -> anyhow::Result<InstructionId> {
+    let [seller, buyer, reference] = Vec::from_iter(text.split('/'))[..] else {
+        bail!("give two accounts and a number, as in 101/201/7")
+    };
+    Ok(InstructionId {
+        seller: seller.parse().context("the seller is not an account's number")?,
+        buyer: buyer.parse().context("the buyer is not an account's number")?,
+        reference: reference.parse().context("the ref is not a whole number")?,
+    })
+}
+
+fn parse_item(text: &str) -> anyhow::Result<Item> {
+    let (id, quantity) = text.split_once('=').map_or((text, None), |(id, quantity)| (id, Some(quantity)));
+    let quantity = quantity.map(str::parse).transpose().context("the quantity is not a whole number")?;
+    Ok(Item { id: parse_id(id)?, quantity })
+}
+
+pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
+    match action {
+        Action::Add { named: Named { id }, asset, quantity, cash_amount, settle_date, partial, held } => {
+            let deal = Box::new(Deal { asset, quantity, cash_amount, settle_date, partial });
+            cluster.submit_and_say(Operation::Instruct { id, deal, held }, |amount| {
+                if amount.0 == 1 { "matched" } else { "waiting for the other side" }
+            })
+        }
+        Action::Hold(Named { id }) => {
+            cluster.submit_and_say(Operation::SetHold { id, held: true }, |_| "on hold")
+        }
+        Action::Release(Named { id }) => {
+            cluster.submit_and_say(Operation::SetHold { id, held: false }, |_| "your hold is lifted")
+        }
+        Action::Cancel(Named { id }) => cluster.submit_and_say(Operation::Cancel { id }, |amount| {
+            if amount.0 == 1 {
+                "cancelled"
+            } else {
+                "but it can still settle until the other side cancels too"
+            }
+        }),
+        Action::Settle { items } => cluster.submit_and_say(Operation::Settle { items }, |_| "settled"),
+        Action::Show(Named { id }) => cluster.run(async |client, _| {
+            say!("{}", serde_json::to_string_pretty(&client.instruction(id).await?)?);
+            Ok(())
+        }),
+        Action::List { state, listing } => cluster.run(async |client, _| {
+            let headings = ["instruction", "asset", "quantity", "cash", "settle date", "waiting for"];
+            let page = async |after| {
+                client.instructions(state.as_deref(), after).await.map(|it| (it.instructions, it.next))
+            };
+            listing.print(headings, page, row).await
+        }),
+    }
+}
+
+fn row(it: InstructionRecord) -> [String; 6] {
+    [
+        format!("{}/{}/{}", it.seller, it.buyer, it.r#ref),
+        it.asset.to_string(),
+        it.quantity.to_string(),
+        it.cash_amount.to_string(),
+        it.settle_date,
+        it.waiting_for.unwrap_or("nothing".into()),
+    ]
+}

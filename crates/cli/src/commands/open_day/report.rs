@@ -1,0 +1,80 @@
+//! The plan and its outcome, for a person to read.
+
+use super::plan::{Due, Plan, State, kind};
+
+const ROWS_MAX: usize = 25;
+
+pub fn before(plan: &Plan) {
+    let Plan { today, date, payments, short } = plan;
+    match date > today {
+        true => say!("The business date moves from {today} to {date}."),
+        false => say!("The business date is {date} already."),
+    }
+    let coupons = payments.iter().filter(|it| it.payment.next.is_some()).count();
+    say!("Coupons due: {coupons}. Redemptions due: {}.", payments.len() - coupons);
+    let mut rows = Vec::from_iter(payments);
+    rows.sort_by_key(|it| it.state == State::Ready);
+    print_payments(&rows);
+    print_table(
+        &format!("Issuers that are short:\n{:>10} {:>10} {:>20} {:>20}", "issuer", "cash", "owes", "lacks"),
+        short.iter().map(|it| {
+            format!(
+                "{:>10} {:>10} {:>20} {:>20}",
+                it.issuer.0,
+                it.cash.0,
+                it.owed,
+                it.owed - u128::from(it.available)
+            )
+        }),
+    );
+    let displaced = Vec::from_iter(payments.iter().filter_map(|it| Some((it.asset, it.displaced.as_ref()?))));
+    print_table(
+        "Other events' record dates make way. One after this day is put back if this run declares the coupon:",
+        displaced.iter().map(|(asset, date)| format!("{:>10} {date}", asset.0)),
+    );
+}
+
+pub fn after(plan: &Plan) {
+    let left = Vec::from_iter(plan.payments.iter().filter(|it| it.state != State::Declared));
+    say!("{} is open. Payments declared now: {}.", plan.date, plan.payments.len() - left.len());
+    if !left.is_empty() {
+        say!(
+            "Not declared: {}. A bond is suspended until its payment is. Mend the causes, and run this again.",
+            left.len()
+        );
+        print_payments(&left);
+    }
+}
+
+fn print_payments(rows: &[&Due]) {
+    let line = |[asset, symbol, kind, due, issuer, amount, state]: [&dyn ToString; 7]| {
+        let [asset, symbol, kind, due, issuer, amount, state] =
+            [asset, symbol, kind, due, issuer, amount, state].map(ToString::to_string);
+        format!("{asset:>10} {symbol:<14} {kind:<10} {due:<10} {issuer:>10} {amount:>20}  {state}")
+    };
+    print_table(
+        &line([&"asset", &"symbol", &"payment", &"due", &"issuer", &"amount", &"state"]),
+        rows.iter().map(|it| {
+            line([
+                &it.asset,
+                &it.symbol,
+                &kind(&it.payment),
+                &it.payment.due,
+                &it.issuer,
+                &it.amount,
+                &it.state,
+            ])
+        }),
+    );
+}
+
+fn print_table(heading: &str, rows: impl ExactSizeIterator<Item = String>) {
+    let count = rows.len();
+    if count > 0 {
+        say!("{heading}");
+    }
+    rows.take(ROWS_MAX).for_each(|row| say!("{row}"));
+    if count > ROWS_MAX {
+        say!("and {} more, which --json lists.", count - ROWS_MAX);
+    }
+}

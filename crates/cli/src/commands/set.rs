@@ -1,0 +1,56 @@
+//! `keelhaul set`.
+
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Operation};
+
+use crate::cluster::ClusterArgs;
+
+/// For the venue: move an account to another broker, suspend an asset, or limit a broker's open items
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    what: What,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum What {
+    /// Change an account's broker or class
+    #[command(group(clap::ArgGroup::new("change").required(true).multiple(true)))]
+    Account {
+        account: AccountId,
+        /// The broker that is to carry it. Every authority over it then ends
+        #[arg(long, group = "change")]
+        broker: Option<BrokerId>,
+        /// Its class, which only rules interpret
+        #[arg(long, group = "change")]
+        class: Option<u8>,
+    },
+    /// Suspend a bond or a fund, or have it take orders
+    #[command(group(clap::ArgGroup::new("change").required(true).multiple(true)))]
+    Asset {
+        asset: AssetId,
+        /// Whether it may not move
+        #[arg(long, group = "change")]
+        suspended: Option<bool>,
+        /// Whether it takes orders at a price that is not yet known
+        #[arg(long, group = "change")]
+        forward: Option<bool>,
+    },
+    /// Limit how many reservations, instructions and orders a broker may have open
+    OpenLimit {
+        broker: BrokerId,
+        /// How many
+        #[arg(long)]
+        limit: Amount,
+    },
+}
+
+pub fn run(Args { what, cluster }: Args) -> anyhow::Result<()> {
+    let operation = match what {
+        What::Account { account, broker, class } => Operation::SetAccount { account, broker, class },
+        What::Asset { asset, suspended, forward } => Operation::SetAsset { asset, suspended, forward },
+        What::OpenLimit { broker, limit } => Operation::SetOpenLimit { broker, limit },
+    };
+    cluster.submit_and_say(operation, |_| "set")
+}

@@ -1,0 +1,132 @@
+//! What a bond's terms make due, as the fields of a `declare`. No transaction reads this.
+
+use crate::{Accrual, Amount, Coupon, Date, WHOLE_PPM, calendar::YearFraction, pricing};
+
+/// All the terms that decide a bond's payments.
+#[derive(Clone, Copy, Debug)]
+pub struct Schedule(pub Coupon, pub Accrual);
+
+/// The payments of a stretch of days, as one event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Payment {
+    /// The date of the first.
+    pub due: Date,
+    /// The cash for 1,000,000,000,000 units.
+    pub rate: Amount,
+    /// The date of the next payment. There is none if this one redeems the bond.
+    pub next: Option<Date>,
+}
+
+impl Schedule {
+    /// The first date after this one on which the bond pays anything.
+    pub fn next_after(&self, date: Date) -> Option<Date> {
+        let Self(coupon, accrual) = self;
+        let next = coupon.next_after(date.max(coupon.dated.unwrap_or_default()))?;
+        let first = if self.yearly_ppm() == 0 { Some(coupon.maturity) } else { accrual.first_coupon };
+        Some(next.max(first.unwrap_or_default()))
+    }
+
+    /// All that falls due after one date, up to and including another.
+    pub fn due(&self, after: Date, through: Date) -> Option<Payment> {
+        let due = self.next_after(after).filter(|&date| date <= through)?;
+        let dates = std::iter::successors(Some(due), |&date| self.next_after(date));
+        let coupons: u64 = dates.take_while(|&date| date <= through).map(|date| self.rate_on(date)).sum();
+        let next = self.next_after(through);
+        Some(Payment {
+            due,
+            rate: Amount(coupons + if next.is_none() { pricing::RATE_UNITS } else { 0 }),
+            next,
+        })
+    }
+
+    /// It rounds up, since each holder's payment rounds down: 4% a year must pay 10,000 a month on 3,000,000.
+    fn rate_on(&self, date: Date) -> u64 {
+        let YearFraction { days, days_a_year } = self.0.paid_on(date, self.1.first_coupon);
+        let yearly = self.yearly_ppm() * (pricing::RATE_UNITS / u64::from(WHOLE_PPM));
+        (yearly * u64::from(days)).div_ceil(days_a_year.into())
+    }
+
+    fn yearly_ppm(&self) -> u64 {
+        100 * u64::from(self.0.rate_bps) + u64::from(self.1.coupon_hundredths)
+    }
+}
+
+impl Payment {
+    /// The cash that it takes for this many units, unless that is more than an amount can be.
+    pub fn pot(&self, entitled: Amount) -> Option<Amount> {
+        pricing::payout(entitled, self.rate).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::DayCount::{self, ActAct, Thirty360};
+
+    fn date(text: &str) -> Date {
+        text.parse().unwrap()
+    }
+
+    /// 4.125%, each 15 January and 15 July.
+    fn bond(day_count: DayCount, dated: &str, first_coupon: Option<&str>) -> Schedule {
+        let coupon =
+            Coupon { day_count, dated: Some(date(dated)), ..Coupon::new(412, 2, date("2030-01-15")) };
+        Schedule(coupon, Accrual { coupon_hundredths: 50, first_coupon: first_coupon.map(date) })
+    }
+
+    fn paid(bond: Schedule, after: &str, through: &str) -> Option<u64> {
+        bond.due(date(after), date(through)).map(|it| it.pot(Amount(300_000_000)).unwrap().0)
+    }
+
+    #[test]
+    fn first_coupons_are_short_or_long_by_their_day_count_and_the_last_comes_with_the_face_value() {
+        let (year, half) = (12_375_000, 6_187_500);
+        for (day_count, stub) in [(ActAct, half * 61 / 181), (Thirty360, year * 60 / 360)] {
+            let (short, long) =
+                (bond(day_count, "2027-05-15", None), bond(day_count, "2027-05-15", Some("2028-01-15")));
+            assert_eq!(paid(short, "2026-12-01", "2027-07-14"), None);
+            assert_eq!(paid(short, "2027-07-14", "2027-07-15"), Some(stub));
+            assert_eq!(paid(short, "2027-07-15", "2028-01-14"), None);
+            assert_eq!(paid(short, "2028-01-14", "2028-01-17"), Some(half));
+            assert_eq!(paid(long, "2027-07-14", "2027-07-15"), None);
+            assert_eq!(paid(long, "2028-01-14", "2028-01-17"), Some(stub + half));
+            assert_eq!(paid(long, "2029-07-14", "2030-02-01"), Some(300_000_000 + year));
+            assert_eq!(paid(long, "2030-01-15", "2031-01-15"), None);
+        }
+    }
+
+    #[test]
+    fn regular_coupons_are_equal_and_lose_no_unit_to_rounding() {
+        let coupon =
+            Coupon { end_of_month: true, day_count: Thirty360, ..Coupon::new(400, 12, date("2030-01-31")) };
+        let bond = Schedule(Coupon { dated: Some(date("2027-01-31")), ..coupon }, Accrual::default());
+        assert_eq!(paid(bond, "2027-01-30", "2027-02-28"), Some(1_000_000));
+        assert_eq!(paid(bond, "2027-02-28", "2027-03-31"), Some(1_000_000));
+    }
+
+    #[test]
+    fn a_bond_without_coupons_pays_only_at_maturity() {
+        let bill = Schedule(Coupon::new(0, 2, date("2030-01-15")), Accrual::default());
+        assert_eq!(paid(bill, "2027-01-01", "2030-01-14"), None);
+        assert_eq!(paid(bill, "2030-01-14", "2030-01-15"), Some(300_000_000));
+    }
+
+    proptest! {
+        #[test]
+        fn a_bond_pays_the_same_in_all_however_its_days_are_opened(
+            frequency in prop::sample::select(vec![1u8, 2, 4, 12]),
+            (dated, maturity) in (0..400u32, 800..1_500u32),
+            is_long: bool,
+            step in 1..100u32,
+        ) {
+            let coupon = Coupon { dated: Some(Date(dated)), ..Coupon::new(10_000, frequency, Date(maturity)) };
+            let first_coupon = coupon.next_after(coupon.next_after(Date(dated)).unwrap()).filter(|_| is_long);
+            let bond = Schedule(coupon, Accrual { coupon_hundredths: 99, first_coupon });
+            let days = (0..maturity).step_by(step as usize);
+            let total: u64 = days.filter_map(|day| bond.due(Date(day), Date(day + step))).map(|it| it.rate.0).sum();
+            prop_assert_eq!(total, bond.due(Date(0), Date(maturity)).unwrap().rate.0);
+        }
+    }
+}
