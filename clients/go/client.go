@@ -11,11 +11,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/url"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 	"google.golang.org/grpc"
 	grpcbackoff "google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
@@ -53,7 +57,12 @@ func ReadClusterFile(path string, broker int) (Options, error) {
 	}
 	text, err := os.ReadFile(path)
 	if err == nil {
-		err = json.Unmarshal(text, &cluster)
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	}
+	if err == nil {
+		if err = json.Unmarshal(text, &cluster); err != nil {
+			err = fmt.Errorf("%s is not a cluster file: %w", path, err)
+		}
 	}
 	if err == nil && cluster.Keys[broker] == "" {
 		err = fmt.Errorf("%s has no key of broker %d", path, broker)
@@ -75,11 +84,15 @@ func New(options Options) (*Client, error) {
 	if len(options.Gateways) == 0 {
 		return nil, errors.New("keelhaul: no gateway is named")
 	}
+	options.Key, options.CA = trimmed(options.Key), trimmed(options.CA)
+	if strings.ContainsFunc(options.Key, func(it rune) bool { return it < ' ' || it > '~' }) {
+		return nil, errors.New("keelhaul: the key is not printable ASCII")
+	}
 	options.Timeout = cmp.Or(options.Timeout, 10*time.Second)
 	all := &gateways{options: options, preferred: rand.N(len(options.Gateways))}
 	client := &Client{Reads: pb.NewKeelhaulClient(reader{all}), gateways: all}
 	for _, gateway := range options.Gateways {
-		conn, err := dial(gateway, options.CA)
+		conn, err := dial(trimmed(gateway), options.CA)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("keelhaul: gateway %s: %w", gateway, err), client.Close())
 		}
@@ -91,12 +104,16 @@ func New(options Options) (*Client, error) {
 	return client, nil
 }
 
+// trimmed takes off what comes along from a file or the clipboard.
+func trimmed(text string) string { return strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")) }
+
+// dial puts any path in the URL before each call's.
 func dial(gateway, ca string) (*grpc.ClientConn, error) {
 	address, err := url.Parse(gateway)
 	if err != nil || address.Scheme != "http" && address.Scheme != "https" {
 		return nil, errors.New("it must be a URL that begins with http:// or https://")
 	}
-	security := insecure.NewCredentials()
+	security, usualPort, prefix := insecure.NewCredentials(), "80", strings.TrimRight(address.EscapedPath(), "/")
 	if address.Scheme == "https" {
 		config := &tls.Config{}
 		if ca != "" {
@@ -104,12 +121,20 @@ func dial(gateway, ca string) (*grpc.ClientConn, error) {
 				return nil, errors.New("the authority's certificate is not in PEM")
 			}
 		}
-		security = credentials.NewTLS(config)
+		security, usualPort = credentials.NewTLS(config), "443"
 	}
 	// By default, a gateway that has been away for a while would be tried only every two minutes.
 	reconnect := grpc.ConnectParams{Backoff: grpcbackoff.DefaultConfig, MinConnectTimeout: copyTimeout}
 	reconnect.Backoff.BaseDelay, reconnect.Backoff.MaxDelay = pauseMin, pauseMax
-	return grpc.NewClient(address.Host,
+	return grpc.NewClient("dns:///"+net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), usualPort)),
+		grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+			invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			return invoke(ctx, prefix+method, request, reply, conn, options...)
+		}),
+		grpc.WithStreamInterceptor(func(ctx context.Context, kind *grpc.StreamDesc, conn *grpc.ClientConn, method string,
+			open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			return open(ctx, kind, conn, prefix+method, options...)
+		}),
 		grpc.WithTransportCredentials(security),
 		grpc.WithConnectParams(reconnect),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 2 * copyTimeout, Timeout: copyTimeout}),

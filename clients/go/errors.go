@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -83,13 +84,28 @@ func unavailable(message string) *Error {
 	return &Error{kind: ErrRefused, Code: "unavailable", Message: message}
 }
 
+// explain adds what to look for, where gRPC's own words do not tell. It has no types for these errors.
+func explain(err error) string {
+	switch message := status.Convert(err).Message(); {
+	case strings.Contains(message, "server preface"):
+		return message + " (the port may expect TLS, or be a proxy's that does not pass gRPC on)"
+	case strings.Contains(message, "no application protocol") || lacksTrailers(err):
+		return message + " (a proxy does not keep to HTTP/2, which gRPC needs)"
+	default:
+		return message
+	}
+}
+
+// lacksTrailers reports whether a proxy has dropped a call's status. A gateway sends a reply only if the call succeeds.
+func lacksTrailers(err error) bool { return strings.Contains(err.Error(), "without sending trailers") }
+
 // failureOf reads a failed call's trailers. Its gRPC status would not do: UNAVAILABLE may be a broken connection too.
 func failureOf(err error, trailer metadata.MD) *Error {
 	text := func(name string) string { return append(trailer.Get(name), "")[0] }
 	number := func(name string) uint64 { parsed, _ := strconv.ParseUint(text(name), 10, 64); return parsed }
 	failure := failureFrom(&pb.Error{
 		Code:         text("keelhaul-code"),
-		Message:      status.Convert(err).Message(),
+		Message:      explain(err),
 		Fits:         proto.Uint32(uint32(number("keelhaul-fits"))),
 		Final:        proto.Bool(text("keelhaul-final") == "true"),
 		RetryAfterMs: proto.Uint32(uint32(number("keelhaul-retry-after-ms"))),

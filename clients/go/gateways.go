@@ -143,14 +143,14 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 	err := g.conns[gateway].Invoke(ctx, c.method, c.request, reply,
 		grpc.Header(&header), grpc.Trailer(&trailer), grpc.Peer(&reached))
 	switch {
-	case err == nil:
+	case err == nil || lacksTrailers(err) && proto.Size(reply) > 0:
 		// What a client has seen before it renews its key is not of the generation that renews it.
 		if c.method != pb.Keelhaul_RenewKey_FullMethodName {
 			g.noteGeneration(header)
 		}
 		return nil
 	case reached.Addr == nil:
-		return unavailable("cannot connect to " + g.options.Gateways[gateway] + ": " + err.Error())
+		return unavailable("cannot connect to " + g.options.Gateways[gateway] + ": " + explain(err))
 	default:
 		return failureOf(err, trailer)
 	}

@@ -5,7 +5,7 @@ import sys
 import threading
 from collections.abc import Iterator
 
-from keelhaul import AsyncClient, Client, OutcomeUnknown, PartlyApplied, Refused, tx
+from keelhaul import AsyncClient, Client, Error, OutcomeUnknown, PartlyApplied, Refused, tx
 
 path, seconds, on_overload = sys.argv[1:]
 client = Client.from_cluster_file(path, broker=1, timeout=float(seconds), retry_refusals=on_overload == "wait")
@@ -42,6 +42,11 @@ def obey(command: str, *words: str) -> Iterator[str]:
         yield f"{len(pages)} {sum(len(page.lines) for page in pages)} {pages[-1].closing[1]}"
     elif command == "feed":
         yield from (str(entry.seq) for entry in client.feed(int(words[0]), generation="".join(words[1:])))
+    elif command == "why":
+        try:
+            yield from obey(*words)
+        except Error as failure:
+            yield " ".join(str(failure).split())
     elif command == "generation":
         yield str(client.generation)
     elif command == "renew":

@@ -90,6 +90,10 @@ func obey(client *keelhaul.Client, command string, words []string, say func(...a
 			pages, lines, closing = pages+1, lines+len(page.Lines), page.Closing[1]
 		}
 		say(pages, lines, closing)
+	case "why":
+		if err := obey(client, words[0], words[1:], say); err != nil {
+			say(strings.Join(strings.Fields(err.Error()), " "))
+		}
 	case "generation":
 		say(client.Generation())
 	case "renew":

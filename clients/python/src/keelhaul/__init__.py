@@ -12,6 +12,7 @@ from .client import AsyncClient
 from .errors import AlreadyApplied, Error, OutcomeUnknown, PartlyApplied, Refused
 from .ids import new_id
 from .stream import AsyncStream
+from .values import minor_units
 
 __all__ = [
     "Account",
@@ -34,6 +35,7 @@ __all__ = [
     "Statement",
     "Status",
     "Stream",
+    "minor_units",
     "new_id",
     "tx",
 ]

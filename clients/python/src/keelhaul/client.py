@@ -1,6 +1,5 @@
 """A broker's way into a cluster, for asyncio. `keelhaul.blocking` runs it on a thread of its own."""
 
-import json
 import time
 from collections.abc import AsyncGenerator, Iterable, Sequence
 from contextlib import aclosing
@@ -16,6 +15,7 @@ from .gateways import Gateways, Request
 from .options import BaseClient
 from .stream import AsyncStream
 from .tx import Transaction
+from .values import encode
 
 
 class AsyncClient(BaseClient):
@@ -191,7 +191,7 @@ class AsyncClient(BaseClient):
             first, generation = int(page["next"]), None
 
     async def _read(self, path: str, body: dict[str, Any] | None = None, generation: str | None = None) -> Any:
-        encoded = None if body is None else json.dumps(body, default=dict).encode()
+        encoded = None if body is None else encode(body).encode()
         request = Request(path, encoded, is_quick=path == "/v1/query", generation=generation or self.generation)
         try:
             return await self._gateways.call(request, time.monotonic() + self._gateways.timeout)

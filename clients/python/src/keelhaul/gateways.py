@@ -4,11 +4,12 @@ import asyncio
 import copy
 import json
 import math
+import os
 import random
 import ssl
 import time
 from collections.abc import AsyncGenerator, Coroutine, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -19,6 +20,8 @@ from .answers import Result
 from .batches import Batcher, is_payment
 from .errors import LASTING, OVERLOAD, PASSING, Error, OutcomeUnknown, Refused
 from .inbox import Alarms, Inbox
+from .proxies import describe_answer, describe_error, proxy_for
+from .values import encode
 
 # All times are in seconds. A request is late after twice the usual wait, but within these bounds.
 LATE_MIN, LATE_MAX = 0.01, 1.0
@@ -38,14 +41,12 @@ BLAME_THE_CALL = ("malformed", "too_large", "not_found")
 # Every answer names the venue's generation in this header. In a request it names that of `from` or `min_seq`.
 GENERATION = "Keelhaul-Generation"
 
-NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
+NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError, aiohttp.ClientHttpProxyError)
 # The last three come from an answer that is not the API's, such as a proxy's page.
 BROKEN = (aiohttp.ClientError, asyncio.TimeoutError, ValueError, KeyError, TypeError)
 
 # A fork shares its parent's connections. If its garbage collector closed them, the parent would stop hearing from them.
 _open_sessions: set[aiohttp.ClientSession] = set()
-
-_encode = json.JSONEncoder(default=dict, separators=(",", ":")).encode
 
 
 @dataclass(slots=True)
@@ -72,7 +73,7 @@ class Request:
 
     @classmethod
     def submission(cls, body: dict[str, Any], *, was_sent: bool) -> "Request":
-        request = cls("/v1/transactions", _encode(body).encode())
+        request = cls("/v1/transactions", encode(body).encode())
         request.is_submission = request.is_quick = True
         request.unrefused += was_sent
         request.is_on_stream = "stream" in body
@@ -85,12 +86,28 @@ class Request:
 
 
 class Connections:
-    """What belongs to one event loop."""
+    """What belongs to one event loop. It is closed with `life`: by its client, as its loop ends, or as garbage."""
 
     def __init__(self, session: aiohttp.ClientSession, gateways: int) -> None:
-        self.session, self.alarms = session, Alarms()
+        self.session, self.alarms, self.process = session, Alarms(), os.getpid()
         self.batchers = [Batcher[tuple[Request, Inbox]]() for _ in range(gateways)]
         self.calls: set[asyncio.Task[None]] = set()
+        self.life = self._live()
+        # A loop has no hook for its end, but `asyncio.run` closes each asynchronous generator that has begun in it.
+        with suppress(StopIteration):
+            self.life.asend(None).send(None)
+
+    async def _live(self) -> AsyncGenerator[None, None]:
+        _open_sessions.add(self.session)
+        try:
+            yield
+        finally:
+            if self.process == os.getpid():
+                for call in self.calls:
+                    call.cancel()
+                await asyncio.gather(*self.calls, return_exceptions=True)
+                _open_sessions.discard(self.session)
+                await self.session.close()
 
     def start(self, call: Coroutine[Any, Any, None]) -> None:
         """A call whose copies lose is left to finish, since cancelling it would close its connection."""
@@ -122,8 +139,16 @@ def _naming(generation: str | None) -> dict[str, str]:
     return {GENERATION: generation} if generation else {}
 
 
-async def _failure(response: aiohttp.ClientResponse) -> Error:
-    return errors.from_body(json.loads(await response.read())["error"], response.headers.get("Retry-After", "0"))
+async def _answer(response: aiohttp.ClientResponse, url: str) -> Any:
+    """The reply or the `Error`. A proxy's own answer proves nothing, as it may have passed the request on."""
+    body = await response.read()
+    with suppress(ValueError, KeyError, TypeError):
+        reply = json.loads(body)
+        if response.status != 200:
+            return errors.from_body(reply["error"], response.headers.get("Retry-After", "0"))
+        if isinstance(reply, dict):
+            return reply
+    return errors.unknown(f"{url}: {describe_answer(response, body)}")
 
 
 def _share(reply: Any, number: int) -> Any:
@@ -151,14 +176,16 @@ class Gateways:
     """All the gateways. A call begins at the one that answered last."""
 
     def __init__(self, urls: Sequence[str], key: str, ca: str | None, timeout: float, retry_refusals: bool) -> None:
-        if isinstance(urls, str) or not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+        urls, key = [] if isinstance(urls, str) else [url.strip() for url in urls], key.lstrip("\ufeff").strip()
+        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("the gateways must be a list of URLs that begin with http:// or https://")
         if not key.isascii() or not key.isprintable():
             raise ValueError("the key is not printable ASCII")
         self.timeout, self._retry_refusals = timeout, retry_refusals
         self._urls = [url.rstrip("/") for url in urls]
+        self._proxies = {url: proxy_for(url) for url in self._urls}
         self._headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
-        self._tls = ssl.create_default_context(cadata=ca) if ca else None
+        self._tls = ssl.create_default_context(cadata=ca.lstrip("\ufeff")) if ca else None
         # Connections belong to one event loop, and a forked process has a loop of its own.
         self._connections: dict[asyncio.AbstractEventLoop, Connections] = {}
         self._preferred = random.randrange(len(urls))
@@ -249,11 +276,14 @@ class Gateways:
 
     async def close(self) -> None:
         if connections := self._connections.pop(asyncio.get_running_loop(), None):
-            for call in connections.calls:
-                call.cancel()
-            await asyncio.gather(*connections.calls, return_exceptions=True)
-            _open_sessions.discard(connections.session)
-            await connections.session.close()
+            await connections.life.aclose()
+        self._forget_ended_loops()
+
+    def _forget_ended_loops(self) -> None:
+        """A loop that was closed by hand could not close its sockets, which leaves that to the garbage collector."""
+        for loop in list(self._connections):
+            if loop.is_closed() and (ended := self._connections.pop(loop, None)) and ended.process == os.getpid():
+                _open_sessions.discard(ended.session)
 
     def _late_at(self, request: Request, sent_at: dict[int, float], now: float) -> float:
         """When to send another copy, if those under way stay silent. Each wait is twice the one before."""
@@ -269,10 +299,10 @@ class Gateways:
     def _connect(self) -> Connections:
         loop = asyncio.get_running_loop()
         if loop not in self._connections:
+            self._forget_ended_loops()
             connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0, limit_per_host=CONNECTIONS_MAX)
             session = aiohttp.ClientSession(connector=connector, headers=self._headers)
             self._connections[loop] = Connections(session, len(self._urls))
-            _open_sessions.add(session)
         return self._connections[loop]
 
     def _send_copy(self, connections: Connections, place: int, request: Request, inbox: Inbox) -> None:
@@ -324,13 +354,14 @@ class Gateways:
                 headers=_naming(request.generation),
                 timeout=COPY_TIMEOUT,
                 allow_redirects=False,
+                proxy=self._proxies[url],
             ) as response:
                 self._note_generation(response)
-                answer = json.loads(await response.read()) if response.status == 200 else await _failure(response)
+                answer = await _answer(response, url)
         except NOT_SENT as cause:
-            answer = Refused("unavailable", f"cannot connect to {url}: {cause}")
+            answer = Refused("unavailable", f"cannot connect to {url}: {describe_error(cause)}")
         except BROKEN as cause:
-            answer = errors.unknown(f"{url} did not answer: {cause!r}")
+            answer = errors.unknown(f"{url} did not answer: {describe_error(cause)}")
         return answer
 
     def _note_generation(self, response: aiohttp.ClientResponse) -> None:
@@ -344,11 +375,17 @@ class Gateways:
         """One gateway's feed, until it fails: any entries, where to go on from, and whether that is the end."""
         try:
             async with self._connect().session.get(
-                f"{url}/v1/feed?from={first:d}", headers=_naming(generation), timeout=FEED_TIMEOUT
+                f"{url}/v1/feed?from={first:d}",
+                headers=_naming(generation),
+                timeout=FEED_TIMEOUT,
+                allow_redirects=False,
+                proxy=self._proxies[url],
             ) as response:
                 self._note_generation(response)
-                if response.status != 200:
-                    raise await _failure(response)
+                if response.status != 200 or response.content_type == "text/html":
+                    failure = await _answer(response, url)
+                    # A feed changes nothing, so there is nothing to be in doubt about.
+                    raise Refused("unavailable", failure.message) if isinstance(failure, OutcomeUnknown) else failure
                 unfinished = b""
                 async for piece in response.content.iter_any():
                     *lines, unfinished = (unfinished + piece).split(b"\n")
@@ -365,5 +402,5 @@ class Gateways:
                         if code in PASSING | LASTING:
                             raise Refused(code, message)
         except BROKEN as cause:
-            raise Refused("unavailable", f"{url} does not give the feed: {cause!r}") from cause
+            raise Refused("unavailable", f"{url} does not give the feed: {describe_error(cause)}") from cause
         raise Refused("unavailable", f"{url} ended the feed")

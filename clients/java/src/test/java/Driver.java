@@ -1,5 +1,6 @@
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import keelhaul.Amounts;
 import keelhaul.Client;
 import keelhaul.KeelhaulException;
 import keelhaul.Options;
@@ -72,6 +74,14 @@ public class Driver {
                 int lines = pages.stream().mapToInt(Statement::getLinesCount).sum();
                 say.accept(pages.size() + " " + lines + " " + pages.get(pages.size() - 1).getClosingOrThrow(1));
             }
+            case "why" -> {
+                try {
+                    obey(client, Arrays.copyOfRange(words, 1, words.length), say);
+                } catch (KeelhaulException | IllegalArgumentException failure) {
+                    say.accept(failure.getMessage().replaceAll("\\s+", " "));
+                }
+            }
+            case "cents" -> say.accept(Amounts.minorUnits(new BigDecimal(words[2]), 2));
             case "generation" -> say.accept(client.generation());
             case "renew" -> say.accept(client.renewKey(words[2]));
             case "feed" -> {

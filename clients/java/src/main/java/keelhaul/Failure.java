@@ -12,7 +12,7 @@ record Failure(String code, String message, Duration retryAfter, int fits, boole
             "malformed", "too_large", "unauthenticated", "forbidden", "not_found", "pruned", "id_conflict", "expired",
             "overloaded", "settlement_backlog", "unavailable", "halted", "storage_full", "recovered");
 
-    private static final Failure UNIMPLEMENTED = unknown("the gateway, or something in between, does not know this call");
+    private static final String UNIMPLEMENTED = "the gateway, or something in between, does not know this call: ";
 
     static Failure unknown(String message) {
         return new Failure("outcome_unknown", message, Duration.ZERO, 0, false, null);
@@ -26,10 +26,10 @@ record Failure(String code, String message, Duration retryAfter, int fits, boole
     static Failure of(Status status, Metadata trailers) {
         String code = trailers.get(key("keelhaul-code"));
         if (code == null && status.getCode() == Status.Code.UNIMPLEMENTED) {
-            return UNIMPLEMENTED;
+            return unknown(UNIMPLEMENTED + describe(status));
         }
         if (code == null) {
-            return unknown(status.getCode() + ", " + status.getDescription());
+            return unknown(describe(status));
         }
         Duration retryAfter = Duration.ofMillis(number(trailers, "keelhaul-retry-after-ms"));
         boolean isFinal = "true".equals(trailers.get(key("keelhaul-final")));
@@ -43,6 +43,24 @@ record Failure(String code, String message, Duration retryAfter, int fits, boole
         Recovery recovery = told.hasKeptThrough() ? new Recovery(told.getGeneration(), told.getKeptThrough()) : null;
         Duration retryAfter = Duration.ofMillis(told.getRetryAfterMs());
         return new Failure(told.getCode(), told.getMessage(), retryAfter, told.getFits(), told.getFinal(), recovery);
+    }
+
+    /** A status that is not a gateway's, with all that led to it. Its own description is often just "io exception". */
+    static String describe(Status status) {
+        var text = new StringBuilder(status.getDescription() == null ? status.getCode().name()
+                : status.getDescription().replaceAll("\\sChannel Pipeline: .*", ""));
+        for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
+            text.append(": ").append(cause.getClass().getSimpleName());
+            if (cause.getMessage() != null && text.indexOf(cause.getMessage()) < 0) {
+                text.append(": ").append(cause.getMessage());
+            }
+        }
+        if (text.indexOf("was not SETTINGS") >= 0) {
+            text.append(" (the port may expect TLS, or be a proxy's that does not pass gRPC on)");
+        } else if (text.indexOf("NO_APPLICATION_PROTOCOL") >= 0) {
+            text.append(" (a proxy does not offer HTTP/2, which gRPC needs)");
+        }
+        return text.toString();
     }
 
     static Metadata.Key<String> key(String name) {
@@ -65,7 +83,8 @@ record Failure(String code, String message, Duration retryAfter, int fits, boole
 
     /** Whether a call of several requests was refused for its own form, which says nothing of any of them. */
     boolean blamesCall() {
-        return code.equals("malformed") || code.equals("too_large") || code.equals("not_found") || this == UNIMPLEMENTED;
+        return code.equals("malformed") || code.equals("too_large") || code.equals("not_found")
+                || String.valueOf(message).startsWith(UNIMPLEMENTED);
     }
 
     /** Whether another gateway may do better. */

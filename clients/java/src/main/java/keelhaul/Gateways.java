@@ -43,6 +43,8 @@ final class Gateways {
     volatile String generation;
     final List<Batcher> batchers;
     private final List<ManagedChannel> channels;
+    /** The path in each gateway's URL, which goes before each call's. */
+    private final List<String> prefixes;
     private final long origin = System.nanoTime();
     /** These only guide the choice of a gateway and a moment, so an update that is lost in a race does no harm. */
     private volatile int preferred;
@@ -50,13 +52,17 @@ final class Gateways {
 
     Gateways(Options options) {
         this.options = options;
+        prefixes = options.gateways().stream().map(url -> URI.create(url).getRawPath().replaceAll("^/|/+$", "")).toList();
         channels = options.gateways().stream().map(url -> dial(URI.create(url))).toList();
         batchers = IntStream.range(0, channels.size()).mapToObj(gateway -> new Batcher(this, gateway)).toList();
         preferred = ThreadLocalRandom.current().nextInt(channels.size());
     }
 
     private ManagedChannel dial(URI url) {
-        ManagedChannel channel = Grpc.newChannelBuilder(url.getAuthority(), credentials(url))
+        boolean isPlain = url.getScheme().equals("http");
+        String port = url.getAuthority().matches(".*:[0-9]+") ? "" : isPlain ? ":80" : ":443";
+        ManagedChannel channel = Grpc.newChannelBuilder(url.getAuthority() + port, credentials(url))
+                .proxyDetector(isPlain ? null : HttpsProxy.detector().orElse(null))
                 .maxInboundMessageSize(REPLY_BYTES_MAX)
                 .keepAliveTime(2 * COPY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(COPY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -91,7 +97,7 @@ final class Gateways {
         ManagedChannel channel = channels.get(gateway);
         // A caller that is itself serving a gRPC call would otherwise lend its own deadline and cancellation.
         Context previous = Context.ROOT.attach();
-        ClientCall<Q, A> call = channel.newCall(method, callOptions);
+        ClientCall<Q, A> call = channel.newCall(under(prefixes.get(gateway), method), callOptions);
         Context.ROOT.detach(previous);
         var headers = new Metadata();
         headers.put(Failure.key("authorization"), "Bearer " + options.key());
@@ -122,7 +128,7 @@ final class Gateways {
                 if (!departure.hasLeft && status.getCode() == Status.Code.UNAVAILABLE) {
                     // By default, a gateway that has been away for a while would be tried only every two minutes.
                     channel.resetConnectBackoff();
-                    String why = "cannot connect to " + options.gateways().get(gateway) + ": " + status.getCause();
+                    String why = "cannot connect to " + options.gateways().get(gateway) + ": " + Failure.describe(status);
                     listener.accept(new Event<>(gateway, null, Failure.unavailable(why)));
                 } else if (!isAnswered) {
                     listener.accept(new Event<>(gateway, null, Failure.of(status, trailers)));
@@ -133,6 +139,10 @@ final class Gateways {
         call.sendMessage(request);
         call.halfClose();
         return call;
+    }
+
+    private static <Q, A> MethodDescriptor<Q, A> under(String prefix, MethodDescriptor<Q, A> method) {
+        return prefix.isEmpty() ? method : method.toBuilder().setFullMethodName(prefix + "/" + method.getFullMethodName()).build();
     }
 
     /** Notes whether a call was ever given to a connection. If not, it cannot have reached a gateway. */

@@ -1,7 +1,9 @@
 package keelhaul;
 
 import com.google.gson.Gson;
+import com.google.gson.JsonParseException;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,10 +23,20 @@ public record Options(List<String> gateways, String key, String ca, Duration tim
     private record ClusterFile(List<String> gateways, Map<Integer, String> keys, String gateway_ca, String ca) {}
 
     public Options {
-        gateways = List.copyOf(gateways);
+        gateways = gateways.stream().map(Options::trimmed).toList();
+        key = trimmed(key);
+        ca = ca == null ? null : trimmed(ca);
+        if (!key.matches("[ -~]*")) {
+            throw new IllegalArgumentException("the key is not printable ASCII");
+        }
         if (gateways.isEmpty() || !gateways.stream().allMatch(url -> url.matches("https?://.+"))) {
             throw new IllegalArgumentException("the gateways must be URLs that begin with http:// or https://");
         }
+    }
+
+    /** Takes off what comes along from a file or the clipboard. */
+    private static String trimmed(String text) {
+        return text.replaceAll("^[\\uFEFF\\h\\v]+|[\\h\\v]+\\z", "");
     }
 
     /** The usual options: the timeout is 10 s, and overload is waited out. */
@@ -34,7 +46,14 @@ public record Options(List<String> gateways, String key, String ca, Duration tim
 
     /** Takes the gateways, the authority and a broker's key from {@code cluster.json}. Broker 0 is the venue. */
     public static Options fromClusterFile(Path path, int broker) throws IOException {
-        ClusterFile cluster = new Gson().fromJson(Files.readString(path), ClusterFile.class);
+        ClusterFile cluster;
+        try {
+            cluster = new Gson().fromJson(Files.readString(path), ClusterFile.class);
+        } catch (CharacterCodingException cause) {
+            throw new IOException(path + " is not UTF-8; if it was saved as UTF-16, save it again", cause);
+        } catch (JsonParseException cause) {
+            throw new IOException(path + " is not a cluster file: " + cause.getMessage(), cause);
+        }
         if (cluster == null || cluster.keys == null || !cluster.keys.containsKey(broker)) {
             throw new IOException(path + " has no key of broker " + broker);
         }
