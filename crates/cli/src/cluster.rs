@@ -10,7 +10,7 @@ use keelhaul_clearing::{
     AccountId, Amount, BrokerId, Movement, Operation, Outcome, Seq, Status, Transaction,
 };
 use keelhaul_client::{
-    Client, Failure, OnRefusal, Options, Part,
+    Client, Failure, OnRefusal, Options, Part, RequestId, Results,
     rpc::{QueryReply, StatusReply},
 };
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
@@ -100,20 +100,43 @@ impl ClusterArgs {
         let timeout = self.timeout();
         Ok(Options { key: key.clone(), timeout, on_refusal: OnRefusal::Retry, ..Options::of(&manifest) })
     }
+}
 
+/// The options of a command that submits one transaction.
+#[derive(clap::Args, derive_more::Deref)]
+pub struct PaymentArgs {
+    /// The request's id, from `keelhaul id` or from an earlier failure. Repeating the command with it pays only once
+    #[arg(long = "id", global = true, value_name = "ID")]
+    request_id: Option<RequestId>,
+    #[deref]
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+impl PaymentArgs {
     /// Submits one movement and prints its result.
     pub fn submit_one(&self, movement: Movement) -> anyhow::Result<()> {
         self.submit_and_say(Operation::Move(movement), |amount| format!("amount {amount}"))
     }
 
     /// Submits one operation, and prints what `describe` makes of its result's amount.
-    pub fn submit_and_say<T: std::fmt::Display>(
-        &self,
-        operation: Operation,
-        describe: impl FnOnce(Amount) -> T,
-    ) -> anyhow::Result<()> {
-        self.run(async |client, status| {
-            let (seq, amount) = submit_alone(&client, BrokerId(status.broker.try_into()?), operation).await?;
+    pub fn submit_and_say<T: std::fmt::Display>(&self, operation: Operation, describe: impl FnOnce(Amount) -> T) -> anyhow::Result<()> {
+        self.cluster.run(async |client, status| {
+            let by = BrokerId(status.broker.try_into()?);
+            let transaction = Transaction { by, operation };
+            transaction.check()?;
+            let request = [transaction].into_iter().collect();
+            let results = match self.request_id {
+                Some(id) => client.resend(id, request).await,
+                None => client.submit(request).await,
+            };
+            if let Err(Failure { progress: Some(progress), .. }) = &results {
+                remark!(
+                    "keelhaul: to learn the outcome and pay only once, repeat this with --id {}",
+                    progress.id
+                );
+            }
+            let (seq, amount) = sole_result(&results?)?;
             say!("Transaction {seq}: ok, {}", describe(amount));
             Ok(())
         })
@@ -132,7 +155,10 @@ pub async fn submit_alone(
 ) -> anyhow::Result<(Seq, Amount)> {
     let transaction = Transaction { by, operation };
     transaction.check()?;
-    let results = client.submit([transaction].into_iter().collect()).await?;
+    sole_result(&client.submit([transaction].into_iter().collect()).await?)
+}
+
+fn sole_result(results: &Results) -> anyhow::Result<(Seq, Amount)> {
     let &(seq, Outcome { status, amount }) = results.iter().next().context("the answer has no result")?;
     let reason = results.reasons.get(&seq).map(|reason| format!(" ({reason})")).unwrap_or_default();
     ensure!(status == Status::Ok, "transaction {seq} failed: {}{reason}", status.name());

@@ -1,6 +1,6 @@
 //! How the commands that read the base ledger find it.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, anyhow, ensure};
 use keelhaul_audit::GatewaySnapshots;
@@ -60,8 +60,10 @@ impl LedgerArgs {
             (self.ledger.clone(), None)
         };
         if let Some(path) = &self.ledger_ca {
-            authority =
-                Some(fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?);
+            authority = Some(
+                keelhaul_environment::read_text(path)
+                    .with_context(|| format!("cannot read {}", path.display()))?,
+            );
         }
         Ok((urls, authority))
     }

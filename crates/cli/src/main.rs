@@ -29,7 +29,7 @@ struct Program {
 fn main() -> ExitCode {
     keep_freed_memory();
     keep_exit_statuses();
-    _ = keelhaul_node::cryptography().install_default();
+    _ = keelhaul_node::client_cryptography().install_default();
     keelhaul_rule_engine::compile_in_children("compile-rule");
     Program::parse().command.run()
 }

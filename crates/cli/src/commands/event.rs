@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Operation, RANGE_ACCOUNTS_MAX};
 
-use crate::cluster::ClusterArgs;
+use crate::cluster::PaymentArgs;
 
 /// Pay all holders of an asset, as for a distribution or a call
 ///
@@ -12,7 +12,7 @@ pub struct Args {
     #[command(subcommand)]
     action: Action,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    cluster: PaymentArgs,
 }
 
 #[derive(clap::Subcommand)]

@@ -4,7 +4,7 @@ use anyhow::{Context, bail};
 use keelhaul_clearing::{Amount, AssetId, Date, Deal, InstructionId, Item, Operation};
 use keelhaul_client::rpc::InstructionRecord;
 
-use crate::{cluster::ClusterArgs, listing::Listing};
+use crate::{cluster::PaymentArgs, listing::Listing};
 
 /// Agree, hold, cancel, settle or list deliveries between two brokers
 ///
@@ -14,7 +14,7 @@ pub struct Args {
     #[command(subcommand)]
     action: Action,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    cluster: PaymentArgs,
 }
 
 #[derive(clap::Args)]

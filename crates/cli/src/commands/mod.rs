@@ -9,6 +9,7 @@ mod bootstrap;
 mod challenge;
 mod chaos;
 mod compile_rule;
+mod completions;
 mod demo;
 mod event;
 mod export;
@@ -46,11 +47,11 @@ use std::process::ExitCode;
 use crate::conclude;
 
 macro_rules! commands {
-    ($($name:ident: $module:ident,)*) => {
+    ($($(#[$attribute:meta])* $name:ident: $module:ident,)*) => {
         /// Every command, in the order that `--help` lists them.
         #[derive(clap::Subcommand)]
         pub enum Command {
-            $($name(Box<$module::Args>),)*
+            $($(#[$attribute])* $name(Box<$module::Args>),)*
         }
 
         impl Command {
@@ -85,16 +86,16 @@ commands! {
     Id: id,
     Keys: keys,
     Replay: replay,
-    Workload: workload,
+    #[command(hide = true)] Workload: workload,
     Rule: rule,
     Audit: audit,
     Challenge: challenge,
     Verify: verify,
     Prove: prove,
-    Bench: bench,
-    Attack: attack,
-    Chaos: chaos,
-    Simulate: simulate,
+    #[command(hide = true)] Bench: bench,
+    #[command(hide = true)] Attack: attack,
+    #[command(hide = true)] Chaos: chaos,
+    #[command(hide = true)] Simulate: simulate,
     Init: init,
     Bootstrap: bootstrap,
     Resume: resume,
@@ -102,7 +103,8 @@ commands! {
     Rotate: rotate,
     Activate: activate,
     Node: node,
+    Completions: completions,
     Reap: reap,
     CompileRule: compile_rule,
-    OneCore: one_core,
+    #[command(hide = true)] OneCore: one_core,
 }

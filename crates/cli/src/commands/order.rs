@@ -3,7 +3,7 @@
 use keelhaul_clearing::{AccountId, Amount, AssetId, Operation, Price, RANGE_ACCOUNTS_MAX, WHOLE_PPM};
 use keelhaul_client::rpc::OrderRecord;
 
-use crate::{cluster::ClusterArgs, listing::Listing};
+use crate::{cluster::PaymentArgs, listing::Listing};
 
 /// Deal in a fund or a new bond at a price that is not yet known: order, cut off, strike and fill
 #[derive(clap::Args)]
@@ -11,7 +11,7 @@ pub struct Args {
     #[command(subcommand)]
     action: Action,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    cluster: PaymentArgs,
 }
 
 #[derive(clap::Subcommand)]

@@ -3,7 +3,7 @@
 use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Operation, Pledge, Ref};
 use keelhaul_client::rpc::ReservationRecord;
 
-use crate::{cluster::ClusterArgs, listing::Listing};
+use crate::{cluster::PaymentArgs, listing::Listing};
 
 /// Set an amount aside for another account, as a pledge, and later release or capture it
 #[derive(clap::Args)]
@@ -11,7 +11,7 @@ pub struct Args {
     #[command(subcommand)]
     action: Action,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    cluster: PaymentArgs,
 }
 
 #[derive(clap::Args)]

@@ -1,6 +1,6 @@
 //! `keelhaul rule`.
 
-use std::{fs, path::PathBuf};
+use std::{fs, io::Read, path::PathBuf};
 
 use anyhow::{Context, anyhow, bail};
 use keelhaul_clearing::{Amount, AssetId, BrokerId, Operation, RuleId, Transaction, View, answer, files};
@@ -69,7 +69,10 @@ enum Op {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let name = args.file.display();
-    let source = fs::read(&args.file).with_context(|| format!("cannot read {name}"))?;
+    let mut source = Vec::new();
+    fs::File::open(&args.file)
+        .and_then(|file| keelhaul_environment::decoded(file).read_to_end(&mut source))
+        .with_context(|| format!("cannot read {name}"))?;
     let wasm = wat::Parser::new().parse_bytes(Some(&args.file), &source)?.into_owned();
     keelhaul_rules::validate(&wasm).with_context(|| format!("{name} is not a valid rule"))?;
 

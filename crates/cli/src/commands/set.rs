@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Operation};
 
-use crate::cluster::ClusterArgs;
+use crate::cluster::PaymentArgs;
 
 /// For the venue: move an account to another broker, suspend an asset, or limit a broker's open items
 #[derive(clap::Args)]
@@ -10,7 +10,7 @@ pub struct Args {
     #[command(subcommand)]
     what: What,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    cluster: PaymentArgs,
 }
 
 #[derive(clap::Subcommand)]

@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Movement, Price};
 
-use crate::cluster::ClusterArgs;
+use crate::cluster::PaymentArgs;
 
 /// Settle one trade, delivery against payment
 #[derive(clap::Args)]
@@ -23,9 +23,9 @@ pub struct Args {
     #[arg(long)]
     price: Price,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    payment: PaymentArgs,
 }
 
-pub fn run(Args { buyer, seller, asset, quantity, price, cluster }: Args) -> anyhow::Result<()> {
-    cluster.submit_one(Movement::Trade { buyer, seller, asset, quantity, price })
+pub fn run(Args { buyer, seller, asset, quantity, price, payment }: Args) -> anyhow::Result<()> {
+    payment.submit_one(Movement::Trade { buyer, seller, asset, quantity, price })
 }

@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Movement};
 
-use crate::cluster::ClusterArgs;
+use crate::cluster::PaymentArgs;
 
 /// Move an amount of one asset between two accounts
 #[derive(clap::Args)]
@@ -20,9 +20,9 @@ pub struct Args {
     #[arg(long)]
     amount: Amount,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    payment: PaymentArgs,
 }
 
-pub fn run(Args { from, to, asset, amount, cluster }: Args) -> anyhow::Result<()> {
-    cluster.submit_one(Movement::Transfer { from, to, asset, amount })
+pub fn run(Args { from, to, asset, amount, payment }: Args) -> anyhow::Result<()> {
+    payment.submit_one(Movement::Transfer { from, to, asset, amount })
 }

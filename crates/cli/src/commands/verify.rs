@@ -1,6 +1,6 @@
 //! `keelhaul verify`.
 
-use std::{fs, path::PathBuf, process::ExitCode, thread};
+use std::{path::PathBuf, process::ExitCode, thread};
 
 use anyhow::{Context, ensure};
 use keelhaul_audit::{Anchored, Error, LedgerSource, Outline};
@@ -49,9 +49,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn verify(args: &Args) -> anyhow::Result<()> {
     let name = args.file.display();
-    let text =
-        fs::read(&args.file).map_err(|error| Error::Unchecked(format!("cannot read {name}: {error}")))?;
-    let claim: Claim = serde_json::from_slice(&text).with_context(|| format!("{name} is not a proof"))?;
+    let text = keelhaul_environment::read_text(&args.file)
+        .map_err(|error| Error::Unchecked(format!("cannot read {name}: {error}")))?;
+    let claim: Claim = serde_json::from_str(&text).with_context(|| format!("{name} is not a proof"))?;
     let mut ledger = args.ledger.client().map_err(|error| Error::Unchecked(format!("{error:#}")))?;
     let mut outline = Outline::default();
     let is_anchored = outline.anchored_header(&mut ledger, claim.batch)?.is_some();

@@ -11,6 +11,7 @@ mod frames;
 #[path = "../common/gateways.rs"]
 mod gateways;
 mod ids;
+mod inputs;
 mod level_2;
 mod memory;
 mod open_day;

@@ -14,6 +14,7 @@
 //! | `feed SEQ [GENERATION]` | each entry's sequence number, without end |
 //! | `generation` | the name of the generation that last answered |
 //! | `renew GENERATION` | the key that replaces the client's |
+//! | `why COMMAND...` | the message of that command's failure |
 //!
 //! Any command may also answer `refused CODE`, or `refused recovered GENERATION KEPT_THROUGH`.
 
@@ -129,6 +130,20 @@ impl Driver {
             command.arg(if waits_out_overload { "wait" } else { "report" });
             tokio::spawn(converse(command, file, received));
         }
+        Self { language, orders }
+    }
+
+    /// A patient client in a process of its own, with this cluster file and these variables.
+    #[allow(dead_code, reason = "the benchmarks share this file")]
+    pub fn in_process(language: Language, cluster_file: &[u8], variables: &[(&str, &str)]) -> Self {
+        let ((orders, received), file) = (unbounded_channel(), NamedTempFile::new().unwrap());
+        std::fs::write(&file, cluster_file).unwrap();
+        let mut command = language.command();
+        command
+            .arg(file.path())
+            .args([&TIMEOUT.as_secs().to_string(), "wait"])
+            .envs(variables.iter().copied());
+        tokio::spawn(converse(command, file, received));
         Self { language, orders }
     }
 

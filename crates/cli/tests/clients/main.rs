@@ -2,9 +2,11 @@
 
 mod crowds;
 mod driver;
+mod middlemen;
 mod outages;
 #[path = "../common/programs.rs"]
 mod programs;
+mod proxies;
 mod recovery;
 mod relay;
 mod rust_driver;

@@ -19,8 +19,10 @@ pub async fn serve(manifest: Manifest, timeout: Duration, waits: bool, mut order
         let client = client.clone();
         running.spawn(async move {
             let say = |answer: String| _ = answers.send(answer);
-            match obey(&client, &command.split(' ').collect::<Vec<_>>(), say).await {
+            match obey(&client, &command.trim_start_matches("why ").split(' ').collect::<Vec<_>>(), say).await
+            {
                 Ok(()) => {}
+                Err(failure) if command.starts_with("why ") => say(failure.to_string()),
                 Err(Failure { progress: Some(progress), .. }) => say(match progress.refusal {
                     Some(code) => format!("partly {} {}", code.name(), progress.confirmed.len()),
                     None => format!("unknown {}", progress.id),

@@ -25,5 +25,5 @@ pub use event_loop::{Runtime, Sockets, uptime};
 pub use faults::{Cut, Faults};
 pub use handle::{Busy, Handle};
 pub use node_key::NodeKey;
-pub use tls::{Tls, certificate_expiry, cryptography};
+pub use tls::{Tls, certificate_expiry, client_cryptography, cryptography};
 pub use usage::resident_bytes;

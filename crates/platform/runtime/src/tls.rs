@@ -19,7 +19,7 @@ use rustls::{
 
 use crate::frame::invalid;
 
-/// The algorithms of every TLS connection.
+/// The algorithms of every TLS connection that a node takes.
 ///
 /// The library would exchange keys over P-384, which takes over a millisecond at each end. A pool of connections that grows
 /// during a delay would then prolong that delay without end. These curves are as strong as the certificates' own.
@@ -29,6 +29,13 @@ pub fn cryptography() -> CryptoProvider {
     let mut provider = CryptoProvider { kx_groups, ..ring::default_provider() };
     // Processors have instructions for SHA-256, and none for SHA-384, which would be a fifth of a handshake.
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider
+}
+
+/// The same for dialing anybody. Under TLS 1.2, a server whose certificate is on P-384 refuses a client that lacks that curve.
+pub fn client_cryptography() -> CryptoProvider {
+    let mut provider = cryptography();
+    provider.kx_groups.push(ring::kx_group::SECP384R1);
     provider
 }
 
@@ -68,8 +75,9 @@ impl Tls {
             .verify_server_cert(&certificate, &[], &Self::subject(id), &[], UnixTime::now())
             .map_err(invalid)?;
 
+        // Before 1.23.4, nginx offers the servers behind it no more than TLS 1.2.
         let mut public = ServerConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&TLS13])
+            .with_protocol_versions(&[&TLS13, &rustls::version::TLS12])
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(vec![certificate], key))
             .map_err(invalid)?;
         // A pool that grows resumes its sessions, which spares both ends the signatures.

@@ -78,6 +78,8 @@ struct Attempt {
 struct Driver {
     options: Options,
     links: Vec<Option<Link>>,
+    /// Why each of those that are closed could last not be opened.
+    unreachable: BTreeMap<usize, String>,
     queues: FxHashMap<usize, RoutedQueue>,
     /// The queues that may have something to send.
     ready: FxHashSet<usize>,
@@ -102,8 +104,18 @@ pub fn spawn(shared: &Arc<Shared>) -> mpsc::UnboundedSender<Command> {
 impl Driver {
     fn new(options: Options, now: Instant) -> Self {
         let links = options.gateways.iter().map(|_| None).collect();
-        let (queues, ready, attempts) = Default::default();
-        Self { options, links, queues, ready, attempts, attempts_made: 0, tick_at: None, flush_at: now }
+        let (unreachable, queues, ready, attempts) = Default::default();
+        Self {
+            options,
+            links,
+            unreachable,
+            queues,
+            ready,
+            attempts,
+            attempts_made: 0,
+            tick_at: None,
+            flush_at: now,
+        }
     }
 
     async fn run(
@@ -184,7 +196,9 @@ impl Driver {
 
     fn handle_event(&mut self, link: usize, event: Event, now: Instant) {
         match event {
+            Event::Unreachable(cause) => _ = self.unreachable.insert(link, cause),
             Event::Opened(sender) => {
+                self.unreachable.remove(&link);
                 self.links[link] = Some(Link::new(sender));
                 self.ready.extend(self.queues.keys());
             }
@@ -238,8 +252,10 @@ impl Driver {
             self.answer(attempt, Err(Code::OutcomeUnknown.because("the gateway did not answer")), now);
         }
         self.tick_at = None;
+        let is_cut_off = !self.unreachable.is_empty() && self.links.iter().all(Option::is_none);
+        let outage = is_cut_off.then(|| crate::transport::unanswered(self.unreachable.values()));
         self.queues.retain(|&queue, routed| {
-            routed.requests.expire(now);
+            routed.requests.expire(now, outage.as_ref());
             let is_awaited = routed.requests.is_awaited();
             if is_awaited || !(routed.is_closed || routed.requests.is_drained()) {
                 self.ready.insert(queue);

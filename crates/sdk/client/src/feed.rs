@@ -10,7 +10,10 @@ use keelhaul_clearing::Seq;
 use tokio::time::{sleep, timeout};
 use tonic::Streaming;
 
-use crate::{Client, Code, Failure};
+use crate::{
+    Client, Failure,
+    transport::{CallError, unanswered},
+};
 
 /// A gateway sends something every second, so one that is silent for this long is left.
 const SILENCE_MAX: Duration = Duration::from_millis(2_500);
@@ -49,18 +52,22 @@ impl Feed {
     pub async fn next_entries(&mut self) -> Result<Vec<rpc::LogEntry>, Failure> {
         let shared = self.client.shared.clone();
         for attempt in 1_usize.. {
-            let failure = match timeout(SILENCE_MAX, self.receive()).await {
+            let url = &shared.options.gateways[self.gateway];
+            let failure = match timeout(SILENCE_MAX, self.receive(url)).await {
                 Ok(Ok(reply)) => {
                     self.failing_since.take_if(|_| reply.caught_up() || reply.next > self.next.0);
                     self.next = Seq(reply.next);
                     return Ok(reply.entries);
                 }
                 Ok(Err(failure)) => failure,
-                Err(_) => None,
+                Err(_) => CallError::silence(url),
             };
             self.replies = None;
             self.gateway = (self.gateway + 1) % shared.gateways.len();
-            let failure = failure.unwrap_or_else(|| Code::Unavailable.because("no gateway gives the feed"));
+            let failure = match failure {
+                CallError::Gateway(failure) => failure,
+                CallError::Transport(cause) => unanswered([&cause]),
+            };
             let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
             if !failure.code.is_retryable() || failing_for >= shared.options.timeout {
                 self.failing_since = None;
@@ -73,17 +80,17 @@ impl Feed {
         unreachable!("the timeout comes first")
     }
 
-    /// A failure of `None` is the transport's.
-    async fn receive(&mut self) -> Result<rpc::LogReply, Option<Failure>> {
-        let failed = |status| rpc::failure_of(&status);
+    async fn receive(&mut self, url: &str) -> Result<rpc::LogReply, CallError> {
+        let (failed, ended) =
+            (|status| CallError::of(url, &status), || CallError::at(url, "it ended the feed"));
         if let Some(replies) = &mut self.replies {
-            return replies.message().await.map_err(failed)?.ok_or(None);
+            return replies.message().await.map_err(failed)?.ok_or_else(ended);
         }
         let request = self.client.request(rpc::FeedRequest { from: self.next.0, ..Default::default() });
         let mut gateway = self.client.shared.gateways[self.gateway].clone();
         let replies =
             self.replies.insert(self.client.shared.open(gateway.feed(request).await.map_err(failed)?));
         self.client.saved_in = self.client.generation();
-        replies.message().await.map_err(failed)?.ok_or(None)
+        replies.message().await.map_err(failed)?.ok_or_else(ended)
     }
 }

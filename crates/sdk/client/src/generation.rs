@@ -40,7 +40,7 @@ impl Client {
     ///
     /// Requests that are still under way are sent again with it. A feed gets `recovered` if its position was not kept.
     pub fn replace_key(&self, key: &str) {
-        *self.shared.key.lock().unwrap_or_else(PoisonError::into_inner) = key.into();
+        *self.shared.key.lock().unwrap_or_else(PoisonError::into_inner) = crate::trimmed(key).into();
     }
 
     /// For the venue: the keys in force, and those that can still be renewed.

@@ -26,6 +26,7 @@ mod reads;
 mod results;
 mod split_request;
 mod submission;
+mod transport;
 mod unordered;
 
 use std::{
@@ -55,6 +56,11 @@ pub fn new_id() -> RequestId {
     RequestId::new(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64, rand::random())
 }
 
+/// A key or a URL without what comes along from a file or the clipboard.
+fn trimmed(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}').trim()
+}
+
 /// What to do when the cluster refuses for a reason that will pass, such as overload.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum OnRefusal {
@@ -70,7 +76,7 @@ pub enum OnRefusal {
 pub struct Options {
     /// The gateways' URLs.
     pub gateways: Vec<String>,
-    /// The certificate, in PEM, of the authority to trust for `https` URLs.
+    /// The certificate, in PEM, of the authority to trust for `https` URLs. Without it, the system's are trusted.
     pub ca: Option<String>,
     /// The API key.
     pub key: String,
@@ -135,11 +141,19 @@ struct Shared {
 
 impl Client {
     /// Starts connecting, in the background of the current tokio runtime.
-    pub fn new(options: Options) -> Result<Self, Failure> {
+    pub fn new(mut options: Options) -> Result<Self, Failure> {
+        options
+            .gateways
+            .iter_mut()
+            .chain([&mut options.key])
+            .for_each(|text| *text = trimmed(text).to_owned());
+        if options.key.contains(|it| !matches!(it, ' '..='~')) {
+            return Err(Code::Unauthenticated.because("the key is not printable ASCII"));
+        }
         if options.gateways.is_empty() {
             return Err(Code::Malformed.because("no gateway is named"));
         }
-        let dial = |url: &String| link::dial(url, options.ca.as_deref());
+        let dial = |url: &String| transport::dial(url, options.ca.as_deref());
         let gateways = options.gateways.iter().map(dial).collect::<Result<Vec<_>, _>>()?;
         let start = rand::random_range(0..gateways.len());
         let key: Arc<str> = options.key.as_str().into();
@@ -160,7 +174,7 @@ impl Client {
     /// Acts with another key, over the same connections.
     #[must_use]
     pub fn with_key(&self, key: &str) -> Self {
-        let key: Arc<str> = key.into();
+        let key: Arc<str> = trimmed(key).into();
         Self { requests: self.requests.sibling(key.clone(), None).into(), key, ..self.clone() }
     }
 

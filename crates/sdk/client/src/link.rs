@@ -9,19 +9,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_api_types::{
-    Answers, MESSAGE_BYTES_MAX, Submission, Submissions, answer, failure_of, keelhaul_client::KeelhaulClient,
-};
+use keelhaul_api_types::{Answers, Submission, Submissions, answer, keelhaul_client::KeelhaulClient};
 use keelhaul_clearing::{Outcome, Seq};
-use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
-use tokio::{sync::mpsc, time::timeout};
+use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{
-    Request,
-    transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
-};
+use tonic::Request;
 
-use crate::{Code, Failure, Results, Shared, hedging};
+use crate::{
+    Code, Failure, Results, Shared, hedging,
+    transport::{CallError, GrpcOnly, attempt},
+};
 
 /// A gateway is pinged this often, once its distance is known and it is in touch with the cluster.
 const PING_PERIOD: Duration = Duration::from_secs(1);
@@ -32,16 +29,13 @@ const DISTANCES_KEPT: usize = 5;
 /// One that is twice as far as the nearest, and this much more, is not used.
 const DISTANCE_MARGIN: Duration = Duration::from_millis(3);
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
-/// A connection that carries nothing for this long is probed, and after as long again is made anew.
-const KEEP_ALIVE: Duration = Duration::from_secs(3);
-const WINDOW_BYTES: u32 = 16 << 20;
 const QUEUE_MESSAGES_MAX: usize = 64;
 /// A message is closed at this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 /// What a submission takes besides its transactions, at most.
 const ENVELOPE_BYTES: usize = 256;
 
-pub type Rpc = KeelhaulClient<Channel>;
+pub type Rpc = KeelhaulClient<GrpcOnly>;
 
 /// The answer to a ping.
 pub struct Pong {
@@ -58,25 +52,10 @@ pub enum Event {
         pong: Option<Pong>,
     },
     Closed,
+    /// No session could be opened, for this cause.
+    Unreachable(String),
     /// The gateway does not know the client's key.
     Refused(Failure),
-}
-
-/// A connection that is made when first used, and again whenever it breaks.
-pub fn dial(url: &str, ca: Option<&str>) -> Result<Rpc, Failure> {
-    let unusable = |error| Code::Malformed.because(format_args!("cannot use the gateway {url}: {error}"));
-    let mut endpoint = Endpoint::from_shared(url.to_owned())
-        .map_err(unusable)?
-        .connect_timeout(KEEP_ALIVE)
-        .http2_keep_alive_interval(KEEP_ALIVE)
-        .keep_alive_timeout(KEEP_ALIVE)
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(2 * WINDOW_BYTES);
-    if url.starts_with("https:") {
-        let tls = ClientTlsConfig::new().ca_certificates(ca.map(Certificate::from_pem)).timeout(KEEP_ALIVE);
-        endpoint = endpoint.tls_config(tls).map_err(unusable)?;
-    }
-    Ok(Rpc::new(endpoint.connect_lazy()).max_decoding_message_size(MESSAGE_BYTES_MAX))
 }
 
 /// A request that shows a key.
@@ -91,18 +70,14 @@ pub fn with_key<Message>(message: Message, key: &str) -> Request<Message> {
 
 /// Keeps a session open to gateway number `link`, until the driver is gone.
 pub async fn maintain(link: usize, shared: Arc<Shared>, events: mpsc::Sender<(usize, Event)>) {
-    let mut rpc = shared.gateways[link].clone();
+    let (mut rpc, url) = (shared.gateways[link].clone(), &shared.options.gateways[link]);
     let tell = async |event| drop(events.send((link, event)).await);
     let sessions = async {
         loop {
             let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
-            match timeout(
-                CLIENT_ATTEMPT_TIMEOUT,
-                rpc.session(with_key(ReceiverStream::new(queue), &shared.key())),
-            )
-            .await
-            {
-                Ok(Ok(response)) => {
+            let opening = rpc.session(with_key(ReceiverStream::new(queue), &shared.key()));
+            match attempt(url, opening).await {
+                Ok(response) => {
                     let mut messages = shared.open(response);
                     tell(Event::Opened(sender)).await;
                     while let Ok(Some(answers)) = messages.message().await {
@@ -110,13 +85,11 @@ pub async fn maintain(link: usize, shared: Arc<Shared>, events: mpsc::Sender<(us
                     }
                     tell(Event::Closed).await;
                 }
-                Err(_) => {}
-                Ok(Err(status)) => {
-                    if let Some(failure) = failure_of(&status).filter(|failure| !failure.code.is_retryable())
-                    {
-                        tell(Event::Refused(failure)).await;
-                    }
+                Err(CallError::Transport(cause)) => tell(Event::Unreachable(cause)).await,
+                Err(CallError::Gateway(failure)) if failure.code.is_retryable() => {
+                    tell(Event::Unreachable(format!("{url}: {failure}"))).await;
                 }
+                Err(CallError::Gateway(failure)) => tell(Event::Refused(failure)).await,
             }
             tokio::time::sleep(REDIAL_PAUSE).await;
         }

@@ -344,13 +344,16 @@ impl Queue for Pipeline {
         }
     }
 
-    fn expire(&mut self, now: Instant) {
+    fn expire(&mut self, now: Instant, outage: Option<&Failure>) {
         let numbered = self.numbered.iter().map(|entry| &entry.request);
         let oldest = numbered.chain(&self.waiting).find(|request| request.done.is_some());
         if oldest.is_none_or(|request| now < request.deadline) {
             return;
         }
-        let failure = self.refusal.clone().unwrap_or_else(|| Code::Unavailable.because("no gateway answers"));
+        let failure = outage
+            .or(self.refusal.as_ref())
+            .cloned()
+            .unwrap_or_else(|| Code::Unavailable.because("no gateway answers"));
         if self.is_patient() {
             return self.fail_all(&failure);
         }

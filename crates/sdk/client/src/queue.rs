@@ -48,8 +48,8 @@ pub trait Queue: Send {
     fn answer(&mut self, key: u64, attempt: u64, result: Result<Results, Failure>, now: Instant);
     /// Has the requests in flight sent again. Results of the earlier attempts still count.
     fn abandon(&mut self, now: Instant);
-    /// Answers the callers whose time has run out.
-    fn expire(&mut self, now: Instant);
+    /// Answers the callers whose time has run out. If no gateway is in reach, `outage` says why.
+    fn expire(&mut self, now: Instant, outage: Option<&Failure>);
     /// Fails every request, and on a stream all that are yet to come.
     fn fail_all(&mut self, failure: &Failure);
     /// Whether the request with this key still lacks its results.

@@ -14,11 +14,14 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Outcome, Packed, Reserved, Seq, Status, Table, Transaction, Write,
 };
 use keelhaul_public_types::BatchNumber;
-use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
 use tokio::time::timeout;
 use tonic::{ConnectError, Request, Response};
 
-use crate::{Client, Code, Failure, OnRefusal, link::Rpc};
+use crate::{
+    Client, Code, Failure, OnRefusal,
+    link::Rpc,
+    transport::{CallError, attempt, unanswered},
+};
 
 /// A small read takes a few milliseconds. With this, a paused gateway costs it under 60.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(40);
@@ -315,12 +318,8 @@ impl Client {
         let options = &self.shared.options;
         let ask = |gateway: usize| {
             let request = self.request(message.clone());
-            let call =
-                timeout(CLIENT_ATTEMPT_TIMEOUT, method(self.shared.gateways[gateway].clone(), request));
-            async move {
-                let result = call.await.map_err(|_| None);
-                (gateway, result.and_then(|result| result.map_err(|status| rpc::failure_of(&status))))
-            }
+            let call = method(self.shared.gateways[gateway].clone(), request);
+            async move { (gateway, attempt(&options.gateways[gateway], call).await) }
         };
         let deadline = Instant::now() + options.timeout;
         loop {
@@ -335,8 +334,8 @@ impl Client {
         }
     }
 
-    /// Asks gateways in turn until one gives a lasting answer. A failure of `None` is the transport's.
-    async fn ask_each<Reply, Call: Future<Output = (usize, Result<Reply, Option<Failure>>)>>(
+    /// Asks gateways in turn until one gives a lasting answer.
+    async fn ask_each<Reply, Call: Future<Output = (usize, Result<Reply, CallError>)>>(
         &self,
         hedge: Duration,
         ask: impl Fn(usize) -> Call,
@@ -344,7 +343,7 @@ impl Client {
         let urls = &self.shared.options.gateways;
         let preferred = self.shared.preferred.load(Ordering::Relaxed);
         let mut untried = (0..urls.len()).map(|step| (preferred + step) % urls.len());
-        let (mut calls, mut refusal) = (FuturesUnordered::new(), None);
+        let (mut calls, mut refusal, mut causes) = (FuturesUnordered::new(), None, Vec::new());
         loop {
             calls.extend(untried.next().map(&ask));
             match timeout(hedge, calls.next()).await {
@@ -352,14 +351,15 @@ impl Client {
                     self.shared.preferred.store(gateway, Ordering::Relaxed);
                     return Ok(reply);
                 }
-                Ok(Some((_, Err(Some(failure))))) if !failure.code.is_retryable() => return Err(failure),
-                Ok(Some((_, Err(failure)))) => refusal = failure.or(refusal),
+                Ok(Some((_, Err(CallError::Gateway(failure))))) if !failure.code.is_retryable() => {
+                    return Err(failure);
+                }
+                Ok(Some((_, Err(CallError::Gateway(failure))))) => refusal = Some(failure),
+                Ok(Some((_, Err(CallError::Transport(cause))))) => causes.push(cause),
                 Ok(None) => break,
                 Err(_) => {}
             }
         }
-        let unreachable =
-            || Code::Unavailable.because(format_args!("no gateway answers at {}", urls.join(", ")));
-        Err(refusal.unwrap_or_else(unreachable))
+        Err(refusal.unwrap_or_else(|| unanswered(&causes)))
     }
 }

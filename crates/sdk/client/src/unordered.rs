@@ -261,10 +261,12 @@ impl Queue for Unordered {
         self.held.extend(in_flight);
     }
 
-    fn expire(&mut self, now: Instant) {
+    fn expire(&mut self, now: Instant, outage: Option<&Failure>) {
         while let Some((&key, _)) = self.requests.first_key_value().filter(|(_, it)| it.deadline <= now) {
-            let failure =
-                self.refusal.clone().unwrap_or_else(|| Code::Unavailable.because("no gateway answers"));
+            let failure = outage
+                .or(self.refusal.as_ref())
+                .cloned()
+                .unwrap_or_else(|| Code::Unavailable.because("no gateway answers"));
             self.take(key).fail(&failure);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    io,
     path::{Path, PathBuf},
 };
 
@@ -75,11 +75,11 @@ impl Manifest {
 
     /// Reads a manifest. An error names the file and says what to do.
     pub fn read(path: &Path) -> io::Result<Self> {
-        let text = fs::read(path).map_err(|error| {
+        let text = keelhaul_environment::read_text(path).map_err(|error| {
             let advice = "start a cluster with `keelhaul up`, or name another file with --cluster";
             io::Error::new(error.kind(), format!("cannot read {}: {error}; {advice}", path.display()))
         })?;
-        serde_json::from_slice(&text).map_err(|error| {
+        serde_json::from_str(&text).map_err(|error| {
             io::Error::new(
                 io::ErrorKind::InvalidData,
                 format!("{} is not a cluster file: {error}", path.display()),

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     path::{Path, PathBuf},
     time::Duration,
@@ -152,7 +151,8 @@ pub struct Certificates {
 impl Config {
     /// Reads a file, and checks everything in it.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = keelhaul_environment::read_text(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
         Self::parse(&text).with_context(|| format!("{} is wrong", path.display()))
     }
 
@@ -211,6 +211,8 @@ impl Config {
             Ok(address) if address.is_loopback() => address,
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
             _ if is_loopback(host) => Ipv4Addr::LOCALHOST.into(),
+            // A name may have addresses of either family, and this takes both.
+            Err(_) if has_ipv6() => Ipv6Addr::UNSPECIFIED.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };
         (self.listen.unwrap_or(usual), port)
@@ -278,7 +280,8 @@ impl Config {
         let mut identity = self.identity()?;
         if let Some(PublicCertificate { chain_file, key_file }) = &self.public_certificate {
             let read = |path: &Path| {
-                fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+                keelhaul_environment::read_text(path)
+                    .with_context(|| format!("cannot read {}", path.display()))
             };
             let tls = identity.tls.context("[public_certificate] needs [tls] too")?;
             let tls = tls.with_public_certificate(&read(chain_file)?, &read(key_file)?);
@@ -416,6 +419,10 @@ fn from_hex(text: &str) -> anyhow::Result<Hash> {
 fn split(address: &str) -> Option<(&str, u16)> {
     let (host, port) = address.rsplit_once(':').filter(|(host, _)| !host.is_empty())?;
     Some((host.trim_matches(['[', ']']), port.parse().ok().filter(|&port| port != 0)?))
+}
+
+fn has_ipv6() -> bool {
+    socket2::Socket::new(socket2::Domain::IPV6, socket2::Type::STREAM, None).is_ok()
 }
 
 /// Whether a host name or address is certain to mean this machine.

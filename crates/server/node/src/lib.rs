@@ -16,7 +16,7 @@ mod starting;
 pub use config::{Certificates, Config, End, PublicCertificate, SiteMembers};
 pub use files::allow_many_open_files;
 pub use keelhaul_recovery::{Assurances, Stage};
-pub use keelhaul_runtime::{Cut, Faults, cryptography};
+pub use keelhaul_runtime::{Cut, Faults, client_cryptography, cryptography};
 pub use local::{LocalCluster, hold_lock, interrupt_flag, reap};
 pub use plan::{Options, Plan, RotationStep, init, rotate};
 pub use process::{LogFormat, run, start_logging};

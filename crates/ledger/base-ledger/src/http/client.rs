@@ -8,9 +8,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use keelhaul_environment::HttpsProxy;
 use keelhaul_protocol::ledger::{ENTRY_BYTES_MAX, PAGE_ENTRIES_MAX, Rejection, Reply, Request, Response};
 use reqwest::{
-    Certificate, StatusCode,
+    Certificate, NoProxy, Proxy, StatusCode,
     blocking::{self, RequestBuilder},
 };
 
@@ -126,13 +127,28 @@ impl Client {
     }
 }
 
-/// An HTTP client that trusts this authority too, given in PEM, and gives up on a server that is silent for `timeout`.
+/// An HTTP client that gives up on a server that is silent for `timeout`. Besides the public authorities it trusts this
+/// one, given in PEM, or else the system's.
 pub fn connect(authority: Option<&str>, timeout: Duration) -> io::Result<blocking::Client> {
-    let authorities = Certificate::from_pem_bundle(authority.unwrap_or_default().as_bytes());
-    let builder = blocking::Client::builder().timeout(timeout);
-    authorities
-        .and_then(|all| all.into_iter().fold(builder, blocking::ClientBuilder::add_root_certificate).build())
-        .map_err(io::Error::other)
+    let build = || {
+        let authorities = match authority {
+            Some(pem) => Certificate::from_pem_bundle(pem.as_bytes())?,
+            None => system_authorities()?,
+        };
+        let mut builder = blocking::Client::builder().timeout(timeout).no_proxy();
+        if let Some(HttpsProxy { url, exceptions }) = HttpsProxy::from_env() {
+            builder = builder.proxy(Proxy::https(url)?.no_proxy(NoProxy::from_string(&exceptions)));
+        }
+        authorities.into_iter().fold(builder, blocking::ClientBuilder::add_root_certificate).build()
+    };
+    build().map_err(io::Error::other)
+}
+
+fn system_authorities() -> reqwest::Result<Vec<Certificate>> {
+    // A system's list often has one that cannot be used, and that would fail the whole client.
+    let all = rustls_native_certs::load_native_certs().certs.into_iter();
+    let usable = all.filter(|it| rustls::RootCertStore::empty().add(it.clone()).is_ok());
+    usable.map(|it| Certificate::from_der(&it)).collect()
 }
 
 /// Sends a request, and takes an answer of up to `bytes_max` bytes.

@@ -54,7 +54,7 @@ fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration) -> (Vec<Transaction>
             let done = Box::new(move |result| told.lock().unwrap().push((request, result)));
             pipeline.push(None, transactions, done, now + timeout);
         }
-        pipeline.expire(now);
+        pipeline.expire(now, None);
         pipeline.poll(now, &mut |first, _, transactions| {
             attempts += 1;
             network.push(Attempt { id: attempts, first, transactions: transactions.iter().collect() });
@@ -225,7 +225,7 @@ fn after_a_crash_nothing_is_called_refused() {
                 pipeline.poll(now, &mut |_, _, _| panic!("nothing is left to send"));
             }
         }
-        pipeline.expire(now);
+        pipeline.expire(now, None);
         let failure = told.try_iter().last().unwrap().unwrap_err();
         assert_eq!(failure.code, Code::OutcomeUnknown, "after {earlier}");
     }

@@ -70,7 +70,7 @@ fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration, ids_expire: bool) ->
         } else if network.is_empty() && !requests.is_awaited() {
             break;
         }
-        requests.expire(now);
+        requests.expire(now, None);
         requests.poll(now, &mut |key, id, transactions| {
             attempts += 1;
             network.push((key, attempts, id.unwrap(), transactions.clone()));

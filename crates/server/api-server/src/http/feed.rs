@@ -54,7 +54,9 @@ pub async fn feed_events(
         handlers::feed::open(&caller, rpc::FeedRequest { from, packed: false, generation: start.generation });
     let body = batches.await?.map(|batch| Ok::<_, Infallible>(events(batch)));
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
-    Ok((headers, Body::from_stream(body)).into_response())
+    // Without this, nginx holds events back until it has a buffer full.
+    let unbuffered = [("x-accel-buffering", "no")];
+    Ok((headers, unbuffered, Body::from_stream(body)).into_response())
 }
 
 /// A whole batch goes out in one write. Whatever is not an entry is a comment, so that every event is one.

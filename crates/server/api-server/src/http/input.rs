@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use axum::{
     extract::{FromRequestParts, Path, Query, Request},
-    http::request::Parts,
+    http::{header::CONTENT_ENCODING, request::Parts},
 };
 use keelhaul_api_types::MESSAGE_BYTES_MAX;
 use keelhaul_clearing::json::Draft;
@@ -56,6 +56,10 @@ pub async fn body_of<T: DeserializeOwned + Send + 'static>(
     if request.uri().query().is_some_and(|query| !query.trim_matches('&').is_empty()) {
         return Err(Code::Malformed.because("this call takes no query parameter"));
     }
+    let bytes = match request.headers().get(CONTENT_ENCODING) {
+        Some(encoding) => Box::pin(super::encoding::decode(caller, encoding.clone(), bytes)).await?,
+        None => bytes,
+    };
     let is_quick = bytes.len() <= QUICK_BYTES_MAX;
     let body =
         if is_quick { parse(&bytes) } else { Box::pin(caller.quota.compute(move || parse(&bytes))).await };
@@ -65,6 +69,7 @@ pub async fn body_of<T: DeserializeOwned + Send + 'static>(
 pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
     let text = str::from_utf8(bytes)
         .map_err(|error| Code::Malformed.because(format_args!("the body is not UTF-8: {error}")))?;
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     // Serde would also take the fields as an array.
     if !text.trim_start().starts_with('{') {
         return Err(Code::Malformed.because("the body must be a JSON object"));

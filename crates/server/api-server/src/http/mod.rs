@@ -1,6 +1,7 @@
 //! The HTTP transport, and its OpenAPI description.
 
 mod description;
+mod encoding;
 mod feed;
 mod input;
 pub mod snapshots;

@@ -3,7 +3,7 @@
 //! Each line of the list is a host and the roles that it runs. `exec[01-64]` stands for 64 hosts, and
 //! `executor*4` for four executors on each. `site=east` says which site the hosts are in.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, net::Ipv6Addr, path::Path};
 
 use anyhow::{Context, ensure};
 use keelhaul_protocol::{NodeId, Role};
@@ -35,7 +35,8 @@ impl MachineList {
 /// Writes the files for a list of machines into `dir`. If a plan is there already, its secrets are kept, and
 /// so are the names and ports of the nodes that stay where they are.
 pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Plan> {
-    let text = fs::read_to_string(machines).with_context(|| format!("cannot read {}", machines.display()))?;
+    let text = keelhaul_environment::read_text(machines)
+        .with_context(|| format!("cannot read {}", machines.display()))?;
     let mut list = parse(&text).with_context(|| format!("{} is wrong", machines.display()))?;
     let mut plan = Plan::open(&std::path::absolute(dir)?)?;
     ensure!(
@@ -91,7 +92,8 @@ fn parse(text: &str) -> anyhow::Result<MachineList> {
 }
 
 fn parse_line(line: &str, MachineList { nodes, sites }: &mut MachineList) -> anyhow::Result<()> {
-    let mut words = line.split([' ', '\t', ',']).filter(|word| !word.is_empty()).peekable();
+    let mut words =
+        line.split(|it: char| it.is_whitespace() || it == ',').filter(|word| !word.is_empty()).peekable();
     let Some(pattern) = words.next() else { return Ok(()) };
     ensure!(words.peek().is_some(), "`{pattern}` needs at least one role after it");
     let hosts = expand(pattern)?;
@@ -113,6 +115,8 @@ fn parse_line(line: &str, MachineList { nodes, sites }: &mut MachineList) -> any
 }
 
 fn expand(pattern: &str) -> anyhow::Result<Vec<String>> {
+    let in_brackets = pattern.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
+    let pattern = in_brackets.filter(|address| address.parse::<Ipv6Addr>().is_ok()).unwrap_or(pattern);
     let hosts = if pattern.contains('[') {
         expand_range(pattern).with_context(|| format!("write the range in `{pattern}` as in exec[1-64]"))?
     } else {
@@ -148,8 +152,9 @@ fn assign(
     newcomers.sort_by_key(|&(_, role)| role);
     for (host, role) in newcomers {
         let mut ports = (base_port..u16::MAX).step_by(Endpoint::PORTS.into());
-        let clashes =
-            |port: u16, other: &Endpoint| other.host == host && other.port.abs_diff(port) < Endpoint::PORTS;
+        let clashes = |port: u16, other: &Endpoint| {
+            other.host.eq_ignore_ascii_case(&host) && other.port.abs_diff(port) < Endpoint::PORTS
+        };
         let port = ports.find(|&port| !endpoints.values().any(|other| clashes(port, other)));
         let port = port.with_context(|| format!("{host} has too few ports from {base_port} on"))?;
         let id = if role == Role::Executor {

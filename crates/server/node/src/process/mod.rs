@@ -145,11 +145,19 @@ fn budgets(role: Role) -> anyhow::Result<Budgets> {
 
 fn listen(address: impl Into<SocketAddr>) -> anyhow::Result<TcpListener> {
     let address = address.into();
-    let listener = retry_until_released(|| TcpListener::bind(address))
-        .with_context(|| format!("cannot listen on {address}"))?;
-    // The system cuts this down to its own limit, which is well above the standard library's 128.
-    socket2::SockRef::from(&listener).listen(i32::MAX)?;
-    Ok(listener)
+    let bind = || {
+        let socket =
+            socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        if address.is_ipv6() {
+            // Otherwise a setting of the system's decides whether `::` takes IPv4 too.
+            socket.set_only_v6(false)?;
+        }
+        socket.bind(&address.into())?;
+        // The system cuts this down to its own limit, which is well above the standard library's 128.
+        socket.listen(i32::MAX).map(|()| socket.into())
+    };
+    retry_until_released(bind).with_context(|| format!("cannot listen on {address}"))
 }
 
 /// Every transaction's writes pass through one resolver's thread and every archive's, so those get help.

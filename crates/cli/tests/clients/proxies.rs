@@ -1,0 +1,179 @@
+//! Every client and the commands, behind proxies and with files as people save them.
+
+use std::{fs, time::Duration};
+
+use futures_util::future::join_all;
+use keelhaul_manifest::Manifest;
+use tempfile::NamedTempFile;
+use tokio::{net::TcpListener, process::Command};
+
+use crate::{
+    driver::{Driver, Language},
+    middlemen::{FAR_NAME, Front, forward},
+    seqs, start_all,
+    venue::{TIMEOUT, Venue},
+};
+
+/// Below the ports that the system hands out.
+const PORT: u16 = 8443;
+
+fn address_of(venue: &Venue) -> &str {
+    venue.manifest.gateways[0].split_once("://").unwrap().1
+}
+
+/// As docs/operators/proxies.md has them.
+fn locations(venue: &Venue) -> String {
+    let (url, grpc) = (&venue.manifest.gateways[0], venue.manifest.gateways[0].replace("http", "grpc"));
+    format!(
+        "location /venue/ {{ proxy_pass {url}/; }}
+         location /venue/keelhaul.v1. {{ rewrite ^/venue(.*) $1 break; grpc_pass {grpc}; }}"
+    )
+}
+
+fn through(venue: &Venue, url: String, authority: Option<&str>) -> Manifest {
+    Manifest { gateways: vec![url], gateway_ca: authority.map(Into::into), ..venue.manifest.clone() }
+}
+
+/// Pays with the command, which stands for the Rust client, and with each of these others.
+async fn assert_each_pays(languages: &[Language], cluster_file: &[u8], variables: &[(&str, &str)]) {
+    let file = NamedTempFile::new().unwrap();
+    fs::write(&file, cluster_file).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+    command
+        .args("transfer --from 1 --to 2 --asset 1 --amount 1 --as 1 --cluster".split(' '))
+        .arg(file.path());
+    let others = Language::all().iter().filter(|it| **it != Language::Rust && languages.contains(it));
+    let clients =
+        Vec::from_iter(others.map(|&language| Driver::in_process(language, cluster_file, variables)));
+    for client in clients {
+        assert_eq!(seqs(&client.ask("why submit - 1 2 1").await).len(), 1);
+    }
+    let output = command.envs(variables.iter().copied()).output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+/// What a client says of a command that fails, once that holds one of these words. It gets ever longer, since on a busy
+/// machine its time may be up before it has met the cause.
+async fn cause(language: Language, manifest: &Manifest, command: &str, words: &str) -> String {
+    let mut timeout = Duration::from_secs(2);
+    loop {
+        let said = Driver::start(language, manifest, timeout, true).ask(format!("why {command}")).await;
+        if words.split('|').any(|word| said.to_lowercase().contains(word)) {
+            assert!(!said.contains(&manifest.keys[&1]), "{language:?} shows its key: {said}");
+            return said;
+        }
+        timeout *= 4;
+        assert!(timeout < TIMEOUT, "{language:?} says nothing of `{words}` for `{command}`: {said}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_client_pays_and_follows_its_feed_through_nginx_haproxy_a_path_and_ipv6() {
+    Language::all();
+    let venue = Venue::start(1, true);
+    let Some(nginx) = Front::new().nginx(&[(PORT, "good.pem", &locations(&venue))]).await else { return };
+    let Some(haproxy) = Front::new().haproxy(PORT, address_of(&venue)).await else { return };
+    let mut ways = vec![
+        (format!("https://{}:{PORT}/venue/", nginx.host), &nginx),
+        (format!("https://{}:{PORT}", haproxy.host), &haproxy),
+    ];
+    // Many containers have no IPv6.
+    if let Ok(listener) = TcpListener::bind("[::1]:0").await {
+        ways.push((
+            format!("https://{}/venue", forward(listener, format!("{}:{PORT}", nginx.host), &[])),
+            &nginx,
+        ));
+    }
+    for (url, front) in ways {
+        let clients = start_all(&through(&venue, url, Some(&front.authority)));
+        join_all(clients.iter().map(async |client| {
+            let seq = seqs(&client.ask("why submit - 1 2 1").await)[0];
+            assert_eq!(client.ask(format!("why feed {seq}")).await, seq.to_string());
+            assert_eq!(client.ask("balance 1000").await, "refused forbidden", "{:?}", client.language);
+        }))
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_client_goes_by_its_machines_proxy_authorities_and_way_of_saving_files() {
+    let (all, but_java) = (Language::all(), &[Language::Python, Language::Go]);
+    let venue = Venue::start(1, false);
+    let Some(nginx) = Front::new().nginx(&[(PORT, "good.pem", &locations(&venue))]).await else { return };
+    let file = |host: &str, authority| {
+        serde_json::to_vec(&through(&venue, format!("https://{host}/venue"), authority)).unwrap()
+    };
+    let near = format!("{}:{PORT}", nginx.host);
+
+    let greeting = &["CONNECT gateway.test:443 ", "Basic dXNlcjpzZWNyZXQ="];
+    let proxy = forward(TcpListener::bind("127.0.0.1:0").await.unwrap(), near.clone(), greeting);
+    let variables =
+        [("HTTPS_PROXY", &*format!("http://user:secret@{proxy}")), ("NO_PROXY", "way.test,10.0.0.0/8")];
+    let variables =
+        [variables[0], variables[1], ("https_proxy", variables[0].1), ("no_proxy", variables[1].1)];
+    assert_each_pays(all, &file(FAR_NAME, Some(&nginx.authority)), &variables).await;
+    // The proxy would refuse this one, which is on loopback.
+    assert_each_pays(all, &file(&near, Some(&nginx.authority)), &variables).await;
+
+    // Java has a store of authorities of its own.
+    assert_each_pays(
+        but_java,
+        &file(&near, None),
+        &[("SSL_CERT_FILE", nginx.path("authority.pem").to_str().unwrap())],
+    )
+    .await;
+
+    let mut pasted = through(&venue, format!(" {}/ ", venue.manifest.gateways[0]), None);
+    pasted.keys.values_mut().for_each(|key| *key = format!("\u{feff}{key} \r\n"));
+    let text = format!("\u{feff}{}", serde_json::to_string_pretty(&pasted).unwrap().replace('\n', "\r\n"));
+    assert_each_pays(all, text.as_bytes(), &[]).await;
+    assert_each_pays(but_java, &Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes)), &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_client_names_what_is_wrong_with_tls_and_calls_the_payment_refused() {
+    Language::all();
+    let (venue, stranger) = (Venue::start(1, false), Front::new());
+    let servers = [(PORT, "good.pem", ""), (PORT + 1, "expired.pem", ""), (PORT + 2, "misnamed.pem", "")];
+    let Some(nginx) = Front::new().nginx(&servers).await else { return };
+    let url = |port| format!("https://{}:{port}", nginx.host);
+    for (url, authority, words) in [
+        (url(PORT), &stranger, "issuer|unknown authority|certification path"),
+        (url(PORT + 1), &nginx, "expired"),
+        (url(PORT + 2), &nginx, "not valid for|is valid for|no subject alternative name"),
+        (format!("https://{}", address_of(&venue)), &nginx, "speak tls|tls handshake|not an ssl"),
+    ] {
+        let manifest = through(&venue, url, Some(&authority.authority));
+        let said = join_all(Language::all().iter().map(|&it| cause(it, &manifest, "submit - 1 2 1", words)));
+        // The Rust client alone has another path for each kind of call.
+        let reads =
+            join_all(["balance 1", "feed 1"].map(|command| cause(Language::Rust, &manifest, command, words)));
+        let said = tokio::join!(said, reads).0;
+        assert!(said.iter().all(|it| !it.contains("outcome_unknown")), "{said:?}");
+    }
+    // Here a client may have sent its request before it can tell.
+    let plain = through(&venue, format!("http://{}:{PORT}", nginx.host), None);
+    join_all(Language::all().iter().map(|&it| cause(it, &plain, "balance 1", "expect tls|to https port")))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proxys_own_answer_is_named_and_is_never_taken_for_a_refusal_of_what_was_sent() {
+    Language::all();
+    let venue = Venue::start(1, false);
+    let pages = "location /down/ { return 502; } location /login/ { return 307 /down/; }
+                 location /portal/ { default_type text/html; return 200 <p>Welcome</p>; }";
+    let Some(nginx) = Front::new().nginx(&[(PORT, "good.pem", pages)]).await else { return };
+    let cases =
+        [("down", "http 502|code 502|: 502"), ("login", "http 307|code 307|: 307"), ("portal", "text/html")];
+    join_all(Language::all().iter().map(async |&language| {
+        for (path, words) in cases {
+            let manifest =
+                through(&venue, format!("https://{}:{PORT}/{path}", nginx.host), Some(&nginx.authority));
+            let said = cause(language, &manifest, "submit - 1 2 1", words).await;
+            // The Rust client sends nothing until a gateway has opened a session.
+            assert_eq!(said.contains("outcome_unknown"), language != Language::Rust, "{said}");
+        }
+    }))
+    .await;
+}
