@@ -120,7 +120,11 @@ impl PaymentArgs {
     }
 
     /// Submits one operation, and prints what `describe` makes of its result's amount.
-    pub fn submit_and_say<T: std::fmt::Display>(&self, operation: Operation, describe: impl FnOnce(Amount) -> T) -> anyhow::Result<()> {
+    pub fn submit_and_say<T: std::fmt::Display>(
+        &self,
+        operation: Operation,
+        describe: impl FnOnce(Amount) -> T,
+    ) -> anyhow::Result<()> {
         self.cluster.run(async |client, status| {
             let by = BrokerId(status.broker.try_into()?);
             let transaction = Transaction { by, operation };

@@ -61,10 +61,11 @@ enum Action {
 
 pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
     match action {
-        Action::Announce { asset, record_date, clear } => cluster
-            .submit_and_say(Operation::Announce { asset, record_date }, |_| {
+        Action::Announce { asset, record_date, clear } => {
+            cluster.submit_and_say(Operation::Announce { asset, record_date }, |_| {
                 if clear { "cleared" } else { "announced" }
-            }),
+            })
+        }
         Action::Declare { asset, rate, retire_ppm, next } => cluster
             .submit_and_say(Operation::Declare { asset, rate, retire_ppm, next }, |pot| {
                 format!("declared, with {pot} reserved")

@@ -4,6 +4,7 @@ mod browser;
 mod console;
 mod console_answers;
 mod guides;
+mod installing;
 #[path = "../common/programs.rs"]
 mod programs;
 mod python;
