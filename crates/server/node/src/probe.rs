@@ -31,6 +31,14 @@ pub fn ask(
     config: &Config,
     make: impl FnOnce(&Client, String) -> RequestBuilder + Send,
 ) -> anyhow::Result<String> {
+    Ok(String::from_utf8(ask_for_bytes(config, make)?)?)
+}
+
+/// The same for an answer that is not text.
+pub fn ask_for_bytes(
+    config: &Config,
+    make: impl FnOnce(&Client, String) -> RequestBuilder + Send,
+) -> anyhow::Result<Vec<u8>> {
     let ask = || {
         let (name, addresses) =
             (Tls::subject(config.name), Vec::from_iter(config.http_address().to_socket_addrs()?));
@@ -43,7 +51,7 @@ pub fn ask(
             None => ("http", client),
         };
         let url = format!("{scheme}://{}:{}", name.to_str(), config.http_port);
-        Ok(make(&client.build()?, url).send()?.error_for_status()?.text()?)
+        Ok(make(&client.build()?, url).send()?.error_for_status()?.bytes()?.into())
     };
     // The caller may be async, and a blocking client must not run on its thread.
     thread::scope(|scope| scope.spawn(ask).join().expect("asking does not panic"))

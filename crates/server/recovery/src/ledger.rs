@@ -5,6 +5,8 @@ use keelhaul_audit::{DecodedFrame, Error, LedgerSource, Published};
 use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_protocol::settlement::{BatchNumber, Header};
 
+use crate::{mirrors, survey::Survey};
+
 /// What the ledger binds the venue to. Pending entries count, as they will be included.
 pub(crate) struct Anchors {
     newest: Option<Header>,
@@ -47,7 +49,7 @@ impl Anchors {
     }
 }
 
-/// The transactions that the ledger has published, read forwards.
+/// The transactions that the ledger has published or the mirrors have certified, read forwards.
 #[derive(Default)]
 pub(crate) struct Bodies {
     published: Option<Published>,
@@ -60,14 +62,18 @@ impl Bodies {
     /// ledger lacks them.
     pub fn read(
         &mut self,
-        ledger: &mut dyn LedgerSource,
+        survey: &mut Survey,
         sealed: BatchNumber,
         after: Seq,
         last: Seq,
     ) -> Result<Packed<Transaction>, Error> {
         let goes_beyond =
             |frame: &DecodedFrame| frame.first.0 + frame.transactions.len() as u64 > after.0 + 1;
-        let Some(frame) = self.seek(ledger, sealed, goes_beyond)? else { return Ok(Packed::default()) };
+        let Some(frame) =
+            self.seek(survey, sealed, goes_beyond)?.filter(|frame| frame.first.0 <= after.0 + 1)
+        else {
+            return Ok(Packed::default());
+        };
         let numbered = frame.transactions.iter().zip(frame.first.0..);
         Ok(numbered
             .filter(|(_, seq)| (after.0 + 1..=last.0).contains(seq))
@@ -76,28 +82,32 @@ impl Bodies {
     }
 
     /// The annex of the batch after `sealed`, unless the ledger lacks it. It is empty if that batch has none.
-    pub fn annex(
-        &mut self,
-        ledger: &mut dyn LedgerSource,
-        sealed: BatchNumber,
-    ) -> Result<Option<Bytes>, Error> {
-        let frame = self.seek(ledger, sealed, |frame| frame.header.number > sealed)?;
+    pub fn annex(&mut self, survey: &mut Survey, sealed: BatchNumber) -> Result<Option<Bytes>, Error> {
+        let frame = self.seek(survey, sealed, |frame| frame.header.number > sealed)?;
         Ok(frame.filter(|frame| frame.header.number.0 == sealed.0 + 1).map(|frame| frame.annex.clone()))
     }
 
     /// Reads on to the first frame that is wanted, which must follow the batch `sealed`.
     fn seek(
         &mut self,
-        ledger: &mut dyn LedgerSource,
+        survey: &mut Survey,
         sealed: BatchNumber,
         is_wanted: impl Fn(&DecodedFrame) -> bool,
     ) -> Result<Option<&DecodedFrame>, Error> {
         if self.published.is_none() {
-            self.published = Published::after(ledger, sealed)?;
+            self.published = Published::after(survey.ledger, sealed)?;
         }
         while !self.frame.as_ref().is_some_and(&is_wanted) {
             let Some(published) = &mut self.published else { return Ok(None) };
-            let Some(mut frame) = published.next_frame(ledger)? else { return Ok(None) };
+            let Some(mut frame) = published.next_frame(survey.ledger)? else { return Ok(None) };
+            if frame.transactions.is_empty()
+                && frame.header.number > sealed
+                && let Some((annex, transactions)) =
+                    mirrors::fetch(survey.mirrors, &keelhaul_history::annex_key(&survey.store), &frame.header)
+            {
+                (frame.first, frame.transactions, frame.annex) =
+                    (frame.header.first, transactions.iter().collect(), annex);
+            }
             if let Some(before) = self.frame.take().filter(|before| before.header == frame.header) {
                 frame.annex = before.annex;
             }

@@ -12,7 +12,7 @@
 //! | `succession` | how a new generation takes the base ledger, and waits out the old one's lease |
 //! | `lineage` | which generation is the last, where each earlier one was cut off, and what was lost on the way |
 //! | `survey` | what each source holds, and what is wrong with it |
-//! | `ledger`, `stopped_ledger`, `logs` | the base ledger and the sequencers' logs, as sources |
+//! | `ledger`, `stopped_ledger`, `logs`, `mirrors` | the base ledger, the sequencers' logs and the mirrors, as sources |
 //! | `replay` | the pass itself |
 //! | `gaps`, `annexes` | how it keeps the registry right where the log is lost |
 //! | `keys` | whether the API keys stay, and the new ones if not |
@@ -27,6 +27,7 @@ mod lease;
 mod ledger;
 mod lineage;
 mod logs;
+mod mirrors;
 mod replay;
 mod report;
 mod stopped_ledger;
@@ -47,6 +48,7 @@ pub use crate::{
     keys::{KeyPlan, NewKeys},
     lease::Leaseholder,
     logs::write_log,
+    mirrors::{MirrorSource, ReadBodyFile},
     report::{Bridged, Condition, Kept, LeftOut, Report, Source, Stretch},
     stopped_ledger::StoppedLedger,
     succession::BaseLedger,
@@ -84,6 +86,8 @@ pub struct Sources<'a> {
     pub successor: GenerationName,
     /// The disks that survive.
     pub folders: Vec<Folder>,
+    /// The mirrors that can be read.
+    pub mirrors: Vec<MirrorSource>,
     /// The sequencers that the venue began with. A log that has had others says so itself.
     pub founders: Vec<NodeId>,
     /// Its API keys.

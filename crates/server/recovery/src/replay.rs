@@ -339,7 +339,7 @@ impl<'a, 'b> Replay<'a, 'b> {
     fn bridge_from_ledger(&mut self, last: Seq) -> anyhow::Result<()> {
         let (seq, sealed) = (self.last_seq, BatchNumber(self.open_number().0 - 1));
         let transactions =
-            self.bodies.read(self.survey.ledger, sealed, seq, last).context("cannot read the base ledger")?;
+            self.bodies.read(self.survey, sealed, seq, last).context("cannot read the base ledger")?;
         if transactions.is_empty() {
             return Err(self.survey.gap_after(seq));
         }
@@ -406,8 +406,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         {
             return Ok(found);
         }
-        let published =
-            self.bodies.annex(self.survey.ledger, sealed).context("cannot read the base ledger")?;
+        let published = self.bodies.annex(self.survey, sealed).context("cannot read the base ledger")?;
         Ok(published.and_then(open).or(found))
     }
 

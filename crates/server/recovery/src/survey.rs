@@ -33,6 +33,7 @@ pub(crate) struct Survey<'a> {
     /// It skips what cannot be read, which [`Self::rebuild`] answers for.
     pub store: VenueStore,
     pub ledger: &'a mut dyn crate::BaseLedger,
+    pub mirrors: &'a [crate::MirrorSource],
     pub anchors: Anchors,
     pub assurances: Assurances,
     pub tables: Tables,
@@ -65,6 +66,7 @@ impl<'a> Survey<'a> {
             ),
             Err(error) => report.note("ledger", Condition::Missing, error),
         }
+        sources.mirrors.iter().for_each(|mirror| mirror.describe(report));
         let marked = lineage::marked_generation(&sources.store)
             .inspect_err(|error| report.note("store", Condition::Missing, format!("{error:#}")))?;
         if marked.is_none() {
@@ -117,6 +119,7 @@ impl<'a> Survey<'a> {
             lineage,
             store,
             ledger: &mut *sources.ledger,
+            mirrors: &sources.mirrors,
             anchors,
             assurances: sources.assurances,
             tables,

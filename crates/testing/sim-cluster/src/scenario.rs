@@ -107,6 +107,13 @@ impl Scenario {
         }
     }
 
+    #[cfg(test)]
+    pub fn add_mirrors(&mut self, count: u16, publish: keelhaul_protocol::mirror::Publish) {
+        self.topology.nodes.extend((0..count).map(|index| NodeId { role: Role::Mirror, index }));
+        self.topology.nodes.sort_unstable();
+        self.topology.publish = publish;
+    }
+
     /// A cluster whose timing is as it is in service, on the main workload.
     pub fn with_default_settings(topology: Topology) -> Self {
         Self {

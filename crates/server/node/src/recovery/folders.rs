@@ -9,7 +9,7 @@ use std::{
 use anyhow::Context;
 use keelhaul_disk::FileDisk;
 use keelhaul_protocol::{NodeId, Role};
-use keelhaul_recovery::{Condition, Folder, Report};
+use keelhaul_recovery::{Condition, Folder, MirrorSource, Report};
 use rustix::{fs::Access, io::Errno};
 
 use crate::{Config, Plan, process::data_dir};
@@ -23,6 +23,8 @@ const ROLES: [Role; 3] = [Role::Archive, Role::Sequencer, Role::Ledger];
 pub struct Survivors {
     /// The folders that can be read, each named by its path within the venue's folder.
     pub folders: Vec<Folder>,
+    /// The mirrors' folders, and the other mirrors that answer.
+    pub mirrors: Vec<(NodeId, MirrorSource)>,
     /// What is to be said of every other folder, and of the archives and sequencers that have none.
     pub others: Report,
     /// The nodes that are running on their folders.
@@ -36,6 +38,18 @@ impl Survivors {
         for id in [Role::Archive, Role::Sequencer].into_iter().flat_map(|role| plan.nodes(role)) {
             if !survivors.running.contains(&id) && survivors.folders.iter().all(|folder| folder.node != id) {
                 survivors.others.note(id, Condition::Missing, "");
+            }
+        }
+        for id in plan.nodes(Role::Mirror) {
+            if survivors.mirrors.iter().all(|(known, _)| *known != id) {
+                match super::mirrors::connect(plan, id) {
+                    Ok(mirror) => survivors.mirrors.push((id, mirror)),
+                    Err(_) => survivors.others.note(
+                        id,
+                        Condition::Missing,
+                        "its folder is not here, and it does not answer",
+                    ),
+                }
             }
         }
         Ok(survivors)
@@ -95,6 +109,13 @@ impl Survivors {
             Some((node, generation)) if ROLES.contains(&node.role) && has_disk => {
                 let disk = Box::new(FileDisk::inspect(&path.join("disk"))?);
                 self.folders.push(Folder { name: name.to_owned(), node, generation, disk });
+            }
+            Some((node, _)) if node.role == Role::Mirror && has_disk => {
+                let disk = FileDisk::inspect(&path.join("disk"));
+                match disk.and_then(|disk| MirrorSource::of_folder(name.to_owned(), Box::new(disk))) {
+                    Ok(mirror) => self.mirrors.push((node, mirror)),
+                    Err(error) => self.others.note(name, Condition::Damaged, error),
+                }
             }
             _ => {}
         }

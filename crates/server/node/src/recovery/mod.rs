@@ -6,6 +6,7 @@
 mod folders;
 mod ledger;
 mod living;
+mod mirrors;
 
 use std::{
     collections::BTreeSet,
@@ -45,7 +46,7 @@ pub fn rehearse(
     let mut survivors = Survivors::find(&plan)?;
     let mut ledger = ledger::open(&plan, &mut survivors, Instant::now())?;
     let (mut sources, others) = (
-        gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, assurances, progress)?,
+        gather(&plan, &mut survivors, ledger.as_mut(), doubts_store, assurances, progress)?,
         survivors.others,
     );
     let mut report = with_others(keelhaul_recovery::rehearse(&mut sources).report, &others);
@@ -75,7 +76,7 @@ pub fn recover(
     let began_at = Instant::now();
     let (mut ledger, mut on_own_folders) = (ledger::open(&plan, &mut survivors, began_at)?, None);
     let (mut sources, others) = (
-        gather(&plan, survivors.folders, ledger.as_mut(), doubts_store, assurances, progress)?,
+        gather(&plan, &mut survivors, ledger.as_mut(), doubts_store, assurances, progress)?,
         survivors.others,
     );
     let mut rehearsal = keelhaul_recovery::rehearse(&mut sources);
@@ -130,7 +131,7 @@ fn with_others(mut report: Report, others: &Report) -> Report {
 
 fn gather<'a>(
     plan: &Plan,
-    folders: Vec<Folder>,
+    survivors: &mut Survivors,
     ledger: &'a mut dyn BaseLedger,
     doubts_store: bool,
     assurances: Assurances,
@@ -141,7 +142,8 @@ fn gather<'a>(
     Ok(Sources {
         store: archive.open_store()?.patient(),
         ledger,
-        folders,
+        folders: std::mem::take(&mut survivors.folders),
+        mirrors: survivors.mirrors.drain(..).map(|(_, mirror)| mirror).collect(),
         founders: archive.topology().founders_of(Role::Sequencer).collect(),
         keys: KeyPlan {
             original: plan.config(resolver).original_keys()?,

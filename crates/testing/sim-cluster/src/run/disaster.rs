@@ -8,7 +8,7 @@ use std::{io, time::Duration};
 use keelhaul_disk::Disk;
 use keelhaul_history_checker::{Check, Violation};
 use keelhaul_protocol::{NodeId, Role};
-use keelhaul_recovery::{Assurances, Folder, Kept, KeyPlan, Recovered, Report, Sources};
+use keelhaul_recovery::{Assurances, Folder, Kept, KeyPlan, MirrorSource, Recovered, Report, Sources};
 use keelhaul_store::Store;
 use rand::{Rng, seq::SliceRandom};
 
@@ -145,6 +145,9 @@ impl Run {
         work(&mut Sources {
             progress: drop,
             folders: survivors.iter().map(folder).collect(),
+            mirrors: Vec::from_iter(cluster.of(Role::Mirror).into_iter().map(|id| {
+                MirrorSource::of_folder(id.to_string(), cluster.drive(id).share()).expect("the disk works")
+            })),
             store: cluster.venue_store(),
             founders: cluster.scenario.topology.founders_of(Role::Sequencer).collect(),
             keys: KeyPlan {

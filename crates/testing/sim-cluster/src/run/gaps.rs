@@ -4,6 +4,7 @@ mod again;
 mod clocks;
 mod files;
 mod forgotten;
+mod mirrors;
 mod thief;
 mod twice;
 
@@ -26,7 +27,10 @@ fn quiet_venue() -> Result<Run, Violation> {
 }
 
 fn quiet_venue_with(archive: keelhaul_archive::Settings) -> Result<Run, Violation> {
-    let mut run = Run::new(0);
+    quieten(Run::new(0), archive)
+}
+
+fn quieten(mut run: Run, archive: keelhaul_archive::Settings) -> Result<Run, Violation> {
     let scenario = &mut run.cluster.scenario;
     scenario.topology.slot = Duration::from_millis(300);
     (scenario.gateway, scenario.sequencer) = Default::default();
