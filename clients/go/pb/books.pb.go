@@ -927,7 +927,9 @@ func (x *AssetRecord) GetCycle() string {
 type AssetsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lowest asset to list.
-	From          uint32 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	From uint32 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	// Only the assets with exactly this symbol.
+	Symbol        *string `protobuf:"bytes,2,opt,name=symbol,proto3,oneof" json:"symbol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +969,13 @@ func (x *AssetsRequest) GetFrom() uint32 {
 		return x.From
 	}
 	return 0
+}
+
+func (x *AssetsRequest) GetSymbol() string {
+	if x != nil && x.Symbol != nil {
+		return *x.Symbol
+	}
+	return ""
 }
 
 // Up to 8,192 assets in order, as they stood after exactly `seq` transactions.
@@ -1162,9 +1171,11 @@ const file_books_proto_rawDesc = "" +
 	"\b_forwardB\x0e\n" +
 	"\f_record_dateB\t\n" +
 	"\a_payingB\b\n" +
-	"\x06_cycle\"#\n" +
+	"\x06_cycle\"K\n" +
 	"\rAssetsRequest\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\rR\x04from\"s\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x1b\n" +
+	"\x06symbol\x18\x02 \x01(\tH\x00R\x06symbol\x88\x01\x01B\t\n" +
+	"\a_symbol\"s\n" +
 	"\vAssetsReply\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x120\n" +
 	"\x06assets\x18\x02 \x03(\v2\x18.keelhaul.v1.AssetRecordR\x06assets\x12\x17\n" +
@@ -1227,6 +1238,7 @@ func file_books_proto_init() {
 	file_books_proto_msgTypes[4].OneofWrappers = []any{}
 	file_books_proto_msgTypes[7].OneofWrappers = []any{}
 	file_books_proto_msgTypes[9].OneofWrappers = []any{}
+	file_books_proto_msgTypes[10].OneofWrappers = []any{}
 	file_books_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

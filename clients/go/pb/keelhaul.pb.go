@@ -3837,7 +3837,7 @@ var File_keelhaul_proto protoreflect.FileDescriptor
 
 const file_keelhaul_proto_rawDesc = "" +
 	"\n" +
-	"\x0ekeelhaul.proto\x12\vkeelhaul.v1\x1a\vbooks.proto\x1a\x10open_items.proto\x1a\x12transactions.proto\"\xee\x02\n" +
+	"\x0ekeelhaul.proto\x12\vkeelhaul.v1\x1a\vbooks.proto\x1a\rmoments.proto\x1a\x10open_items.proto\x1a\x12transactions.proto\"\xee\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x17\n" +
@@ -4203,7 +4203,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\aexpires\x18\x05 \x01(\tH\x01R\aexpires\x88\x01\x01B\x06\n" +
 	"\x04_keyB\n" +
 	"\n" +
-	"\b_expires2\xa5\x10\n" +
+	"\b_expires2\x85\x12\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12J\n" +
 	"\n" +
@@ -4221,7 +4221,10 @@ const file_keelhaul_proto_rawDesc = "" +
 	"GetAccount\x12\x1b.keelhaul.v1.AccountRequest\x1a\x1a.keelhaul.v1.AccountRecord\x12?\n" +
 	"\bGetAsset\x12\x19.keelhaul.v1.AssetRequest\x1a\x18.keelhaul.v1.AssetRecord\x12B\n" +
 	"\n" +
-	"ListAssets\x12\x1a.keelhaul.v1.AssetsRequest\x1a\x18.keelhaul.v1.AssetsReply\x12T\n" +
+	"ListAssets\x12\x1a.keelhaul.v1.AssetsRequest\x1a\x18.keelhaul.v1.AssetsReply\x12K\n" +
+	"\rListPositions\x12\x1d.keelhaul.v1.PositionsRequest\x1a\x1b.keelhaul.v1.PositionsReply\x12G\n" +
+	"\vListHolders\x12\x1b.keelhaul.v1.HoldersRequest\x1a\x1b.keelhaul.v1.PositionsReply\x12H\n" +
+	"\fListAccounts\x12\x1c.keelhaul.v1.AccountsRequest\x1a\x1a.keelhaul.v1.AccountsReply\x12T\n" +
 	"\x10ListInstructions\x12 .keelhaul.v1.InstructionsRequest\x1a\x1e.keelhaul.v1.InstructionsReply\x12Q\n" +
 	"\x0eGetInstruction\x12\x1f.keelhaul.v1.InstructionRequest\x1a\x1e.keelhaul.v1.InstructionRecord\x12T\n" +
 	"\x10ListReservations\x12 .keelhaul.v1.AccountItemsRequest\x1a\x1e.keelhaul.v1.ReservationsReply\x12H\n" +
@@ -4320,17 +4323,22 @@ var file_keelhaul_proto_goTypes = []any{
 	(*AccountRequest)(nil),      // 62: keelhaul.v1.AccountRequest
 	(*AssetRequest)(nil),        // 63: keelhaul.v1.AssetRequest
 	(*AssetsRequest)(nil),       // 64: keelhaul.v1.AssetsRequest
-	(*InstructionsRequest)(nil), // 65: keelhaul.v1.InstructionsRequest
-	(*InstructionRequest)(nil),  // 66: keelhaul.v1.InstructionRequest
-	(*AccountItemsRequest)(nil), // 67: keelhaul.v1.AccountItemsRequest
-	(*Statement)(nil),           // 68: keelhaul.v1.Statement
-	(*AccountRecord)(nil),       // 69: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),         // 70: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),         // 71: keelhaul.v1.AssetsReply
-	(*InstructionsReply)(nil),   // 72: keelhaul.v1.InstructionsReply
-	(*InstructionRecord)(nil),   // 73: keelhaul.v1.InstructionRecord
-	(*ReservationsReply)(nil),   // 74: keelhaul.v1.ReservationsReply
-	(*OrdersReply)(nil),         // 75: keelhaul.v1.OrdersReply
+	(*PositionsRequest)(nil),    // 65: keelhaul.v1.PositionsRequest
+	(*HoldersRequest)(nil),      // 66: keelhaul.v1.HoldersRequest
+	(*AccountsRequest)(nil),     // 67: keelhaul.v1.AccountsRequest
+	(*InstructionsRequest)(nil), // 68: keelhaul.v1.InstructionsRequest
+	(*InstructionRequest)(nil),  // 69: keelhaul.v1.InstructionRequest
+	(*AccountItemsRequest)(nil), // 70: keelhaul.v1.AccountItemsRequest
+	(*Statement)(nil),           // 71: keelhaul.v1.Statement
+	(*AccountRecord)(nil),       // 72: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),         // 73: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),         // 74: keelhaul.v1.AssetsReply
+	(*PositionsReply)(nil),      // 75: keelhaul.v1.PositionsReply
+	(*AccountsReply)(nil),       // 76: keelhaul.v1.AccountsReply
+	(*InstructionsReply)(nil),   // 77: keelhaul.v1.InstructionsReply
+	(*InstructionRecord)(nil),   // 78: keelhaul.v1.InstructionRecord
+	(*ReservationsReply)(nil),   // 79: keelhaul.v1.ReservationsReply
+	(*OrdersReply)(nil),         // 80: keelhaul.v1.OrdersReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
 	58, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
@@ -4383,55 +4391,61 @@ var file_keelhaul_proto_depIdxs = []int32{
 	62, // 47: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
 	63, // 48: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
 	64, // 49: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
-	65, // 50: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
-	66, // 51: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
-	67, // 52: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
-	67, // 53: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
-	26, // 54: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	30, // 55: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	32, // 56: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	34, // 57: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	36, // 58: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	38, // 59: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
-	39, // 60: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
-	44, // 61: keelhaul.v1.Keelhaul.FindAppliedFiles:input_type -> keelhaul.v1.AppliedFilesRequest
-	47, // 62: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	48, // 63: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	49, // 64: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	51, // 65: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
-	52, // 66: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
-	2,  // 67: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	7,  // 68: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
-	11, // 69: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	14, // 70: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	18, // 71: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	24, // 72: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	25, // 73: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	21, // 74: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	24, // 75: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	68, // 76: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	69, // 77: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	70, // 78: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	71, // 79: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	72, // 80: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
-	73, // 81: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
-	74, // 82: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
-	75, // 83: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
-	27, // 84: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	31, // 85: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	33, // 86: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	35, // 87: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	37, // 88: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	42, // 89: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
-	40, // 90: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
-	46, // 91: keelhaul.v1.Keelhaul.FindAppliedFiles:output_type -> keelhaul.v1.AppliedFiles
-	53, // 92: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	53, // 93: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	50, // 94: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	53, // 95: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
-	50, // 96: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
-	67, // [67:97] is the sub-list for method output_type
-	37, // [37:67] is the sub-list for method input_type
+	65, // 50: keelhaul.v1.Keelhaul.ListPositions:input_type -> keelhaul.v1.PositionsRequest
+	66, // 51: keelhaul.v1.Keelhaul.ListHolders:input_type -> keelhaul.v1.HoldersRequest
+	67, // 52: keelhaul.v1.Keelhaul.ListAccounts:input_type -> keelhaul.v1.AccountsRequest
+	68, // 53: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
+	69, // 54: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
+	70, // 55: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
+	70, // 56: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
+	26, // 57: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	30, // 58: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	32, // 59: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	34, // 60: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	36, // 61: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	38, // 62: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
+	39, // 63: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
+	44, // 64: keelhaul.v1.Keelhaul.FindAppliedFiles:input_type -> keelhaul.v1.AppliedFilesRequest
+	47, // 65: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	48, // 66: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	49, // 67: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	51, // 68: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
+	52, // 69: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
+	2,  // 70: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	7,  // 71: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
+	11, // 72: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	14, // 73: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	18, // 74: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	24, // 75: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	25, // 76: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	21, // 77: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	24, // 78: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	71, // 79: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	72, // 80: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	73, // 81: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	74, // 82: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	75, // 83: keelhaul.v1.Keelhaul.ListPositions:output_type -> keelhaul.v1.PositionsReply
+	75, // 84: keelhaul.v1.Keelhaul.ListHolders:output_type -> keelhaul.v1.PositionsReply
+	76, // 85: keelhaul.v1.Keelhaul.ListAccounts:output_type -> keelhaul.v1.AccountsReply
+	77, // 86: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
+	78, // 87: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
+	79, // 88: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
+	80, // 89: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
+	27, // 90: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	31, // 91: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	33, // 92: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	35, // 93: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	37, // 94: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	42, // 95: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
+	40, // 96: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
+	46, // 97: keelhaul.v1.Keelhaul.FindAppliedFiles:output_type -> keelhaul.v1.AppliedFiles
+	53, // 98: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	53, // 99: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	50, // 100: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	53, // 101: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
+	50, // 102: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
+	70, // [70:103] is the sub-list for method output_type
+	37, // [37:70] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -4443,6 +4457,7 @@ func file_keelhaul_proto_init() {
 		return
 	}
 	file_books_proto_init()
+	file_moments_proto_init()
 	file_open_items_proto_init()
 	file_transactions_proto_init()
 	file_keelhaul_proto_msgTypes[0].OneofWrappers = []any{}

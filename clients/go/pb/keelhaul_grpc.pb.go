@@ -33,6 +33,9 @@ const (
 	Keelhaul_GetAccount_FullMethodName       = "/keelhaul.v1.Keelhaul/GetAccount"
 	Keelhaul_GetAsset_FullMethodName         = "/keelhaul.v1.Keelhaul/GetAsset"
 	Keelhaul_ListAssets_FullMethodName       = "/keelhaul.v1.Keelhaul/ListAssets"
+	Keelhaul_ListPositions_FullMethodName    = "/keelhaul.v1.Keelhaul/ListPositions"
+	Keelhaul_ListHolders_FullMethodName      = "/keelhaul.v1.Keelhaul/ListHolders"
+	Keelhaul_ListAccounts_FullMethodName     = "/keelhaul.v1.Keelhaul/ListAccounts"
 	Keelhaul_ListInstructions_FullMethodName = "/keelhaul.v1.Keelhaul/ListInstructions"
 	Keelhaul_GetInstruction_FullMethodName   = "/keelhaul.v1.Keelhaul/GetInstruction"
 	Keelhaul_ListReservations_FullMethodName = "/keelhaul.v1.Keelhaul/ListReservations"
@@ -86,8 +89,14 @@ type KeelhaulClient interface {
 	GetAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*AccountRecord, error)
 	// An asset's terms, mark, supply and rule.
 	GetAsset(ctx context.Context, in *AssetRequest, opts ...grpc.CallOption) (*AssetRecord, error)
-	// Every asset, a page at a time.
+	// Every asset, or those with a symbol, a page at a time.
 	ListAssets(ctx context.Context, in *AssetsRequest, opts ...grpc.CallOption) (*AssetsReply, error)
+	// Every balance of the accounts that the caller carried at one moment.
+	ListPositions(ctx context.Context, in *PositionsRequest, opts ...grpc.CallOption) (*PositionsReply, error)
+	// An asset's holders at one moment: all for the venue and the asset's agent, and its own for any other broker.
+	ListHolders(ctx context.Context, in *HoldersRequest, opts ...grpc.CallOption) (*PositionsReply, error)
+	// The accounts that the caller carried at one moment.
+	ListAccounts(ctx context.Context, in *AccountsRequest, opts ...grpc.CallOption) (*AccountsReply, error)
 	// The caller's open instructions.
 	ListInstructions(ctx context.Context, in *InstructionsRequest, opts ...grpc.CallOption) (*InstructionsReply, error)
 	// One of them.
@@ -268,6 +277,36 @@ func (c *keelhaulClient) ListAssets(ctx context.Context, in *AssetsRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AssetsReply)
 	err := c.cc.Invoke(ctx, Keelhaul_ListAssets_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keelhaulClient) ListPositions(ctx context.Context, in *PositionsRequest, opts ...grpc.CallOption) (*PositionsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PositionsReply)
+	err := c.cc.Invoke(ctx, Keelhaul_ListPositions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keelhaulClient) ListHolders(ctx context.Context, in *HoldersRequest, opts ...grpc.CallOption) (*PositionsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PositionsReply)
+	err := c.cc.Invoke(ctx, Keelhaul_ListHolders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keelhaulClient) ListAccounts(ctx context.Context, in *AccountsRequest, opts ...grpc.CallOption) (*AccountsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AccountsReply)
+	err := c.cc.Invoke(ctx, Keelhaul_ListAccounts_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -478,8 +517,14 @@ type KeelhaulServer interface {
 	GetAccount(context.Context, *AccountRequest) (*AccountRecord, error)
 	// An asset's terms, mark, supply and rule.
 	GetAsset(context.Context, *AssetRequest) (*AssetRecord, error)
-	// Every asset, a page at a time.
+	// Every asset, or those with a symbol, a page at a time.
 	ListAssets(context.Context, *AssetsRequest) (*AssetsReply, error)
+	// Every balance of the accounts that the caller carried at one moment.
+	ListPositions(context.Context, *PositionsRequest) (*PositionsReply, error)
+	// An asset's holders at one moment: all for the venue and the asset's agent, and its own for any other broker.
+	ListHolders(context.Context, *HoldersRequest) (*PositionsReply, error)
+	// The accounts that the caller carried at one moment.
+	ListAccounts(context.Context, *AccountsRequest) (*AccountsReply, error)
 	// The caller's open instructions.
 	ListInstructions(context.Context, *InstructionsRequest) (*InstructionsReply, error)
 	// One of them.
@@ -562,6 +607,15 @@ func (UnimplementedKeelhaulServer) GetAsset(context.Context, *AssetRequest) (*As
 }
 func (UnimplementedKeelhaulServer) ListAssets(context.Context, *AssetsRequest) (*AssetsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAssets not implemented")
+}
+func (UnimplementedKeelhaulServer) ListPositions(context.Context, *PositionsRequest) (*PositionsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPositions not implemented")
+}
+func (UnimplementedKeelhaulServer) ListHolders(context.Context, *HoldersRequest) (*PositionsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListHolders not implemented")
+}
+func (UnimplementedKeelhaulServer) ListAccounts(context.Context, *AccountsRequest) (*AccountsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAccounts not implemented")
 }
 func (UnimplementedKeelhaulServer) ListInstructions(context.Context, *InstructionsRequest) (*InstructionsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListInstructions not implemented")
@@ -847,6 +901,60 @@ func _Keelhaul_ListAssets_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KeelhaulServer).ListAssets(ctx, req.(*AssetsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_ListPositions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PositionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).ListPositions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_ListPositions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).ListPositions(ctx, req.(*PositionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_ListHolders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HoldersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).ListHolders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_ListHolders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).ListHolders(ctx, req.(*HoldersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_ListAccounts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AccountsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).ListAccounts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_ListAccounts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).ListAccounts(ctx, req.(*AccountsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1207,6 +1315,18 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListAssets",
 			Handler:    _Keelhaul_ListAssets_Handler,
+		},
+		{
+			MethodName: "ListPositions",
+			Handler:    _Keelhaul_ListPositions_Handler,
+		},
+		{
+			MethodName: "ListHolders",
+			Handler:    _Keelhaul_ListHolders_Handler,
+		},
+		{
+			MethodName: "ListAccounts",
+			Handler:    _Keelhaul_ListAccounts_Handler,
 		},
 		{
 			MethodName: "ListInstructions",

@@ -40,6 +40,11 @@ def obey(command: str, *words: str) -> Iterator[str]:
     elif command == "statement":
         pages = list(client.statement(int(words[0])))
         yield f"{len(pages)} {sum(len(page.lines) for page in pages)} {pages[-1].closing[1]}"
+    elif command == "book":
+        at, [cash] = int(words[0]), client.assets(symbol=words[1])
+        lists = client.positions(at=at), client.holders(cash.asset, at=at)
+        sums = [sum(position.amount for page in each for position in page.positions) for each in lists]
+        yield f"{sum(len(page.brokers) for page in client.accounts(at=at))} {sums[0]} {sums[1]}"
     elif command == "feed":
         yield from (str(entry.seq) for entry in client.feed(int(words[0]), generation="".join(words[1:])))
     elif command == "why":

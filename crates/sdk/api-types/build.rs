@@ -12,7 +12,7 @@ const DECIMALS: &str = "TransactionResult.amount QueryReply.seq LogReply.next
     StatusReply.stored StatusReply.backed_up
     Batch.first Batch.last ProofReply.amount
     Leg.amount Statement.from Statement.to StatementLine.seq StatementLine.amount AccountRecord.seq
-    AuthorityRecord.used AssetRecord.supply AssetsReply.seq
+    AuthorityRecord.used AssetRecord.supply AssetsReply.seq PositionsReply.at Position.amount AccountsReply.at
     InstructionsReply.seq InstructionRecord.ref InstructionRecord.quantity InstructionRecord.cash_amount
     ReservationsReply.seq ReservationRecord.ref ReservationRecord.amount
     OrdersReply.seq OrderRecord.cash_amount OrderRecord.units";
@@ -26,7 +26,7 @@ const OPTIONAL_DECIMALS: &str =
 /// What only gRPC carries.
 const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed
     LogEntry.transaction AddKeyRequest.seed FileRun.contents FileRun.first FileRun.path
-    AppliedFilesRequest.first";
+    PositionsReply.packed PositionsReply.packed_count AppliedFilesRequest.first";
 
 /// Left out when absent, as a transaction may not hold a null.
 const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Issue.count SetRule.param
@@ -43,7 +43,7 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     AssetRecord.end_of_month AssetRecord.dated AssetRecord.day_count AssetRecord.coupon_hundredths
     AssetRecord.first_coupon AssetRecord.suspended AssetRecord.forward AssetRecord.record_date AssetRecord.paying
     AssetRecord.cycle InstructionsReply.next InstructionRecord.waiting_for ReservationsReply.next
-    ReservationRecord.until OrdersReply.next AccountBalances.next
+    ReservationRecord.until OrdersReply.next PositionsReply.next AccountsReply.next AccountBalances.next
     TransactionResult.reason LogEntry.reason SubmitReply.warning LogReply.caught_up Error.final
     LogEntry.id Error.generation StatusReply.store_unknown SubmitOutcome.reply SubmitOutcome.error
     Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
@@ -85,7 +85,7 @@ const FIELDS: [(&str, &str); 13] = [
         r#"#[serde(serialize_with = "crate::json::base64")] #[schema(value_type = String, format = Byte)]"#,
     ),
     (
-        "AccountBalances.balances AccountRecord.balances Statement.opening Statement.closing",
+        "AccountBalances.balances AccountRecord.balances Statement.opening Statement.closing PositionsReply.marks",
         r#"#[serde(serialize_with = "crate::json::decimals")]
            #[schema(value_type = std::collections::BTreeMap<String, String>)]"#,
     ),

@@ -94,6 +94,8 @@ func obey(client *keelhaul.Client, command string, words []string, say func(...a
 		if err := obey(client, words[0], words[1:], say); err != nil {
 			say(strings.Join(strings.Fields(err.Error()), " "))
 		}
+	case "book":
+		return readBook(ctx, client, uint64(number(words[0])), words[1], say)
 	case "generation":
 		say(client.Generation())
 	case "renew":

@@ -11,11 +11,13 @@ from .blocking import Client, Stream
 from .client import AsyncClient
 from .errors import AlreadyApplied, Error, OutcomeUnknown, PartlyApplied, Refused
 from .ids import new_id
+from .moments import Accounts, Position, Positions
 from .stream import AsyncStream
 from .values import minor_units
 
 __all__ = [
     "Account",
+    "Accounts",
     "AlreadyApplied",
     "Asset",
     "AsyncClient",
@@ -30,6 +32,8 @@ __all__ = [
     "Node",
     "OutcomeUnknown",
     "PartlyApplied",
+    "Position",
+    "Positions",
     "Refused",
     "Result",
     "Statement",

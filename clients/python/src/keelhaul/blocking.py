@@ -10,7 +10,7 @@ from datetime import date
 from typing import Any, TypeVar
 from uuid import UUID
 
-from . import answers
+from . import answers, moments
 from .answers import Account, Asset, Balances, Entry, Result, Statement, Status
 from .client import AsyncClient
 from .options import BaseClient
@@ -174,9 +174,27 @@ class Client(BaseClient):
         """An asset's terms, mark, supply and rule."""
         return _run(self._inner.asset(asset))
 
-    def assets(self) -> list[Asset]:
-        """Every asset, in order."""
-        return _run(self._inner.assets())
+    def positions(
+        self, *, at: int | None = None, day: date | None = None, marks: bool = False, generation: str | None = None
+    ) -> Iterator[moments.Positions]:
+        """The pages of this broker's balances after transaction `at`, at the close of a business `day`, or else now."""
+        return self._each(self._inner.positions(at=at, day=day, marks=marks, generation=generation))
+
+    def holders(
+        self, asset: int, *, at: int | None = None, day: date | None = None, marks: bool = False, generation: str | None = None
+    ) -> Iterator[moments.Positions]:
+        """As `positions`, for one asset. The venue and the asset's agent get every broker's holders."""
+        return self._each(self._inner.holders(asset, at=at, day=day, marks=marks, generation=generation))
+
+    def accounts(
+        self, *, at: int | None = None, day: date | None = None, generation: str | None = None
+    ) -> Iterator[moments.Accounts]:
+        """The pages of the accounts that this broker carried at one moment, which is as for `positions`."""
+        return self._each(self._inner.accounts(at=at, day=day, generation=generation))
+
+    def assets(self, *, symbol: str | None = None) -> list[Asset]:
+        """Every asset in order, or those with exactly this `symbol`."""
+        return _run(self._inner.assets(symbol=symbol))
 
     def stage(self, seq: int) -> str:
         """How far a transaction has come: `executed`, `anchored`, `published`, `certified` or `final`."""

@@ -8,7 +8,7 @@ from typing import Any
 from urllib.parse import quote, urlencode
 from uuid import UUID
 
-from . import answers, ids
+from . import answers, ids, moments
 from .answers import Account, Asset, Balances, Entry, Result, Statement, Status
 from .errors import OutcomeUnknown, Refused
 from .gateways import Gateways, Request
@@ -147,12 +147,36 @@ class AsyncClient(BaseClient):
         """An asset's terms, mark, supply and rule."""
         return answers.asset(await self._read(f"/v1/assets/{asset:d}"))
 
-    async def assets(self) -> list[Asset]:
-        """Every asset, in order."""
+    def positions(
+        self, *, at: int | None = None, day: date | None = None, marks: bool = False, generation: str | None = None
+    ) -> AsyncGenerator[moments.Positions, None]:
+        """The pages of every balance of the accounts that this broker carried at one moment, perhaps with their `marks`.
+
+        That is after transaction `at`, at the close of the business `day`, or else now. `generation` is as for `log`.
+        """
+        query = {"at": at, "date": day, "marks": "true" if marks else None, "generation": generation}
+        return moments.pages(self._read, "/v1/positions", moments.positions, **query)
+
+    def holders(
+        self, asset: int, *, at: int | None = None, day: date | None = None, marks: bool = False, generation: str | None = None
+    ) -> AsyncGenerator[moments.Positions, None]:
+        """As `positions`, for one asset. The venue and the asset's agent get every broker's holders."""
+        query = {"at": at, "date": day, "marks": "true" if marks else None, "generation": generation}
+        return moments.pages(self._read, f"/v1/assets/{asset:d}/holders", moments.positions, **query)
+
+    def accounts(
+        self, *, at: int | None = None, day: date | None = None, generation: str | None = None
+    ) -> AsyncGenerator[moments.Accounts, None]:
+        """The pages of the accounts that this broker carried at one moment, which is as for `positions`."""
+        return moments.pages(self._read, "/v1/accounts", moments.accounts, at=at, date=day, generation=generation)
+
+    async def assets(self, *, symbol: str | None = None) -> list[Asset]:
+        """Every asset in order, or those with exactly this `symbol`."""
+        only = "" if symbol is None else "&" + urlencode({"symbol": symbol})
         assets: list[Asset] = []
         first = 0
         while first is not None:
-            page = await self._read(f"/v1/assets?from={first:d}")
+            page = await self._read(f"/v1/assets?from={first:d}{only}")
             assets += map(answers.asset, page["assets"])
             first = page.get("next")
         return assets

@@ -1,5 +1,6 @@
 //! The commands. Each module has an `Args`, whose comment is the command's help, and a `run`.
 
+mod accounts;
 mod activate;
 mod attack;
 mod audit;
@@ -14,6 +15,7 @@ mod demo;
 mod event;
 mod export;
 mod feed;
+mod holders;
 mod id;
 mod init;
 mod instruction;
@@ -22,6 +24,7 @@ mod node;
 mod one_core;
 mod open_day;
 mod order;
+mod positions;
 mod prove;
 mod reap;
 mod recover;
@@ -81,6 +84,9 @@ commands! {
     Set: set,
     Balance: balance,
     Statement: statement,
+    Positions: positions,
+    Holders: holders,
+    Accounts: accounts,
     Feed: feed,
     Show: show,
     Id: id,

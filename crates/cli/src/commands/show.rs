@@ -27,8 +27,12 @@ enum What {
     Account { account: AccountId },
     /// An asset's terms, mark, supply and rule
     Asset { asset: AssetId },
-    /// Every asset
-    Assets,
+    /// Every asset, or those with a symbol
+    Assets {
+        /// Only those with exactly this symbol
+        #[arg(long)]
+        symbol: Option<String>,
+    },
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -41,7 +45,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             What::Request { id } => to_string_pretty(&client.request_entries(id).await?),
             What::Account { account } => to_string_pretty(&client.account(account).await?),
             What::Asset { asset } => to_string_pretty(&client.asset(asset).await?),
-            What::Assets => to_string_pretty(&client.assets().await?),
+            What::Assets { symbol: Some(symbol) } => {
+                to_string_pretty(&client.assets_with_symbol(&symbol).await?)
+            }
+            What::Assets { symbol: None } => to_string_pretty(&client.assets().await?),
         };
         say!("{}", text?);
         Ok(())

@@ -14,6 +14,7 @@ mod ids;
 mod inputs;
 mod level_2;
 mod memory;
+mod moments;
 mod open_day;
 mod privacy;
 #[path = "../common/programs.rs"]

@@ -11,6 +11,7 @@
 //! | `try - FROM TO AMOUNT...`, a dry run | each status and its reason |
 //! | `balance ACCOUNT` | the amount |
 //! | `statement ACCOUNT` | the number of pages, the number of lines, and the closing balance |
+//! | `book SEQ SYMBOL` | as of that transaction: the number of accounts, the sum of all balances, and that of the asset's |
 //! | `feed SEQ [GENERATION]` | each entry's sequence number, without end |
 //! | `generation` | the name of the generation that last answered |
 //! | `renew GENERATION` | the key that replaces the client's |

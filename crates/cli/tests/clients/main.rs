@@ -3,6 +3,7 @@
 mod crowds;
 mod driver;
 mod middlemen;
+mod moments;
 mod outages;
 #[path = "../common/programs.rs"]
 mod programs;

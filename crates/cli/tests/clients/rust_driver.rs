@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
 use keelhaul_clearing::{AccountId, Seq, Transaction, json::Draft};
 use keelhaul_client::{Client, Failure, OnRefusal, Options, rpc};
 use keelhaul_manifest::Manifest;
@@ -72,6 +73,23 @@ async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(
             }
             let (paid, malformed): (Vec<u64>, Vec<u64>) = running.join_all().await.into_iter().unzip();
             say(format!("{} {}", paid.iter().sum::<u64>(), malformed.iter().sum::<u64>()));
+        }
+        ["book", at, symbol] => {
+            let (at, asset) = (at.parse().ok(), client.assets_with_symbol(symbol).await?[0].asset);
+            let add = async |sum, page: rpc::PositionsReply| {
+                Ok(page.positions.iter().fold(sum, |sum, it| sum + it.amount))
+            };
+            let all = client
+                .positions(rpc::PositionsRequest { at, ..Default::default() })
+                .try_fold(0_u64, add)
+                .await?;
+            let held = client
+                .holders(rpc::HoldersRequest { at, asset, ..Default::default() })
+                .try_fold(0, add)
+                .await?;
+            let pages: Vec<_> =
+                client.accounts(rpc::AccountsRequest { at, ..Default::default() }).try_collect().await?;
+            say(format!("{} {all} {held}", pages.iter().map(|page| page.accounts.len()).sum::<usize>()));
         }
         ["generation"] => say(client.generation().unwrap()),
         ["renew", generation] => say(client.renew_key(generation).await?.key.unwrap()),

@@ -100,7 +100,7 @@ fn assert_resumes(dir: &TempDir) -> LocalCluster {
 }
 
 /// Loses every disk but the ledgers', and gives the report of the recovery.
-fn recover_from_store(dir: &TempDir) -> serde_json::Value {
+pub fn recover_from_store(dir: &TempDir) -> serde_json::Value {
     for node in fs::read_dir(dir.path().join("data")).unwrap().map(Result::unwrap) {
         if !node.file_name().to_string_lossy().starts_with("ledger") {
             fs::remove_dir_all(node.path()).unwrap();

@@ -17,6 +17,7 @@ mod gateways;
 mod kept_venues;
 mod limits;
 mod maxima;
+mod moments;
 mod monitoring;
 #[cfg(target_os = "linux")]
 mod one_history;

@@ -13,7 +13,10 @@ use crate::{
     Hash, Shard,
     chain::{ChainHash, Link},
     checkpoint::{CheckpointId, Page},
-    history::{ExecutedBundle, Move, Particulars, Statement, StatementQuery},
+    history::{
+        ExecutedBundle, Move, Particulars, Statement, StatementQuery,
+        moment::{MomentQuery, MomentResult},
+    },
     log::{Command, LogIndex, Recall, Reference, Request, StreamId},
     settlement::{BatchNumber, Header},
 };
@@ -140,6 +143,8 @@ pub enum Lookup {
     Moves { after: Seq, through: Seq },
     /// As `Entries`, for a mirror, which must learn no more than the base ledger would.
     Transactions { from: Seq, limit: u32 },
+    /// Something about the book as of one moment. The `reader` takes turns with other brokers.
+    Moment { reader: BrokerId, query: MomentQuery },
 }
 
 /// The answer to the [`Lookup`] of the same name.
@@ -160,6 +165,7 @@ pub enum LookupResult {
     Moves(Vec<Move>, Seq),
     /// Consecutive ones, and the number of the first.
     Transactions(Seq, Packed<Transaction>),
+    Moment(MomentResult),
 }
 
 impl LookupResult {

@@ -1,5 +1,7 @@
 //! The past, as brokers see it: executed transactions with their time and their references, and statements.
 
+pub mod moment;
+
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Operation, Outcome, Packed, Packer, Reason,
     Seq, SettledLeg, Status, Terms, Transaction, Unopened, for_each_leg,

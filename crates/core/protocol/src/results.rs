@@ -157,6 +157,9 @@ pub const VENUE_QUERY_ACCOUNTS_MAX: usize = 200_000;
 /// The most records in any other read. A page of assets has one more, to show whether the list goes on.
 pub const READ_RECORDS_MAX: usize = 8_192;
 
+/// No asset's symbol is longer.
+pub const SYMBOL_BYTES_MAX: usize = 32;
+
 /// What can be asked of a resolver.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Read {
@@ -198,6 +201,15 @@ pub enum Read {
     /// The keys that have changed since a version, which a gateway fills in itself. If that is too old, the answer is
     /// [`ReadResult::Keys`]. Before the switch, [`Self::Keys`] stands in for it.
     KeyChanges(u64),
+    /// As [`Self::AssetsFrom`], but only those with a symbol.
+    AssetsNamed {
+        /// The symbol.
+        symbol: String,
+        /// The lowest.
+        first: AssetId,
+        /// The most.
+        limit: u32,
+    },
 }
 
 impl Read {
@@ -218,7 +230,10 @@ impl Read {
                 (READ_RECORDS_MAX + files.len(), READ_RECORDS_MAX + FILE_VERSIONS_MAX)
             }
             Self::Assets(assets) => (assets.len(), READ_RECORDS_MAX),
-            Self::AssetsFrom { limit, .. } => (*limit as usize, READ_RECORDS_MAX + 1),
+            Self::AssetsNamed { symbol, .. } if symbol.len() > SYMBOL_BYTES_MAX => return None,
+            Self::AssetsFrom { limit, .. } | Self::AssetsNamed { limit, .. } => {
+                (*limit as usize, READ_RECORDS_MAX + 1)
+            }
             Self::Precedent(Reference::Id(..) | Reference::Piece(..)) => (1, 1),
             Self::Stream(stream, _)
             | Self::FileRuns(FileRun { stream, .. })

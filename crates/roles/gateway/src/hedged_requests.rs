@@ -68,6 +68,8 @@ impl Query {
             | Self::Proof(..) => HEDGE_PAGE,
             // Another archive may have another checkpoint, and then the reading starts over.
             Self::State(_) => 4 * HEDGE_PAGE,
+            // An archive works on such a page for up to 300 ms.
+            Self::Lookup(Lookup::Moment { .. }) => 4 * HEDGE_PAGE,
             Self::Read { .. } | Self::Lookup(_) => HEDGE,
         }
     }

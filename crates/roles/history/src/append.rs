@@ -12,6 +12,7 @@ use std::io;
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
+use keelhaul_protocol::Formats;
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
 
 use crate::{
@@ -21,8 +22,10 @@ use crate::{
         brokers::{Brokers, Gatherer, Opening},
         catalog::{Catalog, commit},
         fingerprint,
+        holdings::{Holdings, UnsortedHoldings},
         lines::{Lines, UnsortedLines},
         listings::Listings,
+        marks::{self, Marks},
         references::{self, References},
         sorted::encode_table,
     },
@@ -76,6 +79,7 @@ pub(crate) fn append(
     tail: &Tail,
     annexes: &Annexes,
     ends: &Ends,
+    formats: Formats,
 ) -> io::Result<Vec<Manifest>> {
     let (mut plans, mut planned, mut weight) = (Vec::new(), catalog.clone(), 0);
     let sizes = Sizes::of(store);
@@ -90,7 +94,8 @@ pub(crate) fn append(
         plans.push((next, leg_count));
     }
     let mut drafts: Vec<_> =
-        in_parallel(store, &plans, |plan| encode(store, plan, tail, |span| annexes.of(span))).collect();
+        in_parallel(store, &plans, |plan| encode(store, plan, tail, formats, |span| annexes.of(span)))
+            .collect();
     drafts.truncate(store.create_in_order(drafts.iter().map(|draft| draft.transactions.clone()).collect())?);
     // Once a range counts as stored the archives may prune it, so its file is read back first.
     let read_back = |Draft { transactions: (key, file), .. }: &Draft| store.ensure_holds(key, file);
@@ -99,11 +104,11 @@ pub(crate) fn append(
 }
 
 /// Finishes a range that was begun. It needs nothing but the store, so it also rebuilds an index that was lost.
-pub(crate) fn finish(files: &ParquetFiles, catalog: &Catalog) -> io::Result<Vec<Manifest>> {
+pub(crate) fn finish(files: &ParquetFiles, catalog: &Catalog, formats: Formats) -> io::Result<Vec<Manifest>> {
     let tail = transactions::read_all(files, Seq(catalog.stored().0 + 1))?;
     let planned = plan(catalog, &tail, tail.end(), u64::MAX);
     // The file of transactions is there already, with its annexes.
-    complete(&files.store, vec![encode(&files.store, &planned, &tail, |_| Vec::new())])
+    complete(&files.store, vec![encode(&files.store, &planned, &tail, formats, |_| Vec::new())])
 }
 
 /// The catalog with one more run, which has no parts yet, and how many legs that has. It goes up to `end`, or to the end
@@ -142,6 +147,7 @@ fn encode(
     store: &VenueStore,
     (catalog, leg_count): &(Catalog, u64),
     tail: &Tail,
+    formats: Formats,
     annexes: impl Fn(Span) -> Vec<Bytes>,
 ) -> Draft {
     let mut run = Manifest::clone(catalog.runs.last().expect("a run was planned"));
@@ -149,14 +155,17 @@ fn encode(
     let (mut transactions, mut legs) =
         (transactions::Writer::new(store).with_annexes(annexes(span)), legs::Writer::new());
     let mut brokers = Gatherer::new(&catalog.carriers);
+    let (mut marks, mut holdings) = (Vec::new(), UnsortedHoldings::default());
     for entry in tail.entries(span) {
         if transactions.push(&entry) {
             references.extend(entry.reference.map(|reference| references::row_of(reference, entry.seq)));
         }
         brokers.note_entry(&entry);
+        marks.extend(marks::row_of(&entry));
         let take = |leg| {
             legs.push(&entry, &leg);
             brokers.note_leg(&entry, &leg);
+            holdings.push(&leg, |asset| catalog.listings.terms(asset).is_some());
             lines.push(&entry, leg);
         };
         entry.for_each_leg(|asset| catalog.listings.terms(asset), take);
@@ -168,6 +177,14 @@ fn encode(
         encode_table::<References, _>(store, span, references, &mut others),
         encode_table::<Brokers, _>(store, span, brokers.finish(), &mut others),
     ];
+    if !formats.is_old() {
+        marks.sort_unstable();
+        run.optional_parts = [
+            Some(encode_table::<Marks, _>(store, span, marks, &mut others)),
+            Some(encode_table::<Holdings, _>(store, span, holdings.into_sorted(), &mut others)),
+            None,
+        ];
+    }
     Draft { run, transactions, others }
 }
 

@@ -8,9 +8,10 @@
 //! | `tail`, `tail_legs`, `annexes` | hold what is executed and not yet stored |
 //! | `writer`, `append` | decide when to store the next range, and store it |
 //! | `tables` | the files that SQL engines read |
-//! | `index`, `merger` | the same history sorted by account, by reference and by broker, and its upkeep |
+//! | `index`, `merger` | the same history sorted by account, by asset, by reference and by broker, and its upkeep |
 //! | `checker` | finds what is damaged in the store, and makes it again |
 //! | `readers`, `view`, `statement` | answer questions from the store and the tail together |
+//! | `moment` | the same for the whole book as of one transaction |
 //! | `salvage` | reads the table of transactions back for a recovery |
 //!
 //! The historian has no state but what is in the store, and all slow work is done by its workers. It neither adds to
@@ -23,6 +24,7 @@ mod append;
 mod checker;
 mod index;
 mod merger;
+mod moment;
 mod parquet_file;
 mod readers;
 mod salvage;
@@ -40,10 +42,10 @@ pub use annexes::{FileAnnexes, annex_key};
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
-    Hash, Report, Time,
+    Formats, Hash, Report, Time,
     archive::{Lookup, LookupResult},
     chain::another_history,
-    history::{ExecutedBundle, StatementQuery},
+    history::{ExecutedBundle, StatementQuery, moment::MomentQuery},
     timing::log_limited,
 };
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore};
@@ -70,6 +72,8 @@ pub struct Historian {
     merger: Merger,
     checker: TableChecker,
     readers: Readers,
+    /// For pages of the whole book, which must hold up neither payments nor the shorter questions.
+    scanners: Readers,
     /// The transactions that the archive can feed it.
     held: Range<Seq>,
     /// The last stored transaction that was found in the archive, and its fingerprint.
@@ -84,7 +88,8 @@ impl Historian {
             writer: StoreWriter::new(files.clone(), rank, slot),
             merger: Merger::new(files.clone(), slot),
             checker: TableChecker::new(files.clone()),
-            readers: Readers::new(files.store.is_simulated()),
+            readers: Readers::new("history-reader", files.store.is_simulated(), false),
+            scanners: Readers::new("history-scanner", files.store.is_simulated(), true),
             held: Seq(1)..Seq(u64::MAX),
             confirmed: None,
             tail: Tail::default(),
@@ -150,6 +155,11 @@ impl Historian {
         self.held = held;
     }
 
+    /// Learns whether it may write what 0.4 does not know.
+    pub fn set_formats(&mut self, formats: Formats) {
+        self.writer.formats = formats;
+    }
+
     /// Takes in consecutive bundles, from the one that holds the [wanted](Self::wanted) transaction on.
     ///
     /// It fails if they show that the store holds another history.
@@ -187,7 +197,7 @@ impl Historian {
         self.writer.catalog().is_some() && self.tail.end() < seq && !self.writer.has_unfinished_range()
     }
 
-    /// Takes in a question for entries, a statement, a reference or a stream. It may never be answered.
+    /// Takes in a question for entries, a statement, a reference, a stream or a moment. It may never be answered.
     pub fn ask(&mut self, asker: Asker, mut lookup: Lookup, now: Time) {
         // While storing lags by more than the tail holds, a statement stops where the tail does.
         if let Lookup::Statement(query @ StatementQuery { date: None, .. }) = &mut lookup
@@ -196,13 +206,21 @@ impl Historian {
         {
             query.to = query.to.min(self.tail.end());
         }
+        // A date whose close is stored need not wait for what has come since.
+        if let Lookup::Moment { query: MomentQuery::Close { date, through }, .. } = &mut lookup
+            && let Some((seq, _)) = self.writer.catalog().and_then(|it| it.dates().find(|it| it.1 > *date))
+        {
+            *through = seq.min(*through);
+        }
         assert!(readers::reach(&lookup).is_some(), "a historian is asked only about history");
-        self.readers.ask(asker, lookup, now);
+        let readers =
+            if matches!(lookup, Lookup::Moment { .. }) { &mut self.scanners } else { &mut self.readers };
+        readers.ask(asker, lookup, now);
     }
 
     /// The answers that are ready.
     pub fn take_answers(&mut self) -> Vec<(Asker, LookupResult)> {
-        std::mem::take(&mut self.readers.answers)
+        self.readers.answers.drain(..).chain(self.scanners.answers.drain(..)).collect()
     }
 
     /// Keeps the workers busy, and says when to be called again. Nothing after `limit` is stored. `range_end` says
@@ -210,7 +228,7 @@ impl Historian {
     /// Failures of the store are waited out.
     pub fn advance(&mut self, limit: Seq, range_end: impl Fn(Seq) -> Option<Seq>, now: Time) -> Time {
         // A read may have failed because its run was merged away.
-        if self.merger.poll(now) | self.readers.poll() {
+        if self.merger.poll(now) | self.readers.poll(now) | self.scanners.poll(now) {
             self.writer.refresh_soon();
         }
         if self.writer.catalog().is_some_and(|catalog| self.checker.poll(catalog, &self.held, now)) {
@@ -249,8 +267,13 @@ impl Historian {
                 .then_some(self.held.start),
             };
             self.readers.advance(self.tail.end(), view, now);
+            self.scanners.advance(self.tail.end(), view, now);
         }
-        due.min(if self.readers.is_busy() { now + READER_POLL_PERIOD } else { self.merger.due(now) })
+        due.min(if self.readers.is_busy() || self.scanners.is_busy() {
+            now + READER_POLL_PERIOD
+        } else {
+            self.merger.due(now)
+        })
     }
 
     /// Panics unless its parts agree with each other.
@@ -310,7 +333,7 @@ impl Historian {
             .counter(
                 "history_answers_total",
                 "Questions answered by the historian.",
-                self.readers.answer_count,
+                self.readers.answer_count + self.scanners.answer_count,
             )
     }
 }

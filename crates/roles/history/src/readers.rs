@@ -10,7 +10,7 @@ use std::{
 };
 
 use keelhaul_clearing::{BrokerId, Seq};
-use keelhaul_disk::Worker;
+use keelhaul_disk::Task;
 use keelhaul_protocol::{
     NodeId, Time,
     archive::{Lookup, LookupResult},
@@ -19,7 +19,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_store::is_damage;
 
-use crate::{statement::statement, view::HistoryView};
+use crate::{moment, statement::statement, view::HistoryView};
 
 const WORKERS: usize = 3;
 /// An answer from the store stops at this many transactions, whatever was asked for.
@@ -33,7 +33,7 @@ const WAIT_MAX: Duration = GATEWAY_CALL_TIMEOUT.checked_div(2).expect("two is no
 /// Who asked, and its number for the question.
 pub type Asker = (NodeId, u64);
 
-type Reader = Worker<io::Result<Vec<LookupResult>>>;
+type Reader = Task<io::Result<Vec<LookupResult>>>;
 
 pub(crate) struct Readers {
     /// Each with those whose questions it is working on.
@@ -51,6 +51,7 @@ pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
     match *lookup {
         Lookup::Entries { from, .. } | Lookup::Transactions { from, .. } => Some(from),
         Lookup::Statement(query) => Some(query.to),
+        Lookup::Moment { query, .. } => Some(query.reach()),
         Lookup::Reference { min_seq, .. } => Some(min_seq),
         Lookup::Recall { through, .. } | Lookup::Moves { through, .. } => Some(through),
         Lookup::Skip { .. } | Lookup::Annexes { .. } => Some(Seq(0)),
@@ -63,6 +64,7 @@ fn broker_of(lookup: &Lookup) -> Option<BrokerId> {
         Lookup::Reference { reference, .. } => Some(reference.broker()),
         Lookup::Recall { stream, .. } => Some(stream.broker),
         Lookup::Entries { repeater, .. } => *repeater,
+        Lookup::Moment { reader, .. } => Some(*reader),
         _ => None,
     }
 }
@@ -108,14 +110,17 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
             let annex = if last <= view.catalog.stored() { view.stored_annex(first, last)? } else { None };
             LookupResult::Annexes(Vec::from_iter(annex.map(|annex| (from, annex))))
         }
+        Lookup::Moment { query, .. } => LookupResult::Moment(moment::answer(view, query)?),
         Lookup::Skip { broker, from } => LookupResult::Skip(view.skip(broker, from)?),
         _ => unreachable!("only a question with a reach is taken in"),
     }])
 }
 
 impl Readers {
-    pub fn new(is_simulated: bool) -> Self {
-        let workers = std::array::from_fn(|_| (Worker::new("history-reader", is_simulated), Vec::new()));
+    /// Its threads have this name, and give way to the node's main job if it `yields`.
+    pub fn new(name: &'static str, is_simulated: bool, yields: bool) -> Self {
+        let mut workers = std::array::from_fn(|_| (Task::new(name, is_simulated), Vec::new()));
+        workers.iter_mut().for_each(|(worker, _)| worker.set_late(!yields));
         let (waiting, turns, answers) = Default::default();
         Self { workers, waiting, turns, turn_count: 0, answers, answer_count: 0 }
     }
@@ -135,10 +140,10 @@ impl Readers {
     }
 
     /// Collects finished answers, and says whether a read failed. Its asker gets no answer, and asks another node.
-    pub fn poll(&mut self) -> bool {
+    pub fn poll(&mut self, now: Time) -> bool {
         let mut has_failed = false;
         for (worker, current) in &mut self.workers {
-            let Some(result) = worker.poll() else { continue };
+            let Some(result) = worker.poll(now) else { continue };
             let askers = std::mem::take(current);
             match result {
                 Ok(results) => {
@@ -178,7 +183,7 @@ impl Readers {
                 !is_taken
             });
             let view = view(lookups.iter().filter_map(reach).max().expect("each question has a reach"));
-            worker.start(move || answer(&view, &lookups));
+            worker.start(async move { answer(&view, &lookups) });
         }
     }
 }

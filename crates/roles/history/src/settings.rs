@@ -20,6 +20,10 @@ pub(crate) struct Sizes {
     /// How the index's tables are cut into row groups and files.
     pub group_rows: usize,
     pub part_groups: usize,
+    /// Runs of this level and above have a table of totals. Below it, too few lines are of the same balance.
+    pub totals_level: u8,
+    /// The most lines that are held while a page of balances is added up.
+    pub open_sums: usize,
 }
 
 impl Sizes {
@@ -37,6 +41,8 @@ impl Sizes {
                 fanout: 3,
                 group_rows: 64,
                 part_groups: 16,
+                totals_level: 2,
+                open_sums: 256,
             }
         } else {
             Self {
@@ -47,6 +53,8 @@ impl Sizes {
                 fanout: 16,
                 group_rows: 8192,
                 part_groups: 128,
+                totals_level: 3,
+                open_sums: 1 << 20,
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use keelhaul_clearing::{Amount, AssetId, Date, Operation, Seq};
+use keelhaul_clearing::{Amount, AssetId, Date, Seq};
 use keelhaul_protocol::history::{Line, STATEMENT_LINES_MAX, Statement, StatementQuery};
 
 use crate::{
@@ -11,7 +11,6 @@ use crate::{
         listings::Listings,
     },
     parquet_file::damaged,
-    tail::Unstored,
     view::HistoryView,
 };
 
@@ -55,7 +54,7 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
 
     let runs = &view.catalog.runs;
     let runs = &runs[..runs.partition_point(|run| run.span.first <= to)];
-    for run in view.read_each(runs, |run| AccountLines::seek(&view.files, run, query.account, from)) {
+    for run in view.files.read_each(runs, |run| AccountLines::seek(&view.files, run, query.account, from)) {
         let mut run = run?;
         run.earlier.iter().for_each(|&(asset, amount)| add(&mut sums, asset, amount));
         while !page.has_more
@@ -104,17 +103,8 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
 fn range(view: &HistoryView, query: StatementQuery) -> (Seq, Seq) {
     let (mut from, mut to) = (query.from.max(Seq(1)), query.to);
     if let Some(day) = query.date {
-        let moves = view.unstored(Unstored::is_administrative);
-        let moves = moves.filter(|entry| matches!(entry.transaction.operation, Operation::SetDate { .. }));
-        let genesis = [(Seq(1), Date::default())];
-        let dates: Vec<_> = genesis
-            .into_iter()
-            .chain(view.catalog.dates())
-            .chain(moves.map(|it| (it.seq, it.date)))
-            .collect();
-        let first_from = |day: Date| dates.iter().find(|&&(_, date)| date >= day).map(|&(seq, _)| seq);
-        from = from.max(first_from(day).unwrap_or(Seq(u64::MAX)));
-        if let Some(next_day) = first_from(Date(day.0 + 1)) {
+        from = from.max(view.first_from(day).unwrap_or(Seq(u64::MAX)));
+        if let Some(next_day) = view.first_from(Date(day.0 + 1)) {
             to = to.min(Seq(next_day.0 - 1));
         }
     }
@@ -124,8 +114,7 @@ fn range(view: &HistoryView, query: StatementQuery) -> (Seq, Seq) {
 fn balances(sums: &Sums) -> io::Result<Vec<(AssetId, Amount)>> {
     let balance = |(&asset, &sum): (&AssetId, &i64)| Some((asset, Amount(u64::try_from(sum).ok()?)));
     let balances: Option<Vec<_>> = sums.iter().filter(|&(_, &sum)| sum != 0).map(balance).collect();
-    let mut balances =
-        balances.ok_or_else(|| damaged("the index", "an account gives more than it has received"))?;
+    let mut balances = balances.ok_or_else(|| damaged("the index", lines::OVERDRAWN))?;
     balances.sort_unstable();
     Ok(balances)
 }

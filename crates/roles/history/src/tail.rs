@@ -11,7 +11,10 @@ use keelhaul_protocol::{
     history::{Entry, ExecutedBundle},
 };
 
-use crate::{index::Span, tail_legs::LegsByAccount};
+use crate::{
+    index::{Span, marks},
+    tail_legs::LegsByAccount,
+};
 
 /// A bundle of the tail. Workers share it.
 #[derive(Debug)]
@@ -27,6 +30,7 @@ pub(crate) struct Unstored {
 #[derive(Debug, Default)]
 struct Digest {
     is_administrative: bool,
+    sets_marks: bool,
     /// When the oldest of its ids was made.
     oldest_id_ms: Option<u64>,
 }
@@ -38,6 +42,7 @@ impl Unstored {
             for transaction in self.bundle.transactions.iter() {
                 digest.is_administrative |= transaction.operation.is_venue_only()
                     && !matches!(transaction.operation, Operation::SetPrice { .. });
+                digest.sets_marks |= marks::set_by(&transaction, self.bundle.first).is_some();
             }
             let ids = self.bundle.requests().filter_map(|(.., reference)| reference?.id());
             digest.oldest_id_ms = ids.map(RequestId::made_at_ms).min();
@@ -48,6 +53,11 @@ impl Unstored {
     /// Whether it may list, issue or retire an asset, or move the date.
     pub fn is_administrative(&self) -> bool {
         self.digest().is_administrative
+    }
+
+    /// Whether it may give an asset a mark.
+    pub fn sets_marks(&self) -> bool {
+        self.digest().sets_marks
     }
 
     /// Whether it has an id that was made at this time or before.

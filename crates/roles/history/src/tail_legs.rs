@@ -41,8 +41,17 @@ impl LegsByAccount {
     /// In order.
     pub fn of(&self, account: AccountId) -> impl Iterator<Item = (Seq, SettledLeg)> {
         let (word, bit) = locate(account);
-        let places = if self.filter[word] & bit == 0 { &[] } else { &self.places[..] };
-        let later = places[places.partition_point(|&(other, _)| other < account)..].iter();
-        later.take_while(move |&&(other, _)| other == account).map(|&(_, place)| self.legs[place as usize])
+        let legs = (self.filter[word] & bit != 0).then(|| self.between(account, account));
+        legs.into_iter().flatten().map(|(_, leg)| leg)
+    }
+
+    /// Each account from `first` to `last` with each of its legs, in order.
+    pub fn between(
+        &self,
+        first: AccountId,
+        last: AccountId,
+    ) -> impl Iterator<Item = (AccountId, (Seq, SettledLeg))> {
+        let later = self.places[self.places.partition_point(|&(account, _)| account < first)..].iter();
+        later.take_while(move |it| it.0 <= last).map(|&(account, place)| (account, self.legs[place as usize]))
     }
 }

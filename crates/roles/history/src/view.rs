@@ -1,31 +1,22 @@
 //! What a worker is given: all history up to some transaction, partly in the store and partly in memory.
 
-use std::{
-    collections::BTreeSet,
-    io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, io, sync::Arc};
 
-use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_clearing::{BrokerId, Date, Operation, Seq};
 use keelhaul_protocol::{
     RequestId,
     api::REQUEST_TRANSACTIONS_MAX,
     history::{Entry, ExecutedBundle, Move},
     log::{Recall, Reference, StreamId},
 };
-use keelhaul_store::{PARALLEL_CALLS, Store, in_parallel};
 
 use crate::{
-    index::{Manifest, Span, brokers, catalog::Catalog, listings::Listings, references, sorted::key_of},
+    index::{Span, brokers, catalog::Catalog, listings::Listings, references, sorted::key_of},
     parquet_file::{FileReader, ParquetFiles},
     settings::Sizes,
     tables::transactions,
     tail::Unstored,
 };
-
-/// A read that takes longer than this has most likely waited for a network or a disk.
-const QUICK_READ: Duration = Duration::from_millis(3);
 
 pub(crate) struct HistoryView {
     pub files: ParquetFiles,
@@ -37,24 +28,6 @@ pub(crate) struct HistoryView {
 }
 
 impl HistoryView {
-    /// Reads something of each run. Once a read is slow the others overlap, but a quick one costs less than a thread does.
-    pub fn read_each<'a, T: Send>(
-        &self,
-        runs: &'a [Arc<Manifest>],
-        read: impl Fn(&'a Arc<Manifest>) -> T + Sync,
-    ) -> impl Iterator<Item = T> {
-        let (mut rest, mut at_once) = (runs, 1);
-        let batches = std::iter::from_fn(move || {
-            let (began, runs) = (Instant::now(), rest.split_off(..at_once.min(rest.len()).max(1))?);
-            let found = Vec::from_iter(in_parallel(&self.files.store, runs, &read));
-            if began.elapsed() > QUICK_READ && !self.files.store.is_simulated() {
-                at_once = PARALLEL_CALLS;
-            }
-            Some(found)
-        });
-        batches.flatten()
-    }
-
     /// The entries that are not stored, from those bundles of the tail that are `wanted`.
     pub fn unstored(&self, wanted: impl Fn(&Unstored) -> bool) -> impl Iterator<Item = Entry<'_>> {
         let stored = self.catalog.stored();
@@ -65,6 +38,15 @@ impl HistoryView {
     /// The bonds and funds that were listed in the tail.
     pub fn unstored_listings(&self) -> Listings {
         self.unstored(Unstored::is_administrative).filter_map(|entry| entry.listed()).collect()
+    }
+
+    /// The first transaction after which the business date was this one or later.
+    pub fn first_from(&self, day: Date) -> Option<Seq> {
+        let unstored = self.unstored(Unstored::is_administrative);
+        let unstored =
+            unstored.filter(|entry| matches!(entry.transaction.operation, Operation::SetDate { .. }));
+        let dates = [(Seq(1), Date::default())].into_iter().chain(self.catalog.dates());
+        dates.chain(unstored.map(|it| (it.seq, it.date))).find(|&(_, date)| date >= day).map(|(seq, _)| seq)
     }
 
     /// The first moves of accounts in a span, in order, and the transaction up to which those are all.
@@ -139,7 +121,7 @@ impl HistoryView {
     fn indexed_before(&self, reference: Reference<&str>) -> io::Result<Option<Seq>> {
         let key = references::key_for(reference);
         let in_runs =
-            self.read_each(&self.catalog.runs, |run| references::find_number(&self.files, run, key));
+            self.files.read_each(&self.catalog.runs, |run| references::find_number(&self.files, run, key));
         Ok(in_runs.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().max())
     }
 
@@ -168,7 +150,8 @@ impl HistoryView {
     pub fn find_ids(&self, ids: &[Reference<&str>]) -> io::Result<Vec<Option<Seq>>> {
         let mut keys: Vec<_> = ids.iter().map(|&id| references::key_for(id)).collect();
         keys.sort_unstable();
-        let in_runs = self.read_each(&self.catalog.runs, |run| references::find_ids(&self.files, run, &keys));
+        let in_runs =
+            self.files.read_each(&self.catalog.runs, |run| references::find_ids(&self.files, run, &keys));
         let mut rows = in_runs.collect::<io::Result<Vec<_>>>()?.concat();
         let made = |id: &Reference<&str>| id.id().map(RequestId::made_at_ms);
         let times: BTreeSet<_> = ids.iter().filter_map(made).collect();
@@ -191,7 +174,7 @@ impl HistoryView {
     pub fn skip(&self, broker: BrokerId, from: Seq) -> io::Result<Seq> {
         let runs = &self.catalog.runs;
         let runs = &runs[runs.partition_point(|run| run.span.last < from)..];
-        let blocks = self.read_each(runs, |run| brokers::next_block(&self.files, run, broker, from));
+        let blocks = self.files.read_each(runs, |run| brokers::next_block(&self.files, run, broker, from));
         let before = blocks
             .filter_map(Result::transpose)
             .next()

@@ -8,7 +8,7 @@ use std::{io, time::Duration};
 use keelhaul_clearing::Seq;
 use keelhaul_disk::Task;
 use keelhaul_protocol::{
-    Time,
+    Formats, Time,
     timing::{Backoff, log_limited},
 };
 use keelhaul_store::{Store, if_intact};
@@ -59,6 +59,7 @@ pub(crate) struct StoreWriter {
     search: Task<io::Result<Option<(Seq, Manifest)>>>,
     search_due: Time,
     pub is_active: bool,
+    pub formats: Formats,
     rival_seen_at: Time,
     refresh_due: Time,
     /// Since when the next range has been seen to be begun, by a rival or by a node that has stopped.
@@ -85,6 +86,7 @@ impl StoreWriter {
             copy: None,
             search_due: Time::ZERO,
             is_active: rank == 0,
+            formats: Formats::V0_5,
             rival_seen_at: Time::ZERO,
             refresh_due: Time::ZERO,
             begun_since: None,
@@ -193,6 +195,7 @@ impl StoreWriter {
     fn start_visit(&mut self, work: Option<(Tail, Annexes, Ends)>) {
         let (files, was_begun) = (self.files.clone(), self.begun_since.is_some());
         let (before, known) = (self.catalog().map(Catalog::stored), self.catalog.clone().unwrap_or_default());
+        let formats = self.formats;
         self.task.start(async move {
             let look = |known: Catalog| {
                 let catalog = known.refreshed(&files.store)?;
@@ -207,8 +210,8 @@ impl StoreWriter {
                 return Ok(Visit { catalog, has_rival, appended_count: 0, is_begun });
             };
             let runs = match is_begun {
-                true => finish(&files, &catalog)?,
-                false => append(&files.store, &catalog, &tail, &annexes, &ends)?,
+                true => finish(&files, &catalog, formats)?,
+                false => append(&files.store, &catalog, &tail, &annexes, &ends, formats)?,
             };
             // A run that was made again may have joined the catalog to those after it, which are no rival's work.
             let appended_count = runs.len();

@@ -39,6 +39,7 @@ mod recent_requests;
 mod rule_list;
 mod settings;
 mod subscription;
+mod symbols;
 mod transaction_queue;
 mod turn;
 mod usage_meter;

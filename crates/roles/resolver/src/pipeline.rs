@@ -26,6 +26,7 @@ use crate::{
     intake::{Intake, Taken},
     recent_requests::RecentRequests,
     rule_list::RuleList,
+    symbols::Symbols,
     transaction_queue::TransactionQueue,
     validator::Validator,
 };
@@ -49,6 +50,7 @@ pub(crate) struct Pipeline {
     date: Date,
     pub recent_requests: RecentRequests,
     pub rule_list: RuleList,
+    pub symbols: Symbols,
 }
 
 impl Pipeline {
@@ -56,6 +58,7 @@ impl Pipeline {
         let position = registry.position();
         Self {
             date: state.date(),
+            symbols: Symbols::new(&state),
             rule_list: RuleList::new(&state, position.seq),
             level: state.feature_level(),
             state,
@@ -206,6 +209,7 @@ impl Pipeline {
 
     /// Moves on past the next transactions, whose effects the state now has.
     fn pass(&mut self, count: usize) {
+        self.symbols.note(self.transactions.iter().take(count), &self.state);
         self.rule_list.note(self.executed, self.transactions.iter().take(count), &self.state);
         self.transactions.drop_first(count);
         self.executed.0 += count as u64;

@@ -68,14 +68,28 @@ impl Client {
 
     /// One page of the assets, from this one on.
     pub async fn assets_from(&self, AssetId(from): AssetId) -> Result<rpc::AssetsReply, Failure> {
-        call!(self, SLOW_CALL_HEDGE_DELAY, list_assets, rpc::AssetsRequest { from })
+        call!(self, SLOW_CALL_HEDGE_DELAY, list_assets, rpc::AssetsRequest { from, symbol: None })
     }
 
     /// Every asset, in order.
     pub async fn assets(&self) -> Result<Vec<rpc::AssetRecord>, Failure> {
+        self.list_assets(None).await
+    }
+
+    /// The assets with exactly this symbol, in order.
+    pub async fn assets_with_symbol(&self, symbol: &str) -> Result<Vec<rpc::AssetRecord>, Failure> {
+        self.list_assets(Some(symbol)).await
+    }
+
+    async fn list_assets(&self, symbol: Option<&str>) -> Result<Vec<rpc::AssetRecord>, Failure> {
         let (mut assets, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next {
-            let page = self.assets_from(AssetId(from)).await?;
+            let page = call!(
+                self,
+                SLOW_CALL_HEDGE_DELAY,
+                list_assets,
+                rpc::AssetsRequest { from, symbol: symbol.map(String::from) }
+            )?;
             assets.extend(page.assets);
             next = page.next;
         }

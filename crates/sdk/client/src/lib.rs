@@ -19,6 +19,7 @@ mod feed;
 mod generation;
 mod hedging;
 mod link;
+mod moments;
 mod open_items;
 mod pipeline;
 mod queue;

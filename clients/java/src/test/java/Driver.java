@@ -82,6 +82,7 @@ public class Driver {
                 }
             }
             case "cents" -> say.accept(Amounts.minorUnits(new BigDecimal(words[2]), 2));
+            case "book" -> say.accept(BookReader.read(client, Long.parseLong(words[2]), words[3]));
             case "generation" -> say.accept(client.generation());
             case "renew" -> say.accept(client.renewKey(words[2]));
             case "feed" -> {

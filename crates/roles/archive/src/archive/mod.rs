@@ -342,7 +342,9 @@ impl Archive {
             Lookup::Entries { from, .. } | Lookup::Transactions { from, .. } => {
                 from <= self.storage.floor().seq && !self.historian.lacks(from)
             }
-            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moves { .. } => true,
+            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moves { .. } | Lookup::Moment { .. } => {
+                true
+            }
             Lookup::Annexes { from, .. } => from <= self.storage.floor().batch,
             Lookup::Skip { .. } => self.historian.can_answer(lookup),
             _ => false,
@@ -351,6 +353,7 @@ impl Archive {
 
     /// Feeds the historian, lets it work, sends its answers, and says when to look again.
     fn keep_history(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        self.historian.set_formats(self.formats());
         self.historian.set_held(Seq(self.storage.floor().seq.0 + 1)..Seq(self.storage.position().seq.0 + 1));
         let read = self
             .historian

@@ -219,7 +219,9 @@ impl Responder<'_> {
             Lookup::Transactions { from, limit } => {
                 self.entries(from.max(Seq(1)), limit, from, false)?.map(LookupResult::into_transactions)
             }
-            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moves { .. } => None,
+            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moves { .. } | Lookup::Moment { .. } => {
+                None
+            }
         })
     }
 

@@ -13,7 +13,7 @@ use keelhaul_clearing::{Date, Seq};
 use keelhaul_store::{Store, VenueStore, if_intact, is_spoilt};
 
 use super::{FOLDER, MANIFESTS, Manifest, Span, brokers::Carriers, layers::Layers, listings::Listings};
-use crate::parquet_file::{decode, encode};
+use crate::parquet_file::{decode_start, encode};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Catalog {
@@ -121,7 +121,11 @@ pub(crate) fn read(store: &VenueStore, span: Span) -> io::Result<Manifest> {
 }
 
 fn read_at(store: &VenueStore, key: &str, span: Span) -> io::Result<Manifest> {
-    let (generation, run) = decode(key, &store.private().get(key)?)?;
+    let bytes = store.private().get(key)?;
+    let ((generation, mut run), rest): ((_, Manifest), _) = decode_start(key, &bytes)?;
+    if !rest.is_empty() {
+        run.optional_parts = postcard::from_bytes(rest).map_err(io::Error::other)?;
+    }
     store.ensure_kept(key, generation, span.last.0).map(|()| run)
 }
 
@@ -153,7 +157,11 @@ pub(crate) fn mend_copy(store: &VenueStore, run: &Manifest) -> io::Result<()> {
 }
 
 fn object(store: &VenueStore, key: &str, run: &Manifest) -> Bytes {
-    store.with_proof(key, &encode(&(store.generation(), run)))
+    let bytes = match run.optional_parts.iter().any(Option::is_some) {
+        true => encode(&(store.generation(), run, &run.optional_parts)),
+        false => encode(&(store.generation(), run)),
+    };
+    store.with_proof(key, &bytes)
 }
 
 /// Makes runs count. All their parts must be stored.

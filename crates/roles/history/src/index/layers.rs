@@ -38,6 +38,22 @@ impl<T> Layers<T> {
         Self { layers }
     }
 
+    /// This table with some later items.
+    pub fn with<Item>(&self, items: Vec<Item>) -> Self
+    where
+        T: FromIterator<Item>,
+    {
+        let layer = (items.len(), Arc::new(items.into_iter().collect()));
+        Self { layers: self.layers.iter().cloned().chain([layer]).collect() }
+    }
+
+    /// Each layer, with the number of items before its first.
+    pub fn with_offsets(&self) -> impl Iterator<Item = (usize, &T)> {
+        self.layers
+            .iter()
+            .scan(0, |end, (count, layer)| Some((std::mem::replace(end, *end + count), &**layer)))
+    }
+
     /// The oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> {
         self.layers.iter().map(|(_, layer)| &**layer)

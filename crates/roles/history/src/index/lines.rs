@@ -25,6 +25,9 @@ pub(crate) type Row = [i64; WIDTH];
 /// The `kind` of a row that is no line, but a sum of earlier ones.
 const BROUGHT_FORWARD: i64 = -1;
 
+/// What is wrong with an index in which a balance is below 0.
+pub(crate) const OVERDRAWN: &str = "an account gives more than it has received";
+
 /// For each asset, a sum of lines. The sum over any range of the sequence is a change of a balance, and so fits.
 pub(crate) type Sums = FxHashMap<AssetId, i64>;
 

@@ -12,16 +12,26 @@ use std::{
 };
 
 use keelhaul_disk::pause;
+use keelhaul_protocol::history::moment::PositionKey;
+use keelhaul_store::if_intact;
 
 use super::{
     Manifest, Span,
     brokers::Brokers,
     catalog::commit,
+    holdings::Holdings,
     lines::Lines,
+    marks::Marks,
     references::References,
     sorted::{Cursor, SortedWriter, Table, key_of},
+    totals::Totals,
 };
-use crate::parquet_file::{Key, ParquetFiles, Rows};
+use crate::{
+    moment,
+    parquet_file::{Key, ParquetFiles, Rows},
+    settings::Sizes,
+    tables::search,
+};
 
 const KEY_MIN: Key = (i64::MIN, i64::MIN);
 const KEY_MAX: Key = (i64::MAX, i64::MAX);
@@ -41,25 +51,76 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::
         merged.dates.extend(&run.dates);
     }
     merged.parts = [
-        merge_table::<Lines, _>(&files, &runs).await?,
-        merge_table::<References, _>(&files, &runs).await?,
-        merge_table::<Brokers, _>(&files, &runs).await?,
+        merge_table::<Lines, _>(&files, &runs, Vec::new()).await?,
+        merge_table::<References, _>(&files, &runs, Vec::new()).await?,
+        merge_table::<Brokers, _>(&files, &runs, Vec::new()).await?,
     ];
+    // If any has marks the formats are switched, and the older ones get theirs now.
+    if runs.iter().any(|run| run.has(Marks::NUMBER)) {
+        let mut tables = [None, None, None];
+        if let Some(unindexed) = if_intact(unindexed_marks(&files, &runs))? {
+            tables[0] = Some(merge_table::<Marks, _>(&files, &runs, unindexed).await?);
+        }
+        if runs.iter().all(|run| run.has(Holdings::NUMBER)) {
+            tables[1] = Some(merge_table::<Holdings, _>(&files, &runs, Vec::new()).await?);
+        }
+        if merged.level >= Sizes::of(&files.store).totals_level {
+            tables[2] = Some(write_totals(&files, &merged).await?);
+        }
+        merged.optional_parts = tables;
+    }
     commit(&files.store, &[merged])
 }
 
+/// For each run, its marks if it has no table of them.
+fn unindexed_marks(files: &ParquetFiles, runs: &[Arc<Manifest>]) -> io::Result<Vec<Rows<3, 0>>> {
+    let of_run = |run: &Arc<Manifest>| {
+        let (mut marks, mut rows) = (Vec::new(), Rows::default());
+        for file in run.file_spans().filter(|_| !run.has(Marks::NUMBER)) {
+            marks.extend(search::marks(files, file.first, file.last)?);
+        }
+        marks.sort_unstable();
+        marks.into_iter().for_each(|row| rows.push(row, []));
+        Ok(rows)
+    };
+    runs.iter().map(of_run).collect()
+}
+
+/// Stores the totals of a run whose lines are stored, and gives the first key of each part.
+async fn write_totals(files: &ParquetFiles, run: &Manifest) -> io::Result<Vec<Key>> {
+    let (mut output, mut next) =
+        (SortedWriter::<Totals, _>::new(&files.store, run.span), Some(PositionKey(0)));
+    while let Some(from) = next {
+        let sums;
+        (sums, next) = moment::sums_in(files, run, from)?;
+        for (key, sum) in sums {
+            output.push([key.account().0.into(), run.span.last.0.cast_signed(), key.asset().0.into(), sum]);
+        }
+        store_parts(files, std::mem::take(&mut output.unstored))?;
+        pause(Duration::ZERO).await;
+    }
+    let parts = output.finish();
+    store_parts(files, output.unstored).map(|()| parts)
+}
+
 /// Stores the parts of one table, and gives the first key of each. Whoever else has written a part wrote the same rows, so
-/// it replaces nothing but damage.
+/// it replaces nothing but damage. A run without the table has its rows in `at_hand`.
 async fn merge_table<T: Table<WIDTH>, const WIDTH: usize>(
     files: &ParquetFiles,
     runs: &[Arc<Manifest>],
+    at_hand: Vec<Rows<WIDTH, 0>>,
 ) -> io::Result<Vec<Key>> {
     let mut output = SortedWriter::<T, WIDTH>::new(&files.store, span_of(runs));
     // Each input has its present row group, and the place of its next row in that.
-    let open = |run: &Arc<_>| Ok((Cursor::seek::<T>(files, run, KEY_MIN)?, Rows::default(), 0));
+    let mut at_hand = at_hand.into_iter();
+    let open =
+        |run: &Arc<_>| Ok((Cursor::seek::<T>(files, run, KEY_MIN)?, at_hand.next().unwrap_or_default(), 0));
     let mut inputs = runs.iter().map(open).collect::<io::Result<Vec<_>>>()?;
     // The inputs that have rows left, by the key of their next.
-    let mut heads: BinaryHeap<_> = (0..runs.len()).map(|input| Reverse((KEY_MIN, input))).collect();
+    let first_key =
+        |rows: &Rows<WIDTH, 0>| if rows.len() == 0 { KEY_MIN } else { key_of(&rows.numbers_at(0)) };
+    let mut heads: BinaryHeap<_> =
+        (0..runs.len()).map(|input| Reverse((first_key(&inputs[input].1), input))).collect();
     while let Some(mut head) = heads.peek_mut() {
         let Reverse((key, input)) = &mut *head;
         let (cursor, group, place) = &mut inputs[*input];

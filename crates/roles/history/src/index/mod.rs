@@ -1,20 +1,24 @@
-//! The index: all history sorted by account, for statements; by reference, for lookups; and by broker, for feeds.
+//! The index: all history sorted by account, for statements; by reference, for lookups; by broker, for feeds; and by
+//! asset, for holders and marks.
 //!
 //! It is a log-structured merge tree in the store. Each range that is stored adds one *sorted run*, and whenever
 //! enough runs of one level have gathered they are merged into one of the next. So the number of runs grows with
 //! the logarithm of the history's length, and a question reads about one row group in each.
 //!
-//! A run's `lines`, `references` and `brokers` are `sorted` tables of one or more files, its *parts*. Its [`Manifest`] is
+//! Each of a run's [`TABLES`] is `sorted`, and has one or more files, its *parts*. Its [`Manifest`] is
 //! written last, and makes it count. The `catalog` is the set of runs that covers all that is stored.
 
 pub(crate) mod brokers;
 pub(crate) mod catalog;
+pub(crate) mod holdings;
 mod layers;
 pub(crate) mod lines;
 pub(crate) mod listings;
+pub(crate) mod marks;
 pub(crate) mod merge;
 pub(crate) mod references;
 pub(crate) mod sorted;
+pub(crate) mod totals;
 
 use derive_more::Display;
 use keelhaul_clearing::{AssetId, Date, Seq, Terms};
@@ -25,7 +29,9 @@ use crate::parquet_file::Key;
 
 pub(crate) const FOLDER: &str = "index";
 pub(crate) const MANIFESTS: &str = "index/manifests";
-const TABLES: [&str; 3] = ["lines", "references", "brokers"];
+const TABLES: [&str; 6] = ["lines", "references", "brokers", "marks", "holdings", "totals"];
+/// Every run has the first so many.
+const REQUIRED_TABLES: usize = 3;
 
 /// The transactions that a run covers, both ends included. All its objects are named after it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
@@ -71,18 +77,43 @@ pub(crate) struct Manifest {
     pub dates: Vec<(Seq, Date)>,
     /// The accounts that were opened in its span.
     pub opened: Vec<brokers::Opening>,
-    /// For each of the [`TABLES`], the first key of each part.
-    pub parts: [Vec<Key>; TABLES.len()],
+    /// For each of the required [`TABLES`], the first key of each part.
+    pub parts: [Vec<Key>; REQUIRED_TABLES],
+    /// The same for those others that it has. A run from before the switch of formats has none, and its manifest ends
+    /// without this field.
+    #[serde(skip)]
+    pub optional_parts: [Option<Vec<Key>>; TABLES.len() - REQUIRED_TABLES],
 }
 
 impl Manifest {
     /// The level of a run that has lost its parts and cannot be made again. It takes part in no merge.
     pub const LOST: u8 = u8::MAX;
 
+    fn parts_of(&self, table: usize) -> Option<&[Key]> {
+        self.parts
+            .get(table)
+            .or_else(|| self.optional_parts[table - REQUIRED_TABLES].as_ref())
+            .map(Vec::as_slice)
+    }
+
+    pub fn has(&self, table: usize) -> bool {
+        self.parts_of(table).is_some()
+    }
+
+    /// The transactions of each of its files.
+    pub fn file_spans(&self) -> impl DoubleEndedIterator<Item = Span> {
+        self.files.iter().enumerate().map(|(place, &first)| Span {
+            first,
+            last: self.files.get(place + 1).map_or(self.span.last, |next| Seq(next.0 - 1)),
+        })
+    }
+
     /// The keys of all the run's objects.
     pub fn keys(&self) -> impl Iterator<Item = String> {
-        let of_table =
-            move |table: usize| (0..self.parts[table].len()).map(move |part| self.span.part_key(table, part));
+        let of_table = move |table: usize| {
+            (0..self.parts_of(table).unwrap_or_default().len())
+                .map(move |part| self.span.part_key(table, part))
+        };
         let parts = (0..TABLES.len()).flat_map(of_table);
         parts.chain([self.span.manifest_key()])
     }

@@ -17,6 +17,8 @@ pub(crate) trait Table<const WIDTH: usize>: Default + Send {
     const NUMBER: usize;
     /// The first two are the key.
     const COLUMNS: &[Column];
+    /// Whether neighbours that differ only in the last column become one row, with the sum of that.
+    const ADDS_UP: bool = false;
 
     /// Takes note of a row that is written.
     fn observe(&mut self, _row: &[i64; WIDTH]) {}
@@ -83,6 +85,15 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
     pub fn push(&mut self, row: [i64; WIDTH]) {
         let key = Some(key_of(&row));
         assert!(self.last_key <= key, "rows come in order of key");
+        if T::ADDS_UP
+            && self.last_key == key
+            && let Some((sums, others)) = self.file.rows.numbers.split_last_mut()
+            && others.iter().zip(&row).all(|(column, value)| column.last() == Some(value))
+            && let Some(sum) = sums.last_mut()
+        {
+            *sum = sum.wrapping_add(row[WIDTH - 1]);
+            return;
+        }
         // Rows of one key stay in one row group, so that a search for that key finds them all.
         if self.last_key.is_none() || (self.file.rows.len() >= self.rows_max && self.last_key != key) {
             self.begin_group(&row);
@@ -123,6 +134,34 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
     }
 }
 
+/// One row group, which is yet to be read.
+pub(crate) struct Located {
+    file: FileReader,
+    number: usize,
+    /// The first key of the group after it.
+    pub next_key: Option<Key>,
+}
+
+impl Located {
+    /// The last that begins at or before a key, or else the first. An empty table has none.
+    pub fn find<T: Table<WIDTH>, const WIDTH: usize>(
+        files: &ParquetFiles,
+        run: &Manifest,
+        key: Key,
+    ) -> io::Result<Option<Self>> {
+        Ok(Cursor::seek::<T>(files, run, key)?.place.map(|(file, part, number)| {
+            let in_file = (number + 1 < file.group_count()).then(|| file.first_key(number + 1));
+            let next_key = in_file.or_else(|| run.parts_of(T::NUMBER)?.get(part + 1).copied());
+            Self { file, number, next_key }
+        }))
+    }
+
+    /// The columns with these names. The others stay empty.
+    pub fn columns<const WIDTH: usize>(&self, names: &[&str]) -> io::Result<[Vec<i64>; WIDTH]> {
+        Ok(self.file.read_columns::<WIDTH, 0>(self.number, names)?.numbers)
+    }
+}
+
 /// Reads a table's row groups, one after another.
 pub(crate) struct Cursor<const WIDTH: usize> {
     files: ParquetFiles,
@@ -136,7 +175,7 @@ pub(crate) struct Cursor<const WIDTH: usize> {
 impl<const WIDTH: usize> Cursor<WIDTH> {
     /// Stands before the last row group that begins at or before a key, or else before the first.
     pub fn seek<T: Table<WIDTH>>(files: &ParquetFiles, run: &Manifest, key: Key) -> io::Result<Self> {
-        let (parts, table) = (&run.parts[T::NUMBER], (T::NUMBER, T::COLUMNS));
+        let (parts, table) = (run.parts_of(T::NUMBER).unwrap_or_default(), (T::NUMBER, T::COLUMNS));
         let mut cursor =
             Self { files: files.clone(), span: run.span, table, part_count: parts.len(), place: None };
         cursor.open_part(parts.partition_point(|&first| first <= key).saturating_sub(1))?;

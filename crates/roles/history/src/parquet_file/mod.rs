@@ -18,7 +18,7 @@ use parquet::{
     basic::{Compression, ZstdLevel},
     data_type::ByteArray,
 };
-pub(crate) use reader::{FileReader, ParquetFiles};
+pub(crate) use reader::{FileReader, ParquetFiles, cached};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(crate) use writer::FileWriter;
 
@@ -159,7 +159,12 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// Reads what [`encode`] wrote into the object under `key`, whose proof has been checked.
 pub(crate) fn decode<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> io::Result<T> {
-    let value = bytes.strip_prefix(&[FORMAT]).and_then(|value| postcard::from_bytes(value).ok());
+    decode_start(key, bytes).map(|(value, _)| value)
+}
+
+/// The same, with whatever follows the value.
+pub(crate) fn decode_start<'a, T: DeserializeOwned>(key: &str, bytes: &'a [u8]) -> io::Result<(T, &'a [u8])> {
+    let value = bytes.strip_prefix(&[FORMAT]).and_then(|value| postcard::take_from_bytes(value).ok());
     value.ok_or_else(|| {
         io::Error::other(format!("{key} in the store was written by a version with another format"))
     })

@@ -1,10 +1,17 @@
 //! Reading single row groups from files in the store.
 
-use std::{collections::BTreeSet, hash::Hash, io, num::NonZero, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    hash::Hash,
+    io,
+    num::NonZero,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use keelhaul_store::{Fault, Store, VenueStore, is_damage};
+use keelhaul_store::{Fault, PARALLEL_CALLS, Store, VenueStore, in_parallel, is_damage};
 use lru::LruCache;
 use parking_lot::Mutex;
 use parquet::{
@@ -21,6 +28,7 @@ use super::{
     ANNEXES_KEY, Column, DIRECTORY_KEY, Directory, Group, Key, NULL, Rows, TRAILER_BYTES, damaged, decode,
     footer_bytes, proof_place, writer::schema,
 };
+use crate::tables::search::Searches;
 
 /// How a file begins.
 const MAGIC: &[u8] = b"PAR1";
@@ -32,6 +40,8 @@ const DIRECTORIES_KEPT: NonZero<usize> = NonZero::new(2048).unwrap();
 /// again. One takes about 70 KB.
 const GROUPS_KEPT: NonZero<usize> = NonZero::new(256).unwrap();
 const KEPT_GROUP_BYTES_MAX: u64 = 256 << 10;
+/// A read that takes longer than this has most likely waited for a network or a disk.
+const QUICK_READ: Duration = Duration::from_millis(3);
 
 /// The store, with what was read from it lately. No file ever changes, so that stays true.
 #[derive(Clone)]
@@ -40,6 +50,7 @@ pub(crate) struct ParquetFiles {
     directories: Arc<Mutex<LruCache<String, Arc<Directory>>>>,
     /// By file and by offset.
     groups: Arc<Mutex<LruCache<(String, u64), Bytes>>>,
+    pub searches: Arc<Searches>,
     /// The keys of files that have failed a read.
     suspects: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -58,6 +69,7 @@ impl ParquetFiles {
             store,
             directories: Arc::new(LruCache::new(DIRECTORIES_KEPT).into()),
             groups: Arc::new(LruCache::new(GROUPS_KEPT).into()),
+            searches: Arc::default(),
             suspects: Arc::default(),
         }
     }
@@ -65,6 +77,24 @@ impl ParquetFiles {
     /// The same store and the same suspects, with caches of its own.
     pub fn uncached(&self) -> Self {
         Self { suspects: self.suspects.clone(), ..Self::new(self.store.clone()) }
+    }
+
+    /// Reads something of each item. Once a read is slow the others overlap, but a quick one costs less than a thread does.
+    pub fn read_each<'a, Item: Sync, T: Send>(
+        &self,
+        items: &'a [Item],
+        read: impl Fn(&'a Item) -> T + Sync,
+    ) -> impl Iterator<Item = T> {
+        let (mut rest, mut at_once) = (items, 1);
+        let batches = std::iter::from_fn(move || {
+            let (began, items) = (Instant::now(), rest.split_off(..at_once.min(rest.len()).max(1))?);
+            let found = Vec::from_iter(in_parallel(&self.store, items, &read));
+            if began.elapsed() > QUICK_READ && !self.store.is_simulated() {
+                at_once = PARALLEL_CALLS;
+            }
+            Some(found)
+        });
+        batches.flatten()
     }
 
     /// A file that has failed a read.
@@ -92,6 +122,8 @@ impl ParquetFiles {
     pub fn forget(&self) {
         self.directories.lock().clear();
         self.groups.lock().clear();
+        self.searches.opening_counts.lock().clear();
+        self.searches.marks.lock().clear();
     }
 
     /// Reads a whole file, fails unless every byte of it is as it was written, and gives its size.
@@ -154,7 +186,7 @@ impl ParquetFiles {
 }
 
 /// No lock is held while `load` runs, so two threads may both load one value.
-fn cached<K: Hash + Eq, V: Clone>(
+pub(crate) fn cached<K: Hash + Eq, V: Clone>(
     cache: &Mutex<LruCache<K, V>>,
     key: K,
     load: impl FnOnce() -> io::Result<V>,
@@ -206,6 +238,24 @@ impl FileReader {
         number: usize,
         only: Option<i64>,
     ) -> io::Result<Rows<NUMBERS, TEXTS>> {
+        self.read(number, only, |_| true)
+    }
+
+    /// Some columns of a row group. The others stay empty.
+    pub fn read_columns<const NUMBERS: usize, const TEXTS: usize>(
+        &self,
+        number: usize,
+        names: &[&str],
+    ) -> io::Result<Rows<NUMBERS, TEXTS>> {
+        self.read(number, None, |column| names.contains(&column.name))
+    }
+
+    fn read<const NUMBERS: usize, const TEXTS: usize>(
+        &self,
+        number: usize,
+        only: Option<i64>,
+        is_wanted: impl Fn(&Column) -> bool,
+    ) -> io::Result<Rows<NUMBERS, TEXTS>> {
         let group = &self.directory.groups[number];
         let load = || {
             let bytes = self.files.store.get_range(&self.key, group.range())?;
@@ -220,7 +270,7 @@ impl FileReader {
             _ => load(),
         };
         let bytes = bytes.inspect_err(|error| self.files.note_failure(&self.key, error))?;
-        self.decode(group, bytes, only).map_err(|error| damaged(&self.key, error))
+        self.decode(group, bytes, only, &is_wanted).map_err(|error| damaged(&self.key, error))
     }
 
     fn decode<const NUMBERS: usize, const TEXTS: usize>(
@@ -228,22 +278,22 @@ impl FileReader {
         group: &Group,
         mut bytes: Bytes,
         only: Option<i64>,
+        is_wanted: &dyn Fn(&Column) -> bool,
     ) -> Result<Rows<NUMBERS, TEXTS>> {
         let (schema, mut skipped, mut count) =
             (SchemaDescriptor::new(schema(self.columns)), 0, group.rows as usize);
         let mut rows = Rows::default();
         for (place, &size) in group.column_bytes.iter().enumerate() {
+            let own = bytes.split_to(size as usize);
+            if !is_wanted(&self.columns[place]) {
+                continue;
+            }
             let chunk = ColumnChunkMetaData::builder(schema.column(place))
                 .set_compression(self.columns[place].kind.compression())
                 .set_total_compressed_size(size.into())
                 .set_num_values(group.rows.into())
                 .build()?;
-            let pages = SerializedPageReader::new(
-                Arc::new(bytes.split_to(size as usize)),
-                &chunk,
-                group.rows as usize,
-                None,
-            )?;
+            let pages = SerializedPageReader::new(Arc::new(own), &chunk, group.rows as usize, None)?;
             let is_nullable = self.columns[place].is_nullable;
             let mut is_present = Vec::new();
             let levels = is_nullable.then_some(&mut is_present);

@@ -5,6 +5,7 @@
 
 mod findings;
 pub(crate) mod legs;
+pub(crate) mod search;
 pub(crate) mod transactions;
 
 use bytes::Bytes;

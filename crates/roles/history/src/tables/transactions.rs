@@ -54,7 +54,7 @@ const COLUMNS: &[Column] = &[
     // Why a rule stopped it.
     Column::nullable("reason", Kind::Text),
 ];
-type Table = Rows<15, 7>;
+pub(super) type Table = Rows<15, 7>;
 
 pub(crate) fn key(first: Seq) -> String {
     file_key("transactions", first)

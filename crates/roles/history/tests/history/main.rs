@@ -2,6 +2,7 @@
 
 mod book;
 mod damage;
+mod moments;
 mod rig;
 mod salvage;
 

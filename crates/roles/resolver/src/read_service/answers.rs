@@ -104,6 +104,11 @@ pub(super) fn find(
             found.extend(later.map(|(asset, record)| (asset, record.clone())));
             costing(2 * found.len(), 0, with_lifecycles(found, state))
         }
+        Read::AssetsNamed { symbol, first, limit } => {
+            let named = pipeline.symbols.find(&symbol, first, state).take(limit as usize);
+            let found = Vec::from_iter(named.map(|(asset, record)| (asset, record.clone())));
+            costing(4 + 2 * found.len(), 0, with_lifecycles(found, state))
+        }
         Read::RulePage(cursor) => {
             let page = rule_list.page(cursor, PAGE_RULES, pipeline.executed(), state);
             costing(0, page.assets.len(), ReadResult::RulePage(page))

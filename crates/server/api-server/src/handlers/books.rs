@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::Lookup,
     history::{Line, STATEMENT_LINES_MAX, StatementQuery},
-    results::{AccountDetails, READ_RECORDS_MAX, Read},
+    results::{AccountDetails, READ_RECORDS_MAX, Read, SYMBOL_BYTES_MAX},
 };
 
 use super::{reads::not_carried, status::executed};
@@ -175,9 +175,16 @@ pub async fn asset(
 
 pub async fn assets(caller: &Caller, request: rpc::AssetsRequest) -> Result<rpc::AssetsReply, Failure> {
     const PAGE_ASSETS: u32 = READ_RECORDS_MAX as u32;
-    let service = &caller.with_permit(ASSETS_WORK).await?;
+    let (first, limit) = (AssetId(request.from), PAGE_ASSETS + 1);
+    let (read, work) = match request.symbol {
+        None => (Read::AssetsFrom { first, limit }, ASSETS_WORK),
+        Some(symbol) if (1..=SYMBOL_BYTES_MAX).contains(&symbol.len()) => {
+            (Read::AssetsNamed { symbol, first, limit }, ACCOUNT_WORK)
+        }
+        Some(_) => return Err(Code::Malformed.because("`symbol` must be 1 to 32 characters")),
+    };
+    let service = &caller.with_permit(work).await?;
     caller.expect_items(PAGE_ASSETS as usize)?;
-    let read = Read::AssetsFrom { first: AssetId(request.from), limit: PAGE_ASSETS + 1 };
     let (seq, found) = service.read(read, None).await?;
     let mut assets = found.into_assets().map(typed::asset_record);
     build(caller, assets.len(), move || {

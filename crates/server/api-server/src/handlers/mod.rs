@@ -7,6 +7,7 @@ pub mod file_runs;
 pub mod keys;
 pub mod legs;
 pub mod log;
+pub mod moments;
 pub mod open_items;
 pub mod query;
 pub mod reads;

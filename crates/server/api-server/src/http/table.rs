@@ -112,11 +112,66 @@ table! {
     /// An asset's terms, mark, supply and rule.
     asset: get "/v1/assets/{asset}" (asset: u32) () => books::asset(AssetRequest { asset }) -> AssetRecord;
 
-    /// Every asset, 8,192 at a time.
+    /// Every asset, or those with a symbol, 8,192 at a time.
     assets: get "/v1/assets" () (
         /// The lowest asset to list. 0 unless given.
-        from: Option<u32>
-    ) => books::assets(AssetsRequest { from: from.unwrap_or(0) }) -> AssetsReply;
+        from: Option<u32>,
+        /// Only the assets with exactly this symbol.
+        symbol: Option<String>
+    ) => books::assets(AssetsRequest { from: from.unwrap_or(0), symbol }) -> AssetsReply;
+
+    /// Every balance of the accounts that the caller carried at one moment.
+    positions: get "/v1/positions" () (
+        /// The transaction after which the book is read. Unless given, it is everything that was acknowledged before.
+        at: Option<u64>,
+        /// In place of `at`: the close of this business date.
+        #[param(format = Date)]
+        date: Option<String>,
+        /// The `next` of the page before, which also fixes the moment.
+        after: Option<String>,
+        /// The most to give. 10,000 unless given, and at most 50,000 are given.
+        limit: Option<u64>,
+        /// Whether the page is to have the marks that its assets had then.
+        marks: Option<bool>,
+        /// The generation in which the moment was learnt. If a recovery has not kept it, the answer is `recovered`.
+        generation: Option<String>
+    ) => moments::positions(PositionsRequest {
+        at, date, after, limit, marks: marks.unwrap_or(false), packed: false, generation
+    }) -> PositionsReply;
+
+    /// An asset's holders at one moment: all for the venue and the asset's agent, and its own for any other broker.
+    holders: get "/v1/assets/{asset}/holders" (asset: u32) (
+        /// The transaction after which the book is read. Unless given, it is everything that was acknowledged before.
+        at: Option<u64>,
+        /// In place of `at`: the close of this business date.
+        #[param(format = Date)]
+        date: Option<String>,
+        /// The `next` of the page before, which also fixes the moment.
+        after: Option<String>,
+        /// The most to give. 10,000 unless given, and at most 50,000 are given.
+        limit: Option<u64>,
+        /// Whether the page is to have the marks that its assets had then.
+        marks: Option<bool>,
+        /// The generation in which the moment was learnt. If a recovery has not kept it, the answer is `recovered`.
+        generation: Option<String>
+    ) => moments::holders(HoldersRequest {
+        asset, at, date, after, limit, marks: marks.unwrap_or(false), packed: false, generation
+    }) -> PositionsReply;
+
+    /// The accounts that the caller carried at one moment.
+    accounts: get "/v1/accounts" () (
+        /// The transaction after which the book is read. Unless given, it is everything that was acknowledged before.
+        at: Option<u64>,
+        /// In place of `at`: the close of this business date.
+        #[param(format = Date)]
+        date: Option<String>,
+        /// The `next` of the page before, which also fixes the moment.
+        after: Option<String>,
+        /// The most to give. 10,000 unless given, and at most 50,000 are given.
+        limit: Option<u64>,
+        /// The generation in which the moment was learnt. If a recovery has not kept it, the answer is `recovered`.
+        generation: Option<String>
+    ) => moments::accounts(AccountsRequest { at, date, after, limit, generation }) -> AccountsReply;
 
     /// The caller's open instructions, with what each is waiting for.
     instructions: get "/v1/instructions" () (

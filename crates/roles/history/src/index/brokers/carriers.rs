@@ -1,8 +1,9 @@
 //! Which broker carried each account at each moment.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
-use keelhaul_clearing::{AccountId, BrokerId, Operation, Seq, Status};
+use itertools::Itertools;
+use keelhaul_clearing::{AccountId, BrokerId, Operation, Seq, Status, WHOLE_BPS};
 use keelhaul_protocol::history::{Entry, Move};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -66,10 +67,26 @@ impl<'de> Deserialize<'de> for Opening {
 
 pub(crate) type Carriers = Layers<Openings>;
 
+/// One `open_accounts`.
+#[derive(Clone, Copy, Debug)]
+struct Opened {
+    first: AccountId,
+    count: u16,
+    broker: BrokerId,
+    /// Its place among its layer's openings and moves, in the order of the sequence.
+    place: u32,
+}
+
+impl Opened {
+    fn range(self) -> Range<u64> {
+        self.first.0.into()..u64::from(self.first.0) + u64::from(self.count)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Openings {
-    /// The first account of each range, how many it has, and whom they were opened for, in order.
-    opened: Vec<(AccountId, u32, BrokerId)>,
+    /// In order of account.
+    opened: Vec<Opened>,
     /// For each value of an id's high bits, how many ranges begin before it. A search of all millions would miss the
     /// cache a dozen times.
     starts: Vec<u32>,
@@ -81,18 +98,20 @@ pub(crate) struct Openings {
 impl FromIterator<Opening> for Openings {
     fn from_iter<I: IntoIterator<Item = Opening>>(openings: I) -> Self {
         let (mut opened, mut moves) = (Vec::new(), Vec::new());
-        for opening in openings {
+        for (place, opening) in (0..).zip(openings) {
             match opening {
-                Opening::New { first, count, broker } => opened.push((first, count, broker)),
+                Opening::New { first, count, broker } => {
+                    opened.push(Opened { first, count: count as u16, broker, place })
+                }
                 Opening::Moved(moved) => moves.push(moved),
             }
         }
-        opened.sort_unstable_by_key(|&(first, ..)| first);
+        opened.sort_unstable_by_key(|opened| opened.first);
         moves.sort_by_key(|moved| moved.account);
-        let end = opened.last().map_or(0, |(first, ..)| u64::from(first.0)) + 1;
+        let end = opened.last().map_or(0, |last| u64::from(last.first.0)) + 1;
         let low_bits = (2 * end / opened.len().max(1) as u64).next_power_of_two().ilog2();
         let mut starts = Vec::new();
-        for (place, (first, ..)) in (0..).zip(&opened) {
+        for (place, Opened { first, .. }) in (0..).zip(&opened) {
             starts.resize((u64::from(first.0) >> low_bits) as usize + 1, place);
         }
         Self { opened, starts, low_bits, moves }
@@ -104,9 +123,9 @@ impl Openings {
         let high = (u64::from(account.0) >> self.low_bits) as usize;
         let [start, end] =
             [high, high + 1].map(|it| self.starts.get(it).map_or(self.opened.len(), |&it| it as usize));
-        let begun = start + self.opened[start..end].partition_point(|range| range.0 <= account);
-        let &(first, count, broker) = self.opened[..begun].last()?;
-        (account.0 - first.0 < count).then_some(broker)
+        let begun = start + self.opened[start..end].partition_point(|range| range.first <= account);
+        let opened = self.opened[..begun].last()?;
+        opened.range().contains(&account.0.into()).then_some(opened.broker)
     }
 
     fn moved_to(&self, account: AccountId, seq: Seq) -> Option<BrokerId> {
@@ -125,6 +144,54 @@ impl Carriers {
     pub fn of(&self, account: AccountId, seq: Seq) -> Option<BrokerId> {
         let moved = self.iter().rev().find_map(|layer| layer.moved_to(account, seq));
         moved.or_else(|| self.iter().find_map(|layer| layer.opened_for(account)))
+    }
+
+    /// The accounts from one on that a broker carried after a transaction, in order, or for the venue all with their
+    /// brokers. Only the openings before a place in the list of all count.
+    pub fn ranges(
+        &self,
+        carrier: BrokerId,
+        from: AccountId,
+        seq: Seq,
+        openings_end: usize,
+    ) -> impl Iterator<Item = (Range<u64>, BrokerId)> {
+        let (start, is_wanted) =
+            (u64::from(from.0), move |broker| [BrokerId::VENUE, broker].contains(&carrier));
+        let opened = self.with_offsets().map(move |(offset, layer)| {
+            let later = layer.opened[layer.opened.partition_point(|it| it.range().end <= start)..].iter();
+            let own =
+                later.filter(move |it| is_wanted(it.broker) && offset + (it.place as usize) < openings_end);
+            own.map(move |it| (it.range().start.max(start)..it.range().end, it.broker))
+        });
+        let moves = self.iter().map(move |layer| {
+            let later = layer.moves[layer.moves.partition_point(|moved| moved.account < from)..].iter();
+            later.filter(move |moved| moved.seq <= seq).map(|it| (u64::from(it.account.0), it.seq, it.to))
+        });
+        let last_moves =
+            moves.kmerge().coalesce(|one, next| if one.0 == next.0 { Ok(next) } else { Err((one, next)) });
+        let (mut opened, mut moved) =
+            (opened.kmerge_by(|a, b| a.0.start < b.0.start).peekable(), last_moves.peekable());
+        // An account that has moved stands alone, and splits the range in which it was opened.
+        let all = std::iter::from_fn(move || {
+            let next_moved = moved.peek().map_or(u64::MAX, |it| it.0);
+            let mut unmoved = None;
+            if let Some((range, broker)) = opened.peek_mut().filter(|(range, _)| range.start <= next_moved) {
+                let end = range.end.min(next_moved);
+                unmoved = (range.start < end).then_some((range.start..end, *broker));
+                range.start = end.max(range.start + 1);
+            }
+            opened.next_if(|(range, _)| range.is_empty());
+            unmoved.or_else(|| moved.next().map(|(account, _, broker)| (account..account + 1, broker)))
+        });
+        all.filter(move |&(_, broker)| is_wanted(broker))
+    }
+
+    /// The share of all openings that are of lower accounts.
+    pub fn share_before_bps(&self, account: AccountId) -> u16 {
+        let before: usize =
+            self.iter().map(|layer| layer.opened.partition_point(|it| it.first < account)).sum();
+        let all: usize = self.iter().map(|layer| layer.opened.len()).sum();
+        (before * usize::from(WHOLE_BPS) / (all + 1)) as u16
     }
 }
 

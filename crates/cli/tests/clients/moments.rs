@@ -1,0 +1,28 @@
+//! Reading the book as of one moment.
+
+use futures_util::future::join_all;
+use serde_json::json;
+
+use crate::{
+    driver::Language,
+    start_all,
+    venue::{FUNDS, SET_UP, Venue},
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_client_reads_every_page_of_its_accounts_and_positions_at_a_past_moment() {
+    Language::all();
+    let venue = Venue::start(1, false);
+    let thousands = (1..=60).flat_map(|place| {
+        let first = 1_000 * place;
+        [
+            json!({"op": "open_accounts", "by": 0, "first": first, "count": 1_000, "broker": 1}),
+            json!({"op": "issue", "by": 0, "asset": 2, "first": first, "count": 1_000, "amount": 3}),
+        ]
+    });
+    venue.submit(&Vec::from_iter(thousands));
+    let (clients, at) = (start_all(&venue.manifest), SET_UP + 2 * 55);
+    let answers = join_all(clients.iter().map(|client| client.ask(format!("book {at} EUR")))).await;
+    let due = format!("{} {} {}", 55_999, 999 * FUNDS + 3 * 55_000, 3 * 55_000);
+    assert!(answers.iter().all(|answer| *answer == due), "{answers:?}");
+}

@@ -1,0 +1,93 @@
+//! The book as it stood after any one transaction, a page at a time.
+//!
+//! A balance is the sum of its lines, so the index and the tail hold every moment already. Nothing is kept between two
+//! pages, and any archive can give the next. docs/internals/moments.md has the design.
+
+mod accounts;
+mod marks;
+mod positions;
+mod selection;
+mod source;
+mod tally;
+
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+
+use keelhaul_clearing::{Date, Seq};
+use keelhaul_protocol::history::moment::{MomentQuery, MomentResult, NextPage, PositionKey};
+use keelhaul_store::Store;
+
+pub(crate) use self::positions::sums_in;
+use crate::{
+    index::brokers::{Carriers, Opening},
+    parquet_file::ParquetFiles,
+    tail::Unstored,
+    view::HistoryView,
+};
+
+/// The view must [reach](MomentQuery::reach) far enough.
+pub(crate) fn answer(view: &HistoryView, query: MomentQuery) -> io::Result<MomentResult> {
+    Ok(match query {
+        MomentQuery::Close { date, through } => {
+            let next_day = view.first_from(Date(date.0.saturating_add(1))).filter(|&first| first <= through);
+            MomentResult::Close(next_day.map(|first| Seq(first.0 - 1)))
+        }
+        MomentQuery::Accounts(page) => {
+            let carriers = carriers(view, page.at);
+            let (accounts, from) = accounts::page(view, &carriers, page)?;
+            MomentResult::Accounts(accounts, next_page(&carriers, from))
+        }
+        MomentQuery::Positions { page, asset, with_marks } => {
+            let carriers = carriers(view, page.at);
+            let (positions, from) = positions::page(view, &carriers, page, asset)?;
+            let marks =
+                with_marks.then(|| marks::at(view, positions.iter().map(|it| it.1).collect(), page.at));
+            MomentResult::Positions(
+                positions,
+                marks.transpose()?.unwrap_or_default(),
+                next_page(&carriers, from),
+            )
+        }
+    })
+}
+
+/// Every opening and move that is stored, and those of the tail up to a transaction.
+fn carriers(view: &HistoryView, at: Seq) -> Carriers {
+    let unstored = view.unstored(Unstored::is_administrative).take_while(|entry| entry.seq <= at);
+    view.catalog.carriers.with(Vec::from_iter(unstored.filter_map(|entry| Opening::of(&entry))))
+}
+
+fn next_page(carriers: &Carriers, from: Option<PositionKey>) -> Option<NextPage> {
+    from.map(|from| NextPage { from, done_bps: carriers.share_before_bps(from.account()) })
+}
+
+/// How much of the store one question may read, so that its answer comes before a gateway asks another archive too.
+struct Budget {
+    /// A simulation has no clock, and counts row groups instead.
+    deadline: Option<Instant>,
+    group_count: usize,
+}
+
+impl Budget {
+    const TIME: Duration = Duration::from_millis(300);
+    const SIMULATED_GROUPS: usize = 48;
+
+    fn new(files: &ParquetFiles) -> Self {
+        Self { deadline: (!files.store.is_simulated()).then(|| Instant::now() + Self::TIME), group_count: 0 }
+    }
+
+    fn is_spent(&self) -> bool {
+        self.deadline
+            .map_or(self.group_count >= Self::SIMULATED_GROUPS, |deadline| Instant::now() >= deadline)
+    }
+
+    /// Ends a search that keeps what it has found so far. The gateway asks again, and it goes on from there.
+    fn ensure_time(&self) -> io::Result<()> {
+        if self.is_spent() {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "a search of old transactions goes on"));
+        }
+        Ok(())
+    }
+}
