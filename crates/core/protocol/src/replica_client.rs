@@ -10,6 +10,10 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 const POLLS_PER_SLOT: u32 = 12;
 /// Keeps an idle cluster quiet when tests make the slot very short.
 const POLL_PERIOD_MIN: Duration = Duration::from_millis(10);
+/// A round trip is the shortest of so many, so that a stall does not count.
+const ROUND_TRIP_SAMPLES: usize = 4;
+/// No timeout is shorter than so many round trips.
+const TIMEOUT_ROUND_TRIPS: u32 = 2;
 
 /// Stays with a node while it answers, and turns to the next when it does not.
 #[derive(Clone, Debug, Default)]
@@ -22,6 +26,9 @@ pub struct ReplicaClient {
     /// The request that is out, and when to give up on it.
     in_flight: Option<(u64, Time)>,
     next_poll: Time,
+    /// The last requests with their times, and the last round trips, newest first.
+    asked: [Option<(u64, Time)>; ROUND_TRIP_SAMPLES],
+    round_trips: [Duration; ROUND_TRIP_SAMPLES],
 }
 
 impl ReplicaClient {
@@ -77,7 +84,9 @@ impl ReplicaClient {
     pub fn send<M: Into<Message>>(&mut self, io: &mut dyn Io, request: impl FnOnce(u64) -> M) -> u64 {
         let (id, now) = (io.random(), io.now());
         self.current += usize::from(self.is_overdue(now));
-        self.in_flight = Some((id, now + self.timeout));
+        self.in_flight = Some((id, now + self.timeout.max(TIMEOUT_ROUND_TRIPS * self.round_trip())));
+        self.asked.rotate_right(1);
+        self.asked[0] = Some((id, now));
         self.next_poll = now + self.poll_period;
         if let Some(node) = self.current() {
             io.send(node, request(id).into());
@@ -97,6 +106,19 @@ impl ReplicaClient {
     /// Awaits no answer any more, and stays with this node, which is asked again at `time`.
     pub fn ask_again_at(&mut self, time: Time) {
         (self.in_flight, self.next_poll) = (None, time);
+    }
+
+    /// Times an answer, even a late one. Call this for nodes that answer at once, and the timeout follows their distance.
+    pub fn measure(&mut self, id: u64, now: Time) {
+        if let Some((_, sent_at)) = self.asked.iter_mut().find_map(|it| it.take_if(|(asked, _)| *asked == id)) {
+            self.round_trips.rotate_right(1);
+            self.round_trips[0] = now.saturating_sub(sent_at);
+        }
+    }
+
+    /// How long an answer takes, or nothing until some have been measured.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trips.into_iter().min().unwrap_or_default()
     }
 
     /// Notes an answer that bears an id, and says whether it is the one awaited. If it brought news it is followed

@@ -1,7 +1,7 @@
 //! Changing leaders quickly, and only for a reason.
 //!
 //! Followers take turns to campaign, so that votes are not split: those in the preferred site first, and within a
-//! site by their `ranking`. Each first asks for pre-votes, which a replica that still hears its leader
+//! site by their `ranking`. A site that is measured to be remote is never preferred. Each first asks for pre-votes, which a replica that still hears its leader
 //! ignores, so a replica that returns from a partition disturbs nobody. A leader that should no longer lead resigns
 //! and says so, which spares its followers the wait for their timeout.
 //!
@@ -69,6 +69,8 @@ pub struct Election {
     awaited_since: Option<Duration>,
     /// When the wait before the next campaign began, and how long it is.
     planned: (Duration, Duration),
+    /// Until when the last vote that this replica has asked for or given may still make a leader.
+    voting_until: Duration,
     heartbeat: Periodic,
     /// Where the log ended at the last heartbeat.
     last_at_heartbeat: u64,
@@ -93,6 +95,7 @@ impl Election {
             leader_heard_at: None,
             awaited_since: None,
             planned: Default::default(),
+            voting_until: Duration::ZERO,
             heartbeat: Periodic::new(member.timers.heartbeat),
             last_at_heartbeat: 0,
             followers: BTreeMap::new(),
@@ -108,8 +111,10 @@ impl Election {
     }
 
     /// A member that is no longer listed is the least preferred.
-    fn site(&self, peer: Peer) -> Site {
-        self.sites.get(&peer).copied().unwrap_or(Site(u16::MAX))
+    fn preference(&self, member: &Member, peer: Peer) -> (bool, Site) {
+        let Some(&site) = self.sites.get(&peer) else { return (true, Site(u16::MAX)) };
+        let mut neighbours = self.sites.iter().filter(|(_, theirs)| **theirs == site);
+        (neighbours.all(|(&neighbour, _)| self.ranking.is_remote(member, neighbour)), site)
     }
 
     /// Hands a peer's message to Raft, and sets the timers by what it did.
@@ -140,6 +145,7 @@ impl Election {
                     (answer.log_term, answer.index) = (last.term, last.index);
                 }
                 if is_granted {
+                    self.voting_until = member.now() + member.timers.voting_time();
                     self.campaign_after(member, member.timers.timeout());
                 } else if term == member.raft.term
                     && member.raft.vote == raft::INVALID_ID
@@ -195,7 +201,7 @@ impl Election {
                 let leader = member.node_of(member.raft.leader_id);
                 tracing::debug!(%leader, term = member.raft.term, "the leader is silent; asking for pre-votes");
             }
-            self.campaign_after(member, member.timers.timeout() / 2);
+            self.campaign_after(member, member.timers.pre_vote_period());
             if member.counted().contains(member.raft.id) {
                 member.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
             } else {
@@ -230,7 +236,7 @@ impl Election {
 
     /// Plans the first campaign of a replica that has just joined.
     pub fn on_join(&mut self, member: &Member) {
-        let is_preferred = self.sites.values().all(|&site| self.site(member.raft.id) <= site);
+        let is_preferred = self.sites.keys().all(|&peer| self.preference(member, member.raft.id) <= self.preference(member, peer));
         let head_start = if is_preferred { Duration::ZERO } else { HEAD_START };
         self.campaign_after(member, member.timers.timeout() + head_start);
     }
@@ -254,7 +260,7 @@ impl Election {
             peer == self.outdone,
             peer == self.last_leader,
             score.is_none(),
-            self.site(peer),
+            self.preference(member, peer),
             score,
             after_leader,
         )
@@ -269,7 +275,7 @@ impl Election {
             self.awaited_since.map_or(Duration::ZERO, |awaited_since| awaited_since + wait_max / 2);
         // This is enough for the one before to have asked for pre-votes.
         let stagger = (member.timers.timeout() / 7).min(wait_max / 2);
-        earliest.clamp(since + wait.min(wait_max), since + wait) + stagger * earlier as u32
+        earliest.clamp(since + wait.min(wait_max), since + wait).max(self.voting_until) + stagger * earlier as u32
     }
 
     /// It is a shorter time than the timeout, as replicas do not hear their last from a leader at the same moment.
@@ -286,7 +292,7 @@ impl Election {
             self.leader_silences.observe(1, member.now() - heard_at);
         }
         (self.last_leader, self.outdone) = (leader, raft::INVALID_ID);
-        self.awaited_since = None;
+        (self.awaited_since, self.voting_until) = (None, Duration::ZERO);
         self.campaign_after(member, member.timers.timeout());
     }
 
@@ -302,9 +308,12 @@ impl Election {
     /// Gives a rival that has our pre-vote the time to win. Of two that campaign at once, the one in the preferred
     /// site goes on, or else the lower.
     fn yield_to(&mut self, member: &mut Member, rival: Peer) {
-        let priority = |peer: Peer| (self.site(peer), peer);
+        let priority = |peer: Peer| (self.preference(member, peer), peer);
         if member.raft.state == StateRole::PreCandidate && priority(rival) < priority(member.raft.id) {
             member.step_down(member.raft.term);
+        }
+        if member.raft.state == StateRole::Follower {
+            self.voting_until = member.now() + member.timers.voting_time();
         }
         let (since, wait) = self.planned;
         let left = (since + wait).saturating_sub(member.now());
@@ -314,8 +323,8 @@ impl Election {
     fn on_state_change(&mut self, member: &mut Member, before: StateRole) {
         if member.is_leader() {
             tracing::info!(term = member.raft.term, "elected leader");
-            // Every follower gets a full timeout in which to answer.
-            let fresh = Follower { heard_at: member.now(), steady_since: member.now() };
+            // Every follower gets a full timeout in which to answer, after the trip there and back.
+            let fresh = Follower { heard_at: member.now() + member.timers.longest_round_trip, steady_since: member.now() };
             self.followers = member.peers().iter().map(|peer| (peer, fresh)).collect();
             (self.last_leader, self.outdone) = (member.raft.id, raft::INVALID_ID);
             self.ranking.outranked_since = None;
@@ -328,6 +337,9 @@ impl Election {
         }
         if before == StateRole::Leader {
             tracing::warn!(term = member.raft.term, "no longer the leader, as a peer is in a later term");
+        }
+        if member.raft.state == StateRole::Candidate {
+            self.voting_until = member.now() + member.timers.voting_time();
         }
         if before == StateRole::Leader || member.raft.state == StateRole::Candidate {
             self.campaign_after(member, member.timers.timeout());
@@ -342,7 +354,7 @@ impl Election {
             self.followers.iter().filter(|(_, follower)| now < follower.heard_at + member.timers.timeout());
         let is_leaving = !member.listed.contains(member.raft.id);
         let can_take_over = |(&peer, follower): (&Peer, &Follower)| {
-            self.site(peer) < self.site(member.raft.id)
+            self.preference(member, peer) < self.preference(member, member.raft.id)
                 && member.counted().contains(peer)
                 && now
                     >= follower.steady_since

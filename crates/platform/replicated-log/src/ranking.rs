@@ -4,6 +4,8 @@
 //! would take if it led. Slow links, a slow processor and a machine that often stalls all raise it, so none of them has
 //! to be told apart. Every ping carries its sender's score. Followers campaign in that order, and a leader that is
 //! clearly worse than its heir resigns.
+//!
+//! Once a near site is lost, its neighbour's score is as bad as a far site's. So who is *remote* goes by each one's best.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -27,6 +29,10 @@ const MARGIN_MIN: Duration = Duration::from_millis(2);
 /// slowness that comes with leading. It is reset when no leader has resigned for twice the longest.
 const TOLERANCE: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(60));
 const RESET_AFTER: Duration = Duration::from_secs(120);
+/// A replica is remote if its best score is twice the best of all, and this much more.
+const REMOTE_MARGIN: Duration = Duration::from_millis(10);
+/// A replica that was silent for this long may have restarted, and then knows nothing of its best score.
+const BEST_SCORE_MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Rival {
@@ -35,6 +41,23 @@ struct Rival {
     answered_at: Duration,
     /// Its own score, and when it said so.
     score: Option<(Duration, Duration)>,
+    /// The least of those, and when it last had any.
+    best_score: Option<(Duration, Duration)>,
+    /// The shortest round trip of late, which shows the distance and no stall.
+    distance: Option<Duration>,
+}
+
+impl Rival {
+    fn announce(&mut self, score: Option<Duration>, now: Duration) {
+        self.score = score.map(|score| (score, now));
+        if let Some(score) = score {
+            self.best_score = Some((self.best_score(now).map_or(score, |best| best.min(score)), now));
+        }
+    }
+
+    fn best_score(&self, now: Duration) -> Option<Duration> {
+        self.best_score.filter(|&(_, at)| now < at + BEST_SCORE_MEMORY).map(|(best, _)| best)
+    }
 }
 
 #[derive(Debug)]
@@ -69,22 +92,26 @@ impl Ranking {
         }
         let score = self.own_score(member);
         member.timers.round_trip = score.unwrap_or_default();
-        self.rivals.entry(member.raft.id).or_default().score = score.map(|score| (score, now));
+        let distances = member.counted().iter().filter_map(|peer| self.rivals.get(&peer)?.distance);
+        member.timers.longest_round_trip = distances.max().unwrap_or_default();
+        self.rivals.entry(member.raft.id).or_default().announce(score, now);
         // A ping is timed from when it was due, or its sender's own stalls would seldom show.
         member.broadcast(&PeerMessage::Ping { sent: io.now().saturating_sub(now - due), score }, io);
         *self.ping_at.insert(now + self.period.mul_f64(0.5 + io.random() as f64 / u64::MAX as f64))
     }
 
     pub fn on_ping(&mut self, member: &Member, from: Peer, sent: Time, score: Option<Duration>) {
-        self.rivals.entry(from).or_default().score = score.map(|score| (score, member.now()));
+        self.rivals.entry(from).or_default().announce(score, member.now());
         self.unanswered.push((from, sent));
     }
 
     pub fn on_pong(&mut self, member: &Member, from: Peer, round_trip: Duration) {
-        let Rival { round_trip: mean, samples, answered_at, .. } = self.rivals.entry(from).or_default();
+        let Rival { round_trip: mean, samples, answered_at, distance, .. } = self.rivals.entry(from).or_default();
         *samples = SAMPLES.min(*samples + 1);
         *mean = (*mean * (*samples - 1) + round_trip.min(*mean + OUTLIER_MAX)) / *samples;
         *answered_at = member.now();
+        // It creeps up, in case a route has become longer.
+        *distance = Some(distance.map_or(round_trip, |known| round_trip.min(known + known / 8 + MARGIN_MIN / 8)));
     }
 
     fn is_recent(&self, member: &Member, moment: Duration) -> bool {
@@ -104,6 +131,13 @@ impl Ranking {
     pub fn score(&self, member: &Member, peer: Peer) -> Option<Duration> {
         let (score, heard_at) = self.rivals.get(&peer)?.score?;
         self.is_recent(member, heard_at).then_some(score)
+    }
+
+    /// Whether a member has always been much further from a quorum than some other.
+    pub fn is_remote(&self, member: &Member, peer: Peer) -> bool {
+        let best = |peer| self.rivals.get(&peer)?.best_score(member.now());
+        let least = member.counted().iter().filter_map(best).min();
+        best(peer).zip(least).is_some_and(|(own, least)| own > 2 * least + REMOTE_MARGIN)
     }
 
     /// Whether this replica leads, and has been clearly worse than its heir for long enough.

@@ -32,6 +32,8 @@ pub struct Timers {
     patience: Duration,
     /// The mean time in which a quorum answers.
     pub round_trip: Duration,
+    /// The same for the furthest replica. The near ones may be lost with the leader, and an election then needs that one.
+    pub longest_round_trip: Duration,
     /// What the log has grown by in this period, and in the last.
     pub saved_bytes: usize,
     saved_before: usize,
@@ -95,6 +97,16 @@ impl Timers {
     /// The silence after which a leader, or a leader's majority, is given up. A round of votes must fit into it.
     pub fn timeout(&self) -> Duration {
         self.election.max(TIMEOUT_ROUND_TRIPS * self.round_trip) * (1 << self.recent_elections)
+    }
+
+    /// How soon pre-votes are asked for again. Those that are on their way still count, so distance does not bear on it.
+    pub fn pre_vote_period(&self) -> Duration {
+        self.election / 2 * (1 << self.recent_elections)
+    }
+
+    /// How long a round of votes is left alone, whatever waits. Another would only make its answers void.
+    pub fn voting_time(&self) -> Duration {
+        TIMEOUT_ROUND_TRIPS * self.longest_round_trip
     }
 
     /// Whether a waking time is within the last few pings.

@@ -53,6 +53,7 @@ impl Observer {
     pub fn receive(&mut self, message: &Message, now: Time) {
         match message {
             Message::Ledger(LedgerMessage::Response { id, response }) => {
+                self.ledger.measure(*id, now);
                 let has_more_to_read = self.watcher.receive(response, now);
                 // A late answer, as after a pause, tells of any time since it was asked for.
                 let is_late = self.ledger.is_overdue(now);

@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, thread, time::Duration};
 
 use keelhaul_protocol::{NodeId, Role, Site};
-use keelhaul_sim_cluster::partial_failures::{Cut, Direction, Effects, Peers, Service, lose_site};
+use keelhaul_sim_cluster::partial_failures::{Cut, Direction, Effects, FarSite, Peers, Service, lose_site};
 
 /// Of the 200 ms that are promised, what the protocol's own timeouts may use.
 const WAIT_MAX: Duration = Duration::from_millis(130);
@@ -108,6 +108,57 @@ fn the_other_sites_serve_through_the_loss_and_return_of_one_and_the_first_gets_t
             );
         }
     }
+}
+
+/// Loses each site in turn. A failover takes a timeout, and then two rounds of votes and a commit with the far site.
+fn assert_survives(layout: FarSite) {
+    let (topology, wait_max) = (layout.topology(), Duration::from_millis(80) + 4 * layout.round_trip);
+    let mut flaws = Vec::new();
+    for lost in (0..3).map(Site) {
+        let effects = layout.lose(lost);
+        let is_near = |site| site != lost && site != layout.far;
+        let near = effects.service.iter().filter(|(gateway, _)| is_near(topology.site_of(**gateway)));
+        let wait = near.map(|(_, service)| service.longest_submit.max(service.longest_read)).max().unwrap();
+        let leaders = effects.leaders.map(|leader| leader.map(|id| topology.site_of(id)));
+        println!("{layout:?}, without {lost:?}: {wait:?}, {} terms, leaders in {leaders:?}", effects.terms);
+        let holds = wait <= wait_max
+            && effects.terms == u64::from(leaders[0] == Some(lost))
+            && leaders.iter().all(|site| site.is_some_and(|site| site != layout.far))
+            && effects.not_ready.keys().all(|&node| topology.site_of(node) == lost)
+            && effects.has_published
+            && (effects.has_settled || !layout.keeps_slots())
+            && effects.has_recovered;
+        flaws.extend((!holds).then(|| format!("without {lost:?}: {effects:?}")));
+    }
+    assert!(flaws.is_empty(), "{layout:?}:\n{}", flaws.join("\n"));
+}
+
+const FAR_SITE: FarSite =
+    FarSite { far: Site(2), round_trip: Duration::from_millis(30), can_trade: false, near_sequencers: 1 };
+
+#[test]
+fn three_sequencers_lose_any_site_in_one_term_though_one_site_is_far() {
+    assert_survives(FAR_SITE);
+}
+
+#[test]
+fn five_sequencers_lose_any_site_in_one_term_though_one_site_is_far() {
+    assert_survives(FarSite { near_sequencers: 2, ..FAR_SITE });
+}
+
+#[test]
+fn a_venue_loses_any_site_in_one_term_though_one_is_on_another_continent() {
+    assert_survives(FarSite { round_trip: Duration::from_millis(150), ..FAR_SITE });
+}
+
+#[test]
+fn a_far_site_that_is_listed_first_does_not_keep_the_lead() {
+    assert_survives(FarSite { far: Site(0), can_trade: true, ..FAR_SITE });
+}
+
+#[test]
+fn a_far_site_that_is_listed_second_does_not_inherit_the_lead() {
+    assert_survives(FarSite { far: Site(1), ..FAR_SITE });
 }
 
 fn assert_harmless(cuts: &[Cut]) {

@@ -63,6 +63,7 @@ impl LedgerCheck {
     /// The ledger's reads are linearizable, so the newest head that is known holds every append from before a question.
     pub fn receive(&mut self, id: u64, response: &Response, io: &dyn Io) -> Option<LedgerWord> {
         let &(_, asked_at) = self.questions.iter().find(|question| question.0 == id)?;
+        self.client.measure(id, io.now());
         let unread = self.tail.next_request();
         self.tail.receive(response);
         self.client.on_response(id, self.tail.next_request().is_some_and(|next| Some(next) != unread));

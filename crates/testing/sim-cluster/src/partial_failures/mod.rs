@@ -4,6 +4,7 @@
 //! The seeded runs ask whether answers stay true under any faults. This asks whether they stay *quick* under one,
 //! whether settlement goes on, and whether every node's health says what is so.
 
+mod far_site;
 mod trial;
 
 use std::{fmt, time::Duration};
@@ -11,8 +12,9 @@ use std::{fmt, time::Duration};
 use keelhaul_protocol::{NodeId, Role, Site, Topology};
 
 use self::trial::Trial;
+pub use self::far_site::FarSite;
 pub use self::trial::{Effects, Service};
-use crate::cluster::Cluster;
+use crate::{cluster::Cluster, scenario::Scenario};
 
 /// How many nodes each role has, in the order of `Role::ALL`: the fewest with which any one may fail.
 const COUNTS: [u16; 8] = [2, 3, 2, 4, 3, 2, 3, 1];
@@ -77,7 +79,7 @@ impl Cut {
 
     /// Runs a cluster under load through this cut and its healing.
     pub fn simulate(&self) -> Effects {
-        Trial::start(topology(), Duration::ZERO).run(|cluster| self.apply(cluster), RETURN_TIME)
+        Trial::start(Scenario::with_default_settings(topology()), |_| Duration::ZERO).run(|cluster| self.apply(cluster), RETURN_TIME)
     }
 
     fn apply(&self, cluster: &mut Cluster) {
@@ -103,14 +105,15 @@ pub fn lose_site(lost: Site, round_trip: Duration) -> Effects {
     let site =
         |node: NodeId| Site(if node.role == Role::Executor { node.index / SHARDS } else { node.index });
     topology.sites = topology.nodes.iter().map(|&node| (node, site(node))).collect();
-    let isolate = |cluster: &mut Cluster| {
-        let (inside, outside): (Vec<_>, Vec<_>) =
-            cluster.nodes().into_iter().partition(|&node| site(node) == lost);
-        for (&node, &peer) in inside.iter().flat_map(|node| outside.iter().map(move |peer| (node, peer))) {
-            Cut { node, peers: Peers::Node(peer), direction: Direction::Both }.apply(cluster);
-        }
-    };
-    Trial::start(topology, round_trip).run(isolate, SITE_RETURN_TIME)
+    Trial::start(Scenario::with_default_settings(topology), |_| round_trip).run(|cluster| isolate(cluster, lost), SITE_RETURN_TIME)
+}
+
+fn isolate(cluster: &mut Cluster, site: Site) {
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        cluster.nodes().into_iter().partition(|&node| cluster.scenario.topology.site_of(node) == site);
+    for (&node, &peer) in inside.iter().flat_map(|node| outside.iter().map(move |peer| (node, peer))) {
+        Cut { node, peers: Peers::Node(peer), direction: Direction::Both }.apply(cluster);
+    }
 }
 
 impl fmt::Display for Cut {

@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Seq, Transaction};
 use keelhaul_gateway::{Call, Reply, Submission};
-use keelhaul_protocol::{NodeId, Role, Time, Topology, results::Read, timing::HEALTHY_LAG_MAX};
+use keelhaul_protocol::{NodeId, Role, Site, Time, results::Read, timing::HEALTHY_LAG_MAX};
 use keelhaul_sim_world::{NetworkConditions, World};
 
 use crate::{cluster::Cluster, fork_detector::ForkDetector, gateway_host::CallId, scenario::Scenario};
@@ -36,12 +36,16 @@ pub struct Effects {
     pub service: BTreeMap<NodeId, Service>,
     /// Whether transactions that were made during the cut became final during it.
     pub has_settled: bool,
+    /// Whether they were at least published.
+    pub has_published: bool,
     /// The nodes that were not ready at the end of the cut, and why.
     pub not_ready: BTreeMap<NodeId, String>,
     /// Whether every node was ready again afterwards.
     pub has_recovered: bool,
     /// The sequencers' leader before the cut, at its end, and at the end of the trial.
     pub leaders: [Option<NodeId>; 3],
+    /// How many terms began during the cut.
+    pub terms: u64,
 }
 
 /// A cluster, and clients that stay with their gateways whatever happens.
@@ -56,21 +60,23 @@ pub(super) struct Trial {
     /// Set while the cut lasts.
     cut_at: Option<Time>,
     acknowledged: Seq,
+    published: Seq,
     finalized: Seq,
     service: BTreeMap<NodeId, Service>,
 }
 
 impl Trial {
     /// A cluster that is ready for the fault. Its sites are `round_trip` apart.
-    pub fn start(topology: Topology, round_trip: Duration) -> Self {
-        let mut world = World::new(0);
-        let extra = (round_trip / 2).saturating_sub(NetworkConditions::RELIABLE.delay);
+    pub fn start(scenario: Scenario, round_trip: impl Fn([Site; 2]) -> Duration) -> Self {
+        let (mut world, topology) = (World::new(0), &scenario.topology);
         for &from in &topology.nodes {
-            let distant = topology.nodes.iter().filter(|&&to| !topology.is_same_site(from, to));
-            distant.for_each(|&to| world.set_distance(from, to, extra));
+            for &to in topology.nodes.iter().filter(|&&to| !topology.is_same_site(from, to)) {
+                let one_way = round_trip([from, to].map(|node| topology.site_of(node))) / 2;
+                world.set_distance(from, to, one_way.saturating_sub(NetworkConditions::RELIABLE.delay));
+            }
         }
         let fork_detector = ForkDetector::install(&mut world);
-        let mut cluster = Cluster::new(world, Scenario::with_default_settings(topology));
+        let mut cluster = Cluster::new(world, scenario);
         cluster.nodes().into_iter().for_each(|id| cluster.start(id));
         let traffic = cluster.scenario.traffic(0);
         let mut trial = Self {
@@ -82,6 +88,7 @@ impl Trial {
             last_call_id: 0,
             cut_at: None,
             acknowledged: Seq(0),
+            published: Seq(0),
             finalized: Seq(0),
             service: BTreeMap::new(),
         };
@@ -93,11 +100,13 @@ impl Trial {
     /// Runs under load while the links that `cut` cuts are down, and for `return_time` after they are healed.
     pub fn run(mut self, cut: impl FnOnce(&mut Cluster), return_time: Duration) -> Effects {
         let leader_before = self.leader();
-        let acknowledged_before = self.acknowledged;
+        let (acknowledged_before, term_before) = (self.acknowledged, self.term());
         cut(&mut self.cluster);
         self.cut_at = Some(self.cluster.world.now());
         self.run_load(CUT_TIME);
         let leader_during = self.leader();
+        let terms = self.term() - term_before;
+        let has_published = self.published > acknowledged_before;
         let has_settled = self.finalized > acknowledged_before;
         let reason = |id| (id, self.cluster.report(id).not_ready.unwrap_or_default());
         let not_ready = self.cluster.unhealthy().into_iter().map(reason).collect();
@@ -109,7 +118,11 @@ impl Trial {
         self.cluster.check_failures().expect("no node stops");
         assert_eq!(self.fork_detector.borrow().violation, None);
         let leaders = [leader_before, leader_during, self.leader()];
-        Effects { service: self.service, has_settled, not_ready, has_recovered, leaders }
+        Effects { service: self.service, has_settled, has_published, not_ready, has_recovered, leaders, terms }
+    }
+
+    fn term(&self) -> u64 {
+        self.cluster.of(Role::Sequencer).into_iter().map(|id| self.cluster.report(id).metric("term")).fold(0, u64::max)
     }
 
     fn leader(&self) -> Option<NodeId> {
@@ -119,7 +132,12 @@ impl Trial {
     fn set_up(&mut self) {
         let setup = submission(std::mem::take(&mut self.setup));
         self.cluster.call_and_wait(setup).expect("the set-up is taken");
-        self.run_load(10 * STEP);
+        self.warm_up(10 * STEP);
+    }
+
+    /// Runs under a load that does not count.
+    pub fn warm_up(&mut self, duration: Duration) {
+        self.run_load(duration);
         self.service.clear();
     }
 
@@ -175,6 +193,7 @@ impl Trial {
                         None => {}
                     },
                     (_, Ok(Reply::Overview(overview))) => {
+                        self.published = self.published.max(overview.settled.as_ref().map_or(Seq(0), |it| it.certified));
                         self.finalized = self.finalized.max(overview.settled.unwrap_or_default().finalized)
                     }
                     (_, Ok(_)) => service.longest_read = service.longest_read.max(now - sent_at),
