@@ -19,7 +19,14 @@ Each line of the list is a host, or a range of hosts, and the roles that it runs
 
 A line may also name its site, as in `site=east`. Then every machine must have one, and a new
 venue's list is refused if the loss of any one site would stop it. A later list only gets a
-warning, so that the nodes of a site that is lost can be replaced in another.")]
+warning, so that the nodes of a site that is lost can be replaced in another.
+
+With three sites or more, `auto` in the place of roles has them placed for you. Name the two
+sites that are to trade first:
+
+  east[1-9]  site=east auto
+  west[1-9]  site=west auto
+  far[1-3]   site=far  auto")]
 pub struct Args {
     /// The list of machines
     machines: PathBuf,

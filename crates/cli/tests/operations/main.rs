@@ -12,6 +12,7 @@ mod deployment;
 #[cfg(target_os = "linux")]
 mod disks;
 mod equivalence;
+mod far_site;
 #[path = "../common/gateways.rs"]
 mod gateways;
 mod kept_venues;

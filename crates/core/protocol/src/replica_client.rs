@@ -110,7 +110,8 @@ impl ReplicaClient {
 
     /// Times an answer, even a late one. Call this for nodes that answer at once, and the timeout follows their distance.
     pub fn measure(&mut self, id: u64, now: Time) {
-        if let Some((_, sent_at)) = self.asked.iter_mut().find_map(|it| it.take_if(|(asked, _)| *asked == id)) {
+        if let Some((_, sent_at)) = self.asked.iter_mut().find_map(|it| it.take_if(|(asked, _)| *asked == id))
+        {
             self.round_trips.rotate_right(1);
             self.round_trips[0] = now.saturating_sub(sent_at);
         }

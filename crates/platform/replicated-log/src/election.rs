@@ -236,7 +236,10 @@ impl Election {
 
     /// Plans the first campaign of a replica that has just joined.
     pub fn on_join(&mut self, member: &Member) {
-        let is_preferred = self.sites.keys().all(|&peer| self.preference(member, member.raft.id) <= self.preference(member, peer));
+        let is_preferred = self
+            .sites
+            .keys()
+            .all(|&peer| self.preference(member, member.raft.id) <= self.preference(member, peer));
         let head_start = if is_preferred { Duration::ZERO } else { HEAD_START };
         self.campaign_after(member, member.timers.timeout() + head_start);
     }
@@ -275,7 +278,8 @@ impl Election {
             self.awaited_since.map_or(Duration::ZERO, |awaited_since| awaited_since + wait_max / 2);
         // This is enough for the one before to have asked for pre-votes.
         let stagger = (member.timers.timeout() / 7).min(wait_max / 2);
-        earliest.clamp(since + wait.min(wait_max), since + wait).max(self.voting_until) + stagger * earlier as u32
+        earliest.clamp(since + wait.min(wait_max), since + wait).max(self.voting_until)
+            + stagger * earlier as u32
     }
 
     /// It is a shorter time than the timeout, as replicas do not hear their last from a leader at the same moment.
@@ -324,7 +328,10 @@ impl Election {
         if member.is_leader() {
             tracing::info!(term = member.raft.term, "elected leader");
             // Every follower gets a full timeout in which to answer, after the trip there and back.
-            let fresh = Follower { heard_at: member.now() + member.timers.longest_round_trip, steady_since: member.now() };
+            let fresh = Follower {
+                heard_at: member.now() + member.timers.longest_round_trip,
+                steady_since: member.now(),
+            };
             self.followers = member.peers().iter().map(|peer| (peer, fresh)).collect();
             (self.last_leader, self.outdone) = (member.raft.id, raft::INVALID_ID);
             self.ranking.outranked_since = None;

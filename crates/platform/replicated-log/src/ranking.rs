@@ -106,12 +106,14 @@ impl Ranking {
     }
 
     pub fn on_pong(&mut self, member: &Member, from: Peer, round_trip: Duration) {
-        let Rival { round_trip: mean, samples, answered_at, distance, .. } = self.rivals.entry(from).or_default();
+        let Rival { round_trip: mean, samples, answered_at, distance, .. } =
+            self.rivals.entry(from).or_default();
         *samples = SAMPLES.min(*samples + 1);
         *mean = (*mean * (*samples - 1) + round_trip.min(*mean + OUTLIER_MAX)) / *samples;
         *answered_at = member.now();
         // It creeps up, in case a route has become longer.
-        *distance = Some(distance.map_or(round_trip, |known| round_trip.min(known + known / 8 + MARGIN_MIN / 8)));
+        *distance =
+            Some(distance.map_or(round_trip, |known| round_trip.min(known + known / 8 + MARGIN_MIN / 8)));
     }
 
     fn is_recent(&self, member: &Member, moment: Duration) -> bool {

@@ -1,7 +1,7 @@
 //! From a list of machines to a plan.
 //!
 //! Each line of the list is a host and the roles that it runs. `exec[01-64]` stands for 64 hosts, and
-//! `executor*4` for four executors on each. `site=east` says which site the hosts are in.
+//! `executor*4` for four executors on each. `site=east` says which site the hosts are in, and `auto` leaves their roles open.
 
 use std::{collections::BTreeMap, net::Ipv6Addr, path::Path};
 
@@ -10,7 +10,7 @@ use keelhaul_protocol::{NodeId, Role};
 use rustls::pki_types::ServerName;
 
 use super::{
-    Endpoint, Options, Plan, free_name,
+    Endpoint, Options, Plan, free_name, placement,
     sites::{self, Sites},
 };
 
@@ -24,6 +24,8 @@ struct MachineList {
     /// Each node's host and role.
     nodes: Vec<(String, Role)>,
     sites: Sites,
+    /// The hosts that are marked `auto`.
+    free_hosts: Vec<String>,
 }
 
 impl MachineList {
@@ -43,6 +45,13 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         options.store.is_some() || !plan.is_new(),
         "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
     );
+    let placed = plan.endpoints().into_iter().filter(|(id, _)| !plan.leaving.contains(id));
+    placement::place(
+        &mut list.nodes,
+        &list.sites,
+        &list.free_hosts,
+        placed.map(|(id, at)| (at.host, id.role)),
+    )?;
     plan.mirrors = options.mirrors.or(plan.mirrors);
     let listed = list.hosts_of(Role::Mirror).len();
     ensure!(
@@ -91,7 +100,7 @@ fn parse(text: &str) -> anyhow::Result<MachineList> {
     Ok(list)
 }
 
-fn parse_line(line: &str, MachineList { nodes, sites }: &mut MachineList) -> anyhow::Result<()> {
+fn parse_line(line: &str, MachineList { nodes, sites, free_hosts }: &mut MachineList) -> anyhow::Result<()> {
     let mut words =
         line.split(|it: char| it.is_whitespace() || it == ',').filter(|word| !word.is_empty()).peekable();
     let Some(pattern) = words.next() else { return Ok(()) };
@@ -100,6 +109,10 @@ fn parse_line(line: &str, MachineList { nodes, sites }: &mut MachineList) -> any
     for word in words {
         if let Some(site) = word.strip_prefix("site=") {
             hosts.iter().try_for_each(|host| sites.add(host, site))?;
+            continue;
+        } else if word == "auto" {
+            free_hosts.extend(hosts.iter().cloned());
+            ensure!(free_hosts.len() <= NODES_MAX / 2, "over {} machines are `auto`", NODES_MAX / 2);
             continue;
         }
         let (role, copies) = word.split_once('*').unwrap_or((word, "1"));

@@ -6,6 +6,7 @@
 mod authority;
 mod machines;
 mod options;
+mod placement;
 mod rotation;
 mod secrets;
 mod sites;

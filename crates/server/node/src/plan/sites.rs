@@ -37,6 +37,16 @@ impl Sites {
         self.by_host.get(host).map(String::as_str)
     }
 
+    /// In order of preference.
+    pub fn names(&self) -> &[String] {
+        &self.names
+    }
+
+    /// Where a host's site comes in that order.
+    pub fn place_of(&self, host: &str) -> Option<usize> {
+        self.names.iter().position(|name| Some(name.as_str()) == self.of(host))
+    }
+
     /// Sorts nodes, each given with its host, into their sites.
     pub fn members<'a>(
         &self,

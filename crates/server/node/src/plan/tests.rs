@@ -385,6 +385,33 @@ fn the_nodes_of_a_lost_site_can_be_replaced_in_another_with_a_warning() {
 }
 
 #[test]
+fn roles_are_placed_so_that_any_site_may_be_lost_and_stay_where_they_are_when_machines_come_and_go() {
+    let list =
+        |near: u16| format!("e[1-{near}] site=east auto\nw[1-{near}] site=west auto\nf[1-2] site=far auto\n");
+    for near in [1, 2, 5, 11, 30] {
+        let dir = TempDir::new().unwrap();
+        let first = try_init(&dir, &list(near), &[]).unwrap();
+        let grown = try_init(&dir, &list(near + 3), &[]).unwrap();
+        assert!(first.check_sites().is_ok() && grown.check_sites().is_ok());
+        let (before, after) = (first.endpoints(), grown.endpoints());
+        assert!(before.iter().all(|(id, place)| after[id] == *place));
+        assert_eq!(
+            (after.len(), count(&after, Role::Executor)),
+            (before.len() + 6, count(&before, Role::Executor) + 6)
+        );
+
+        let alone = try_init(&dir, "f[1-40] site=far auto", &[]).unwrap().endpoints();
+        assert!(before.iter().all(|(id, place)| !place.host.starts_with('f') || alone[id] == *place));
+        assert!(
+            VOTING_ROLES.iter().all(|&role| count(&alone, role) == 3) && count(&alone, Role::Resolver) == 1
+        );
+    }
+    let refusal =
+        try_init(&TempDir::new().unwrap(), "a site=east auto\nb site=west auto", &[]).err().unwrap();
+    assert!(refusal.contains("three sites"), "{refusal}");
+}
+
+#[test]
 fn a_plan_that_would_stop_with_one_site_is_refused() {
     for (right, wrong, explanation) in [
         ("site=north", "site=west", "losing site west would stop the venue: it has 3 of the 5 sequencers"),

@@ -47,7 +47,8 @@ impl FarSite {
 
     /// Runs it under load through the loss of one site, and its return.
     pub fn lose(&self, lost: Site) -> Effects {
-        let round_trip = |sites: [Site; 2]| if sites.contains(&self.far) { self.round_trip } else { NEAR_ROUND_TRIP };
+        let round_trip =
+            |sites: [Site; 2]| if sites.contains(&self.far) { self.round_trip } else { NEAR_ROUND_TRIP };
         let mut scenario = Scenario::with_default_settings(self.topology());
         // A rewrite puts finality off by four slots, and would be taken for an effect of the loss.
         scenario.ledger.rewrite_one_in = 0;

@@ -11,8 +11,8 @@ use std::{fmt, time::Duration};
 
 use keelhaul_protocol::{NodeId, Role, Site, Topology};
 
-use self::trial::Trial;
 pub use self::far_site::FarSite;
+use self::trial::Trial;
 pub use self::trial::{Effects, Service};
 use crate::{cluster::Cluster, scenario::Scenario};
 
@@ -79,7 +79,8 @@ impl Cut {
 
     /// Runs a cluster under load through this cut and its healing.
     pub fn simulate(&self) -> Effects {
-        Trial::start(Scenario::with_default_settings(topology()), |_| Duration::ZERO).run(|cluster| self.apply(cluster), RETURN_TIME)
+        Trial::start(Scenario::with_default_settings(topology()), |_| Duration::ZERO)
+            .run(|cluster| self.apply(cluster), RETURN_TIME)
     }
 
     fn apply(&self, cluster: &mut Cluster) {
@@ -105,7 +106,8 @@ pub fn lose_site(lost: Site, round_trip: Duration) -> Effects {
     let site =
         |node: NodeId| Site(if node.role == Role::Executor { node.index / SHARDS } else { node.index });
     topology.sites = topology.nodes.iter().map(|&node| (node, site(node))).collect();
-    Trial::start(Scenario::with_default_settings(topology), |_| round_trip).run(|cluster| isolate(cluster, lost), SITE_RETURN_TIME)
+    Trial::start(Scenario::with_default_settings(topology), |_| round_trip)
+        .run(|cluster| isolate(cluster, lost), SITE_RETURN_TIME)
 }
 
 fn isolate(cluster: &mut Cluster, site: Site) {

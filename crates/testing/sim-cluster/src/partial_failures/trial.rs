@@ -118,11 +118,23 @@ impl Trial {
         self.cluster.check_failures().expect("no node stops");
         assert_eq!(self.fork_detector.borrow().violation, None);
         let leaders = [leader_before, leader_during, self.leader()];
-        Effects { service: self.service, has_settled, has_published, not_ready, has_recovered, leaders, terms }
+        Effects {
+            service: self.service,
+            has_settled,
+            has_published,
+            not_ready,
+            has_recovered,
+            leaders,
+            terms,
+        }
     }
 
     fn term(&self) -> u64 {
-        self.cluster.of(Role::Sequencer).into_iter().map(|id| self.cluster.report(id).metric("term")).fold(0, u64::max)
+        self.cluster
+            .of(Role::Sequencer)
+            .into_iter()
+            .map(|id| self.cluster.report(id).metric("term"))
+            .fold(0, u64::max)
     }
 
     fn leader(&self) -> Option<NodeId> {
@@ -193,7 +205,8 @@ impl Trial {
                         None => {}
                     },
                     (_, Ok(Reply::Overview(overview))) => {
-                        self.published = self.published.max(overview.settled.as_ref().map_or(Seq(0), |it| it.certified));
+                        self.published =
+                            self.published.max(overview.settled.as_ref().map_or(Seq(0), |it| it.certified));
                         self.finalized = self.finalized.max(overview.settled.unwrap_or_default().finalized)
                     }
                     (_, Ok(_)) => service.longest_read = service.longest_read.max(now - sent_at),
