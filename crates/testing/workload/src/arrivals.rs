@@ -37,7 +37,7 @@ pub(crate) struct Arrivals {
     gap: f64,
     basket_chance: f64,
     basket_left: u32,
-    administration: VecDeque<Operation>,
+    pub administration: VecDeque<Operation>,
     /// The accounts that this lane opened last, and where it will open the next.
     pub newcomers: Range<u32>,
     next_account: u32,

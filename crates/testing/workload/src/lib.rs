@@ -30,7 +30,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use market::Market;
-pub use national::{NationalFlags, Phase};
+pub use national::{DepositoryFlags, NationalFlags, Phase};
 pub use params::{BadParams, Name, Params};
 pub use shape::{Shape, ShapeFlags};
 pub use traffic::{Lane, Traffic};

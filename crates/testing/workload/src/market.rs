@@ -60,7 +60,7 @@ impl Market {
         let range_ends = range_ends(params.accounts, &shape);
         let common_bonds = params.bonds() - u32::from(shape.private_rule && params.bonds() > 2);
         let private_bond = (common_bonds < params.bonds()).then_some(AssetId(FIRST_SECURITY + common_bonds));
-        let register = (params.name == Name::National).then(|| Register::new(&params, shape.brokers, random));
+        let register = (params.name.is_national()).then(|| Register::new(&params, shape.brokers, random));
         let traded = [common_bonds, params.funds()].map(|count| traded(&params, count));
         let mut portfolios: Vec<_> = (0..runs).map(|_| portfolio(&params, traded, random)).collect();
         for portfolio in &mut portfolios[..(range_ends[0] / params.run_accounts()) as usize] {
@@ -185,7 +185,7 @@ fn range_ends(accounts: u32, shape: &Shape) -> Vec<u32> {
 
 /// How many of so many bonds, or funds, are traded. They are the first ones.
 pub(crate) fn traded(params: &Params, count: u32) -> u32 {
-    let percent = if params.name == Name::National { params.national.traded_percent } else { 100.0 };
+    let percent = if params.name.is_national() { params.national.traded_percent } else { 100.0 };
     ((f64::from(count) * percent / 100.0) as u32).max(2).min(count)
 }
 

@@ -2,13 +2,15 @@
 
 use clap::{Parser, ValueEnum};
 
-use crate::{NationalFlags, Shape, ShapeFlags};
+use crate::{DepositoryFlags, NationalFlags, Shape, ShapeFlags};
 
 /// Which workload it is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
 pub enum Name {
     /// `market` on a country's register: scattered ids, a million assets, omnibus accounts and 3,000 brokers
     National,
+    /// `national` at feature level 2: instructions, pledges, orders, coupons and fund cycles, which clerks complete
+    Depository,
     /// `close` as brokers really send it: uneven brokers, Poisson arrivals, baskets and compiled rules
     Market,
     /// `market` with rules of 1,900,000 instructions on average
@@ -35,7 +37,12 @@ pub enum Name {
 impl Name {
     /// Whether its bonds have the rules of rules/market/.
     pub(crate) fn is_market(self) -> bool {
-        matches!(self, Self::National | Self::Market | Self::MarketHeavy | Self::Random)
+        self.is_national() || matches!(self, Self::Market | Self::MarketHeavy | Self::Random)
+    }
+
+    /// Whether its book is a country's register.
+    pub(crate) fn is_national(self) -> bool {
+        matches!(self, Self::National | Self::Depository)
     }
 }
 
@@ -49,6 +56,7 @@ pub struct Params {
     /// How many accounts there are; in national, 200,000,000 unless given
     #[arg(long, default_value_t = 3_000_000)]
     #[arg(default_value_ifs(["name", "workload"].map(|flag| (flag, "national", "200000000"))))]
+    #[arg(default_value_ifs(["name", "workload"].map(|flag| (flag, "depository", "200000000"))))]
     pub accounts: u32,
     /// The same seed gives the same transactions
     #[arg(long, default_value_t = 1)]
@@ -141,6 +149,9 @@ pub struct Params {
     /// How `national` departs from `market`.
     #[command(flatten)]
     pub national: NationalFlags,
+    /// How `depository` departs from `national`.
+    #[command(flatten)]
+    pub depository: DepositoryFlags,
 }
 
 /// A parameter that makes no sense.
@@ -164,7 +175,7 @@ impl Params {
     /// Checks that these parameters give well-formed transactions.
     pub fn check(&self) -> Result<(), BadParams> {
         let within = |value: f64, max: f64| (0.0..=max).contains(&value);
-        let is_national = self.name == Name::National;
+        let is_national = self.name.is_national();
         let houses = if is_national { self.omnibus() } else { self.funds() };
         let supply = u128::from(self.issued) * u128::from(self.accounts)
             + u128::from(self.house_holding) * (u128::from(houses) + 2);
@@ -209,28 +220,29 @@ impl Params {
         demands
             .into_iter()
             .chain(shape.demands())
+            .chain(self.depository.demands())
             .chain(is_national.then(|| self.national_demands()).into_iter().flatten())
             .try_for_each(|(flag, demand, met)| met.then_some(()).ok_or(BadParams { flag, demand }))
     }
 
     pub(crate) fn bonds(&self) -> u32 {
-        let (each, most) = if self.name == Name::National { (3, 950_000) } else { (5, 2000) };
+        let (each, most) = if self.name.is_national() { (3, 950_000) } else { (5, 2000) };
         self.bonds.unwrap_or((self.accounts / each).clamp(2, most))
     }
 
     pub(crate) fn funds(&self) -> u32 {
         self.funds
-            .unwrap_or((self.accounts / 50).clamp(1, if self.name == Name::National { 50_000 } else { 200 }))
+            .unwrap_or((self.accounts / 50).clamp(1, if self.name.is_national() { 50_000 } else { 200 }))
     }
 
     pub(crate) fn run_accounts(&self) -> u32 {
         self.run_accounts
-            .unwrap_or((self.accounts / 10).clamp(1, if self.name == Name::National { 200 } else { 1000 }))
+            .unwrap_or((self.accounts / 10).clamp(1, if self.name.is_national() { 200 } else { 1000 }))
     }
 
     pub(crate) fn mix(&self) -> Vec<f64> {
         // The phases have no groups, and this makes those a tenth of all.
-        let switches = if self.name == Name::National { 16.2 } else { 0.5 };
+        let switches = if self.name.is_national() { 16.2 } else { 0.5 };
         self.mix.clone().unwrap_or(vec![30.0, 15.0, 40.0, 5.0, 6.0, 2.4, 1.0, switches])
     }
 

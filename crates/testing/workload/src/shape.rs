@@ -101,7 +101,7 @@ impl Shape {
     }
 
     fn named(params: &Params) -> Self {
-        let (is_market, is_national) = (params.name.is_market(), params.name == Name::National);
+        let (is_market, is_national) = (params.name.is_market(), params.name.is_national());
         let brokers =
             if is_national { (params.accounts / 1000).min(3000) } else { (params.accounts / 10).min(200) };
         Self {

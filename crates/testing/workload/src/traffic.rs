@@ -14,7 +14,7 @@ use crate::{
     Name,
     arrivals::{Arrival, Arrivals},
     market::{CASH, FIRST_CLIENT, FIRST_SECURITY, Market},
-    national::Focus,
+    national::{Depository, Focus},
     setup::by_venue,
 };
 
@@ -64,6 +64,7 @@ pub struct Traffic {
     arrivals: Arrivals,
     /// Who submits the latest basket.
     basket_by: BrokerId,
+    depository: Option<Box<Depository>>,
 }
 
 /// A run of sweeps under way.
@@ -87,6 +88,9 @@ impl Iterator for Traffic {
 
 impl Traffic {
     fn draw(&mut self) -> Transaction {
+        if let Some(depository) = &mut self.depository {
+            self.arrivals.administration.extend(depository.administration(&self.market, self.place));
+        }
         let arrival = self.arrivals.next(&self.market);
         if self.market.params.name == Name::Chain {
             return self.link();
@@ -103,13 +107,18 @@ impl Traffic {
         };
         let change = self.marks.advance_to(self.place, &self.market);
         self.place += self.lanes;
-        match change {
+        let transaction = match change {
             Some(change) => by_venue(change),
             None if in_basket => self.basket_member(),
+            None if let Some(sequel) = self.depository.as_mut().and_then(|it| it.sequel(self.place)) => return sequel,
             None => self.of_phase().unwrap_or_else(|| {
                 let client = self.market.client(&mut self.random);
                 KINDS[self.random.sample(&self.mix)](self, client)
             }),
+        };
+        match &mut self.depository {
+            Some(depository) => depository.replace(&self.market, self.place, transaction),
+            None => transaction,
         }
     }
 
@@ -153,6 +162,8 @@ impl Traffic {
             chain: None,
             arrivals: Arrivals::new(&market, lane, seed, stream((1 << 32) + u64::from(lane.index))),
             basket_by: BrokerId::VENUE,
+            depository: (params.name == Name::Depository)
+                .then(|| Box::new(Depository::new(params, lane, seed, stream((2 << 32) + u64::from(lane.index))))),
             market,
         }
     }

@@ -99,3 +99,25 @@ fn the_full_book_has_a_countrys_sizes() {
         assert!((sizes[name] as f64 / size - 1.0).abs() <= tolerance, "{name}: {sizes:?}");
     }
 }
+
+#[test]
+fn depository_instructs_half_of_the_trades_and_leaves_the_clerks_work_undone() {
+    let mut params = Params::named("depository", 30_050, 3);
+    (params.depository.cycle_txs, params.depository.later_txs) = (50_000, 2_000);
+    params.shape.instructions = Some(12_000);
+    let (workload, mut venue) = (Workload::new(params), Serial::new());
+    assert!(workload.setup().all(|transaction| venue.execute(&transaction).status == Status::Ok));
+    let (mut done, mut matched, mut failed) = (BTreeMap::<_, u64>::new(), 0, 0);
+    for transaction in workload.traffic().take(40_000) {
+        transaction.check().unwrap();
+        let (outcome, name) = (venue.execute(&transaction), transaction.operation.name());
+        *done.entry(name).or_default() += u64::from(outcome.status == Status::Ok);
+        matched += if name == "instruct" { outcome.amount.0 } else { 0 };
+        failed += u32::from(outcome.status != Status::Ok);
+    }
+    assert!(failed < 800 && matched.abs_diff(done["trade"]) < matched / 8, "{failed} failed, {matched} matched, {done:?}");
+    for name in ["cancel", "reserve", "release", "capture", "order", "cut_off", "strike", "announce", "declare"] {
+        assert!(done.get(name) > Some(&0), "{name} in {done:?}");
+    }
+    assert!(["settle", "pay_holders", "fill_orders"].iter().all(|name| !done.contains_key(name)));
+}

@@ -3,6 +3,7 @@
 //! The clients have the numbers from 1, and the omnibus accounts those after them, the widest first. Every omnibus
 //! account holds all the assets that trade, so any can be a dealer or an issuer. Those are the first bonds and funds.
 
+mod depository;
 mod flags;
 mod ids;
 mod setup;
@@ -12,6 +13,8 @@ use std::ops::Range;
 use keelhaul_clearing::{AccountId, AssetId, BrokerId};
 use rand::Rng;
 
+pub(crate) use depository::Depository;
+pub use depository::DepositoryFlags;
 pub use flags::{NationalFlags, Phase};
 use ids::{Ids, OMNIBUS_RUN, mixed};
 pub(crate) use setup::funding;

@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{OMNIBUS_RUN, Register, is_picked, mixed, traded};
 use crate::{
+    Name,
     market::{CASH, FIRST_SECURITY, Market, TODAY},
     market_rules,
     setup::{HOUSE_CLASS, by_venue, issue, list},
@@ -26,7 +27,7 @@ type Step = fn(&Market, &Register, u32) -> Vec<Operation>;
 pub(crate) fn funding(market: Arc<Market>) -> impl Iterator<Item = Transaction> + Send {
     let params = &market.params;
     let (runs, parcels) = (params.omnibus().div_ceil(OMNIBUS_RUN), market.portfolios.len() as u32);
-    let stages: [(Step, u32); 7] = [
+    let stages: [(Step, u32); 8] = [
         (|_, _, _| vec![Operation::SetDate { date: TODAY }, list(CASH, None)], 1),
         (|_, _, module| vec![market_rules::install_edition(module)], params.modules()),
         (open_omnibus, runs),
@@ -34,11 +35,12 @@ pub(crate) fn funding(market: Arc<Market>) -> impl Iterator<Item = Transaction> 
         (fill_omnibus, runs),
         (authorize, market.shape.brokers.into()),
         (open_parcel, parcels),
+        (super::depository::set_up, (params.name == Name::Depository).into()),
     ];
     let random = &mut ChaCha8Rng::seed_from_u64(params.seed);
-    let stages = stages.map(|(step, count)| (step, Shuffle::new(count, random)));
+    let stages = stages.map(|(step, count)| (count > 0).then(|| (step, Shuffle::new(count, random))));
     let steps = stages
-        .into_iter()
+        .into_iter().flatten()
         .flat_map(|(step, order)| (0..order.count).map(move |place| (step, order.at(place))));
     let take = move |(step, index): (Step, u32)| {
         step(&market, market.register.as_ref().expect("the market is national"), index)
