@@ -13,6 +13,8 @@ const ROLES = {
   poster: { job: "post batches" },
   ledger: { job: "the public chain" },
   referee: { job: "decide challenges" },
+  mirror: { job: "keep bodies" },
+  clerk: { job: "settle and pay what is due" },
 };
 // A role with more nodes than this gets small tiles.
 const ROOMY_TILES_MAX = 10;

@@ -137,6 +137,7 @@ def check_the_book(venue, log, told):
 
 def level_2_through_faults(venue, brokers, chance):
     """It is activated under load. Then come faults, the loss of every disk, and a gap that only the ledger has."""
+    venue.up_flags = ["--clerks", 0]
     begin(venue, brokers, PRUNING)
     brokers.start()
     venue.client("activate", 2)

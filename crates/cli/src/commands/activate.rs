@@ -1,6 +1,7 @@
 //! `keelhaul activate`.
 
 use keelhaul_clearing::{BrokerId, FeatureLevel, Operation};
+use keelhaul_protocol::Role;
 
 use crate::cluster::{ClusterArgs, submit_alone};
 
@@ -24,6 +25,9 @@ pub fn run(Args { level, cluster }: Args) -> anyhow::Result<()> {
         let operation = Operation::SetFeatureLevel { level: FeatureLevel(level) };
         let (seq, _) = submit_alone(&client, BrokerId::VENUE, operation).await?;
         say!("Feature level {level} is in force after transaction {seq}.");
+        if status.nodes.iter().all(|node| node.role != Role::Clerk.to_string()) {
+            remark!("keelhaul: note: without clerks nothing settles unasked; `up` and `init` add them with `--clerks 2`");
+        }
         for node in status.nodes.iter().filter(|node| !node.up) {
             remark!("keelhaul: warning: {} is down; upgrade it before you start it", node.name);
         }

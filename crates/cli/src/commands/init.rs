@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use keelhaul_node::{Options, PublicCertificate};
+use keelhaul_protocol::Role;
 
 /// Writes configuration and certificates for a list of machines
 ///
@@ -13,7 +14,7 @@ Each line of the list is a host, or a range of hosts, and the roles that it runs
 
   seq[1-5].example.com  sequencer
   exec[01-64]           executor
-  10.0.0.[1-2]          gateway resolver poster
+  10.0.0.[1-2]          gateway resolver poster clerk
   10.0.1.[1-3]          archive ledger
   10.0.2.1              referee executor*4
 
@@ -59,6 +60,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     for id in plan.leaving() {
         say!(
             "{id} is leaving. Copy its file out too, and stop it once its /health says that it has left. The next `init` shuts it out."
+        );
+    }
+    if plan.manifest().nodes.iter().all(|node| node.role != Role::Clerk) {
+        say!(
+            "The list has no `clerk`, so at feature level 2 nothing will settle, or be paid or filled, unasked."
         );
     }
     if plan.may_need_activation() {

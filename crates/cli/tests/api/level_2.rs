@@ -1,10 +1,15 @@
 //! Feature level 2 as brokers see it: the door, what is still open, and whose business each entry is.
 
+use std::path::Path;
+
 use keelhaul_clearing::files;
 use keelhaul_client::rpc::{self, keelhaul_client::KeelhaulClient};
+use keelhaul_node::{LocalCluster, Options};
+use keelhaul_protocol::Role;
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
-use crate::{Caller, Venue, assert_refused, transfer, until};
+use crate::{Caller, PROGRAM, Venue, assert_refused, transfer, until};
 
 impl Caller {
     /// Submits transactions that must all end `ok`, and gives the last one's sequence number.
@@ -31,7 +36,7 @@ fn column(list: &Value, field: &str) -> Value {
 
 /// At level 2, with the fund 2, which broker 3's account 30 issues, and of which accounts 19 and 20 hold 500 each.
 async fn depository() -> (Venue, [Caller; 5]) {
-    let venue = Venue::funded().await;
+    let venue = without_clerks().fund().await;
     let callers = [0, 1, 2, 3, 4].map(|id| venue.broker(id, usize::from(id % 2)));
     let setup = json!([
         {"op": "set_feature_level", "level": 2},
@@ -53,7 +58,7 @@ fn instruct(seller: u32, buyer: u32, reference: u64, quantity: u64, cash: u64) -
 
 #[tokio::test]
 async fn every_gateway_refuses_level_2_until_it_is_activated_and_takes_it_typed_straight_afterwards() {
-    let venue = Venue::empty();
+    let venue = without_clerks();
     let early = json!([{"op": "cut_off", "asset": 1}]);
     for request in [json!({"txs": early}), json!({"txs": early, "dry_run": true})] {
         let error =
@@ -214,4 +219,17 @@ async fn entries_and_statements_belong_to_whoever_carried_the_account_at_the_tim
         until(async || (number(&operator.get("/v1/status").await.unwrap()["stored"]) == last).then_some(()))
             .await;
     }
+}
+
+/// These tests settle by hand.
+fn without_clerks() -> Venue {
+    let dir = TempDir::new().unwrap();
+    let options = Options {
+        counts: [(Role::Executor, 1)].into(),
+        slot_ms: Some(600),
+        clerks: Some(0),
+        ..Options::default()
+    };
+    let cluster = LocalCluster::start(Path::new(PROGRAM), dir.path(), options).unwrap();
+    Venue { manifest: cluster.manifest(), cluster, dir }
 }

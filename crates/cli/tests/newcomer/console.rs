@@ -68,7 +68,7 @@ fn the_console_shows_a_live_venue_finds_things_and_kills_nodes() {
 }
 
 fn shows_a_live_venue(browser: &mut Browser) {
-    browser.see_text("#health", "All 20 nodes healthy");
+    browser.see_text("#health", "All 22 nodes healthy");
     for figure in
         ["#rate", "#median", "#p99", "#stage-final", "#validated", "#rerun-share", "#executor-0 .work"]
     {
@@ -107,14 +107,14 @@ fn finds_a_transaction_its_batch_and_its_account(browser: &mut Browser, seq: u64
 fn carries_on_without(browser: &mut Browser, node: &str) {
     let button = format!("#{node} button");
     browser.see_text("#found:empty ~ .most", "");
-    browser.see_text("#health", "All 20 nodes healthy");
+    browser.see_text("#health", "All 22 nodes healthy");
     browser.click(&button);
     browser.see_text("#health", &format!("Serving, with {node} down"));
     let executed = number(&browser.see_text("#stage-executed", ""));
     browser.see("#stage-final", |text| number(text) > executed);
     browser.see_text(&button, "restart");
     browser.click(&button);
-    browser.see_text("#health", "All 20 nodes healthy");
+    browser.see_text("#health", "All 22 nodes healthy");
 }
 
 fn offers_no_killing_to_a_broker_or_at_a_gateway(browser: &mut Browser, manifest: &Manifest) {

@@ -4,6 +4,7 @@
 mod broker;
 mod changes;
 mod chaos;
+mod clerks;
 #[cfg(target_os = "linux")]
 mod clocks;
 #[path = "../common/mod.rs"]

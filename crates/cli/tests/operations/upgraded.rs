@@ -9,7 +9,7 @@ use crate::{broker::Connection, kept_venues::unpack, start, until};
 /// Far from the accounts and assets of the kept venue.
 const BASE: u32 = 7_000_000;
 
-fn submit(Connection { client, threads }: &Connection, transactions: &[Value]) -> u64 {
+pub fn submit(Connection { client, threads }: &Connection, transactions: &[Value]) -> u64 {
     let parse = |it: &Value| json::parse(it.to_string().as_bytes(), Some(BrokerId::VENUE)).unwrap();
     let request = Vec::from_iter(transactions.iter().map(parse));
     threads.block_on(client.new_stream().submit(request.iter().collect())).unwrap()[0].0.0

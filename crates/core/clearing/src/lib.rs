@@ -29,7 +29,8 @@ mod view;
 
 pub use demands::{Demands, REQUEST_STEPS_MAX};
 pub use execute::{
-    AllRules, Netting, SETTLE_COST_MAX, answer, call_rules, execute, execute_in_detail, execute_movements,
+    AllRules, Claim, Netting, SETTLE_COST_MAX, answer, call_rules, execute, execute_in_detail,
+    execute_movements, settlement_legs,
 };
 pub use feature_level::{FeatureLevel, TooOld};
 pub use footprint::{Reach, Touch};

@@ -111,10 +111,16 @@ pub fn initial_venue_keys(initial_keys: &Keyring) -> Vec<Hash> {
 }
 
 /// Shows that a request came with an API key. It is a secret, and must not reach a node's log.
-#[derive(Clone, Copy, PartialEq, Eq, std::hash::Hash, Serialize, Deserialize, derive_more::Debug)]
+#[derive(
+    Clone, Copy, PartialEq, Eq, std::hash::Hash, Serialize, Deserialize, derive_more::Debug, derive_more::From,
+)]
 pub struct KeyProof(#[debug(skip)] Hash);
 
 impl KeyProof {
+    /// What a sequencer puts in place of the clerks' proof, and takes from no gateway. So the log alone says which requests
+    /// were a clerk's, and no resolver needs to be told of that key, nor of its replacement.
+    pub const CLERK: Self = Self(*b"a sequencer saw the clerks' key.");
+
     /// Keys are long and random, so a fast hash is enough.
     pub fn of(key: &str) -> Self {
         let (epoch, secret) = Epoch::parse(key).unwrap_or_default();
@@ -174,6 +180,11 @@ pub struct HaltOrder {
 }
 
 impl HaltKey {
+    /// The proof that clerks show. Nothing can be learnt from it of this key.
+    pub fn clerk_proof(&self) -> Hash {
+        blake3::derive_key("keelhaul clerk key", &self.0)
+    }
+
     /// Makes the order to halt because of this batch.
     pub fn sign(&self, batch: BatchNumber) -> HaltOrder {
         HaltOrder { batch, signature: self.signature(batch).into() }
@@ -204,6 +215,16 @@ impl HaltKeys {
     /// Makes the order to halt because of this batch.
     pub fn sign(&self, batch: BatchNumber) -> HaltOrder {
         self.0.lock().0.sign(batch)
+    }
+
+    /// Puts [`KeyProof::CLERK`] in place of each proof that is the clerks' under either key.
+    pub fn vouch_for_clerks<'a>(&self, proofs: impl Iterator<Item = &'a mut KeyProof>) {
+        for proof in proofs {
+            let (key, other) = *self.0.lock();
+            if other.into_iter().chain([key]).any(|key| blake3::Hash::from(key.clerk_proof()) == proof.0) {
+                *proof = KeyProof::CLERK;
+            }
+        }
     }
 
     /// Whether the order was made with either key. The comparison takes constant time.

@@ -7,6 +7,7 @@
 pub mod archive;
 pub mod chain;
 pub mod checkpoint;
+pub mod clerical;
 pub mod clocks;
 pub mod file_runs;
 mod formats;
@@ -85,6 +86,8 @@ pub enum Message {
     Lease(lease::LeaseMessage),
     /// About mirrors and their certificates.
     Mirror(mirror::MirrorMessage),
+    /// To or from a clerk.
+    Clerk(clerical::ClerkMessage),
 }
 
 /// How much room a node's disk has left.

@@ -13,14 +13,16 @@ use std::fmt;
 
 use crate::{
     Message, NodeId,
-    Role::{self, Archive, Executor, Gateway, Ledger, Mirror, Poster, Referee, Resolver, Sequencer},
+    Role::{self, Archive, Clerk, Executor, Gateway, Ledger, Mirror, Poster, Referee, Resolver, Sequencer},
     api::REQUEST_BYTES_MAX,
     archive::{ArchiveMessage, Lookup},
+    clerical::{self, ClerkMessage},
+    keys::KeyProof,
     lease::LeaseMessage,
     ledger::{LedgerMessage, Request},
     log::{Bundle, LogMessage, Reference, STREAM_NAME_BYTES_MAX},
     mirror::MirrorMessage,
-    results::ResultMessage,
+    results::{Read, ResultMessage},
     speculation::{SpeculationMessage, Traces},
 };
 
@@ -56,6 +58,7 @@ impl Message {
             Self::Archive(message) => permits_archive(message, link),
             Self::Ledger(message) => permits_ledger(message, link),
             Self::Mirror(message) => permits_mirror(message, link),
+            Self::Clerk(message) => permits_clerk(message, link),
             Self::Settlement(_) => link.is(&[Poster, Archive], &[Gateway, Archive]),
             Self::ForkCheck(_) => link.is(&[Poster, Archive], &[Gateway]),
             Self::KeysVersion(_) | Self::ComingRules(_) => link.is(&[Gateway], &[Gateway]),
@@ -130,17 +133,38 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
 fn is_modest(bundle: &Bundle) -> bool {
     bundle.requests.len() == bundle.key_proofs.len()
         && bundle.number < u64::MAX
+        && !bundle.key_proofs.contains(&KeyProof::CLERK)
         && postcard::experimental::serialized_size(bundle).is_ok_and(|bytes| bytes <= 2 * REQUEST_BYTES_MAX)
 }
 
 fn permits_results(message: &ResultMessage, link: Link) -> bool {
     match message {
-        ResultMessage::Results(_) | ResultMessage::ReadResult { .. } => link.is(&[Resolver], &[Gateway]),
+        ResultMessage::Results(_) => link.is(&[Resolver], &[Gateway]),
+        ResultMessage::ReadResult { .. } => link.is(&[Resolver], &[Gateway, Clerk]),
         ResultMessage::Resend { channel, .. } => {
             link.is(&[Gateway], &[Resolver]) && channel.gateway == link.from
         }
+        ResultMessage::Read { read: read @ Read::Extract(_), .. } => {
+            link.is(&[Clerk], &[Resolver]) && read.size().is_some()
+        }
         ResultMessage::Read { read, .. } => link.is(&[Gateway], &[Resolver]) && read.size().is_some(),
-        ResultMessage::Progress(_) => link.is(&[Resolver], &[Gateway, Archive, Poster]),
+        ResultMessage::Progress(_) => link.is(&[Resolver], &[Gateway, Archive, Poster, Clerk]),
+    }
+}
+
+fn permits_clerk(message: &ClerkMessage, link: Link) -> bool {
+    match message {
+        ClerkMessage::Submit { key, transactions, .. } => {
+            link.is(&[Clerk], &[Gateway])
+                && *key != KeyProof::CLERK
+                && transactions.bytes().len() <= REQUEST_BYTES_MAX
+                && clerical::are_routine(transactions)
+        }
+        ClerkMessage::Receipt { .. } => link.is(&[Gateway], &[Clerk]),
+        ClerkMessage::Survey { .. } => link.is(&[Clerk], &[Executor]),
+        ClerkMessage::Findings { findings, .. } => {
+            link.is(&[Executor], &[Clerk]) && findings.iter().all(|it| it.claims.decodes_all(|_| true))
+        }
     }
 }
 
@@ -177,8 +201,8 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::Checkpoint(..) | ArchiveMessage::Page(..) => {
             link.is(&[Archive], &[Gateway, Resolver, Executor])
         }
-        ArchiveMessage::GetDeltas { .. } => link.is(&[Gateway, Executor], &[Archive]),
-        ArchiveMessage::Deltas { .. } => link.is(&[Archive], &[Gateway, Executor]),
+        ArchiveMessage::GetDeltas { .. } => link.is(&[Gateway, Executor, Clerk], &[Archive]),
+        ArchiveMessage::Deltas { .. } => link.is(&[Archive], &[Gateway, Executor, Clerk]),
         ArchiveMessage::Roots(_) => link.is(&[Executor], &[Archive]),
         ArchiveMessage::GetRoots(_) => link.is(&[Archive], &[Executor]),
         ArchiveMessage::GetProof { .. } => link.is(&[Gateway], &[Executor]),
@@ -244,7 +268,7 @@ mod tests {
     use keelhaul_clearing::{AccountId, BrokerId, Seq};
 
     use super::*;
-    use crate::{keys::HaltKey, log::LogIndex, results::Read, settlement::BatchNumber};
+    use crate::{keys::HaltKey, log::LogIndex, settlement::BatchNumber};
 
     fn senders(message: impl Into<Message>, to: Role) -> Vec<Role> {
         let message = message.into();

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash, Timestamp,
     api::REQUEST_BYTES_MAX,
+    clerical::{Extract, Inquiry},
     file_runs::{AppliedFile, Digest, EarlierRun, FILE_VERSIONS_MAX, FileRun, FileVersion},
     keys::KeyGrant,
     log::{Channel, LogIndex, Recall, Reference, STREAM_NAME_BYTES_MAX, StreamId},
@@ -210,6 +211,8 @@ pub enum Read {
         /// The most.
         limit: u32,
     },
+    /// What a clerk needs.
+    Extract(Inquiry),
 }
 
 impl Read {
@@ -238,6 +241,8 @@ impl Read {
             Self::Stream(stream, _)
             | Self::FileRuns(FileRun { stream, .. })
             | Self::Precedent(Reference::Stream(stream, _)) => (stream.name.len(), STREAM_NAME_BYTES_MAX),
+            Self::Extract(Inquiry::Facts(facts)) => (facts.len(), READ_RECORDS_MAX),
+            Self::Extract(Inquiry::Rows(..)) => (READ_RECORDS_MAX, READ_RECORDS_MAX),
             Self::OpenItems(scan) => (scan.limit as usize, READ_RECORDS_MAX),
             Self::Keys | Self::KeyChanges(_) | Self::Rules | Self::RulePage(_) | Self::Account(_) => (1, 1),
         };
@@ -317,6 +322,8 @@ pub enum ReadResult {
     RulePage(RulePage),
     /// The keys' version, and how each of those keys now stands.
     KeyChanges(u64, Vec<(Hash, Option<KeyGrant>)>),
+    /// What the clerk asked for.
+    Extract(Box<Extract>),
 }
 
 /// What is reserved of some balances.

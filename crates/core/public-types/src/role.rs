@@ -41,6 +41,8 @@ pub enum Role {
     Referee,
     /// Keeps and serves bodies, and signs for those that the base ledger does not get.
     Mirror,
+    /// Settles instructions, pays events and fills orders.
+    Clerk,
 }
 
 impl Role {

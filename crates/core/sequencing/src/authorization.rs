@@ -11,6 +11,7 @@ use keelhaul_clearing::{BrokerId, Demands, FeatureLevel, Packed, Transaction};
 use keelhaul_protocol::{
     Hash, Timestamp,
     api::REQUEST_TRANSACTIONS_MAX,
+    clerical,
     keys::{self, Epoch, KeyGrant, KeyProof, Keyring},
     log::{Bundle, KeyChange, Reference, Request, STREAM_NAME_BYTES_MAX},
 };
@@ -120,6 +121,12 @@ impl Authorizer {
         registry: &Registry,
         now: Timestamp,
     ) -> bool {
+        if *proof == KeyProof::CLERK {
+            return submitter != Submitter::Nobody
+                && request
+                    .submission()
+                    .is_some_and(|(reference, sent)| clerical::is_allowed(reference, sent));
+        }
         let known = self.shown.borrow().get(proof).copied();
         let (id, initial) = known.unwrap_or_else(|| {
             let id = proof.key_id();

@@ -260,9 +260,10 @@ impl Registry {
                     return Err(Disposition::Repeat(Precedent::Stream { next: kept.next }));
                 }
                 unless_halted?;
-                if self.streams.is_closed(stream, key, kept, self.position.seq)
-                    || self.streams.orphans.may_repeat(key, number, transactions)
-                {
+                let may_repeat = self.streams.is_closed(stream, key, kept, self.position.seq)
+                    || self.streams.orphans.may_repeat(key, number, transactions);
+                // A clerk's work does no harm if it is repeated.
+                if may_repeat && !stream.is_clerks() {
                     return Err(Disposition::MayRepeat);
                 }
                 if number > kept.next {

@@ -2,12 +2,13 @@
 //!
 //! Each chunk becomes a `chunk_run`, which runs its rules on a `speculative_view` of the state. The executor holds one
 //! `versioned_shard`, which the `shard_follower` keeps current from an archive. The `root_publisher` hands out the
-//! shard's roots and proofs.
+//! shard's roots and proofs, and a `survey` searches it for a clerk.
 
 mod chunk_run;
 mod root_publisher;
 mod shard_follower;
 mod speculative_view;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod versioned_shard;
@@ -19,11 +20,13 @@ use std::{collections::VecDeque, num::NonZero, time::Duration};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology,
     archive::{ArchiveMessage, Position},
+    clerical::{ClerkMessage, Survey},
     log::LogMessage,
     speculation::{ExecutorStatus, SpeculationMessage},
     timing::{self, CatchUp, HEALTHY_LAG_MAX, Periodic},
 };
 
+pub use self::survey::survey;
 use self::{
     chunk_run::{ChunkRun, RunContext},
     root_publisher::RootPublisher,
@@ -224,6 +227,15 @@ impl Node for Executor {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Speculation(message) => self.on_speculation(from, message, io),
+            Message::Clerk(ClerkMessage::Survey {
+                id,
+                survey: Survey { shard, min_seq, accounts, sought },
+            }) => {
+                let held = self.shard_follower.loaded().filter(|held| held.shard() == shard);
+                let findings =
+                    held.and_then(|held| Some(survey(accounts, &sought, held.base_after(min_seq)?)));
+                io.send(from, ClerkMessage::Findings { id, findings }.into());
+            }
             Message::Log(LogMessage::AskWitness) => {
                 let held = self.shard_follower.loaded().map(|held| held.head()).unwrap_or_default();
                 io.send(from, LogMessage::Witness { held, store_end: None }.into());

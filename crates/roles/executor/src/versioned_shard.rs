@@ -57,6 +57,8 @@ pub(crate) struct VersionedShard {
     /// The hasher takes it, and gives it back.
     commitment: Option<Commitment>,
     hasher: Task<Commitment>,
+    /// The base includes this transaction.
+    folded: Seq,
     /// The last seal of a batch that the base has reached.
     seal: Position,
     /// Where the checkpoint stands that it was loaded from.
@@ -98,6 +100,7 @@ impl VersionedShard {
             base: Arc::new(state),
             commitment: Some(Commitment::new(shard)),
             hasher,
+            folded: position.seq,
             seal: position,
             loaded_at: position,
             first_hashed: rooted,
@@ -178,6 +181,11 @@ impl VersionedShard {
         &self.catalog
     }
 
+    /// The base, if it includes this transaction. It may stand in the middle of a later one.
+    pub fn base_after(&self, seq: Seq) -> Option<&State> {
+        (self.folded >= seq).then_some(&self.base)
+    }
+
     pub fn is_full(&self) -> bool {
         self.backlog > BACKLOG_MAX
     }
@@ -246,6 +254,7 @@ impl VersionedShard {
         if !delta.to_fold.is_empty() {
             return;
         }
+        self.folded = delta.end.seq;
         self.versions.forget_through(delta.end.seq);
         if delta.end.batch > self.seal.batch {
             self.seal = delta.end;

@@ -17,11 +17,12 @@ use crate::{
     admission::{Reservation, is_urgent},
     call::Submission,
     duplicates::Found,
+    gateway::Caller,
 };
 
 /// A call that must pass through the log.
 pub(crate) struct Job<Ticket> {
-    pub ticket: Ticket,
+    pub ticket: Caller<Ticket>,
     pub task: Task,
     pub arrived_at: Time,
     /// How long before that it reached the socket.

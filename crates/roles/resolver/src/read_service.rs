@@ -7,6 +7,7 @@
 
 mod answers;
 mod balances;
+mod extracts;
 mod item_scan;
 
 use std::{

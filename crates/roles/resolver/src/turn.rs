@@ -246,12 +246,13 @@ impl Resolver {
         };
         let is_raised = progress.feature_level > FeatureLevel::FIRST;
         io.send_each(self.topology.of(Role::Gateway), ResultMessage::Progress(progress.clone()));
-        // The others need to hear of it only if they may have to stop.
+        // The others need to hear of it only if they may have to stop, or clerks to begin.
         if progress.halted.is_some() || is_raised {
             io.send_each(self.topology.of(Role::Poster), ResultMessage::Progress(progress.clone()));
         }
         if is_raised {
-            io.send_each(self.topology.of(Role::Archive), ResultMessage::Progress(progress));
+            let others = self.topology.of(Role::Archive).chain(self.topology.of(Role::Clerk));
+            io.send_each(others, ResultMessage::Progress(progress));
         }
     }
 

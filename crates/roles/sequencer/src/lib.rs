@@ -164,7 +164,11 @@ impl Sequencer {
         Ok(())
     }
 
-    fn on_proposal(&mut self, from: NodeId, proposal: Proposal, io: &mut dyn Io) {
+    fn on_proposal(&mut self, from: NodeId, mut proposal: Proposal, io: &mut dyn Io) {
+        proposal
+            .bundles
+            .iter_mut()
+            .for_each(|bundle| self.halt_keys.vouch_for_clerks(bundle.clerks_proofs()));
         let relay = (from.role == Role::Sequencer).then_some(from);
         match &mut self.leadership {
             Some(leadership) => leadership.on_proposal(&proposal, relay),

@@ -92,6 +92,8 @@ pub struct Config {
     pub halt_key: Option<String>,
     /// For a sequencer, while that key is being replaced: the next or the previous one, which is accepted too.
     pub other_halt_key: Option<String>,
+    /// For a clerk: the secret that its requests carry, in hexadecimal.
+    pub clerk_key: Option<String>,
     /// For a sequencer, a ledger or a mirror: the BLAKE3 of each token with which the operator's commands may give it orders.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub operator_hashes: Vec<String>,
@@ -343,6 +345,10 @@ impl Config {
         (split(&self.nodes[&self.name]).expect("addresses were checked").0, self.http_port)
     }
 
+    pub(crate) fn clerk_key(&self) -> anyhow::Result<Hash> {
+        from_hex(self.clerk_key.as_deref().unwrap_or_default()).context("clerk_key")
+    }
+
     /// The halt key, and the other one that is accepted.
     pub(crate) fn halt_keys(&self) -> anyhow::Result<(HaltKey, Option<HaltKey>)> {
         let key = from_hex(self.halt_key.as_deref().unwrap_or_default()).context("halt_key")?;
@@ -383,7 +389,7 @@ fn check_settings(config: &Config) -> anyhow::Result<()> {
         Role::Resolver => config.settings::<keelhaul_resolver::Settings>().map(drop),
         Role::Archive => config.settings::<keelhaul_archive::Settings>().map(drop),
         Role::Ledger => config.settings::<keelhaul_base_ledger::Settings>().map(drop),
-        Role::Executor | Role::Poster | Role::Referee | Role::Mirror => {
+        Role::Executor | Role::Poster | Role::Referee | Role::Mirror | Role::Clerk => {
             config.settings::<NoSettings>().map(drop)
         }
     }

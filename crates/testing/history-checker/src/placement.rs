@@ -13,6 +13,7 @@ use keelhaul_clearing::{Outcome, Seq};
 use keelhaul_protocol::{
     Time,
     api::Code,
+    clerical,
     log::{Reference, StreamId},
 };
 
@@ -188,13 +189,17 @@ fn walk<'a>(
             // is taken, the check of real time says what is wrong with it.
             fitting.sort_by_key(|&(index, _)| seq <= seen.before(doubts[index].sent));
             fitting.dedup_by_key(|&mut (index, applied)| size(doubts[index]) - applied);
-            let mut taken = 0;
-            if fitting.len() > 1 {
+            let may_be_clerks = record.has_clerks && clerical::is_routine(&log[place].0);
+            let (count, mut taken) = (fitting.len() + usize::from(may_be_clerks), 0);
+            if count > 1 {
                 if forks_passed == forks.len() {
-                    forks.push(Fork { count: fitting.len(), taken: 0 });
+                    forks.push(Fork { count, taken: 0 });
                 }
                 taken = forks[forks_passed].taken;
                 forks_passed += 1;
+            }
+            if may_be_clerks && taken == fitting.len() {
+                continue;
             }
             let &(index, applied) =
                 fitting.get(taken).ok_or_else(|| unexplained(record, seq, &log[place..]))?;
@@ -259,7 +264,9 @@ fn check_real_time<'a>(
     for attempt in doubts {
         backdate(attempt, streams, &mut claims);
     }
-    for (seq, Claim { sent, .. }) in (1..).map(Seq).zip(claims.into_iter().flatten()) {
+    for (seq, claim) in (1..).map(Seq).zip(claims) {
+        // A place that nobody claims is a clerk's.
+        let Some(Claim { sent, .. }) = claim else { continue };
         let before = seen.before(sent);
         require!(seq > before, RealTime, "{seq} was sent at {sent:?}, when {before} had been seen");
     }

@@ -16,7 +16,7 @@ use crate::Incident;
 /// A whole run. The lists may be in any order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Record {
-    /// Every attempt, set-up and resends included. Nothing else may have written to the cluster.
+    /// Every attempt, set-up and resends included. Nothing but clerks may have written to the cluster besides.
     pub submits: Vec<Exchange<Submit, Vec<(Seq, Outcome)>>>,
     /// Every read.
     pub reads: Vec<Exchange<Question, Observation>>,
@@ -28,6 +28,9 @@ pub struct Record {
     pub epoch: Timestamp,
     /// What a thief offered to the base ledger in the venue's name.
     pub forgeries: Vec<Vec<u8>>,
+    /// Whether clerks ran, whose transactions no client sent.
+    #[serde(default)]
+    pub has_clerks: bool,
 }
 
 /// One request to one gateway, and what came of it.

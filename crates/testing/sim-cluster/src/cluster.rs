@@ -12,6 +12,7 @@ use std::{
 use keelhaul_archive::Archive;
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
+use keelhaul_clerk::Clerk;
 use keelhaul_executor::Executor;
 use keelhaul_gateway::{Call, Gateway, Reply};
 use keelhaul_history_checker::{Check, Violation};
@@ -224,6 +225,7 @@ impl Cluster {
                     .with_auditors(Archive::registry);
                 world.start(id, Leaseholder::archive(signing, id, topology, destination));
             }
+            Role::Clerk => world.start(id, Clerk::new(id, topology, clerk_key)),
             Role::Poster => world.start(id, Poster::new(id, topology, compression)),
             Role::Ledger => world.start(process, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
             Role::Mirror => {
@@ -309,6 +311,10 @@ const HALT_KEY: HaltKey = HaltKey([9; 32]);
 /// replaced it since.
 pub fn venue_key() -> KeyProof {
     KeyProof::of("venue")
+}
+
+pub fn clerk_key() -> KeyProof {
+    HALT_KEY.clerk_proof().into()
 }
 
 pub fn original_keys() -> Keyring {

@@ -38,7 +38,10 @@ pub(crate) struct ScriptBuilder<'a> {
 impl ScriptBuilder<'_> {
     /// `None` if the cluster or the fault model has no room for this fault now.
     pub fn build(mut self, kind: FaultKind) -> Option<Script> {
-        let (node, durable) = (self.one_of(&Role::CORE), self.one_of(&DURABLE));
+        let roles = Vec::from_iter(
+            Role::CORE.into_iter().chain(self.cluster.of(Role::Clerk).iter().map(|id| id.role)),
+        );
+        let (node, durable) = (self.one_of(&roles), self.one_of(&DURABLE));
         let (executor, rest) = (self.one_of(&[Role::Executor]), self.all_but(&[node]));
         match kind {
             FaultKind::Kill => self.kill(vec![node]),

@@ -77,6 +77,8 @@ pub struct Outcome {
 
 /// From this seed on, the venue runs at feature level 2. A range of its own leaves every lower seed the run that it was.
 pub const FIRST_LEVEL_2_SEED: u64 = 2_000_000_000;
+/// From this one on it has clerks too.
+pub const FIRST_CLERK_SEED: u64 = 2_500_000_000;
 
 /// Runs one seed. Its thread is named after it, so that even a panic that aborts says which it was.
 pub fn simulate(seed: u64) -> Outcome {

@@ -99,7 +99,10 @@ impl Scenario {
     }
 
     /// The same, but at feature level 2 for the seeds that are kept for it.
-    pub fn at_level_of(self, seed: u64) -> Self {
+    pub fn at_level_of(mut self, seed: u64) -> Self {
+        if seed >= crate::FIRST_CLERK_SEED {
+            self.add_clerks();
+        }
         if seed < crate::FIRST_LEVEL_2_SEED {
             self
         } else {

@@ -3,7 +3,10 @@
 use std::{num::NonZeroUsize, thread};
 
 use keelhaul_history_checker::FaultKind;
-use keelhaul_sim_cluster::{Coverage, FIRST_LEVEL_2_SEED, Mistake, count, simulate, simulate_all};
+use keelhaul_protocol::Role;
+use keelhaul_sim_cluster::{
+    Coverage, FIRST_CLERK_SEED, FIRST_LEVEL_2_SEED, Mistake, count, simulate, simulate_all,
+};
 
 const SEEDS: u64 = 200;
 
@@ -46,6 +49,28 @@ fn every_promise_holds_at_feature_level_2() {
         true
     });
     assert!(failures.is_empty(), "replay with `keelhaul simulate --seed`: {failures:#?}");
+}
+
+#[test]
+fn clerks_keep_every_promise_and_leave_nothing_undone() {
+    let (jobs, mut failures) = (thread::available_parallelism().map_or(1, NonZeroUsize::get), Vec::new());
+    let mut totals =
+        ["clerk_settled_total", "clerk_holders_total", "clerk_orders_total"].map(|name| (name, 0));
+    simulate_all(FIRST_CLERK_SEED..FIRST_CLERK_SEED + SEEDS / 10, jobs, |outcome| {
+        for (name, total) in &mut totals {
+            *total += outcome
+                .reports
+                .iter()
+                .filter(|(id, _)| id.role == Role::Clerk)
+                .map(|(_, report)| report.metric(name))
+                .sum::<u64>();
+        }
+        failures.extend(outcome.failure.map(|failure| format!("seed {}: {failure}", outcome.seed)));
+        true
+    });
+    assert!(failures.is_empty(), "replay with `keelhaul simulate --seed`: {failures:#?}");
+    assert!(totals.iter().all(|&(_, total)| total > 0), "{totals:?}");
+    assert_eq!(simulate(FIRST_CLERK_SEED), simulate(FIRST_CLERK_SEED));
 }
 
 #[test]

@@ -17,7 +17,13 @@ pub(crate) fn assemble(text: &str) -> Box<Module> {
 /// The one rule that a workload puts on every bond. Each has its own id, so that one venue can hold them all.
 pub(crate) fn of(name: Name) -> Option<(RuleId, Box<Module>)> {
     Some(match name {
-        Name::Plain | Name::Chain | Name::National | Name::Depository | Name::Market | Name::MarketHeavy | Name::Random => {
+        Name::Plain
+        | Name::Chain
+        | Name::National
+        | Name::Depository
+        | Name::Market
+        | Name::MarketHeavy
+        | Name::Random => {
             return None;
         }
         Name::Close | Name::Heavy | Name::Flat => (RuleId(1), assemble(STRESS_CHARGE)),

@@ -110,7 +110,9 @@ impl Traffic {
         let transaction = match change {
             Some(change) => by_venue(change),
             None if in_basket => self.basket_member(),
-            None if let Some(sequel) = self.depository.as_mut().and_then(|it| it.sequel(self.place)) => return sequel,
+            None if let Some(sequel) = self.depository.as_mut().and_then(|it| it.sequel(self.place)) => {
+                return sequel;
+            }
             None => self.of_phase().unwrap_or_else(|| {
                 let client = self.market.client(&mut self.random);
                 KINDS[self.random.sample(&self.mix)](self, client)
@@ -162,8 +164,9 @@ impl Traffic {
             chain: None,
             arrivals: Arrivals::new(&market, lane, seed, stream((1 << 32) + u64::from(lane.index))),
             basket_by: BrokerId::VENUE,
-            depository: (params.name == Name::Depository)
-                .then(|| Box::new(Depository::new(params, lane, seed, stream((2 << 32) + u64::from(lane.index))))),
+            depository: (params.name == Name::Depository).then(|| {
+                Box::new(Depository::new(params, lane, seed, stream((2 << 32) + u64::from(lane.index))))
+            }),
             market,
         }
     }

@@ -115,8 +115,13 @@ fn depository_instructs_half_of_the_trades_and_leaves_the_clerks_work_undone() {
         matched += if name == "instruct" { outcome.amount.0 } else { 0 };
         failed += u32::from(outcome.status != Status::Ok);
     }
-    assert!(failed < 800 && matched.abs_diff(done["trade"]) < matched / 8, "{failed} failed, {matched} matched, {done:?}");
-    for name in ["cancel", "reserve", "release", "capture", "order", "cut_off", "strike", "announce", "declare"] {
+    assert!(
+        failed < 800 && matched.abs_diff(done["trade"]) < matched / 8,
+        "{failed} failed, {matched} matched, {done:?}"
+    );
+    for name in
+        ["cancel", "reserve", "release", "capture", "order", "cut_off", "strike", "announce", "declare"]
+    {
         assert!(done.get(name) > Some(&0), "{name} in {done:?}");
     }
     assert!(["settle", "pay_holders", "fill_orders"].iter().all(|name| !done.contains_key(name)));

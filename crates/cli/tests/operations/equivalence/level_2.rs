@@ -53,7 +53,7 @@ fn the_vectors_of_level_2_are_refused_until_it_is_activated_and_then_settle_and_
     ] {
         fs::write(dir.path().join(name), text).unwrap();
     }
-    let cluster = start(&dir, options());
+    let cluster = start(&dir, without_clerks());
     let mut name = "";
     for (words, place) in
         [("submit early.jsonl --cluster cluster.json", "1 to 1"), ("replay early.jsonl", "line 1")]
@@ -83,14 +83,14 @@ fn a_venue_with_rows_proves_its_balances_resumes_and_is_recovered_from_backup_ta
     // The file raises the level in its first request, and the next ones do not wait for that.
     conflict::level_2(3, 20_000).iter().for_each(|it| files::write_transaction(&mut text, it).unwrap());
     fs::write(dir.path().join("all.jsonl"), text).unwrap();
-    let cluster = start(&dir, options());
+    let cluster = start(&dir, without_clerks());
     let connection = Connection::new(&cluster.manifest());
     keelhaul(&dir, "submit all.jsonl --cluster cluster.json");
     assert_matches_replay(&dir, &connection);
     keelhaul(&dir, "prove --account 1 --asset 1 --cluster cluster.json");
     drop(cluster);
 
-    let cluster = start(&dir, options());
+    let cluster = start(&dir, without_clerks());
     assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
     drop(cluster);
 
@@ -102,7 +102,12 @@ fn a_venue_with_rows_proves_its_balances_resumes_and_is_recovered_from_backup_ta
             }
         }
         keelhaul(&dir, "recover --dir . --confirm");
-        let cluster = start(&dir, options());
+        let cluster = start(&dir, without_clerks());
         assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
     }
+}
+
+/// The files settle by hand.
+fn without_clerks() -> Options {
+    Options { clerks: Some(0), ..options() }
 }

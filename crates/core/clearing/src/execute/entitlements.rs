@@ -29,7 +29,7 @@ pub(super) fn keep(
     let issuer = view.asset(asset).and_then(|record| Some(record.listing.security?.issuer));
     if issuer == Some(account)
         || Entitlement::read(view, (account, asset)).is_some()
-        || next_paid(view, asset, number, account).is_some_and(|paid| paid.contains(&account))
+        || is_in_paid_range(view, asset, number, account)
     {
         return;
     }
@@ -57,6 +57,10 @@ pub(super) fn keep_after(view: &mut impl View, legs: &[Leg]) {
             }
         }
     }
+}
+
+pub(super) fn is_in_paid_range(view: &impl View, asset: AssetId, event: u64, account: AccountId) -> bool {
+    next_paid(view, asset, event, account).is_some_and(|paid| paid.contains(&account))
 }
 
 /// The first of an event's ranges that does not end before an account.

@@ -11,6 +11,11 @@ use crate::{
 };
 
 impl Event {
+    /// Whether an account's balance no longer entitles it to anything of this event, which is `asset`'s.
+    pub fn has_passed(&self, view: &impl View, asset: AssetId, account: AccountId) -> bool {
+        entitlements::is_in_paid_range(view, asset, self.number, account)
+    }
+
     /// How much it retires of a holding.
     fn called(&self, quantity: Amount) -> Amount {
         pricing::millionths(quantity, self.retire_ppm)
@@ -20,6 +25,31 @@ impl Event {
     fn pay(&self, quantity: Amount) -> Result<Amount, Status> {
         pricing::payout(if self.retire_ppm > 0 { self.called(quantity) } else { quantity }, self.rate)
     }
+}
+
+/// Why a `pay_holders` or a `fill_orders` may do something for an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum Claim {
+    /// It has an entitlement or an order.
+    Recorded,
+    /// It has a balance, which counts unless the event [has passed](Event::has_passed) it.
+    Holding,
+}
+
+impl Claim {
+    /// An account's claim on an event that retires so much, unless it would be passed over. It reads only that account's shard.
+    pub fn of(view: &impl View, account: AccountId, asset: AssetId, retire_ppm: u32) -> Option<Self> {
+        let (claim, quantity) = match Entitlement::read(view, (account, asset)) {
+            Some(Entitlement(quantity)) => (Self::Recorded, quantity),
+            None => (Self::Holding, view.balance(account, asset)),
+        };
+        let called = pricing::millionths(quantity, retire_ppm);
+        (quantity.0 > 0 && !is_passed_over(view, account, asset, called)).then_some(claim)
+    }
+}
+
+fn is_passed_over(view: &impl View, account: AccountId, asset: AssetId, called: Amount) -> bool {
+    called.0 > 0 && available(view, account, asset) < called
 }
 
 pub(super) fn announce(
@@ -88,7 +118,7 @@ pub(super) fn pay_holders(
             continue;
         }
         let called = event.called(quantity);
-        if called.0 > 0 && available(view, account, asset) < called {
+        if is_passed_over(view, account, asset, called) {
             // It now lies in a paid range, so only a row keeps it entitled.
             Entitlement(quantity).store(view, (account, asset));
             continue;

@@ -20,10 +20,11 @@ mod reservations;
 mod rule_call;
 mod settlement;
 
+pub use events::Claim;
 pub use foresight::{call_rules, execute_movements};
 pub use imports::answer;
 pub use netting::Netting;
-pub use settlement::SETTLE_COST_MAX;
+pub use settlement::{SETTLE_COST_MAX, settlement_legs};
 
 use crate::{
     Account, Accrual, Amount, Authority, BrokerId, Detail, Operation, Order, Outcome, Reason, Rules,

@@ -50,6 +50,17 @@ pub(super) fn settle(
     Ok(Done::with_legs(Amount(0), legs))
 }
 
+/// The legs of the venue's `settle` of these items, whether or not their net is covered. Or else the status of the first item that
+/// fails another check, and its place.
+pub fn settlement_legs<'a>(
+    view: &'a impl View,
+    items: &[Item],
+    rules: &mut impl Rules<Netting<'a>>,
+) -> Result<Vec<SettledLeg>, (Status, usize)> {
+    let planned = plan(view, BrokerId::VENUE, items, rules);
+    planned.map(|settlement| settlement.legs).map_err(|stop| (stop.status, stop.member.unwrap_or(0).into()))
+}
+
 /// Steps 1 to 5 of every item, which only read.
 pub(super) fn plan<'a>(
     view: &'a impl View,

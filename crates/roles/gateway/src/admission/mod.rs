@@ -12,6 +12,7 @@
 
 mod brake;
 mod broker;
+mod clerks;
 mod meter;
 mod metrics;
 mod overload;
@@ -50,7 +51,7 @@ use self::{
 pub(crate) use self::{
     broker::Reservation, price::rules_set_by, rule_limits::REQUEST_CALLS_MAX, shares::Backlog,
 };
-use crate::{call::Submission, job::Job, settings::Settings};
+use crate::{call::Submission, gateway::Caller, job::Job, settings::Settings};
 
 /// However long the cluster stalls, nothing waits longer than this, so that what is sent has time to get its result.
 pub(crate) const QUEUE_TIMEOUT: Duration = FAILOVER_MAX.saturating_add(QUEUE_DEADLINE);
@@ -142,6 +143,10 @@ impl<Ticket> Admission<Ticket> {
     /// Takes in a submission. Unless it is decided at once, [`Self::next`] hands it back.
     pub fn push(&mut self, job: Job<Ticket>, now: Time) -> Option<Decision<Ticket>> {
         self.window.note_if_idle(now);
+        if let Caller::Clerk(call) = &job.ticket {
+            let size = self.size_of_calls(call);
+            return Some(self.decide_for_clerk(job, size, now));
+        }
         let id = submission_of(&job).broker;
         let reservation = match self.check(submission_of(&job), now) {
             Ok(reservation) => reservation,

@@ -265,16 +265,22 @@ impl AssetRules {
             _ => None,
         };
         for asset in transaction.movements().iter().map(|movement| movement.asset()).chain(ordered) {
-            let mut call = self.calls.by_asset.get(&asset).copied().unwrap_or_default();
-            if let Some((risk, worst)) = self.greatest_expected(asset, Duration::MAX) {
-                // An unvetted rule's `worst` is its `risk`, so only a vetted one can have a greater.
-                let worst = self.greatest_expected(asset, Duration::ZERO).map_or(worst, |it| worst.max(it.1));
-                let (risk, worst) = (call.risk.max(risk), call.worst.max(worst));
-                call = Size { possible_calls: 1, risk, worst, ..call };
-            }
-            size += call;
+            size += self.call_of(asset);
         }
         size
+    }
+
+    /// The size of one call to an asset's rule.
+    #[inline]
+    pub(super) fn call_of(&self, asset: AssetId) -> Size {
+        let mut call = self.calls.by_asset.get(&asset).copied().unwrap_or_default();
+        if let Some((risk, worst)) = self.greatest_expected(asset, Duration::MAX) {
+            // An unvetted rule's `worst` is its `risk`, so only a vetted one can have a greater.
+            let worst = self.greatest_expected(asset, Duration::ZERO).map_or(worst, |it| worst.max(it.1));
+            let (risk, worst) = (call.risk.max(risk), call.worst.max(worst));
+            call = Size { possible_calls: 1, risk, worst, ..call };
+        }
+        call
     }
 }
 

@@ -35,7 +35,7 @@ const PENALTY_MAX: Duration = Duration::from_secs(24 * 3_600);
 pub(super) struct RuleLimits {
     pub risk_in_flight: Duration,
     /// Until then no call to an unvetted rule is taken.
-    suspended_until: Time,
+    pub suspended_until: Time,
 }
 
 /// What it knows of one broker's.

@@ -8,6 +8,7 @@
 //! are in `submissions`, `deduplication` and `queries`. A job whose stream the registry may have forgotten makes a detour
 //! through `recalls`.
 
+mod clerks;
 mod deduplication;
 mod expiries;
 mod queries;
@@ -24,6 +25,7 @@ use keelhaul_protocol::{
     Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology, VenueClock,
     api::{Code, Failure},
     archive::ArchiveMessage,
+    clerical::ClerkMessage,
     keys::Keyring,
     log::{KeyChange, LogIndex, LogMessage, StreamId},
     mirror::MirrorMessage,
@@ -31,6 +33,7 @@ use keelhaul_protocol::{
     timing::{FAILOVER_MAX, Periodic},
 };
 
+pub(crate) use self::clerks::{Caller, ClerkCall};
 use crate::{
     admission::Admission,
     call::{Call, Provenance, Reply, Results},
@@ -54,7 +57,7 @@ const PROBE_PERIOD: Duration = FAILOVER_MAX.checked_div(5).unwrap();
 /// What to do with the answer to a hedged request.
 enum Continuation<Ticket> {
     /// The answer is a caller's reply.
-    Reply(Ticket),
+    Reply(Caller<Ticket>),
     /// The job is a duplicate, and an archive is asked for its original.
     Duplicate(Job<Ticket>, Search),
     /// The job is refused with this failure, unless it turns out to be a duplicate.
@@ -80,6 +83,7 @@ pub struct Gateway<Ticket = u64> {
     keys: Keys,
     clock: VenueClock,
     replies: Vec<(Ticket, Result<Reply, Failure>)>,
+    receipts: Vec<(NodeId, ClerkMessage)>,
     failures: BTreeMap<Code, u64>,
     confirmed: u64,
     replayed: u64,
@@ -112,6 +116,7 @@ impl<Ticket> Gateway<Ticket> {
             keys: Keys::new(keys),
             clock: VenueClock::default(),
             replies: Vec::new(),
+            receipts: Vec::new(),
             // Prometheus sees a counter grow only if it has seen it at 0.
             failures: Code::all().map(|code| (code, 0)).collect(),
             confirmed: 0,
@@ -136,6 +141,10 @@ impl<Ticket> Gateway<Ticket> {
 
     /// As [`Self::call`], for one that has `waited` since it reached the socket. That counts towards its deadline.
     pub fn call_late(&mut self, ticket: Ticket, call: Call, waited: Duration, io: &mut dyn Io) {
+        self.take_call(Caller::Host(ticket), call, waited, io);
+    }
+
+    fn take_call(&mut self, ticket: Caller<Ticket>, call: Call, waited: Duration, io: &mut dyn Io) {
         let now = io.now();
         let task = match call {
             Call::Submit(submission) if submission.transactions.is_empty() => {
@@ -217,13 +226,12 @@ impl<Ticket> Gateway<Ticket> {
         self.cluster.is_connected(now) && self.keys.keyring().is_some()
     }
 
-    fn reply(&mut self, ticket: Ticket, reply: Reply) {
-        self.replies.push((ticket, Ok(reply)));
+    fn reply(&mut self, ticket: Caller<Ticket>, reply: Reply) {
+        self.answer(ticket, Ok(reply));
     }
 
-    fn fail(&mut self, ticket: Ticket, failure: Failure) {
-        *self.failures.entry(failure.code).or_default() += 1;
-        self.replies.push((ticket, Err(failure)));
+    fn fail(&mut self, ticket: Caller<Ticket>, failure: Failure) {
+        self.answer(ticket, Err(failure));
     }
 
     fn review(&mut self, io: &mut dyn Io) {
@@ -318,6 +326,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::ForkCheck(check) => self.cluster.fork_guard.on_hearsay(check),
             Message::KeysVersion(version) => self.on_keys_version(from, version, now),
             Message::ComingRules(assets) => self.admission.rules.expect(&assets, now),
+            Message::Clerk(message) => self.on_clerk(from, message, io),
             Message::Room(room) => self.cluster.disk_brake.on_warning(from, room, now),
             Message::Report(report) => self.cluster.on_report(from, report, now),
             _ => {}
@@ -353,7 +362,9 @@ impl<Ticket> Node for Gateway<Ticket> {
         self.advance_admission(io);
         let cluster_due = self.cluster.sequencers.ping(io).min(observer_due);
         let proposer_due = self.advance_proposer(io);
-        Ok(proposer_due.min(cluster_due).min(self.admission.due()).min(self.advance_requests(io)))
+        let due = proposer_due.min(cluster_due).min(self.admission.due()).min(self.advance_requests(io));
+        self.receipts.drain(..).for_each(|(clerk, receipt)| io.send(clerk, receipt.into()));
+        Ok(due)
     }
 
     fn check_invariants(&self) {

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT},
 };
 
-use super::{Continuation, Gateway, PROBE_PERIOD, deduplication::without_lookup, recalls};
+use super::{Caller, Continuation, Gateway, PROBE_PERIOD, deduplication::without_lookup, recalls};
 use crate::{
     call::Reply,
     hedged_requests::Query,
@@ -25,7 +25,7 @@ const REFRESH_TIMEOUT: Duration = GATEWAY_CALL_TIMEOUT.checked_div(8).unwrap();
 impl<Ticket> Gateway<Ticket> {
     pub(super) fn read(
         &mut self,
-        ticket: Ticket,
+        ticket: Caller<Ticket>,
         reader: BrokerId,
         read: Read,
         min_seq: Seq,
@@ -39,7 +39,7 @@ impl<Ticket> Gateway<Ticket> {
     }
 
     /// Makes a query whose answer is a caller's reply.
-    pub(super) fn request_for(&mut self, ticket: Ticket, query: Query, io: &mut dyn Io) {
+    pub(super) fn request_for(&mut self, ticket: Caller<Ticket>, query: Query, io: &mut dyn Io) {
         if let Some(doubt) = self.cluster.doubt(io.now()) {
             return self.fail(ticket, Code::Unavailable.because(doubt));
         }

@@ -14,7 +14,7 @@ use keelhaul_protocol::{
 use keelhaul_rule_engine::Runner;
 use keelhaul_state::{PREFETCH_BATCH, State};
 
-use super::{balances::Copying, item_scan};
+use super::{balances::Copying, extracts, item_scan};
 use crate::{
     dry_run::{DryRun, MeteredRules, RuleWork},
     pipeline::Pipeline,
@@ -148,6 +148,10 @@ pub(super) fn find(
                 state.date(),
             )
         }),
+        Read::Extract(inquiry) => {
+            let extract = Box::new(extracts::extract(&inquiry, pipeline));
+            costing(extract.writes.len(), 0, ReadResult::Extract(extract))
+        }
         Read::Keys => all_keys(),
         Read::KeyChanges(version) => registry.key_changes_since(version).map_or_else(all_keys, |changes| {
             costing(changes.len(), 0, ReadResult::KeyChanges(registry.keys_version(), changes))

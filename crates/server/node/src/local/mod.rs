@@ -69,10 +69,11 @@ impl LocalCluster {
         or_missing(fs::remove_file(plan.manifest_path()))?;
         reaper::kill_all(&dir);
         let mut ports = Ports::new(options.base_port.or(plan.base_port));
-        options.apply(&mut plan, &mut ports)?;
-        let has_switched = |id| dir.join(format!("data/{id}/disk/{SWITCH_NOTE}")).exists();
+        let has_note = |id| dir.join(format!("data/{id}/disk/{SWITCH_NOTE}")).exists();
+        let has_switched = plan.endpoints().into_keys().any(has_note);
+        options.apply(&mut plan, &mut ports, has_switched)?;
         ensure!(
-            !plan.may_need_activation() || plan.endpoints().into_keys().any(has_switched),
+            !plan.may_need_activation() || has_switched,
             "0.4 began this venue, so the number of its sequencers or ledgers can change only after `keelhaul activate 2`"
         );
         if plan.is_new() {

@@ -12,7 +12,7 @@ fn default_count(role: Role) -> u16 {
     match role {
         Role::Executor => 4,
         Role::Sequencer | Role::Archive | Role::Ledger => 3,
-        Role::Gateway | Role::Resolver | Role::Poster => 2,
+        Role::Gateway | Role::Resolver | Role::Poster | Role::Clerk => 2,
         Role::Referee => 1,
         Role::Mirror => 0,
     }
@@ -20,19 +20,24 @@ fn default_count(role: Role) -> u16 {
 
 impl Options {
     /// Applies these options to a plan, and puts every node on ports that were claimed for it.
-    pub(super) fn apply(&self, plan: &mut Plan, ports: &mut Ports) -> anyhow::Result<()> {
+    pub(super) fn apply(&self, plan: &mut Plan, ports: &mut Ports, has_switched: bool) -> anyhow::Result<()> {
         let (places, mut before) = (plan.endpoints(), plan.endpoints());
         before.retain(|id, _| !plan.leaving().contains(id));
+        let mut counts = self.counts.clone();
+        counts.extend(self.mirrors.map(|count| (Role::Mirror, count)));
+        plan.clerks = self.clerks.or(counts.get(&Role::Clerk).copied()).or(plan.clerks);
+        // 0.4 cannot read a file that names a clerk, so there are none by default while it may be put back.
+        let usual_clerks =
+            if has_switched || !plan.formats().is_old() { default_count(Role::Clerk) } else { 0 };
+        counts.insert(Role::Clerk, plan.clerks.unwrap_or(usual_clerks));
         let mut nodes = Vec::new();
         for role in Role::ALL {
             let numbered = |count| (0..count).map(|index| NodeId { role, index }).collect::<Vec<_>>();
-            nodes.extend(
-                match self.counts.get(&role).or(self.mirrors.as_ref().filter(|_| role == Role::Mirror)) {
-                    Some(&wanted) if wanted != count(&before, role) => numbered(wanted),
-                    None if before.is_empty() => numbered(default_count(role)),
-                    _ => before.keys().copied().filter(|id| id.role == role).collect(),
-                },
-            );
+            nodes.extend(match counts.get(&role) {
+                Some(&wanted) if wanted != count(&before, role) => numbered(wanted),
+                None if before.is_empty() => numbered(default_count(role)),
+                _ => before.keys().copied().filter(|id| id.role == role).collect(),
+            });
         }
         let leaving = plan.replicas_besides(&nodes);
         nodes.extend(&leaving);

@@ -61,6 +61,14 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     let spare_hosts = list.hosts_of(Role::Archive).into_iter().cycle();
     let unlisted = usize::from(plan.mirrors.unwrap_or(0)).saturating_sub(listed);
     list.nodes.extend(spare_hosts.take(unlisted.min(NODES_MAX)).map(|host| (host, Role::Mirror)));
+    plan.clerks = options.clerks.or(plan.clerks);
+    let (listed, wanted) = (list.hosts_of(Role::Clerk).len(), plan.clerks.unwrap_or(0).into());
+    ensure!(
+        listed == 0 || listed == wanted || options.clerks.is_none(),
+        "the list has {listed} clerks, but --clerks asks for {wanted}"
+    );
+    let spare_hosts = list.hosts_of(Role::Poster).into_iter().filter(|_| listed == 0).cycle();
+    list.nodes.extend(spare_hosts.take(NODES_MAX.min(wanted)).map(|host| (host, Role::Clerk)));
     let store_before = (!plan.is_new()).then(|| plan.store());
     let executors = list.nodes.iter().filter(|(_, role)| *role == Role::Executor).count();
     let shards = options.shards.unwrap_or(plan.shards_for(executors as u16));

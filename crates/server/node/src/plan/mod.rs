@@ -100,6 +100,9 @@ pub struct Plan {
     /// How many mirrors `init` was told to have, whether or not its list names them.
     #[serde(skip_serializing_if = "Option::is_none")]
     mirrors: Option<u16>,
+    /// How many clerks the operator has asked for, if any number.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) clerks: Option<u16>,
     pub(crate) venue: String,
     pub(crate) generation: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -420,6 +423,7 @@ impl Plan {
                 .other_secrets()
                 .filter(|_| id.role == Role::Sequencer)
                 .map(Secrets::halt_key),
+            clerk_key: (id.role == Role::Clerk).then(|| self.secrets.clerk_key()),
             operator_hashes: self
                 .accepted_secrets()
                 .filter(|_| matches!(id.role, Role::Sequencer | Role::Ledger | Role::Mirror))

@@ -38,6 +38,10 @@ pub struct Options {
     /// Nodes that keep and serve bodies. `init` puts those that its list lacks on the archives' machines [default: 0]
     #[arg(long, value_name = "N")]
     pub mirrors: Option<u16>,
+    /// Nodes that settle instructions, pay events and fill orders at feature level 2. If its list names none, `init` puts
+    /// them on the posters' machines [default: 2, or for `init` those in the list]
+    #[arg(long, value_name = "N")]
+    pub clerks: Option<u16>,
     /// Which bodies go to the base ledger. With `overflow` the mirrors' certificate replaces a backlog of over half its
     /// budget, and with `never` every body [default: always]
     #[arg(long, value_name = "always|overflow|never")]

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_protocol::NodeId;
+use keelhaul_protocol::{NodeId, keys::HaltKey};
 use keelhaul_runtime::NodeKey;
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +61,15 @@ impl Secrets {
     }
 
     pub fn halt_key(&self) -> String {
-        hex::encode(blake3::derive_key("keelhaul halt key", self.root.as_bytes()))
+        hex::encode(self.halt_secret().0)
+    }
+
+    pub fn clerk_key(&self) -> String {
+        hex::encode(self.halt_secret().clerk_proof())
+    }
+
+    fn halt_secret(&self) -> HaltKey {
+        HaltKey(blake3::derive_key("keelhaul halt key", self.root.as_bytes()))
     }
 
     /// Each node has its own, so that what one is shown is of no use against another, nor against its successor.

@@ -272,6 +272,7 @@ fn a_second_init_keeps_every_option_that_it_leaves_out() {
         publish: Some(keelhaul_protocol::mirror::Publish::Never),
         base_port: Some(9000),
         brokers: Some(5),
+        clerks: Some(3),
         shards: Some(3),
         slot_ms: Some(700),
         tls: true,
@@ -623,4 +624,16 @@ fn a_voters_folder_refuses_a_file_from_which_another_voter_was_taken_out() {
         assert!(claim(&edited).is_err_and(|error| error.to_string().contains("their numbers are fixed")));
         claim(&config).unwrap();
     }
+}
+
+#[test]
+fn init_has_the_clerks_that_are_listed_or_asked_for_and_only_their_files_hold_their_key() {
+    let holders = |list: &str, clerks| {
+        let plan = init_with(&TempDir::new().unwrap(), list, Options { clerks, ..Options::default() });
+        let with_key = plan.members.iter().filter(|&(&id, _)| plan.config(id).clerk_key.is_some());
+        Vec::from_iter(with_key.map(|(id, member)| format!("{id} {}", member.place.host)))
+    };
+    assert!(holders(MACHINES, None).is_empty());
+    assert_eq!(holders(MACHINES, Some(2)), ["clerk-0 10.0.0.1", "clerk-1 10.0.0.2"]);
+    assert_eq!(holders(&format!("{MACHINES}\ndesk clerk"), None), ["clerk-0 desk"]);
 }

@@ -37,6 +37,8 @@ pub(super) struct ConfigWatcher {
     pub operator_hashes: watch::Sender<Vec<Hash>>,
     /// For a sequencer or the referee.
     pub halt_keys: HaltKeys,
+    /// For a clerk.
+    pub clerk_key: watch::Sender<Hash>,
 }
 
 /// What the node is running with.
@@ -54,6 +56,7 @@ impl ConfigWatcher {
             operator_hashes: Default::default(),
             // A role that has no halt key keeps one that nobody knows.
             halt_keys: HaltKey(rand::random()).into(),
+            clerk_key: Default::default(),
             initial: config,
         };
         watcher.take_tokens(&watcher.initial).map(|()| watcher)
@@ -69,6 +72,9 @@ impl ConfigWatcher {
         if matches!(config.name.role, Role::Sequencer | Role::Referee) {
             let (key, other) = config.halt_keys()?;
             self.halt_keys.replace(key, other);
+        }
+        if config.name.role == Role::Clerk {
+            self.clerk_key.send_replace(config.clerk_key()?);
         }
         Ok(())
     }
@@ -148,6 +154,7 @@ fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
         secret: written.secret.clone(),
         halt_key: written.halt_key.clone(),
         other_halt_key: written.other_halt_key.clone(),
+        clerk_key: written.clerk_key.clone(),
         operator_hashes: written.operator_hashes.clone(),
         ..applied.clone()
     };

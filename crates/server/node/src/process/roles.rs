@@ -5,6 +5,7 @@ use keelhaul_api_server::Api;
 use keelhaul_archive::Archive;
 use keelhaul_audit::Referee;
 use keelhaul_base_ledger::Ledger;
+use keelhaul_clerk::Clerk;
 use keelhaul_executor::Executor;
 use keelhaul_gateway::Gateway;
 use keelhaul_ledger_format::SigningKey;
@@ -111,6 +112,10 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     routes.merge(keelhaul_mirror::http::router(handle, config.publish, operator_hashes))
                 },
             )
+        }
+        Role::Clerk => {
+            let key = process.watcher.clerk_key.subscribe();
+            process.host(move || Ok(Clerk::new(id, &topology, move || (*key.borrow()).into())), no_api)
         }
         Role::Referee => {
             let (halt_keys, disk) = (process.watcher.halt_keys.clone(), data.disk()?);

@@ -4,6 +4,7 @@
 //! in which only the truth is owed. Then all is healed, and must come back by itself. In a third of the seeds an
 //! operator then makes one of the [`mistakes`]. One seed in five ends with a [`disaster`].
 
+mod clerks;
 mod disaster;
 #[cfg(test)]
 mod gaps;
@@ -339,6 +340,7 @@ impl Run {
     }
 
     fn check(&mut self) -> Result<(), Violation> {
+        self.await_clerks()?;
         let end = self.await_finality()?;
         self.await_health()?;
         let mut record = std::mem::take(&mut self.clients.record);
@@ -347,6 +349,10 @@ impl Run {
         record.epoch =
             Timestamp(self.cluster.world.wall_clock().0 - self.cluster.world.now().as_millis() as u64);
         let log = self.cluster.export(end)?;
+        record.has_clerks = self.cluster.scenario.has_clerks();
+        if record.has_clerks {
+            clerks::check_nothing_is_left(&log)?;
+        }
         let summary = keelhaul_history_checker::check(&record, &log, &mut self.cluster)?;
         self.wait(|run| match run.cluster.call_and_wait(Call::Overview) {
             Ok(Reply::Overview(overview)) if overview.stored == end => None,

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Deal, FeatureLevel, InstructionId, Movement, Operation, Pledge, Ref,
-    Transaction, WHOLE_PPM,
+    AccountId, Amount, AssetId, BrokerId, Deal, FeatureLevel, InstructionId, Movement, Operation, Pledge,
+    Ref, Transaction, WHOLE_PPM,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -47,7 +47,8 @@ pub struct DepositoryFlags {
 impl DepositoryFlags {
     /// Each flag, what it must be, and whether it is.
     pub(crate) fn demands(&self) -> [(&'static str, &'static str, bool); 3] {
-        let percents = [self.instructed_percent, self.failing_percent, self.ring_percent, self.pledge_percent];
+        let percents =
+            [self.instructed_percent, self.failing_percent, self.ring_percent, self.pledge_percent];
         [
             (
                 "instructed-percent, --failing-percent, --ring-percent and --pledge-percent",
@@ -93,7 +94,14 @@ pub(crate) struct Depository {
 impl Depository {
     pub fn new(params: &Params, lane: Lane, seed: u64, random: ChaCha8Rng) -> Self {
         let next_cycle = if lane.index == 0 { u64::from(params.depository.cycle_txs) / 2 } else { u64::MAX };
-        Self { random, sequels: BTreeMap::new(), sequel_count: 0, place: 0, first_reference: (seed % 997) << 32, next_cycle }
+        Self {
+            random,
+            sequels: BTreeMap::new(),
+            sequel_count: 0,
+            place: 0,
+            first_reference: (seed % 997) << 32,
+            next_cycle,
+        }
     }
 
     /// The venue's operations that are due at this place.
@@ -101,19 +109,25 @@ impl Depository {
         if place < self.next_cycle {
             return Vec::new();
         }
-        let (params, terms) = (&market.params, |asset: AssetId| market.securities[(asset.0 - FIRST_SECURITY) as usize]);
+        let (params, terms) =
+            (&market.params, |asset: AssetId| market.securities[(asset.0 - FIRST_SECURITY) as usize]);
         self.next_cycle = place + u64::from(params.depository.cycle_txs);
         let coupons = (0..params.depository.coupons).flat_map(|number| {
             let bonds = if number % 10 == 0 { traded(params, params.bonds()) } else { params.bonds() };
             let asset = AssetId(FIRST_SECURITY + self.random.random_range(0..bonds));
-            let rate = terms(asset).coupon.map_or(0, |it| u64::from(it.rate_bps) * 100_000_000 / u64::from(it.frequency));
+            let rate = terms(asset)
+                .coupon
+                .map_or(0, |it| u64::from(it.rate_bps) * 100_000_000 / u64::from(it.frequency));
             [
                 Operation::Announce { asset, record_date: Some(TODAY) },
                 Operation::Declare { asset, rate: Amount(rate), retire_ppm: 0, next: None },
             ]
         });
         let cycles = forward_funds(params).flat_map(|asset| {
-            [Operation::CutOff { asset }, Operation::Strike { asset, price: terms(asset).price, fill_ppm: WHOLE_PPM }]
+            [
+                Operation::CutOff { asset },
+                Operation::Strike { asset, price: terms(asset).price, fill_ppm: WHOLE_PPM },
+            ]
         });
         coupons.chain(cycles).collect()
     }
@@ -144,12 +158,19 @@ impl Depository {
                     false => Operation::Release { account, reference, amount: None },
                 };
                 self.send_later(market, to, end);
-                Operation::Reserve { account, reference, pledge: Box::new(Pledge { to, asset, amount, until: None }) }
+                Operation::Reserve {
+                    account,
+                    reference,
+                    pledge: Box::new(Pledge { to, asset, amount, until: None }),
+                }
             }
-            Movement::Trade { buyer, seller, asset, quantity, price } if self.happens(flags.instructed_percent) => {
+            Movement::Trade { buyer, seller, asset, quantity, price }
+                if self.happens(flags.instructed_percent) =>
+            {
                 let value = u128::from(quantity.0) * u128::from(price.0) / u128::from(WHOLE_PPM);
                 let cash_amount = Amount(value.min(Amount::MAX.0.into()) as u64);
-                let deal = Deal { asset, quantity, cash_amount, settle_date: TODAY, partial: self.random.random() };
+                let deal =
+                    Deal { asset, quantity, cash_amount, settle_date: TODAY, partial: self.random.random() };
                 return self.trade(market, by, InstructionId { seller, buyer, reference }, deal);
             }
             _ => return transaction,
@@ -158,7 +179,8 @@ impl Depository {
     }
 
     fn trade(&mut self, market: &Market, by: BrokerId, mut id: InstructionId, deal: Deal) -> Transaction {
-        let (flags, register) = (&market.params.depository, market.register.as_ref().expect("it is national"));
+        let (flags, register) =
+            (&market.params.depository, market.register.as_ref().expect("it is national"));
         let mut taken = vec![id.buyer];
         let mut stranger = |random: &mut ChaCha8Rng| {
             let found = std::iter::repeat_with(|| register.any_active(random)).find(|it| !taken.contains(it));
@@ -175,10 +197,14 @@ impl Depository {
             }
         } else if self.happens(flags.failing_percent) {
             id.seller = stranger(&mut self.random);
-            let (from, amount) = (register.omnibus_account(self.random.random()), Amount(deal.quantity.0.div_ceil(2)));
+            let (from, amount) =
+                (register.omnibus_account(self.random.random()), Amount(deal.quantity.0.div_ceil(2)));
             let (senders, sequel) = match self.happens(10.0) {
                 true => ([id.seller, id.buyer], Operation::Cancel { id }),
-                false => ([from; 2], Operation::Move(Movement::Transfer { from, to: id.seller, asset: deal.asset, amount })),
+                false => (
+                    [from; 2],
+                    Operation::Move(Movement::Transfer { from, to: id.seller, asset: deal.asset, amount }),
+                ),
             };
             senders.into_iter().for_each(|sender| self.send_later(market, sender, sequel.clone()));
         }
@@ -189,8 +215,10 @@ impl Depository {
     fn instruct(&mut self, market: &Market, by: BrokerId, id: InstructionId, deal: Deal) -> Transaction {
         let mut sides = [id.seller, id.buyer].map(|account| market.carrier(account));
         sides.sort_by_key(|&side| side != by);
-        let [first, second] =
-            sides.map(|by| Transaction { by, operation: Operation::Instruct { id, deal: Box::new(deal), held: false } });
+        let [first, second] = sides.map(|by| Transaction {
+            by,
+            operation: Operation::Instruct { id, deal: Box::new(deal), held: false },
+        });
         if second.by != first.by {
             self.send(0, second);
         }

@@ -71,18 +71,29 @@ impl Ids {
         match operation {
             Operation::Move(movement) => self.apply_to(movement),
             Operation::Atomic(movements) => movements.iter_mut().for_each(|movement| self.apply_to(movement)),
-            Operation::SetPrice { asset, .. } | Operation::SetRule { asset, .. } | Operation::Announce { asset, .. } | Operation::Declare { asset, .. } | Operation::CutOff { asset } | Operation::Strike { asset, .. } => {
-                *asset = self.asset(*asset)
-            }
+            Operation::SetPrice { asset, .. }
+            | Operation::SetRule { asset, .. }
+            | Operation::Announce { asset, .. }
+            | Operation::Declare { asset, .. }
+            | Operation::CutOff { asset }
+            | Operation::Strike { asset, .. } => *asset = self.asset(*asset),
             Operation::Instruct { id, deal, .. } => {
-                (id.seller, id.buyer, deal.asset) = (self.account(id.seller), self.account(id.buyer), self.asset(deal.asset));
+                (id.seller, id.buyer, deal.asset) =
+                    (self.account(id.seller), self.account(id.buyer), self.asset(deal.asset));
             }
-            Operation::Cancel { id } => (id.seller, id.buyer) = (self.account(id.seller), self.account(id.buyer)),
+            Operation::Cancel { id } => {
+                (id.seller, id.buyer) = (self.account(id.seller), self.account(id.buyer))
+            }
             Operation::Reserve { account, pledge, .. } => {
-                (*account, pledge.to, pledge.asset) = (self.account(*account), self.account(pledge.to), self.asset(pledge.asset));
+                (*account, pledge.to, pledge.asset) =
+                    (self.account(*account), self.account(pledge.to), self.asset(pledge.asset));
             }
-            Operation::Release { account, .. } | Operation::Capture { account, .. } => *account = self.account(*account),
-            Operation::Order { account, asset, .. } => (*account, *asset) = (self.account(*account), self.asset(*asset)),
+            Operation::Release { account, .. } | Operation::Capture { account, .. } => {
+                *account = self.account(*account)
+            }
+            Operation::Order { account, asset, .. } => {
+                (*account, *asset) = (self.account(*account), self.asset(*asset))
+            }
             Operation::InstallRule { .. } => {}
             other => unreachable!("the traffic has no {other:?}"),
         }

@@ -40,7 +40,8 @@ pub(crate) fn funding(market: Arc<Market>) -> impl Iterator<Item = Transaction> 
     let random = &mut ChaCha8Rng::seed_from_u64(params.seed);
     let stages = stages.map(|(step, count)| (count > 0).then(|| (step, Shuffle::new(count, random))));
     let steps = stages
-        .into_iter().flatten()
+        .into_iter()
+        .flatten()
         .flat_map(|(step, order)| (0..order.count).map(move |place| (step, order.at(place))));
     let take = move |(step, index): (Step, u32)| {
         step(&market, market.register.as_ref().expect("the market is national"), index)

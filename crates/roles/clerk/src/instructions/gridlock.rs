@@ -1,0 +1,151 @@
+//! Finding parked instructions that can settle together, though none can alone.
+//!
+//! The search begins with one instruction. While some balance is overdrawn, it adds an instruction that supplies that
+//! balance. If there is none, it cuts the one that drew on it last: by the shortfall if that may settle in part, and
+//! otherwise altogether. Nothing is added twice, so it ends, and with no balance overdrawn.
+
+use std::ops::Bound::{Excluded, Included};
+
+use foldhash::{HashMap, HashSet};
+use keelhaul_clearing::SETTLE_ITEMS_MAX;
+
+use super::queue::{Age, Parked, Queue};
+use crate::facts::{Cell, Facts};
+
+/// A ring that leaks would be cut a little in each round for ever.
+const CUTS_MAX: u8 = 8;
+
+/// What earlier searches got wrong, as they know nothing of rules, and take a part's legs to be in proportion.
+#[derive(Default)]
+pub(super) struct Lessons {
+    pub barred: Vec<Age>,
+    pub indivisible: Vec<Age>,
+    /// So much less of these balances can be used.
+    pub margins: Vec<(Cell, i128)>,
+}
+
+struct Member<'a> {
+    age: Age,
+    parked: &'a Parked,
+    quantity: u64,
+    cuts: u8,
+}
+
+impl Member<'_> {
+    /// The part of one of its nets that goes with its present quantity.
+    fn share(&self, net: i64) -> i128 {
+        match self.quantity {
+            0 => 0,
+            all if all == self.parked.quantity => net.into(),
+            part => i128::from(net) * i128::from(part) / i128::from(self.parked.quantity),
+        }
+    }
+}
+
+struct Position {
+    slack: i128,
+    /// Its suppliers up to this one have been looked at.
+    cursor: Age,
+    /// The members that draw on it, each with its net.
+    debtors: Vec<(usize, i64)>,
+}
+
+pub(super) struct Search<'a> {
+    queue: &'a Queue,
+    facts: &'a Facts,
+    lessons: &'a Lessons,
+    members: Vec<Member<'a>>,
+    /// How many of them have any quantity.
+    size: usize,
+    seen: HashSet<Age>,
+    positions: HashMap<Cell, Position>,
+    overdrawn: Vec<Cell>,
+}
+
+impl<'a> Search<'a> {
+    /// The instructions to settle, suppliers first, each with its quantity. And how many were looked at, which is about `steps_max` at most.
+    pub fn run(
+        seed: Age,
+        steps_max: usize,
+        queue: &'a Queue,
+        facts: &'a Facts,
+        lessons: &'a Lessons,
+    ) -> (Vec<(Age, u64)>, usize) {
+        let (members, positions, overdrawn) = Default::default();
+        let seen = lessons.barred.iter().copied().collect();
+        let mut search = Self { queue, facts, lessons, members, size: 0, seen, positions, overdrawn };
+        search.add(seed);
+        while let Some(&cell) = search.overdrawn.last() {
+            let may_grow = search.members.len() < steps_max
+                && search.size < SETTLE_ITEMS_MAX
+                && search.members[0].quantity > 0;
+            if search.positions[&cell].slack >= 0 {
+                search.overdrawn.pop();
+            } else if may_grow && let Some(supplier) = search.next_supplier(cell) {
+                search.add(supplier);
+            } else {
+                search.cut_last_debtor(cell);
+            }
+        }
+        let chosen = search.members.iter().rev().filter(|member| member.quantity > 0);
+        (chosen.map(|member| (member.age, member.quantity)).collect(), search.members.len())
+    }
+
+    fn position(&mut self, cell: Cell) -> &mut Position {
+        self.positions.entry(cell).or_insert_with(|| {
+            let margin: i128 = self.lessons.margins.iter().filter(|it| it.0 == cell).map(|it| it.1).sum();
+            Position { slack: self.facts.available(cell) - margin, cursor: Age::MIN, debtors: Vec::new() }
+        })
+    }
+
+    fn next_supplier(&mut self, cell: Cell) -> Option<Age> {
+        let after = Excluded((cell, self.positions[&cell].cursor));
+        let mut later = self.queue.suppliers.range((after, Included((cell, Age::MAX))));
+        let &(_, age) = later.find(|(_, age)| !self.seen.contains(age))?;
+        self.position(cell).cursor = age;
+        Some(age)
+    }
+
+    fn add(&mut self, age: Age) {
+        let (parked, place) = (&self.queue.parked[&age], self.members.len());
+        self.seen.insert(age);
+        self.members.push(Member { age, parked, quantity: 0, cuts: 0 });
+        for &(cell, net) in parked.nets.iter().filter(|&&(_, net)| net < 0) {
+            self.position(cell).debtors.push((place, net));
+        }
+        self.size += 1;
+        self.set_quantity(place, parked.quantity);
+    }
+
+    fn cut_last_debtor(&mut self, cell: Cell) {
+        let position = self.positions.get_mut(&cell).expect("it is overdrawn");
+        while position.debtors.pop_if(|&mut (place, _)| self.members[place].quantity == 0).is_some() {}
+        let Some(&(place, net)) = position.debtors.last() else {
+            // Only its margin is missing.
+            self.overdrawn.pop();
+            return;
+        };
+        let member = &mut self.members[place];
+        member.cuts += 1;
+        let is_divisible = member.parked.is_divisible
+            && member.cuts <= CUTS_MAX
+            && !self.lessons.indivisible.contains(&member.age);
+        let affordable = if is_divisible { (position.slack - member.share(net)).max(0) } else { 0 };
+        let quantity = (affordable * i128::from(member.parked.quantity) / -i128::from(net)) as u64;
+        self.size -= usize::from(quantity == 0);
+        self.set_quantity(place, quantity);
+    }
+
+    fn set_quantity(&mut self, place: usize, quantity: u64) {
+        let after = Member { quantity, ..self.members[place] };
+        for &(cell, net) in &after.parked.nets {
+            let change = after.share(net) - self.members[place].share(net);
+            let position = self.position(cell);
+            position.slack += change;
+            if change < 0 && position.slack < 0 {
+                self.overdrawn.push(cell);
+            }
+        }
+        self.members[place] = after;
+    }
+}

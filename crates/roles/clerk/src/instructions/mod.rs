@@ -1,0 +1,325 @@
+//! Choosing which instructions to settle: the oldest first, alone if it can, and otherwise net with others or in part.
+
+mod gridlock;
+mod queue;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use keelhaul_clearing::{Amount, Instruction, Item, Record, Row, RuleId, Status};
+use keelhaul_protocol::{Time, clerical::Fact};
+use keelhaul_rule_engine::Runner;
+
+pub(crate) use self::queue::Age;
+use self::{
+    gridlock::{Lessons, Search},
+    queue::{Entry, Parked, Queue, Stage},
+};
+use crate::{
+    draft::{Allowance, Draft, Settlement},
+    facts::{Cell, Change, Facts},
+    probe::Trial,
+};
+
+/// The facts of so many instructions are read together, unless as many as four times that are ready.
+const READ_TOGETHER: usize = 1_024;
+/// Work is counted in *steps* of about a microsecond. A turn takes this many, and the doubtful ones get a fifth of the time.
+const TURN_STEPS: usize = 4_000;
+const DOUBTFUL_PERIOD: Duration = Duration::from_millis(20);
+const TRIAL_STEPS: usize = 3;
+const RULE_COST_PER_STEP: u64 = 4_000;
+/// How many instructions a search looks at when one has just failed, and when there is time.
+const QUICK_SEARCH: usize = 32;
+const FULL_SEARCH: usize = 2_048;
+const SEARCHES_MAX: usize = 6;
+/// A gain is offered at once, but past no more than so many debtors. The others get it within this time.
+const PASSED_AT_ONCE: usize = 32;
+const CROWD_PERIOD: Duration = Duration::from_millis(50);
+/// How often the debtors of the balances that have grown become doubtful, if the last lot is done.
+const STIR_PERIOD: Duration = Duration::from_millis(200);
+/// A balance that trickles in must not make a transaction of each drop.
+const REST_AFTER_PART: Duration = Duration::from_millis(500);
+/// After its second failure in a row an instruction is shelved for this long, and for twice as long after each further one.
+const SHELF_TIME_MIN: Duration = Duration::from_millis(250);
+const SHELF_TIME_MAX: Duration = Duration::from_secs(32);
+
+#[derive(Default)]
+pub(crate) struct Instructions {
+    queue: Queue,
+    runner: Runner,
+    /// Those whose facts are being read. They become ready together, so that none overtakes an older one.
+    reading: Vec<Age>,
+    wanted: Vec<Fact>,
+    /// The gains that have yet to be offered to all their debtors, and those that no search has followed.
+    crowded: BTreeSet<Cell>,
+    stirred: BTreeSet<Cell>,
+    crowd_at: Time,
+    stir_at: Time,
+    doubt_at: Time,
+    /// The doubtful ones take turns in a circle.
+    next_doubtful: Age,
+    steps: usize,
+}
+
+/// What trying an instruction is likely to read, as far as the known facts show that.
+fn basic_facts(entry: &Entry, facts: &Facts) -> impl Iterator<Item = Fact> + use<> {
+    let (id, asset) = (entry.id, entry.instruction().deal.asset);
+    let record = facts.asset(asset);
+    let cash = record.and_then(|it| Some(Fact::Balance(id.buyer, it.listing.security.as_ref()?.cash)));
+    let rule = record.map(|it| it.rule).filter(|&rule| rule != RuleId::NONE);
+    [Fact::Asset(asset), Fact::Account(id.seller), Fact::Account(id.buyer), Fact::Balance(id.seller, asset)]
+        .into_iter()
+        .chain(cash)
+        .chain(rule.into_iter().flat_map(move |rule| [Fact::Rule(rule), Fact::Balance(id.buyer, asset)]))
+}
+
+impl Instructions {
+    pub fn set(&mut self, row: &Row) {
+        self.queue.set(row);
+    }
+
+    pub fn note(&mut self, change: Change) {
+        self.queue.note(change);
+    }
+
+    pub fn awaits(&self, fact: Fact) -> bool {
+        self.queue.awaits(fact)
+    }
+
+    /// How many are matched, and how many of those were tried and cannot settle.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.queue.entries.len(), self.queue.parked.len())
+    }
+
+    pub fn has_work(&mut self, facts: &Facts, now: Time) -> bool {
+        self.queue.end_timers(now);
+        let Queue { ready, gains, changes, doubtful, .. } = &self.queue;
+        let lengths =
+            [ready.len(), gains.len(), changes.len(), doubtful.len(), self.reading.len(), self.stirred.len()];
+        lengths != [0; _] || !self.crowded.is_empty() || self.queue.has_unread(facts.date)
+    }
+
+    /// The facts to read next, in order. The instructions that need none become ready.
+    pub fn wanted_facts(&mut self, facts: &Facts) -> &[Fact] {
+        self.wanted.retain(|&fact| !facts.knows(fact));
+        while self.wanted.is_empty() {
+            let entries = self.reading.iter().filter_map(|age| self.queue.entries.get(age));
+            self.wanted
+                .extend(entries.flat_map(|entry| basic_facts(entry, facts)).filter(|&it| !facts.knows(it)));
+            if !self.wanted.is_empty() {
+                break;
+            }
+            self.reading.drain(..).for_each(|age| self.queue.wake(age));
+            if self.queue.ready.len() >= 4 * READ_TOGETHER || !self.queue.has_unread(facts.date) {
+                break;
+            }
+            self.reading.extend(std::iter::from_fn(|| self.queue.pop_unread(facts.date)).take(READ_TOGETHER));
+        }
+        self.wanted.sort_unstable();
+        self.wanted.dedup();
+        &self.wanted
+    }
+
+    /// Adds a turn's worth to the draft. Says whether it stopped only because the turn was over.
+    pub fn fill(&mut self, draft: &mut Draft, allowance: Allowance, facts: &mut Facts, now: Time) -> bool {
+        self.steps = 0;
+        if !self.crowded.is_empty() && now >= self.crowd_at {
+            let passed = std::mem::take(&mut self.crowded)
+                .into_iter()
+                .map(|it| self.queue.offer(it, facts, usize::MAX));
+            self.crowd_at = now + CROWD_PERIOD * (1 + passed.sum::<usize>() as u32 / 1_000_000);
+        }
+        if !self.stirred.is_empty() && self.queue.doubtful.is_empty() && now >= self.stir_at {
+            let debtors =
+                std::mem::take(&mut self.stirred).into_iter().flat_map(|cell| self.queue.debtors_of(cell));
+            (self.queue.doubtful, self.stir_at) = (debtors.collect(), now + STIR_PERIOD);
+        }
+        if now >= self.doubt_at {
+            while self.steps < TURN_STEPS
+                && draft.has_room(allowance)
+                && let Some(age) = self.pop_doubtful(facts)
+            {
+                self.attempt(age, FULL_SEARCH, draft, facts);
+            }
+            self.doubt_at =
+                now + DOUBTFUL_PERIOD * std::mem::take(&mut self.steps) as u32 / TURN_STEPS as u32;
+        }
+        while draft.has_room(allowance) && self.reading.len() < 4 * READ_TOGETHER {
+            self.offer_gains(facts);
+            if self.steps >= TURN_STEPS {
+                return true;
+            } else if let Some(fact) = self.queue.changes.pop_first() {
+                self.steps += self.queue.wake_watchers(fact);
+            } else if let Some(age) = self.queue.ready.pop_first() {
+                self.attempt(age, QUICK_SEARCH, draft, facts);
+            } else {
+                break;
+            }
+        }
+        false
+    }
+
+    fn offer_gains(&mut self, facts: &Facts) {
+        while let Some(cell) = self.queue.gains.pop_first() {
+            self.stirred.insert(cell);
+            self.crowded
+                .extend((self.queue.offer(cell, facts, PASSED_AT_ONCE) == PASSED_AT_ONCE).then_some(cell));
+        }
+    }
+
+    /// The next doubtful one, unless an older instruction may have a claim on what it would take.
+    fn pop_doubtful(&mut self, facts: &Facts) -> Option<Age> {
+        self.offer_gains(facts);
+        let Queue { doubtful, ready, .. } = &mut self.queue;
+        let age = *doubtful.range(self.next_doubtful..).next().or(doubtful.first())?;
+        if ready.first().is_some_and(|&first| first < age) {
+            return None;
+        }
+        doubtful.remove(&age);
+        self.next_doubtful = if doubtful.is_empty() { Age::MIN } else { Age(age.0 + 1) };
+        Some(age)
+    }
+
+    fn attempt(&mut self, age: Age, search_steps: usize, draft: &mut Draft, facts: &mut Facts) {
+        self.queue.unpark(age);
+        let entry = &self.queue.entries[&age];
+        let (deal, stage) = (entry.instruction().deal, entry.stage);
+        if matches!(stage, Stage::Sent | Stage::Shelved) {
+            return;
+        }
+        let Some((items, trial)) = self.try_out(age, &[(age, deal.quantity.0)], facts) else { return };
+        if trial.result.as_ref().is_ok_and(|nets| shortfalls(nets, facts).next().is_none()) {
+            return self.commit(&[(age, deal.quantity.0)], items, trial, draft, facts);
+        }
+
+        let Trial { result, read: mut causes, calls, .. } = trial;
+        // Without a rule, only a balance can make a covered instruction of an uncovered one.
+        if matches!(result, Ok(_) | Err((Status::Matured | Status::OnHold, _))) && calls.is_empty() {
+            causes = Vec::new();
+        }
+        causes.sort_unstable();
+        causes.dedup();
+        let (is_uncovered, nets) = (result.is_ok(), result.unwrap_or_default());
+        let (quantity, is_divisible) = (deal.quantity.0, deal.partial && stage == Stage::Open);
+        // It may have been offered what a younger one can use.
+        for fact in basic_facts(&self.queue.entries[&age], facts).filter(|_| search_steps == QUICK_SEARCH) {
+            if matches!(fact, Fact::Balance(account, asset) if facts.available((account, asset)) > 0) {
+                self.queue.note_gain(fact);
+            }
+        }
+        self.queue.park(
+            age,
+            Parked { nets, causes, is_patient: !calls.is_empty(), quantity, is_divisible },
+            facts,
+        );
+        if is_uncovered {
+            self.net(age, search_steps, draft, facts);
+        }
+    }
+
+    /// Looks for a way to settle a parked instruction with others, or in part.
+    fn net(&mut self, seed: Age, steps_max: usize, draft: &mut Draft, facts: &mut Facts) {
+        let mut lessons = Lessons::default();
+        for _ in 0..SEARCHES_MAX {
+            let (chosen, steps) = Search::run(seed, steps_max, &self.queue, facts, &lessons);
+            self.steps += steps;
+            if steps >= steps_max && steps_max < FULL_SEARCH {
+                self.queue.doubtful.insert(seed);
+            }
+            if chosen.is_empty() {
+                return;
+            }
+            let Some((items, trial)) = self.try_out(seed, &chosen, facts) else { return };
+            match trial.result {
+                Ok(ref nets) if shortfalls(nets, facts).next().is_none() => {
+                    return self.commit(&chosen, items, trial, draft, facts);
+                }
+                Ok(nets) => lessons.margins.extend(shortfalls(&nets, facts)),
+                Err((_, place)) if items[place].quantity.is_some() => {
+                    lessons.indivisible.push(chosen[place].0)
+                }
+                Err((_, place)) if chosen[place].0 == seed => return,
+                Err((_, place)) => lessons.barred.push(chosen[place].0),
+            }
+        }
+    }
+
+    /// Tries a `settle` of these quantities. If that needs an unknown fact, `seed` is tried again once that has been read.
+    fn try_out(&mut self, seed: Age, chosen: &[(Age, u64)], facts: &Facts) -> Option<(Vec<Item>, Trial)> {
+        let pairs = chosen.iter().map(|&(age, quantity)| {
+            let entry = &self.queue.entries[&age];
+            let quantity = Some(Amount(quantity)).filter(|&part| part < entry.instruction().deal.quantity);
+            (
+                Item { id: entry.id, quantity },
+                Row { key: Instruction::key(entry.id), value: entry.row.clone() },
+            )
+        });
+        let (items, rows): (Vec<_>, Vec<_>) = pairs.unzip();
+        let trial = Trial::of(&items, &rows, facts, &mut self.runner);
+        self.steps += TRIAL_STEPS * items.len() + (trial.cost / RULE_COST_PER_STEP) as usize;
+
+        let debits = trial.result.iter().flatten().filter(|&&(_, net)| net < 0);
+        let needed = trial.read.iter().copied().chain(debits.map(|&(cell, _)| Fact::Balance(cell.0, cell.1)));
+        let before = self.wanted.len();
+        self.wanted.extend(needed.filter(|&fact| !facts.knows(fact)));
+        if self.wanted.len() > before {
+            let basic = chosen.iter().flat_map(|(age, _)| basic_facts(&self.queue.entries[age], facts));
+            self.wanted.extend(basic.filter(|&fact| !facts.knows(fact)));
+            self.reading.push(seed);
+            return None;
+        }
+        Some((items, trial))
+    }
+
+    fn commit(
+        &mut self,
+        chosen: &[(Age, u64)],
+        items: Vec<Item>,
+        trial: Trial,
+        draft: &mut Draft,
+        facts: &mut Facts,
+    ) {
+        let may_share = chosen.iter().all(|(age, _)| self.queue.entries[age].failures == 0);
+        chosen.iter().for_each(|&(age, _)| self.queue.set_stage(age, Stage::Sent, None));
+        let mut nets = trial.result.expect("it is covered");
+        facts.promise(&mut nets, |change| self.queue.note(change));
+        let items = chosen.iter().map(|&(age, _)| age).zip(items).collect();
+        let rule_time = Duration::from_micros(trial.cost / RULE_COST_PER_STEP);
+        draft.add_settlement(Settlement { items, nets, may_share }, trial.calls, rule_time);
+    }
+
+    /// Ends a `settle` that the feed has shown to end with this status, or that was never applied.
+    pub fn finish(&mut self, settlement: &Settlement, status: Option<Status>, facts: &mut Facts, now: Time) {
+        facts.release(&settlement.nets, |change| self.queue.note(change));
+        for &(age, _) in &settlement.items {
+            let Some(entry) = self.queue.entries.get_mut(&age) else { continue };
+            entry.failures = match status {
+                None => entry.failures,
+                Some(Status::Ok) => 0,
+                Some(_) => (entry.failures + 1).min(16),
+            };
+            let (stage, time) = match (status, entry.failures) {
+                (Some(Status::Ok), _) => (Stage::Resting, Some(REST_AFTER_PART)),
+                (Some(_), count @ 2..) => {
+                    (Stage::Shelved, Some(SHELF_TIME_MAX.min(SHELF_TIME_MIN * (1 << (count - 2)))))
+                }
+                _ => (Stage::Open, None),
+            };
+            self.queue.set_stage(age, stage, time.map(|time| now + time));
+        }
+    }
+
+    /// Sets aside instructions whose rules no gateway takes.
+    pub fn shelve(&mut self, ages: &[Age], now: Time) {
+        ages.iter().for_each(|&age| self.queue.set_stage(age, Stage::Shelved, Some(now + SHELF_TIME_MAX)));
+    }
+
+    pub fn check_invariants(&self) {
+        self.queue.check_invariants();
+    }
+}
+
+/// The balances that do not cover these nets, each with what it lacks.
+fn shortfalls(nets: &[(Cell, i64)], facts: &Facts) -> impl Iterator<Item = (Cell, i128)> {
+    let debits = nets.iter().filter(|&&(_, net)| net < 0);
+    debits.map(|&(cell, net)| (cell, -i128::from(net) - facts.available(cell))).filter(|&(_, lack)| lack > 0)
+}

@@ -1,0 +1,262 @@
+//! Every matched instruction, and what each waits for.
+//!
+//! One is *unread* until it is due and its facts are known, and then *ready* to be tried. If it cannot settle it is *parked*,
+//! and costs nothing until a fact changes that stood in its way.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
+use keelhaul_clearing::{AccountId, Date, Instruction, InstructionId, Record, Ref, Row, RowValue, Sides};
+use keelhaul_protocol::{Time, clerical::Fact};
+
+use crate::facts::{Cell, Change, Facts, Nets};
+
+/// Orders instructions by their settlement date, and then by when this clerk saw them matched.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Age(pub u64);
+
+impl Age {
+    pub const MIN: Self = Self(0);
+    pub const MAX: Self = Self(u64::MAX);
+    /// A date has 22 bits.
+    const NUMBER_BITS: u32 = 42;
+
+    fn date(self) -> Date {
+        Date((self.0 >> Self::NUMBER_BITS) as u32)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    Open,
+    /// It has just settled in part, and until its timer ends it settles only in full.
+    Resting,
+    /// It is in a transaction that the feed has yet to show.
+    Sent,
+    /// It is left alone until its timer ends.
+    Shelved,
+}
+
+pub(super) struct Entry {
+    pub id: InstructionId,
+    pub row: RowValue,
+    pub stage: Stage,
+    /// How many of its `settle`s in a row have failed.
+    pub failures: u8,
+}
+
+impl Entry {
+    pub fn instruction(&self) -> Instruction {
+        Instruction::decode(&self.row)
+    }
+}
+
+/// What a parked instruction takes from a balance.
+#[derive(Clone, Copy)]
+struct Need {
+    whole: u64,
+    /// It is tried again once so much is available. It is `u64::MAX` if this balance was enough.
+    least: u64,
+}
+
+pub(super) struct Parked {
+    /// Its nets, if they were all that stopped it.
+    pub nets: Nets,
+    /// The facts whose every change has it tried again, and whether that can wait.
+    pub causes: Vec<Fact>,
+    pub is_patient: bool,
+    pub quantity: u64,
+    pub is_divisible: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    pub entries: BTreeMap<Age, Entry>,
+    ages: HashMap<InstructionId, Age>,
+    count: u64,
+    unread: BTreeSet<Age>,
+    pub ready: BTreeSet<Age>,
+    pub parked: HashMap<Age, Parked>,
+    /// The parked ones, by the balances that they take from, by those that they add to, and by their causes.
+    debtors: BTreeMap<(Cell, Age), Need>,
+    pub suppliers: BTreeSet<(Cell, Age)>,
+    watchers: BTreeSet<(Fact, Age)>,
+    /// The balances with debtors that have grown, and the facts with watchers that have changed.
+    pub gains: BTreeSet<Cell>,
+    pub changes: BTreeSet<Fact>,
+    /// Parked ones that are worth another try when there is time.
+    pub doubtful: BTreeSet<Age>,
+    timers: BTreeSet<(Time, Age)>,
+}
+
+impl Queue {
+    /// Takes in an instruction's row, or its removal.
+    pub fn set(&mut self, Row { key, value }: &Row) {
+        let id = InstructionId { seller: key.home(), buyer: AccountId(key.minor), reference: Ref(key.major) };
+        let instruction =
+            (!value.is_empty()).then(|| Instruction::decode(value)).filter(Instruction::is_matched);
+        if let Some(&age) = self.ages.get(&id) {
+            self.unpark(age);
+            if instruction.is_some_and(|it| it.deal.settle_date == age.date()) {
+                self.entries.get_mut(&age).expect("each age has its entry").row = value.clone();
+                self.unread.insert(age);
+                return;
+            }
+            self.ages.remove(&id);
+            self.entries.remove(&age);
+            self.unread.remove(&age);
+            self.ready.remove(&age);
+            if self.ages.capacity() > 16 * self.ages.len().max(4_096) {
+                self.ages.shrink_to(2 * self.ages.len());
+            }
+        }
+        let Some(instruction) = instruction else { return };
+        self.count = (self.count + 1) % (1 << Age::NUMBER_BITS);
+        let age = Age(u64::from(instruction.deal.settle_date.0) << Age::NUMBER_BITS | self.count);
+        self.ages.insert(id, age);
+        self.entries.insert(age, Entry { id, row: value.clone(), stage: Stage::Open, failures: 0 });
+        self.unread.extend((instruction.held == Sides::NEITHER).then_some(age));
+    }
+
+    pub fn has_unread(&self, date: Option<Date>) -> bool {
+        self.unread.first().is_some_and(|age| Some(age.date()) <= date)
+    }
+
+    pub fn pop_unread(&mut self, date: Option<Date>) -> Option<Age> {
+        if self.has_unread(date) { self.unread.pop_first() } else { None }
+    }
+
+    pub fn wake(&mut self, age: Age) {
+        self.unpark(age);
+        self.ready.extend(self.entries.contains_key(&age).then_some(age));
+    }
+
+    /// Moves it to a stage that lasts `until` then, if it is still there.
+    pub fn set_stage(&mut self, age: Age, stage: Stage, until: Option<Time>) {
+        let Some(entry) = self.entries.get_mut(&age) else { return };
+        entry.stage = stage;
+        self.unpark(age);
+        self.timers.extend(until.map(|until| (until, age)));
+        self.ready.extend(matches!(stage, Stage::Open | Stage::Resting).then_some(age));
+    }
+
+    pub fn end_timers(&mut self, now: Time) {
+        while let Some(&(_, age)) = self.timers.first().filter(|&&(until, _)| until <= now) {
+            self.timers.pop_first();
+            if self.entries.get(&age).is_some_and(|entry| entry.stage != Stage::Sent) {
+                self.set_stage(age, Stage::Open, None);
+            }
+        }
+    }
+
+    pub fn park(&mut self, age: Age, parked: Parked, facts: &Facts) {
+        for &(cell, net) in &parked.nets {
+            if net > 0 {
+                self.suppliers.insert((cell, age));
+                continue;
+            }
+            let whole = net.unsigned_abs();
+            let for_one_unit = parked.is_divisible.then(|| whole.div_ceil(parked.quantity));
+            let least =
+                for_one_unit.into_iter().chain([whole]).find(|&it| i128::from(it) > facts.available(cell));
+            self.debtors.insert((cell, age), Need { whole, least: least.unwrap_or(u64::MAX) });
+        }
+        self.watchers.extend(parked.causes.iter().map(|&fact| (fact, age)));
+        self.parked.insert(age, parked);
+    }
+
+    pub fn unpark(&mut self, age: Age) {
+        let Some(Parked { nets, causes, .. }) = self.parked.remove(&age) else { return };
+        for (cell, net) in nets {
+            let was_there = if net > 0 {
+                self.suppliers.remove(&(cell, age))
+            } else {
+                self.debtors.remove(&(cell, age)).is_some()
+            };
+            assert!(was_there, "a parked instruction is listed by each of its balances");
+        }
+        causes.into_iter().for_each(|fact| _ = self.watchers.remove(&(fact, age)));
+        self.doubtful.remove(&age);
+    }
+
+    pub fn debtors_of(&self, cell: Cell) -> impl DoubleEndedIterator<Item = Age> {
+        self.debtors.range((cell, Age::MIN)..=(cell, Age::MAX)).map(|(&(_, age), _)| age)
+    }
+
+    fn watchers_of(&self, fact: Fact) -> impl Iterator<Item = Age> {
+        self.watchers.range((fact, Age::MIN)..=(fact, Age::MAX)).map(|&(_, age)| age)
+    }
+
+    pub fn awaits(&self, fact: Fact) -> bool {
+        matches!(fact, Fact::Balance(account, asset) if self.debtors_of((account, asset)).next().is_some())
+            || self.watchers_of(fact).next().is_some()
+    }
+
+    pub fn note_gain(&mut self, fact: Fact) {
+        if let Fact::Balance(account, asset) = fact
+            && self.debtors_of((account, asset)).next().is_some()
+        {
+            self.gains.insert((account, asset));
+        }
+    }
+
+    pub fn note(&mut self, Change { fact, is_gain }: Change) {
+        if is_gain {
+            self.note_gain(fact);
+        }
+        if self.watchers_of(fact).next().is_some() {
+            self.changes.insert(fact);
+        }
+    }
+
+    /// Has those tried again that watch a fact, and says how many they are.
+    pub fn wake_watchers(&mut self, fact: Fact) -> usize {
+        let watchers = Vec::from_iter(self.watchers_of(fact));
+        for &age in &watchers {
+            if self.parked[&age].is_patient {
+                self.watchers.remove(&(fact, age));
+                self.doubtful.insert(age);
+            } else {
+                self.unpark(age);
+                self.unread.insert(age);
+            }
+        }
+        watchers.len()
+    }
+
+    /// Wakes the oldest debtors that a balance is now enough for. It passes over at most so many others, and says how many.
+    pub fn offer(&mut self, cell: Cell, facts: &Facts, passed_max: usize) -> usize {
+        let is_known = facts.knows(Fact::Balance(cell.0, cell.1));
+        let mut left = if is_known { facts.available(cell) } else { i128::MAX };
+        let (mut woken, mut passed) = (Vec::new(), 0);
+        for (&(_, age), need) in self.debtors.range((cell, Age::MIN)..=(cell, Age::MAX)) {
+            if left <= 0 || passed == passed_max {
+                break;
+            } else if i128::from(need.least) <= left {
+                left -= i128::from(need.whole);
+                woken.push(age);
+            } else {
+                passed += 1;
+            }
+        }
+        woken.into_iter().for_each(|age| self.wake(age));
+        passed
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.ages.len(), self.entries.len());
+        assert!(self.unread.iter().chain(&self.ready).all(|age| self.entries.contains_key(age)));
+        assert!(
+            self.parked.keys().all(|age| matches!(self.entries[age].stage, Stage::Open | Stage::Resting))
+        );
+        assert!(
+            self.watchers
+                .iter()
+                .map(|it| &it.1)
+                .chain(&self.doubtful)
+                .all(|age| self.parked.contains_key(age))
+        );
+        let nets: usize = self.parked.values().map(|parked| parked.nets.len()).sum();
+        assert_eq!(nets, self.debtors.len() + self.suppliers.len());
+    }
+}

@@ -1,0 +1,350 @@
+//! What two clerks do in a venue that is otherwise quiet. Time is simulated, so "within a second" can be held to.
+
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
+
+use keelhaul_clearing::{Amount, Outcome, Packed, View, json};
+use keelhaul_gateway::Submission;
+use keelhaul_protocol::{
+    Message, api::Code, clerical, clerical::ClerkMessage, keys::KeyProof, log::Reference,
+};
+use keelhaul_sim_world::Delivery;
+
+use super::*;
+use crate::cluster::{clerk_key, venue_key};
+
+const SECOND: Duration = Duration::from_secs(1);
+const CLERKS: [NodeId; 2] = [NodeId { role: Role::Clerk, index: 0 }, NodeId { role: Role::Clerk, index: 1 }];
+const CASH: u32 = 1;
+const FUND: u32 = 2;
+const ISSUER: u32 = 9;
+
+struct Venue(Run);
+
+fn parse(lines: impl IntoIterator<Item = String>) -> Packed<Transaction> {
+    lines.into_iter().map(|line| json::parse(line.as_bytes(), Some(BrokerId::VENUE)).unwrap()).collect()
+}
+
+/// `op(name, "a=1 b=true")` is a line of a transactions file.
+fn op(name: &str, fields: impl ToString) -> String {
+    let fields = fields.to_string();
+    let fields = fields.split_whitespace().map(|field| format!(",\"{}", field.replacen('=', "\":", 1)));
+    format!("{{\"op\":\"{name}\"{}}}", String::from_iter(fields))
+}
+
+fn issue(asset: u32, account: u32, amount: u64) -> String {
+    op("issue", format_args!("asset={asset} first={account} amount={amount}"))
+}
+
+fn instruct(seller: u32, buyer: u32, quantity: u64, cash: u64, more: &str) -> String {
+    let date = if more.contains("settle_date") { "" } else { r#"settle_date="2030-01-01""# };
+    let reference = if more.contains("ref=") { "" } else { "ref=1" };
+    let deal = format!("asset={FUND} quantity={quantity} cash_amount={cash}");
+    op("instruct", format_args!("seller={seller} buyer={buyer} {deal} {date} {reference} {more}"))
+}
+
+fn declare(fields: &str) -> [String; 2] {
+    [op("announce", r#"asset=2 record_date="2030-01-01""#), op("declare", format_args!("asset=2 {fields}"))]
+}
+
+impl Venue {
+    fn new(fee_bps: u16) -> Self {
+        let mut run = Run::new(0);
+        let scenario = &mut run.cluster.scenario;
+        (scenario.gateway, scenario.sequencer, scenario.archive) = Default::default();
+        scenario.add_clerks();
+        run.store_faults.end(&run.cluster.store);
+        run.is_trading = false;
+        run.await_health().unwrap();
+        let mut venue = Self(run);
+        let terms = format!("cash=1 issuer={ISSUER} price=1000000 band_bps=10000 fee_bps={fee_bps}");
+        venue.send([
+            op("set_date", r#"date="2030-01-01""#),
+            op("open_accounts", "first=1 count=999 broker=1"),
+            op("list_asset", r#"asset=1 symbol="USD" kind="cash""#),
+            op("list_asset", format_args!(r#"asset=2 symbol="F" kind="fund" {terms}"#)),
+            op("set_feature_level", "level=2"),
+        ]);
+        venue
+    }
+
+    fn submit(
+        &mut self,
+        key: KeyProof,
+        reference: Option<Reference>,
+        transactions: Packed<Transaction>,
+    ) -> Result<Vec<Status>, Code> {
+        let submission =
+            Submission { key, broker: BrokerId::VENUE, reference, transactions, wants_legs: false };
+        let cluster = &mut self.0.cluster;
+        cluster.call(cluster.of(Role::Gateway)[0], 1, Call::Submit(submission));
+        loop {
+            cluster.world.run_for(Duration::from_millis(1));
+            if let Some(reply) = cluster.take_reply(1) {
+                let results = reply.map_err(|failure| failure.code)?.unwrap_results().0;
+                return Ok(results.iter().map(|(_, outcome)| outcome.status).collect());
+            }
+        }
+    }
+
+    fn send(&mut self, lines: impl IntoIterator<Item = String>) {
+        let statuses = self.submit(venue_key(), None, parse(lines)).unwrap();
+        assert!(statuses.iter().all(|&status| status == Status::Ok), "{statuses:?}");
+    }
+
+    fn log(&mut self) -> Vec<(Transaction, Outcome)> {
+        let (end, _) = self.0.cluster.call_and_wait(Call::Barrier).unwrap().unwrap_reached();
+        self.0.cluster.export(end).unwrap()
+    }
+
+    /// Sends these, and gives what the first accounts hold of the fund a second later.
+    fn holdings_after<const N: usize>(&mut self, lines: impl IntoIterator<Item = String>) -> [u64; N] {
+        self.send(lines);
+        self.0.pass(SECOND).unwrap();
+        let state = replay(&self.log());
+        std::array::from_fn(|index| state.balance(AccountId(index as u32 + 1), AssetId(FUND)).0)
+    }
+
+    /// All that the clerks have sequenced, none of which may have failed or done nothing.
+    fn finish(mut self) -> Vec<Operation> {
+        self.0.await_quiet().unwrap();
+        let log = self.log();
+        check_nothing_is_left(&log).unwrap();
+        let theirs = log.into_iter().filter(|(transaction, _)| clerical::is_routine(transaction));
+        let check = |(Transaction { operation, .. }, outcome): (Transaction, Outcome)| {
+            let is_settle = matches!(operation, Operation::Settle { .. });
+            assert!(
+                outcome.status == Status::Ok && (is_settle || outcome.amount.0 > 0),
+                "{operation:?}: {outcome:?}"
+            );
+            operation
+        };
+        theirs.map(check).collect()
+    }
+}
+
+#[test]
+fn an_instruction_settles_within_a_second_of_whatever_it_waited_for() {
+    let mut venue = Venue::new(0);
+    venue.send([issue(FUND, 1, 1_000), issue(CASH, 2, 1_000)]);
+    assert_eq!(venue.holdings_after([instruct(1, 2, 1, 1, "")]), [999, 1]);
+    let pledge = "account=1 ref=7 to=3 asset=2 amount=994";
+    let obstacles = [
+        (None, "held=true", op("set_hold", "seller=1 buyer=2 ref=1 held=false")),
+        (None, r#"settle_date="2030-01-02""#, op("set_date", r#"date="2030-01-02""#)),
+        (Some(op("set_frozen", "account=2 frozen=true")), "", op("set_frozen", "account=2 frozen=false")),
+        (Some(op("set_asset", "asset=2 suspended=true")), "", op("set_asset", "asset=2 suspended=false")),
+        (
+            Some(op("transfer", "from=2 to=3 asset=1 amount=995")),
+            "",
+            op("transfer", "from=3 to=2 asset=1 amount=2"),
+        ),
+        (Some(op("reserve", pledge)), "", op("release", "account=1 ref=7")),
+        (None, "", issue(CASH, 2, 1)),
+    ];
+    for (settled, (obstacle, terms, remedy)) in (1..).zip(obstacles) {
+        let blocked = obstacle.into_iter().chain([instruct(1, 2, 1, 1, terms)]);
+        assert_eq!(venue.holdings_after(blocked), [1_000 - settled, settled], "before {remedy}");
+        assert_eq!(venue.holdings_after([remedy.clone()]), [999 - settled, settled + 1], "after {remedy}");
+    }
+    assert_eq!(venue.finish().len(), 8);
+}
+
+#[test]
+fn what_arrives_goes_to_the_oldest_that_it_is_enough_for_and_in_part_only_where_that_is_allowed() {
+    let mut venue = Venue::new(0);
+    let waiting = [
+        instruct(1, 5, 90, 0, "ref=9"),
+        instruct(1, 4, 30, 0, "ref=8"),
+        instruct(1, 3, 30, 0, "partial=true"),
+        instruct(1, 2, 5, 0, ""),
+    ];
+    assert_eq!(venue.holdings_after(waiting), [0; 5]);
+    assert_eq!(venue.holdings_after([issue(FUND, 1, 40)]), [0, 0, 10, 30, 0]);
+    assert_eq!(venue.holdings_after([issue(FUND, 1, 100)]), [0, 0, 20, 30, 90]);
+    assert_eq!(venue.holdings_after([issue(FUND, 1, 100)]), [85, 5, 30, 30, 90]);
+    // A buyer with no cash gets nothing, though the price of one unit rounds to 0.
+    assert_eq!(venue.holdings_after([instruct(1, 2, 80, 8, "partial=true")]), [85, 5]);
+    assert_eq!(venue.holdings_after([issue(CASH, 2, 3)]), [55, 35]);
+    venue.finish();
+}
+
+#[test]
+fn chains_and_rings_settle_net_among_instructions_that_cannot() {
+    let mut venue = Venue::new(0);
+    let hopeless = (1..=200).map(|account| instruct(500 + account, account, 7, 7, ""));
+    let ring = (1..=200).map(|account| instruct(account, account % 200 + 1, 7, 7, ""));
+    assert_eq!(venue.holdings_after(hopeless.chain(ring)), [0; 3]);
+    assert_eq!(venue.log().pop().unwrap().0.items().len(), 200);
+
+    let middleman = [
+        issue(FUND, 301, 9),
+        issue(CASH, 303, 12),
+        instruct(302, 303, 9, 12, ""),
+        instruct(301, 302, 9, 10, ""),
+    ];
+    let uneven_ring = [(401, 402, 100), (402, 403, 100), (403, 401, 60)];
+    venue.send(middleman);
+    venue.send(
+        uneven_ring
+            .map(|(seller, buyer, quantity)| instruct(seller, buyer, quantity, quantity, "partial=true")),
+    );
+    venue.0.pass(SECOND).unwrap();
+    let log = venue.log();
+    let settled = log.iter().flat_map(|(transaction, _)| transaction.items()).skip(200);
+    let mut settled = Vec::from_iter(settled.map(|item| (item.id.seller.0, item.quantity)));
+    settled.sort_unstable();
+    assert_eq!(
+        settled,
+        [(301, None), (302, None), (401, Some(Amount(60))), (402, Some(Amount(60))), (403, None)]
+    );
+    venue.finish();
+}
+
+#[test]
+fn a_ring_settles_when_only_its_fees_arrive() {
+    let mut venue = Venue::new(100);
+    assert_eq!(
+        venue.holdings_after([
+            instruct(1, 2, 5, 1_000, ""),
+            instruct(2, 1, 5, 1_000, ""),
+            issue(CASH, 3, 20)
+        ]),
+        [0]
+    );
+    venue.holdings_after::<0>(
+        [1, 2].map(|to| op("transfer", format_args!("from=3 to={to} asset=1 amount=10"))),
+    );
+    assert_eq!(venue.log().pop().unwrap().0.items().len(), 2);
+    assert_eq!(venue.finish().len(), 1);
+}
+
+#[test]
+fn nothing_is_attempted_that_a_rule_denies_until_what_the_rule_read_has_changed() {
+    let mut venue = Venue::new(0);
+    let only_if_account_77_has_cash = r#"(module
+        (import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))
+        (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64)
+            (i64.sub (i64.const 0) (i64.extend_i32_u (i64.eqz (call $balance (i64.const 77) (i64.const 1)))))))"#;
+    let module =
+        Box::new(keelhaul_rules::Module::new(wat::parse_str(only_if_account_77_has_cash).unwrap().into()));
+    let install = Operation::InstallRule { rule: keelhaul_clearing::RuleId(1), module };
+    venue
+        .submit(
+            venue_key(),
+            None,
+            [Transaction { by: BrokerId::VENUE, operation: install }].into_iter().collect(),
+        )
+        .unwrap();
+    venue.send([issue(FUND, 1, 100), op("set_rule", "asset=2 rule=1 charge_max=0")]);
+    let instructions = (1..=40).map(|number| instruct(1, 2, 1, 0, &format!("ref={number}")));
+    assert_eq!(venue.holdings_after(instructions), [100, 0]);
+    assert_eq!(venue.holdings_after([issue(CASH, 77, 1)]), [60, 40]);
+    venue.finish();
+}
+
+#[test]
+fn a_redemption_covers_only_its_holders_and_comes_back_for_a_pledged_one() {
+    let mut venue = Venue::new(0);
+    for (first, count) in [(70_000, 1_000), (71_000, 500), (u32::MAX, 1)] {
+        venue.send([op("open_accounts", format_args!("first={first} count={count} broker=2"))]);
+        venue.send([op("issue", format_args!("asset=2 first={first} count={count} amount=10"))]);
+    }
+    let pledge = op("reserve", "account=1 ref=7 to=3 asset=2 amount=1");
+    venue.send([issue(FUND, 1, 10), issue(FUND, ISSUER, 10), issue(CASH, ISSUER, 1 << 30), pledge]);
+    assert_eq!(venue.holdings_after(declare("rate=1000000000000 retire_ppm=1000000")), [10]);
+    assert_eq!(replay(&venue.log()).asset(AssetId(FUND)).unwrap().supply, Amount(20));
+    venue.0.pass(5 * SECOND).unwrap();
+    assert_eq!(venue.holdings_after([op("release", "account=1 ref=7")]), [0]);
+    assert_eq!(Vec::from_iter(venue.finish().iter().map(Operation::steps)), [1_000, 500, 1, 1]);
+}
+
+#[test]
+fn a_coupon_reaches_a_holder_who_has_sold_and_only_the_struck_cycle_is_filled() {
+    let mut venue = Venue::new(0);
+    venue.send([issue(FUND, 1, 10), op("issue", "asset=1 first=1 count=999 amount=1000")]);
+    venue.send(
+        declare("rate=1000000000000").into_iter().chain([op("transfer", "from=1 to=800 asset=2 amount=10")]),
+    );
+    venue.0.pass(SECOND).unwrap();
+    let order = |account| op("order", format_args!("account={account} asset=2 cash_amount=50"));
+    venue.send([
+        op("set_asset", "asset=2 forward=true"),
+        order(2),
+        order(900),
+        op("cut_off", "asset=2"),
+        order(400),
+    ]);
+    assert_eq!(venue.holdings_after([op("strike", "asset=2 price=1000000")]), [0, 50]);
+    assert_eq!(Vec::from_iter(venue.finish().iter().map(Operation::steps)), [1; 3]);
+}
+
+#[test]
+fn no_work_is_sequenced_twice_when_clerks_race_crash_or_lose_their_receipts() {
+    let mut venue = Venue::new(0);
+    venue.send([op("issue", "asset=2 first=1 count=999 amount=1000"), issue(CASH, ISSUER, 1 << 30)]);
+    let (mut count, mut senders, races) = (0, BTreeMap::new(), Rc::new(Cell::new(0)));
+    let seen_races = races.clone();
+    venue.0.cluster.world.set_filter(move |from, _, message| {
+        if let Message::Clerk(ClerkMessage::Submit { first, .. }) = *message {
+            seen_races.update(|races| races + u32::from(*senders.entry(first).or_insert(from) != from));
+        }
+        count += u64::from(matches!(message, Message::Clerk(_)));
+        match message {
+            Message::Clerk(ClerkMessage::Submit { .. }) => {
+                Delivery::Delay(Duration::from_millis(count % 4 * 200))
+            }
+            Message::Clerk(ClerkMessage::Receipt { .. }) if count % 3 == 0 => Delivery::Drop,
+            _ => Delivery::Pass,
+        }
+    });
+    for round in 0..12 {
+        venue.send((1..=50).map(|account| instruct(account, account + 1, 1, 0, &format!("ref={round}"))));
+        if round == 3 {
+            venue.send(declare("rate=1000000000000"));
+        }
+        venue.0.pass(Duration::from_millis(100 * round)).unwrap();
+        let (cluster, clerk) = (&mut venue.0.cluster, CLERKS[round as usize % 2]);
+        cluster.kill(clerk);
+        cluster.start(clerk);
+    }
+    assert!(races.get() > 0, "they never sent the same number");
+    let settles =
+        venue.finish().into_iter().filter(|operation| matches!(operation, Operation::Settle { .. }));
+    assert_eq!(settles.map(|operation| operation.steps()).sum::<u32>(), 600);
+}
+
+#[test]
+fn the_other_clerk_takes_over_within_a_second_and_one_that_is_cut_off_says_so() {
+    let mut venue = Venue::new(0);
+    assert_eq!(venue.holdings_after([issue(FUND, 1, 9), instruct(1, 2, 1, 0, "")]), [8, 1]);
+    let cluster = &mut venue.0.cluster;
+    let working = CLERKS.into_iter().find(|&clerk| cluster.report(clerk).leader).unwrap();
+    cluster.world.set_filter(move |from, to, _| match (from, to.role) == (working, Role::Gateway) {
+        true => Delivery::Drop,
+        false => Delivery::Pass,
+    });
+    assert_eq!(venue.holdings_after([instruct(1, 2, 1, 0, "")]), [7, 2]);
+
+    let other = CLERKS[1 - usize::from(working.index)];
+    venue.0.cluster.world.set_paused(other, true);
+    venue.send([instruct(1, 2, 1, 0, "")]);
+    venue.0.cluster.world.run_for(12 * SECOND);
+    let report = venue.0.cluster.report(working);
+    assert!(!report.is_ready() && report.fractional_metric("clerk_stuck_seconds") >= 10.0, "{report:?}");
+}
+
+#[test]
+fn the_clerks_key_allows_only_their_three_operations_on_their_stream() {
+    let mut venue = Venue::new(0);
+    let (theirs, fill) =
+        (Some(Reference::Stream(clerical::stream(), 1)), op("fill_orders", "asset=2 first=1"));
+    let mut submit =
+        |reference, lines: &[String]| venue.submit(clerk_key(), reference, parse(lines.to_vec()));
+    assert_eq!(submit(theirs.clone(), &[fill.clone(), issue(CASH, 1, 1)]), Err(Code::Unauthenticated));
+    assert_eq!(
+        submit(theirs.clone(), &[op("fill_orders", "by=1 asset=2 first=1")]),
+        Err(Code::Unauthenticated)
+    );
+    assert_eq!(submit(None, std::slice::from_ref(&fill)), Err(Code::Unauthenticated));
+    assert_eq!(submit(theirs, &[fill]), Ok(vec![Status::NotDue]));
+}
