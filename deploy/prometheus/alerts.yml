@@ -37,6 +37,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The referee has found batch {{ $value }} to be wrong." }
 
+      - alert: KeelhaulBodyUnserved
+        expr: max(keelhaul_unserved_batch) > 0
+        labels: { severity: page }
+        annotations: { summary: "Nobody serves the body of batch {{ $value }}, so its root is anchored and unchecked." }
+
       - alert: KeelhaulForeignEntries
         expr: max(increase(keelhaul_entries_skipped_total[10m])) > 0
         labels: { severity: page }

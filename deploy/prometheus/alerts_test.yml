@@ -59,6 +59,7 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "The base ledger holds other bytes than the venue makes, so only headers are posted." }
       - { eval_time: 9m, alertname: KeelhaulWrongBatch, exp_alerts: [] }
+      - { eval_time: 9m, alertname: KeelhaulBodyUnserved, exp_alerts: [] }
       - { eval_time: 9m, alertname: KeelhaulForeignEntries, exp_alerts: [] }
       - eval_time: 11m
         alertname: KeelhaulWrongBatch

@@ -3458,7 +3458,9 @@ type AddKeyRequest struct {
 	// By default a key works until it is revoked.
 	ValidForSeconds *uint32 `protobuf:"varint,3,opt,name=valid_for_seconds,json=validForSeconds,proto3,oneof" json:"valid_for_seconds,omitempty"`
 	// At least 24 secret, random bytes, from which the key is derived. Sending the request again then makes no second key.
-	Seed          []byte `protobuf:"bytes,4,opt,name=seed,proto3" json:"seed,omitempty"`
+	Seed []byte `protobuf:"bytes,4,opt,name=seed,proto3" json:"seed,omitempty"`
+	// Such a key reads the bodies and snapshots of anchored batches, and nothing else.
+	Auditor       *bool `protobuf:"varint,5,opt,name=auditor,proto3,oneof" json:"auditor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3519,6 +3521,13 @@ func (x *AddKeyRequest) GetSeed() []byte {
 		return x.Seed
 	}
 	return nil
+}
+
+func (x *AddKeyRequest) GetAuditor() bool {
+	if x != nil && x.Auditor != nil {
+		return *x.Auditor
+	}
+	return false
 }
 
 type RevokeKeyRequest struct {
@@ -3763,7 +3772,9 @@ type Key struct {
 	Key      *string `protobuf:"bytes,3,opt,name=key,proto3,oneof" json:"key,omitempty"`
 	ReadOnly bool    `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// When it stops working, in RFC 3339.
-	Expires       *string `protobuf:"bytes,5,opt,name=expires,proto3,oneof" json:"expires,omitempty"`
+	Expires *string `protobuf:"bytes,5,opt,name=expires,proto3,oneof" json:"expires,omitempty"`
+	// True for an auditor's key.
+	Auditor       *bool `protobuf:"varint,6,opt,name=auditor,proto3,oneof" json:"auditor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3831,6 +3842,13 @@ func (x *Key) GetExpires() string {
 		return *x.Expires
 	}
 	return ""
+}
+
+func (x *Key) GetAuditor() bool {
+	if x != nil && x.Auditor != nil {
+		return *x.Auditor
+	}
+	return false
 }
 
 var File_keelhaul_proto protoreflect.FileDescriptor
@@ -4171,15 +4189,18 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x18.keelhaul.v1.AppliedFileR\x05files\x12%\n" +
 	"\x0estream_lengths\x18\x02 \x03(\x04R\rstreamLengths\x12\x12\n" +
 	"\x04date\x18\x03 \x01(\tR\x04date\x12/\n" +
-	"\x06doubts\x18\x04 \x03(\v2\x17.keelhaul.v1.EarlierRunR\x06doubts\"\xb2\x01\n" +
+	"\x06doubts\x18\x04 \x03(\v2\x17.keelhaul.v1.EarlierRunR\x06doubts\"\xdd\x01\n" +
 	"\rAddKeyRequest\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12 \n" +
 	"\tread_only\x18\x02 \x01(\bH\x00R\breadOnly\x88\x01\x01\x12/\n" +
 	"\x11valid_for_seconds\x18\x03 \x01(\rH\x01R\x0fvalidForSeconds\x88\x01\x01\x12\x12\n" +
-	"\x04seed\x18\x04 \x01(\fR\x04seedB\f\n" +
+	"\x04seed\x18\x04 \x01(\fR\x04seed\x12\x1d\n" +
+	"\aauditor\x18\x05 \x01(\bH\x02R\aauditor\x88\x01\x01B\f\n" +
 	"\n" +
 	"_read_onlyB\x14\n" +
-	"\x12_valid_for_seconds\"\"\n" +
+	"\x12_valid_for_secondsB\n" +
+	"\n" +
+	"\b_auditor\"\"\n" +
 	"\x10RevokeKeyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x11\n" +
 	"\x0fListKeysRequest\"\x8e\x01\n" +
@@ -4194,16 +4215,19 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x12ApproveKeysRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\tR\n" +
-	"generation\"\x94\x01\n" +
+	"generation\"\xbf\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06broker\x18\x02 \x01(\rR\x06broker\x12\x15\n" +
 	"\x03key\x18\x03 \x01(\tH\x00R\x03key\x88\x01\x01\x12\x1b\n" +
 	"\tread_only\x18\x04 \x01(\bR\breadOnly\x12\x1d\n" +
-	"\aexpires\x18\x05 \x01(\tH\x01R\aexpires\x88\x01\x01B\x06\n" +
+	"\aexpires\x18\x05 \x01(\tH\x01R\aexpires\x88\x01\x01\x12\x1d\n" +
+	"\aauditor\x18\x06 \x01(\bH\x02R\aauditor\x88\x01\x01B\x06\n" +
 	"\x04_keyB\n" +
 	"\n" +
-	"\b_expires2\x85\x12\n" +
+	"\b_expiresB\n" +
+	"\n" +
+	"\b_auditor2\x85\x12\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12J\n" +
 	"\n" +

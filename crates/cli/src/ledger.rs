@@ -3,11 +3,13 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, anyhow, ensure};
-use keelhaul_audit::GatewaySnapshots;
+use keelhaul_audit::{BodySource, BodySources, HttpSource};
 use keelhaul_base_ledger::http::Client;
+use keelhaul_history::StoredBodies;
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
+use keelhaul_protocol::settlement::Header;
 use keelhaul_snapshot::SnapshotSource;
-use keelhaul_store::Location;
+use keelhaul_store::{Location, SharedStore};
 
 /// How often a command that waits for the ledger looks at it.
 pub const POLL: Duration = Duration::from_millis(250);
@@ -18,7 +20,7 @@ pub struct LedgerArgs {
     /// A replica of the base ledger; repeat it to name several [default: the cluster's]
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     ledger: Vec<String>,
-    /// The certificate, in PEM, of the authority to trust for an https ledger, and of any to trust for snapshots
+    /// The certificate, in PEM, of the authority to trust for an https ledger, and of any to trust for snapshots and bodies
     #[arg(long, value_name = "FILE")]
     ledger_ca: Option<PathBuf>,
     /// The cluster's file
@@ -34,19 +36,24 @@ impl LedgerArgs {
     }
 
     /// The snapshots in a store, or from a gateway whose authority is in the cluster's file or in that of `--ledger-ca`.
-    pub fn snapshots(&self, url: &str) -> anyhow::Result<Box<dyn SnapshotSource>> {
-        if url.starts_with("http://") || url.starts_with("https://") {
-            return Ok(Box::new(GatewaySnapshots::new(
-                url,
-                self.urls_and_authority(Manifest::gateway_authority)?.1.as_deref(),
-            )?));
-        }
-        let location: Location = url.parse().map_err(|error| anyhow!("{error}, or a gateway's URL"))?;
-        // Opening a store makes its folder, and a mistyped one would look like a store without snapshots.
-        if let Location::Folder(path) = &location {
-            ensure!(path.is_dir(), "there is no store at {}", path.display());
-        }
-        Ok(Box::new(keelhaul_store::patient(keelhaul_store::open(&location)?)))
+    pub fn snapshots(&self, url: &str, key: Option<&str>) -> anyhow::Result<Box<dyn SnapshotSource>> {
+        Ok(if is_server(url) { Box::new(self.server(url, key)?) } else { Box::new(open_store(url)?) })
+    }
+
+    /// The same for bodies, which a mirror serves too.
+    pub fn bodies(&self, urls: &[String], key: Option<&str>) -> anyhow::Result<BodySources> {
+        let open = |url: &String| -> anyhow::Result<(String, Box<dyn BodySource>)> {
+            if is_server(url) {
+                return Ok((url.clone(), Box::new(self.server(url, key)?)));
+            }
+            let tables = StoredBodies::new(open_store(url)?);
+            Ok((url.clone(), Box::new(move |header: &Header| tables.read(header))))
+        };
+        urls.iter().map(open).collect()
+    }
+
+    fn server(&self, url: &str, key: Option<&str>) -> anyhow::Result<HttpSource> {
+        Ok(HttpSource::new(url, self.urls_and_authority(Manifest::gateway_authority)?.1.as_deref(), key)?)
     }
 
     fn urls_and_authority(
@@ -67,4 +74,17 @@ impl LedgerArgs {
         }
         Ok((urls, authority))
     }
+}
+
+fn is_server(url: &str) -> bool {
+    url.starts_with("http://") || url.starts_with("https://")
+}
+
+fn open_store(url: &str) -> anyhow::Result<SharedStore> {
+    let location: Location = url.parse().map_err(|error| anyhow!("{error}, or a gateway's URL"))?;
+    // A mistyped folder would look like a store that holds nothing yet.
+    if let Location::Folder(path) = &location {
+        ensure!(path.is_dir(), "there is no store at {}", path.display());
+    }
+    Ok(keelhaul_store::patient(keelhaul_store::open(&location)?))
 }

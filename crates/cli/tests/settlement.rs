@@ -7,11 +7,12 @@ mod gateways;
 use std::{
     path::Path,
     process::{Command, Output},
+    time::Duration,
 };
 
 use keelhaul_audit::LedgerSource;
 use keelhaul_base_ledger::http;
-use keelhaul_clearing::{AccountId, AssetId, Packed, Transaction, files};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, Packed, RuleId, Transaction, files};
 use keelhaul_client::{Client, Code, Failure, Results};
 use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Payload, Signed, SigningKey, compose};
 use keelhaul_node::{LocalCluster, Options};
@@ -213,6 +214,68 @@ fn the_ledger_alone_proves_all_that_was_executed_through_kills_and_rewrites() {
     let old: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     let held = past.prove(AccountId(1), AssetId(1)).verify(&past.root()).unwrap();
     assert_eq!((&old["batch"], &old["amount"]), (&json!(batch), &json!(held.to_string())));
+}
+
+/// Rules of 64 kB each, of which the ledger carries four in a slot.
+fn bulk(count: u32) -> impl Iterator<Item = Transaction> {
+    let check = format!(r#"(func (export "check") (param {}) (result i64) i64.const 0)"#, "i64 ".repeat(7));
+    let wasm =
+        wat::parse_str(format!(r#"(module (memory 1) (data "{}") {check})"#, "x".repeat(64_000))).unwrap();
+    let module = Box::new(keelhaul_rules::Module::new(wasm.into()));
+    let install = move |rule| Operation::InstallRule { rule: RuleId(1000 + rule), module: module.clone() };
+    (0..count).map(move |rule| Transaction { by: BrokerId::VENUE, operation: install(rule) })
+}
+
+#[test]
+fn auditors_and_the_referee_check_a_backlog_that_nobody_else_may_read() {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    venue.submit(workload.setup());
+    venue.wait_until_final();
+    let status = |venue: &Venue| venue.runtime.block_on(venue.client.status()).unwrap_or_default();
+    let (posters, mut traffic) =
+        ([0, 1].map(|index| NodeId { role: Role::Poster, index }), workload.traffic());
+    until("the posters have left a backlog", || {
+        posters.iter().for_each(|&poster| venue.cluster.restart(poster).unwrap());
+        (0..12).for_each(|_| venue.submit(bulk(10)));
+        venue.submit(traffic.by_ref().take(1000));
+        let tip = |venue: &mut Venue| venue.ledger.standing().unwrap().tip.watermarks;
+        until("all is anchored", || tip(&mut venue).anchored.seq.0 == venue.submitted);
+        posters.iter().for_each(|&poster| venue.cluster.kill(poster).unwrap());
+        until("the ledger is at rest", || venue.ledger.head().is_ok_and(|head| head.finalized == head.tip()));
+        tip(&mut venue).published.seq.0 < venue.submitted
+    });
+    until("the referee has checked all", || status(&venue).checked == Some(venue.submitted));
+    let last = venue.json("audit", 0)["anchored_batches"].take();
+    assert_eq!(venue.json(&format!("challenge --batch {last}"), 0)["upheld"], false);
+
+    let mut add = Command::new(PROGRAM);
+    let added =
+        add.args(["keys", "add", "--auditor", "--cluster"]).arg(venue.cluster.manifest_path()).output();
+    let added = String::from_utf8(added.unwrap().stdout).unwrap();
+    let (manifest, key) = (venue.cluster.manifest(), added.trim().rsplit_once("key ").unwrap().1);
+    let (gateway, store) = (&manifest.gateways[0], venue.folder.path().join("venue/store"));
+    for source in [format!("{gateway} --key {key}"), format!("file://{} --threads 1", store.display())] {
+        let audit = venue.json(&format!("audit --bodies {source}"), 0);
+        assert_eq!(audit["checked_root"], hex::encode(venue.serial.root()));
+        assert!(audit["checked_transactions"] == venue.submitted && audit["transactions"] != venue.submitted);
+    }
+    assert_eq!(venue.run(&format!("audit --bodies {gateway}")).status.code(), Some(2));
+
+    let get = |path: &str, key: Option<&str>| {
+        let request =
+            http::connect(None, Duration::from_secs(30)).unwrap().get(format!("{gateway}/v1/{path}"));
+        key.into_iter().fold(request, |it, key| it.bearer_auth(key)).send().unwrap().status().as_u16()
+    };
+    let callers = [None, Some(&manifest.keys[&1][..]), Some(key)];
+    let paths =
+        ["bodies/1", &format!("bodies/{last}"), "bodies/999999", "snapshots", "log", "status", "keys"];
+    assert_eq!(
+        paths.map(|path| callers.map(|key| get(path, key))),
+        [[200; 3], [401, 403, 200], [404; 3], [200; 3], [401, 200, 403], [401, 200, 403], [401, 403, 403]]
+    );
+    let options = keelhaul_client::Options { key: key.to_owned(), ..keelhaul_client::Options::of(&manifest) };
+    let by_grpc = venue.runtime.block_on(async { Client::new(options).unwrap().status().await });
+    assert_eq!(by_grpc.unwrap_err().code, Code::Forbidden);
 }
 
 #[test]

@@ -11,7 +11,9 @@ use std::{
 };
 
 use anyhow::Context;
-use keelhaul_audit::{Audit, Error, Executed, InvalidBatch, Summary, Withheld, audit_ranges};
+use keelhaul_audit::{
+    Audit, BodySources, Error, Executed, InvalidBatch, Summary, Withheld, audit_ranges, speculator,
+};
 use keelhaul_clearing::files;
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_snapshot::SnapshotSource;
@@ -22,7 +24,7 @@ use crate::ledger::{LedgerArgs, POLL};
 /// Saving writes the whole state, so a long audit does it no more often than this.
 const SAVE_PERIOD: Duration = Duration::from_secs(60);
 
-/// Re-execute the final chain from the base ledger alone
+/// Re-execute the chain on the base ledger, and check every root
 ///
 /// Exits with 0 if all holds, 1 if a batch is wrong, and 2 if it could not check.
 #[derive(clap::Args)]
@@ -42,8 +44,19 @@ pub struct Args {
     /// only if it has a state root that is on the ledger.
     #[arg(long, value_name = "URL", conflicts_with = "state")]
     snapshot: Option<String>,
-    /// Check this many ranges at once; each holds a whole state in memory [default: one for each core]
-    #[arg(long, value_name = "N", requires = "snapshot")]
+    /// Also check the batches that are only anchored, with bodies from this store, gateway or mirror
+    ///
+    /// Repeat it to name several. A body is believed only if it has the hash in its header on the ledger.
+    #[arg(long, value_name = "URL")]
+    bodies: Vec<String>,
+    /// An auditor's key, for the bodies and snapshots that are not published. Every server that is named sees it
+    #[arg(long, env = "KEELHAUL_AUDITOR_KEY", hide_env_values = true)]
+    key: Option<String>,
+    /// Use this many threads [default: one for each core, and up to 8 for rules]
+    ///
+    /// Ranges between snapshots each take a thread and a whole state. Otherwise --follow and --bodies run rules ahead
+    /// of their turn on them. With 1, or with none of these options, one thread executes one transaction at a time.
+    #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// Resume from this file if it exists, and keep it up to date
     #[arg(long, value_name = "FILE")]
@@ -64,9 +77,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn check(args: &Args) -> anyhow::Result<ExitCode> {
-    let mut ledger = args.ledger.client()?;
-    let snapshots = args.snapshot.as_deref().map(|url| args.ledger.snapshots(url)).transpose()?;
-    let mut audit = match (&snapshots, args.batch, &args.state) {
+    let (mut ledger, key) = (args.ledger.client()?, args.key.as_deref());
+    let snapshots = args.snapshot.as_deref().map(|url| args.ledger.snapshots(url, key)).transpose()?;
+    let bodies = args.ledger.bodies(&args.bodies, key)?;
+    let audit = match (&snapshots, args.batch, &args.state) {
+        (Some(snapshots), batch, _) if (args.follow || batch.is_some()) && !bodies.is_empty() => {
+            Audit::start_near_anchored(&mut ledger, &**snapshots, batch.map(BatchNumber))?
+        }
         (Some(snapshots), batch, _) if args.follow || batch.is_some() => {
             Audit::start_near(&mut ledger, &**snapshots, batch.map(BatchNumber))?
         }
@@ -75,10 +92,13 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
                 "with --snapshot, --transactions needs --batch or --follow, as ranges are checked out of order"
             )
         }
-        (Some(snapshots), ..) => return check_in_ranges(args, &**snapshots),
+        (Some(snapshots), ..) => return check_in_ranges(args, &**snapshots, &bodies),
         (None, _, Some(path)) if path.try_exists()? => Audit::resume(&mut ledger, path)?,
         _ => Audit::start(&mut ledger)?,
     };
+    let must_keep_up = args.follow || !bodies.is_empty();
+    let threads = args.threads.or((!must_keep_up).then_some(NonZeroUsize::MIN));
+    let mut audit = audit.with_bodies(bodies).with_speculator(speculator(threads)?);
     crate::output::ensure_apart([&*args.ledger.cluster], args.transactions.as_deref())?;
     let create =
         |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
@@ -90,19 +110,20 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         let summary = audit.summary();
         match outcome {
             Err(Error::Wrong(invalid)) => {
+                ensure_known(invalid)?;
                 show(&summary, Some(invalid), args.json);
                 return Ok(ExitCode::FAILURE);
             }
-            Err(error @ Error::TooOld(_)) => return Err(error.into()),
+            Err(error @ (Error::TooOld(_) | Error::Replaced(_) | Error::Certified(_))) => {
+                return Err(error.into());
+            }
             Err(error) if args.follow => remark!("keelhaul: {error}; trying again"),
             Err(error) => return Err(error.into()),
             Ok(()) => {
-                let has_ended = args.batch.map_or(!args.follow, |batch| summary.batches >= batch);
-                let final_batches = summary.batches;
-                anyhow::ensure!(
-                    has_ended || args.follow,
-                    "that batch is not final: only {final_batches} are"
-                );
+                let has_ended = args.batch.map_or(!args.follow, |batch| summary.checked_batches >= batch);
+                let (count, stage) =
+                    (summary.checked_batches, if args.bodies.is_empty() { "final" } else { "anchored" });
+                anyhow::ensure!(has_ended || args.follow, "that batch is not {stage}: only {count} are");
                 if shown.replace(summary.clone()).is_none_or(|shown| shown != summary) {
                     show(&summary, None, args.json);
                 }
@@ -118,22 +139,32 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
     }
 }
 
-fn check_in_ranges(args: &Args, snapshots: &dyn SnapshotSource) -> anyhow::Result<ExitCode> {
+fn check_in_ranges(
+    args: &Args,
+    snapshots: &dyn SnapshotSource,
+    bodies: &BodySources,
+) -> anyhow::Result<ExitCode> {
     let connect = || args.ledger.client().map_err(|error| Error::Unchecked(error.to_string()));
     let threads = args.threads.map_or_else(thread::available_parallelism, Ok)?;
-    let (summary, invalid) = audit_ranges(connect, snapshots, threads)?;
+    let (summary, invalid) = audit_ranges(connect, snapshots, bodies, threads)?;
+    invalid.map_or(Ok(()), ensure_known)?;
     show(&summary, invalid, args.json);
     Ok(if invalid.is_some() { ExitCode::FAILURE } else { exit_code(&summary) })
 }
 
+fn ensure_known(InvalidBatch { batch, defect }: InvalidBatch) -> anyhow::Result<()> {
+    anyhow::ensure!(!defect.is_unknown_format(), "could not check batch {}: {defect}", batch.0);
+    Ok(())
+}
+
 /// Why an audit that found nothing wrong shows nothing either, if that is so.
 fn emptiness(summary: &Summary) -> Option<&'static str> {
-    if summary.batches >= summary.first_batch {
+    if summary.checked_batches >= summary.first_batch {
         None
-    } else if summary.anchored_batches > summary.batches {
+    } else if summary.anchored_batches > summary.checked_batches {
         Some("none of the anchored batches has its body in a final entry")
     } else {
-        (summary.batches == 0 && summary.skipped_entries > 0)
+        (summary.checked_batches == 0 && summary.skipped_entries > 0)
             .then_some("no entry is signed with the venue's key")
     }
 }
@@ -176,7 +207,8 @@ fn catch_up(
     saved: &mut Instant,
     mut listing: Option<&mut Listing>,
 ) -> anyhow::Result<Result<(), Error>> {
-    let has_reached = |audit: &Audit| args.batch.is_some_and(|batch| audit.summary().batches >= batch);
+    let has_reached =
+        |audit: &Audit| args.batch.is_some_and(|batch| audit.summary().checked_batches >= batch);
     let mut is_done = has_reached(audit);
     while !is_done {
         let executed = match audit.step() {
@@ -213,13 +245,26 @@ fn show(summary: &Summary, invalid: Option<InvalidBatch>, as_json: bool) {
         }
         say!("{line}");
     } else {
-        let Summary { first_batch, batches, transactions, bytes, root, .. } = summary;
+        let Summary {
+            first_batch,
+            checked_batches: batches,
+            checked_transactions: transactions,
+            bytes,
+            checked_root: root,
+            ..
+        } = summary;
         if *first_batch == 1 {
             say!(
                 "{batches} batches hold: {transactions} transactions, {bytes} ledger bytes, state root {root}"
             );
         } else if batches >= first_batch {
             say!("Batches {first_batch} to {batches} hold, starting from a snapshot: state root {root}");
+        }
+        if summary.batches < *batches {
+            say!(
+                "Those after batch {} are only anchored, and were checked by their bodies' hashes",
+                summary.batches
+            );
         }
         let (more, pending) = (
             summary.anchored_batches.saturating_sub(*batches),

@@ -12,8 +12,8 @@ use crate::ledger::{LedgerArgs, POLL};
 
 /// Challenge a batch, and wait for the referee's verdict
 ///
-/// Anyone may. The referee decides by re-execution once the batch is final, and posts its verdict on the
-/// ledger. A false challenge changes nothing; an upheld one halts the venue.
+/// Anyone may. The referee decides by re-execution once the batch's header is final, whatever the backlog,
+/// and posts its verdict on the ledger. A false challenge changes nothing; an upheld one halts the venue.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -37,7 +37,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Reply::Rejected(rejection) => bail!("the ledger did not take the challenge: {rejection}"),
         _ => bail!("the ledger gave no answer to the challenge"),
     };
-    remark!("The challenge is on record as note {number}. It is decided once batch {} is final.", batch.0);
+    remark!(
+        "The challenge is on record as note {number}. It is decided once the header of batch {} is final.",
+        batch.0
+    );
     if args.no_wait {
         return Ok(());
     }

@@ -16,10 +16,14 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make a key for a broker. It is shown once, as only its hash is kept
+    /// Make a key for a broker or an auditor. It is shown once, as only its hash is kept
     Add {
         /// Whose key it will be
-        broker: u16,
+        #[arg(required_unless_present = "auditor")]
+        broker: Option<u16>,
+        /// Let it read the bodies and snapshots that are not yet published, and nothing else
+        #[arg(long)]
+        auditor: bool,
         /// Let it read, but neither submit transactions nor change keys
         #[arg(long)]
         read_only: bool,
@@ -45,14 +49,21 @@ enum Action {
 
 pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
     match action {
-        Action::Add { broker, read_only, valid_for_days } => cluster.run(async |client, _| {
+        Action::Add { broker, auditor, read_only, valid_for_days } => cluster.run(async |client, _| {
             let request = AddKeyRequest {
-                broker: broker.into(),
-                read_only: Some(read_only),
+                broker: broker.unwrap_or(0).into(),
+                auditor: auditor.then_some(true),
+                read_only: Some(read_only || auditor),
                 valid_for_seconds: valid_for_days.map(|days| days * 86_400),
                 ..Default::default()
             };
-            show_new(&client.add_key_with(request).await?);
+            let key = client.add_key_with(request).await?;
+            // A gateway of 0.4 ignores the field, and makes a key that reads everything.
+            if auditor && !key.auditor() {
+                client.revoke_key(&key.id).await?;
+                anyhow::bail!("this gateway's release has no auditors' keys");
+            }
+            show_new(&key);
             Ok(())
         }),
         Action::Revoke { id } => cluster.run(async |client, _| {
@@ -87,5 +98,6 @@ fn show_new(key: &Key) {
 
 fn limits(key: &Key) -> String {
     let expiry = key.expires.as_ref().map(|expires| format!(" expires {expires}")).unwrap_or_default();
-    format!("{}{expiry}", if key.read_only { " read-only" } else { "" })
+    let limit = [(key.auditor(), " auditor"), (key.read_only, " read-only")].into_iter().find(|it| it.0);
+    format!("{}{expiry}", limit.unwrap_or_default().1)
 }

@@ -42,17 +42,27 @@ pub struct Args {
     /// Start from the last snapshot before that batch, in this store or from this gateway
     #[arg(long, value_name = "URL", requires = "past")]
     snapshot: Option<String>,
+    /// Take the bodies that the ledger has only a certificate for from this store, gateway or mirror
+    #[arg(long, value_name = "URL", requires = "past")]
+    bodies: Vec<String>,
     /// Keep the proof in this file, for anyone to check with `keelhaul verify`
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Wait until the batch is published, and deeper than any rewrite
     #[arg(long = "final")]
     until_final: bool,
-    /// The API key of the broker that carries the account [default: the venue's]
+    /// The API key of the broker that carries the account [default: the venue's], or with --bodies an auditor's
     #[arg(long, env = "KEELHAUL_KEY", hide_env_values = true)]
     key: Option<String>,
     #[command(flatten)]
     ledger: LedgerArgs,
+}
+
+impl Args {
+    /// A key that is merely in the environment is not shown to whoever serves snapshots.
+    fn auditors_key(&self) -> Option<&str> {
+        self.key.as_deref().filter(|_| !self.bodies.is_empty())
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -78,18 +88,24 @@ type Proven = (BatchNumber, u64, String);
 
 fn past_proof(args: &Args, batch: BatchNumber, ledger: &mut dyn LedgerSource) -> anyhow::Result<Proven> {
     let mut audit = match &args.snapshot {
-        Some(url) => Audit::start_near(ledger, &*args.ledger.snapshots(url)?, Some(batch))?,
+        Some(url) => {
+            Audit::start_near(ledger, &*args.ledger.snapshots(url, args.auditors_key())?, Some(batch))?
+        }
         None => Audit::start(ledger)?,
-    };
+    }
+    .with_bodies(args.ledger.bodies(&args.bodies, args.auditors_key())?);
     let (amount, proof) = audit.prove_at(batch, args.account, args.asset)?;
     Ok((batch, amount.0, hex::encode(postcard::to_stdvec(&proof)?)))
 }
 
 fn closing_proof(args: &Args, date: Date, ledger: &mut dyn LedgerSource) -> anyhow::Result<Proven> {
     let mut audit = match &args.snapshot {
-        Some(url) => Audit::start_before_close(ledger, &*args.ledger.snapshots(url)?, date)?,
+        Some(url) => {
+            Audit::start_before_close(ledger, &*args.ledger.snapshots(url, args.auditors_key())?, date)?
+        }
         None => Audit::start(ledger)?,
-    };
+    }
+    .with_bodies(args.ledger.bodies(&args.bodies, args.auditors_key())?);
     let (batch, amount, proof) = audit.prove_at_close(date, args.account, args.asset)?;
     Ok((batch, amount.0, hex::encode(postcard::to_stdvec(&proof)?)))
 }

@@ -31,7 +31,8 @@ async fn a_seed_gives_the_same_key_with_the_same_expiry_and_another_on_other_ter
         let caller = venue.broker(0, gateway);
         let mut client = KeelhaulClient::connect(caller.url.clone()).await.unwrap();
         let seed = vec![7; 24].into();
-        let request = AddKeyRequest { broker: 1, read_only: Some(read_only), valid_for_seconds, seed };
+        let request =
+            AddKeyRequest { auditor: None, broker: 1, read_only: Some(read_only), valid_for_seconds, seed };
         until(async || client.add_key(caller.grpc(request.clone())).await.ok()).await.into_inner()
     };
     let first = add(0, false, Some(3_600)).await;

@@ -26,6 +26,8 @@ use crate::{
 
 /// The first byte of every block. It changes whenever the model does.
 pub const VERSION: u8 = 2;
+/// Those that later releases may use. A block that begins with any other byte is of no release.
+pub const LATER_VERSIONS: std::ops::Range<u8> = VERSION + 1..16;
 /// The most transactions in one block.
 pub const BLOCK_TRANSACTIONS_MAX: usize = 65_536;
 

@@ -65,6 +65,22 @@ impl Workers {
         Ok(Self::new(count, Scheduler::Threads(pool.map_err(std::io::Error::other)?)))
     }
 
+    /// As [`Self::threads`], but any thread may use them, and each of the others first calls `prepare`.
+    pub fn in_own_threads(count: NonZero<usize>, prepare: fn()) -> std::io::Result<Self> {
+        let builder =
+            ThreadPoolBuilder::new().num_threads((count.get() - 1).max(1)).start_handler(move |_| prepare());
+        let pool = builder.thread_name(|index| format!("engine-{index}")).build();
+        Ok(Self::new(count, Scheduler::Threads(pool.map_err(std::io::Error::other)?)))
+    }
+
+    /// Has one of those others do some work, and waits for it. Any thread that it starts has their priority.
+    pub fn in_background<R: Send>(&self, work: impl FnOnce() -> R + Send) -> R {
+        match &self.scheduler {
+            Scheduler::Threads(pool) => pool.install(work),
+            Scheduler::Simulated(_) => work(),
+        }
+    }
+
     /// Workers that take turns on the calling thread, in an order that `seed` decides.
     pub fn simulated(count: NonZero<usize>, seed: u64) -> Self {
         Self::new(count, Scheduler::Simulated(SmallRng::seed_from_u64(seed)))

@@ -260,7 +260,11 @@ impl Signed {
         let (signature, contents) = entry.payload[magic.len()..].split_at_checked(size_of::<Signature>())?;
         key.has_signed(&message(magic, &entry.parent, contents), signature).then(|| {
             let ((generation, kind), rest) =
-                postcard::take_from_bytes(contents).map_err(|_| DecodeError::Foreign)?;
+                postcard::take_from_bytes(contents).map_err(|error| match error {
+                    // A later release may add kinds.
+                    postcard::Error::SerdeDeCustom => DecodeError::Version(magic[magic.len() - 1]),
+                    _ => DecodeError::Foreign,
+                })?;
             let (certified, certificate, rest) = if magic == CERTIFIED_MAGIC {
                 let ((certified, certificate), rest) =
                     postcard::take_from_bytes(rest).map_err(|_| DecodeError::Foreign)?;

@@ -143,19 +143,41 @@ impl KeyProof {
 pub struct KeyGrant {
     /// Whose key it is.
     pub broker: BrokerId,
-    /// Whether it may only read: it can neither submit transactions nor change keys.
-    pub is_read_only: bool,
+    /// What it may do.
+    pub access: Access,
     /// When it stops working, if ever.
     pub expires: Option<Timestamp>,
 }
 
+/// The kinds of key. The first two have the bytes of 0.4's flag, and the third needs the formats of 0.5.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
+    /// All that its broker may do.
+    Full,
+    /// It can neither submit transactions nor change keys.
+    ReadOnly,
+    /// It reads bodies and snapshots, and nothing else.
+    Auditor,
+}
+
 impl KeyGrant {
     /// What a [hold](Epoch::hold) is listed with. It allows nothing.
-    pub const HOLD: Self = Self { broker: BrokerId::VENUE, is_read_only: true, expires: Some(Timestamp(0)) };
+    pub const HOLD: Self =
+        Self { broker: BrokerId::VENUE, access: Access::ReadOnly, expires: Some(Timestamp(0)) };
 
     /// All that a broker may do, until the key is revoked.
     pub const fn full(broker: BrokerId) -> Self {
-        Self { broker, is_read_only: false, expires: None }
+        Self { broker, access: Access::Full, expires: None }
+    }
+
+    /// Whether it may submit transactions, and if it is the venue's, change keys.
+    pub fn may_write(&self) -> bool {
+        self.access == Access::Full
+    }
+
+    /// Whether it may read bodies and snapshots that are not published. The venue sees every transaction anyway.
+    pub fn may_audit(&self) -> bool {
+        self.access == Access::Auditor || self.broker == BrokerId::VENUE && *self != Self::HOLD
     }
 
     /// Whether it no longer works at that time.

@@ -5,6 +5,7 @@
 //! reordered, so whoever needs an answer asks again.
 
 pub mod archive;
+pub mod body;
 pub mod chain;
 pub mod checkpoint;
 pub mod clerical;

@@ -167,12 +167,17 @@ impl Report {
 
     /// As [`Self::metric`], for seconds and ratios. Of a histogram it gives the number of observations.
     pub fn fractional_metric(&self, name: &str) -> f64 {
+        self.find_metric(name).unwrap_or_else(|| panic!("there is no metric {name}"))
+    }
+
+    /// The same, if the node has such a metric.
+    pub fn find_metric(&self, name: &str) -> Option<f64> {
         let values =
             self.metrics.iter().filter(|metric| metric.name == name).map(|metric| match &metric.value {
                 Value::Counter(value) | Value::Gauge(value) => *value,
                 Value::Histogram(histogram) => histogram.count() as f64,
             });
-        values.reduce(|sum, value| sum + value).unwrap_or_else(|| panic!("there is no metric {name}"))
+        values.reduce(|sum, value| sum + value)
     }
 }
 

@@ -153,9 +153,7 @@ impl Authorizer {
                 return self.allows_renewal(change, grant, registry);
             }
         }
-        proof.epoch() == self.epoch
-            && !grant.is_read_only
-            && [broker, BrokerId::VENUE].contains(&grant.broker)
+        proof.epoch() == self.epoch && grant.may_write() && [broker, BrokerId::VENUE].contains(&grant.broker)
     }
 
     /// All that a key of an earlier epoch may do is to add one of its family that has the same grant.

@@ -3,7 +3,7 @@
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Transaction};
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
-    keys::{KeyGrant, KeyProof},
+    keys::{Access, KeyGrant, KeyProof},
     log::{Bundle, Channel, Command, KeyChange, LogIndex, Reference, Request, StreamId},
     results::Disposition,
 };
@@ -178,7 +178,7 @@ fn an_expired_key_stays_so_however_far_the_time_is_set_back() {
 #[test]
 fn a_read_only_key_changes_nothing() {
     let mut venue = Venue::default();
-    let read_only = KeyGrant { is_read_only: true, ..KeyGrant::full(BrokerId::VENUE) };
+    let read_only = KeyGrant { access: Access::ReadOnly, ..KeyGrant::full(BrokerId::VENUE) };
     assert!(venue.takes(set_key("venue", "auditor", Some(read_only)), "venue"));
     assert!(!venue.takes(transfers_by(&[0]), "auditor"));
     assert!(!venue.takes(set_key("auditor", "seven", None), "auditor"));

@@ -3,7 +3,7 @@
 use keelhaul_clearing::{BrokerId, json};
 use keelhaul_protocol::{
     Hash, NodeId, Role, Timestamp,
-    keys::{Epoch, KeyGrant, KeyProof, Keyring, initial_venue_keys},
+    keys::{Access, Epoch, KeyGrant, KeyProof, Keyring, initial_venue_keys},
     log::{Bundle, Channel, Command, KeyChange, LogIndex, Request},
     recoveries::{FirstKey, Loss, Recoveries, Recovery},
     results::Disposition,
@@ -102,10 +102,10 @@ fn an_older_key_can_only_add_one_of_its_family_with_its_own_grant() {
 #[test]
 fn a_renewed_key_keeps_its_limits_and_an_expired_one_is_not_renewed() {
     let mut venue = Venue::default();
-    let limited = KeyGrant { is_read_only: true, expires: Some(Timestamp(100)), ..SEVENS };
+    let limited = KeyGrant { access: Access::ReadOnly, expires: Some(Timestamp(100)), ..SEVENS };
     assert!(["early", "late"].iter().all(|key| venue.sets("venue", id(key), Some(limited))));
     venue.recover(Loss::Tail);
-    for wider in [KeyGrant { is_read_only: false, ..limited }, KeyGrant { expires: None, ..limited }] {
+    for wider in [KeyGrant { access: Access::Full, ..limited }, KeyGrant { expires: None, ..limited }] {
         assert_eq!(venue.renew("early", wider), None);
     }
     assert!(venue.renew("early", limited).is_some());

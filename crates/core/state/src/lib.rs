@@ -24,5 +24,5 @@ pub use holder::Holder;
 pub use memory::prefetch;
 pub use prefetch::PREFETCH_BATCH;
 pub use recording::Recording;
-pub use serial::Serial;
+pub use serial::{KnownVerdicts, Serial};
 pub use state::State;

@@ -1,12 +1,28 @@
 //! One transaction at a time on one thread: the definition of the right answer.
 
 use keelhaul_clearing::{
-    AccountId, AssetId, Detail, Outcome, SettledLeg, Shard, Transaction, View, execute_in_detail,
-    for_each_leg,
+    AccountId, AssetId, Detail, Outcome, RuleId, Rules, SettledLeg, Shard, Transaction, View,
+    execute_in_detail, for_each_leg,
 };
 use keelhaul_rule_engine::Runner;
+use keelhaul_rules::{Arguments, Verdict};
 
 use crate::{BalanceProof, Commitment, Hash, Recording, State, state_root};
+
+/// Verdicts that were found ahead of their turn.
+pub trait KnownVerdicts {
+    /// What running a rule on this view would give, if that is known for certain.
+    fn find(&mut self, rule: RuleId, arguments: &Arguments, view: &impl View) -> Option<Verdict>;
+}
+
+/// Runs only the rules whose verdicts are not known.
+struct Knowing<'a, K>(&'a mut K, &'a mut Runner);
+
+impl<V: View, K: KnownVerdicts> Rules<V> for Knowing<'_, K> {
+    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
+        self.0.find(rule, arguments, view).unwrap_or_else(|| self.1.verdict(rule, arguments, view))
+    }
+}
 
 /// The whole state, with what it takes to execute on it and to hash it. It hashes only when asked.
 pub struct Serial {
@@ -45,6 +61,17 @@ impl Serial {
             &mut Recording::new(&mut self.state, |write| self.commitment.touch(write)),
             &mut self.runner,
         )
+    }
+
+    /// As [`Self::execute`], but spared some calls of rules.
+    pub fn execute_knowing(&mut self, transaction: &Transaction, known: &mut impl KnownVerdicts) -> Outcome {
+        let view = &mut Recording::new(&mut self.state, |write| self.commitment.touch(write));
+        execute_in_detail(transaction, view, &mut Knowing(known, &mut self.runner)).0
+    }
+
+    /// See [`State::prepare`].
+    pub fn prepare(&mut self, transactions: &[Transaction]) -> usize {
+        self.state.prepare(transactions)
     }
 
     /// As [`Self::execute`], and also gives `visit` each of the transaction's legs.

@@ -1,13 +1,15 @@
 //! An audit in progress: the final chain, read and re-executed at the caller's pace.
 //!
-//! Only final entries are executed, so a rewrite never has to be undone.
+//! Only final entries are decoded, so a rewrite never has to be undone. Given sources of bodies, it then goes on through
+//! the batches that are only anchored.
 
-use std::{fs, io::Write as _, path::Path};
+use std::{fs, os::unix::fs::FileExt, path::Path};
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Date, View};
+use keelhaul_engine::Speculator;
 use keelhaul_ledger_format::{PublicKey, Watermarks};
 use keelhaul_protocol::{
-    ledger::{self, Height},
+    ledger::{self, Height, PAGE_ENTRIES_MAX},
     settlement::BatchNumber,
 };
 use keelhaul_snapshot::{Manifest, SnapshotSource};
@@ -15,8 +17,9 @@ use keelhaul_state::BalanceProof;
 use serde::Serialize;
 
 use crate::{
-    Error, Executed, LedgerSource, Outline,
+    BodySources, Error, Executed, LedgerSource, Outline,
     auditor::Auditor,
+    bodies::Downloads,
     seek,
     source::{FinalEntries, unchecked, watermarks_at},
     state_file,
@@ -27,7 +30,7 @@ use crate::{
 pub struct Summary {
     /// The first batch that was checked: 1, unless the audit started from a snapshot.
     pub first_batch: u64,
-    /// The last batch that holds.
+    /// The last batch that holds, and whose body or certificate is final.
     pub batches: u64,
     /// How many transactions there are up to its end.
     pub transactions: u64,
@@ -35,6 +38,12 @@ pub struct Summary {
     pub bytes: u64,
     /// The state root after it, in hex.
     pub root: String,
+    /// The last batch that holds, even if it is only anchored.
+    pub checked_batches: u64,
+    /// How many transactions there are up to its end.
+    pub checked_transactions: u64,
+    /// The state root after it, in hex.
+    pub checked_root: String,
     /// The last entry that was read.
     pub height: u64,
     /// How many batches have their header on the ledger, final or not.
@@ -47,12 +56,18 @@ pub struct Summary {
     pub skipped_entries: u64,
     /// The key that the venue's entries are signed with, once it is published.
     pub archives_key: Option<PublicKey>,
+    /// Those of the mirrors whose certificates were read.
+    pub mirror_keys: Vec<PublicKey>,
 }
 
 /// Yields every final transaction with its result, and stops at the first batch that is wrong.
 pub struct Audit<'a> {
     source: &'a mut dyn LedgerSource,
     auditor: Auditor,
+    speculator: Option<Speculator>,
+    downloads: Downloads,
+    /// Whether the headers after `goal` have been read since the last refresh.
+    has_previewed: bool,
     entries: FinalEntries,
     /// The last final entry when the head was last read, and its watermarks.
     goal: Height,
@@ -87,6 +102,28 @@ impl<'a> Audit<'a> {
         }
         let before = last.map_or(last_final, |last| BatchNumber(last.0.saturating_sub(1)));
         Self::start_range(source, &outline, snapshots, find_snapshot(snapshots, before)?.as_ref(), last)
+    }
+
+    /// As [`Self::start_near`], for an audit [with bodies](Self::with_bodies). Only the snapshot's header need be final.
+    pub fn start_near_anchored(
+        source: &'a mut dyn LedgerSource,
+        snapshots: &dyn SnapshotSource,
+        last: Option<BatchNumber>,
+    ) -> Result<Self, Error> {
+        let outline = Outline::of_final(source, None)?;
+        let Watermarks { anchored, published, .. } = outline.watermarks();
+        let before =
+            last.map_or(anchored.batch, |last| anchored.batch.min(BatchNumber(last.0.saturating_sub(1))));
+        let manifest = find_snapshot(snapshots, before)?.filter(|_| outline.flaw().is_none());
+        let Some(manifest) = manifest.as_ref().filter(|it| it.batch() > published.batch) else {
+            return Self::start_range(source, &outline, snapshots, manifest.as_ref(), None);
+        };
+        let batch = manifest.batch();
+        let (_, header) =
+            outline.find_header(source, batch)?.ok_or_else(|| seek::refusal(batch, "it has no header"))?;
+        let reader = seek::reader_before(source, &outline, published.batch, None)?;
+        let serial = seek::load(snapshots, manifest).map_err(|error| seek::refusal(batch, error))?;
+        Self::new(source, seek::with_state(reader, &header, serial)?)
     }
 
     /// Starts from the newest snapshot from before a date's close. Only its state tells a snapshot's date, so each later
@@ -134,8 +171,9 @@ impl<'a> Audit<'a> {
         let bytes = fs::read(path).map_err(|error| unchecked(format!("cannot read {name}: {error}")))?;
         let (auditor, link) = state_file::decode(&bytes)
             .ok_or_else(|| unchecked(format!("{name} is damaged: remove it to audit from the start")))?;
-        let (_, entries) = source.entries(link.height, 1)?;
-        if entries.first().map(ledger::LedgerEntry::hash) != Some(link.hash) {
+        if link.height > Height(0)
+            && source.entries(link.height, 1)?.1.first().map(ledger::LedgerEntry::hash) != Some(link.hash)
+        {
             return Err(unchecked(format!("{name} was saved from another ledger")));
         }
         Self::new(source, auditor)
@@ -146,6 +184,9 @@ impl<'a> Audit<'a> {
         let mut audit = Self {
             source,
             auditor,
+            speculator: None,
+            downloads: Downloads::default(),
+            has_previewed: false,
             entries: FinalEntries::default(),
             goal: Height(0),
             finalized,
@@ -157,7 +198,20 @@ impl<'a> Audit<'a> {
         Ok(audit)
     }
 
-    /// Extends the audit to what has become final since.
+    /// Has it check every anchored batch, with bodies from these sources where the ledger has none.
+    #[must_use]
+    pub fn with_bodies(mut self, sources: BodySources) -> Self {
+        self.downloads.sources = sources;
+        self
+    }
+
+    /// Has it run rules ahead of their turn. Its findings are the same.
+    #[must_use]
+    pub fn with_speculator(self, speculator: Option<Speculator>) -> Self {
+        Self { speculator, ..self }
+    }
+
+    /// Extends the audit to what the ledger has gained since.
     pub fn refresh(&mut self) -> Result<(), Error> {
         let head = self.source.head()?;
         if self.revision == Some(head.revision) {
@@ -178,7 +232,7 @@ impl<'a> Audit<'a> {
             watermarks_at(self.source, key, head.included().height)?
         };
         self.withheld = self.source.withheld()?.map(|withheld| withheld.batch);
-        self.revision = Some(head.revision);
+        (self.revision, self.has_previewed) = (Some(head.revision), false);
         Ok(())
     }
 
@@ -187,15 +241,39 @@ impl<'a> Audit<'a> {
     /// A transaction is vouched for only once one with `ends_batch` has come.
     pub fn step(&mut self) -> Result<Option<Executed>, Error> {
         loop {
-            if let Some(executed) = self.auditor.step().map_err(Error::TooOld)? {
+            if let Some(batch) = self.auditor.replaced {
+                return Err(Error::Replaced(batch));
+            }
+            if let Some(executed) = self.auditor.step(self.speculator.as_mut()).map_err(Error::TooOld)? {
                 return Ok(Some(executed));
             }
-            if self.auditor.reader.is_stopped() || self.auditor.reader.state.link.height >= self.goal {
+            let Auditor { reader, fault, .. } = &self.auditor;
+            let is_decided = reader.is_stopped() || fault.is_some();
+            if !is_decided && self.auditor.can_take() && reader.state.link.height < self.goal {
+                let entry = self.entries.after(self.source, reader.state.link)?;
+                self.auditor.take(&entry);
+            } else if is_decided || !self.fetch_body()? {
                 return self.auditor.invalid().map_or(Ok(None), |invalid| Err(invalid.into()));
             }
-            let entry = self.entries.after(self.source, self.auditor.reader.state.link)?;
-            self.auditor.reader.take(&entry);
         }
+    }
+
+    /// Gives the auditor the next batch's body. False if there is no such batch to check.
+    fn fetch_body(&mut self) -> Result<bool, Error> {
+        if self.downloads.sources.is_empty() {
+            let certified = Error::Certified(self.auditor.verified.next_batch());
+            return self.auditor.can_take().then_some(false).ok_or(certified);
+        }
+        let Auditor { reader, preview, .. } = &mut self.auditor;
+        if !self.has_previewed && reader.state.link.height >= self.goal {
+            let (head, entries) =
+                self.source.entries(preview.next_height(&reader.state), PAGE_ENTRIES_MAX)?;
+            preview.read(&reader.state, &head, &entries);
+            self.has_previewed = true;
+        }
+        let anchored =
+            self.auditor.wanted().take_while(|header| header.number <= self.included.anchored.batch);
+        Ok(self.downloads.next(anchored).transpose()?.map(|body| self.auditor.supply(body)).is_some())
     }
 
     fn run_to(&mut self, batch: BatchNumber) -> Result<(), Error> {
@@ -216,19 +294,23 @@ impl<'a> Audit<'a> {
         self.auditor.invalid().map_or(Ok(()), |invalid| Err(invalid.into()))
     }
 
-    /// Whether every batch whose body was final at the last refresh has been found to hold.
+    /// Whether every batch that could be checked at the last refresh has been found to hold.
     pub fn has_caught_up(&self) -> bool {
-        self.auditor.verified >= self.finalized.published
+        let end =
+            if self.downloads.sources.is_empty() { self.finalized.published } else { self.included.anchored };
+        self.auditor.verified >= end
     }
 
     /// Writes a file to resume from. Call it straight after a step that ends a batch.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         assert_eq!(self.auditor.first_batch.0, 1, "the file vouches for every batch before it");
-        let sections = Vec::from_iter(keelhaul_image::Section::of(keelhaul_clearing::Shard::WHOLE));
-        let bytes = state_file::encode(&self.auditor, state_file::pieces(&self.auditor, &sections));
-        let draft = path.with_added_extension("new");
+        let (draft, mut encoder) =
+            (path.with_added_extension("new"), state_file::Encoder::new(&self.auditor));
+        let mut parts = std::iter::from_fn(|| encoder.next_part(&self.auditor));
         fs::File::create(&draft)
-            .and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()))
+            .and_then(|file| {
+                parts.try_for_each(|(at, bytes)| file.write_all_at(&bytes, at)).and_then(|()| file.sync_all())
+            })
             .and_then(|()| fs::rename(&draft, path))
             .map_err(|error| unchecked(format!("cannot write {}: {error}", path.display())))
     }
@@ -276,19 +358,24 @@ impl<'a> Audit<'a> {
 
     /// Where the audit stands.
     pub fn summary(&self) -> Summary {
-        let Auditor { verified, root, reader, .. } = &self.auditor;
+        let Auditor { verified: checked, reader, .. } = &self.auditor;
+        let (verified, root) = self.auditor.read_through();
         Summary {
             first_batch: self.auditor.first_batch.0,
             batches: verified.batch.0,
             transactions: verified.seq.0,
             bytes: reader.state.bytes,
             root: hex::encode(root),
+            checked_batches: checked.batch.0,
+            checked_transactions: checked.seq.0,
+            checked_root: hex::encode(self.auditor.root),
             height: reader.state.link.height.0,
             anchored_batches: self.included.anchored.batch.0,
             anchored_transactions: self.included.anchored.seq.0,
             withheld_batch: self.withheld,
             skipped_entries: reader.state.chain.skipped_count,
             archives_key: reader.state.key.map(|published| published.key),
+            mirror_keys: reader.state.mirror_keys.iter().copied().collect(),
         }
     }
 }

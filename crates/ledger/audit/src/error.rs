@@ -13,6 +13,12 @@ pub enum Error {
     /// The chain holds up to a change of feature level, beyond which this release cannot follow it.
     #[error("could not check: {0}")]
     TooOld(TooOld),
+    /// The ledger has only a certificate for this batch, and no source of bodies was given.
+    #[error("could not check: the ledger has a certificate in the place of batch {}, so name a mirror, a gateway or the store with --bodies", .0.0)]
+    Certified(BatchNumber),
+    /// This batch was executed before its header was final, and another header has become final in its place.
+    #[error("could not check: after a rewrite the venue anchored another header for batch {}, so audit again, without the state file", .0.0)]
+    Replaced(BatchNumber),
     /// Nothing is proven either way.
     #[error("could not check: {0}")]
     Unchecked(String),
@@ -66,4 +72,13 @@ pub enum Defect {
     OtherVersion(Height, u8),
     #[error("the certificate at height {} does not hold", .0.0)]
     FalseCertificate(Height),
+    #[error("its body is of codec version {0}, which needs a later release")]
+    LaterCodec(u8),
+}
+
+impl Defect {
+    /// Whether it shows only that this release cannot read the ledger, and not that the venue is wrong.
+    pub fn is_unknown_format(self) -> bool {
+        matches!(self, Self::OtherVersion(..) | Self::LaterCodec(_))
+    }
 }

@@ -17,7 +17,7 @@ use std::{
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_snapshot::{Manifest, SnapshotSource};
 
-use crate::{Audit, Error, InvalidBatch, LedgerSource, Outline, Summary, audit::find_snapshot};
+use crate::{Audit, BodySources, Error, InvalidBatch, LedgerSource, Outline, Summary, audit::find_snapshot};
 
 /// Ranges differ in cost, so each thread gets a few.
 const RANGES_PER_THREAD: u64 = 2;
@@ -33,6 +33,7 @@ type Findings = (Summary, Option<InvalidBatch>);
 pub fn audit_ranges<Ledger: LedgerSource>(
     connect: impl Fn() -> Result<Ledger, Error> + Sync,
     snapshots: &dyn SnapshotSource,
+    bodies: &BodySources,
     threads: NonZeroUsize,
 ) -> Result<Findings, Error> {
     let outline = Outline::of_final(&mut connect()?, None)?;
@@ -42,7 +43,8 @@ pub fn audit_ranges<Ledger: LedgerSource>(
     };
     let audit_range = |range: usize, last: Option<BatchNumber>| -> Result<Findings, Error> {
         let mut ledger = connect()?;
-        let mut audit = Audit::start_range(&mut ledger, &outline, snapshots, starts[range].as_ref(), last)?;
+        let mut audit = Audit::start_range(&mut ledger, &outline, snapshots, starts[range].as_ref(), last)?
+            .with_bodies(bodies.clone());
         match audit.run_through(last) {
             Ok(()) => Ok((audit.summary(), None)),
             Err(Error::Wrong(invalid)) => Ok((audit.summary(), Some(invalid))),

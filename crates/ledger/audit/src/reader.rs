@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::{Buf, Bytes};
 use keelhaul_clearing::{Packed, Seq, Transaction};
-use keelhaul_codec::Decoder;
+use keelhaul_codec::{Decoder, LATER_VERSIONS};
 use keelhaul_ledger_format::{
     BatchEnd, Certificate, ChainState, Claim, CodecSegment, Cursor, DecodeError, Frame, Payload, PublicKey,
     PublishedKey, Ruling, Signed, Watermarks,
@@ -36,12 +36,12 @@ pub(crate) struct ReaderState {
     /// The size of the venue's entries up to it.
     pub bytes: u64,
     /// What that entry's watermarks say, until it has been compared with `watermarks`.
-    claimed: Option<Watermarks>,
+    pub claimed: Option<Watermarks>,
     pub watermarks: Watermarks,
     /// The state root of the last header.
     pub root: Hash,
     /// The headers whose bodies are still to come.
-    headers: VecDeque<Header>,
+    pub headers: VecDeque<Header>,
     /// The part of the stream that is not yet decoded, and where it begins.
     unread: Bytes,
     pub read: Cursor,
@@ -94,8 +94,13 @@ impl ReaderState {
         self.bytes > 0 && !self.chain.is_signed && key.is_some_and(|key| !key.has_unsigned_past)
     }
 
+    /// Whether an entry is the one that comes next.
+    pub fn is_followed_by(&self, entry: &ledger::LedgerEntry) -> bool {
+        (entry.height, entry.parent) == (self.link.height.next(), self.link.hash)
+    }
+
     /// Puts the next entry through the fold, and gives its payload if it counts.
-    fn admit(
+    pub fn admit(
         &mut self,
         entry: &ledger::LedgerEntry,
     ) -> Result<Option<(Payload, Option<Certificate>)>, Defect> {
@@ -304,8 +309,14 @@ impl Reader {
 
     fn decode(&mut self, block: &[u8]) -> Result<Vec<Transaction>, Defect> {
         let decoder = self.decoder.as_mut().ok_or(Defect::Undecodable)?;
-        // Empty frames would let a venue fill the ledger for ever, and so seem to have no room for the bodies.
-        decoder.decode(block).ok().filter(|transactions| !transactions.is_empty()).ok_or(Defect::Undecodable)
+        match decoder.decode(block) {
+            // Empty frames would let a venue fill the ledger for ever, and so seem to have no room for the bodies.
+            Ok(transactions) if !transactions.is_empty() => Ok(transactions),
+            Err(keelhaul_codec::DecodeError::Version(it)) if LATER_VERSIONS.contains(&it) => {
+                Err(Defect::LaterCodec(it))
+            }
+            _ => Err(Defect::Undecodable),
+        }
     }
 
     fn open_segment(&mut self) -> Result<(), Defect> {

@@ -1,16 +1,18 @@
 //! The role that decides challenges.
 //!
-//! The referee trusts nothing but the ledger and its own execution. It verifies every batch as that becomes final,
+//! The referee trusts nothing but the ledger and its own execution. It verifies every batch as soon as that is anchored,
 //! whether or not anybody asks. So a challenge costs it no work, and none can keep another waiting: it reads them from
-//! the notice board, and posts there what it has already found.
+//! the notice board, and posts there what it has already found, once the batch's header is final.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use keelhaul_clearing::TooOld;
 use keelhaul_disk::Disk;
+use keelhaul_engine::Speculator;
 use keelhaul_ledger_format::{Notice, PublishedKey, Verdict};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
+    archive::ArchiveMessage,
     keys::{HaltKeys, HaltOrder},
     ledger::{
         self, EntryRef, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response,
@@ -19,7 +21,12 @@ use keelhaul_protocol::{
     timing::CatchUp,
 };
 
-use crate::{InvalidBatch, auditor::Auditor, checkpointer::Checkpointer};
+use crate::{
+    InvalidBatch,
+    auditor::Auditor,
+    body_fetcher::{self, BodyFetcher},
+    checkpointer::Checkpointer,
+};
 
 /// A few milliseconds of work, at tens of microseconds for a rule.
 const TRANSACTIONS_PER_SLICE: usize = 128;
@@ -43,6 +50,12 @@ pub struct Referee {
     /// The orders that came with the verdicts.
     halt_orders: Vec<HaltOrder>,
     auditor: Auditor,
+    speculator: Option<Speculator>,
+    /// The batch that seemed wrong with the speculator's help, and so is executed again without it.
+    doubted: Option<BatchNumber>,
+    bodies: BodyFetcher,
+    /// The newest included entry whose headers it has read.
+    previewed: Option<EntryRef>,
     /// The first batch for which the venue has posted a header again, after a later one.
     restated: Option<BatchNumber>,
     /// The level beyond which this release cannot follow the chain, once that is met.
@@ -74,30 +87,63 @@ impl Referee {
             restated: None,
             too_old: None,
             auditor: auditor.unwrap_or_else(Auditor::genesis),
+            speculator: None,
+            doubted: None,
+            bodies: BodyFetcher::new(id, topology),
+            previewed: None,
             checkpointer,
-            unconfirmed,
+            unconfirmed: unconfirmed.filter(|last_read| last_read.height.0 > 0),
             page: VecDeque::new(),
         }
     }
 
+    /// Has it run rules ahead of their turn.
+    #[must_use]
+    pub fn with_speculator(self, speculator: Option<Speculator>) -> Self {
+        Self { speculator, ..self }
+    }
+
+    /// How far it has read the ledger.
+    fn bookmarks(&self) -> impl PartialEq + use<> {
+        let previewed = self.auditor.preview.next_height(&self.auditor.reader.state);
+        (
+            self.notes_read,
+            self.page.len(),
+            previewed,
+            self.head.as_ref().map(|head| (head.notes, head.included())),
+        )
+    }
+
     /// Takes in any answer, however late, and says whether it moved things on.
     fn learn(&mut self, Response { head, reply }: Response) -> bool {
-        let before = (self.notes_read, self.page.len(), self.head.as_ref().map(|head| head.notes));
+        let before = self.bookmarks();
         match reply {
             Reply::Notes(notes) => notes.iter().for_each(|note| self.read_note(note)),
             Reply::Entries(entries) if self.unconfirmed.is_some() => self.confirm(entries.first()),
-            Reply::Entries(entries)
-                if self.can_judge(&head) && entries.first().is_some_and(|first| self.wants(first)) =>
-            {
-                self.page
-                    .extend(entries.into_iter().take_while(|entry| entry.height <= head.finalized.height));
-            }
+            Reply::Entries(entries) if self.can_judge(&head) => self.read_entries(&head, entries),
             _ => {}
         }
         if self.head.as_ref().is_none_or(|known| known.revision <= head.revision) {
             self.head = Some(head);
         }
-        before != (self.notes_read, self.page.len(), self.head.as_ref().map(|head| head.notes))
+        before != self.bookmarks()
+    }
+
+    fn read_entries(&mut self, head: &Head, entries: Vec<ledger::LedgerEntry>) {
+        let (Some(first), may_fetch) = (entries.first(), self.may_fetch()) else { return };
+        let Auditor { reader, preview, .. } = &mut self.auditor;
+        if may_fetch && first.height == preview.next_height(&reader.state) {
+            preview.read(&reader.state, head, &entries);
+            self.previewed = entries.last().map(ledger::LedgerEntry::link);
+        }
+        if self.page.is_empty() && reader.state.is_followed_by(first) {
+            self.page.extend(entries.into_iter().take_while(|entry| entry.height <= head.finalized.height));
+        }
+    }
+
+    /// Whether it may ask for bodies. Until the archives have published their key, some may be of 0.4, which serves none.
+    fn may_fetch(&self) -> bool {
+        self.auditor.reader.state.key.is_some() && self.unconfirmed.is_none() && self.too_old.is_none()
     }
 
     fn confirm(&mut self, entry: Option<&ledger::LedgerEntry>) {
@@ -111,10 +157,6 @@ impl Referee {
     /// Whether it has the key, or knows that there was none under this head.
     fn can_judge(&self, head: &Head) -> bool {
         self.key.is_some() || !self.awaits_key && head.notes <= self.notes_read
-    }
-
-    fn wants(&self, entry: &ledger::LedgerEntry) -> bool {
-        self.page.is_empty() && self.auditor.follows(entry)
     }
 
     fn read_note(&mut self, note: &Note) {
@@ -155,13 +197,42 @@ impl Referee {
 
     /// Re-executes a slice, and says whether there is more at hand.
     fn execute(&mut self) -> Result<bool, TooOld> {
-        if self.checkpointer.step(&self.auditor) {
+        if self.checkpointer.is_writing() {
+            let (checkpointer, auditor) = (&mut self.checkpointer, &mut self.auditor);
+            let mut step = move || checkpointer.step(auditor);
+            match &self.speculator {
+                Some(speculator) => speculator.workers.in_background(step),
+                None => step(),
+            }
             return Ok(true);
         }
+        self.checkpointer.commit(self.auditor.final_through());
         self.auditor.learn_key(self.key);
+        let has_more = self.execute_slice()?;
+        let doubted =
+            self.auditor.fault.filter(|fault| self.speculator.is_some() && self.doubted != Some(fault.batch));
+        if let Some(batch) = self.auditor.replaced {
+            tracing::warn!(batch = batch.0, "after a rewrite the venue anchored another header: going back");
+            self.go_back_before(batch);
+        } else if let Some(fault) = doubted {
+            tracing::warn!(%fault, "going back to execute that batch again, one transaction at a time");
+            self.doubted = Some(fault.batch);
+            self.go_back_before(fault.batch);
+        }
+        Ok(has_more || doubted.is_some())
+    }
+
+    fn execute_slice(&mut self) -> Result<bool, TooOld> {
+        let is_doubted = self.doubted == Some(self.auditor.verified.next_batch());
         for _ in 0..TRANSACTIONS_PER_SLICE {
-            match self.auditor.step()? {
+            match self.auditor.step(self.speculator.as_mut().filter(|_| !is_doubted))? {
                 Some(executed) if executed.ends_batch => {
+                    if is_doubted {
+                        tracing::error!(
+                            "the batch holds after all: suspect this machine's memory, or report a bug"
+                        );
+                        self.doubted = None;
+                    }
                     // A restart must read again whatever broke the chain.
                     if self.auditor.invalid().is_none() {
                         self.checkpointer.begin_if_due(&self.auditor);
@@ -169,22 +240,42 @@ impl Referee {
                     break;
                 }
                 Some(_) => {}
-                None => {
-                    let Some(entry) = self.page.pop_front() else { return Ok(false) };
-                    self.take(entry);
-                    break;
-                }
+                None => return Ok(self.feed()),
             }
         }
         Ok(true)
     }
 
+    /// Gives the auditor an entry and a body, so that neither kind waits for the other. False if it has none.
+    fn feed(&mut self) -> bool {
+        let can_take = self.auditor.can_take();
+        let entry = self.page.pop_front_if(|_| can_take).map(|entry| self.take(entry));
+        let body = self.auditor.wanted().next().and_then(|header| self.bodies.take(&header));
+        body.map(|body| self.auditor.supply(body)).or(entry).is_some()
+    }
+
+    /// Goes on from the checkpoint, or if that is too late, from the first batch.
+    fn go_back_before(&mut self, batch: BatchNumber) {
+        // The machine may have room for only one state.
+        let Auditor { reader, preview, .. } = std::mem::replace(&mut self.auditor, Auditor::genesis());
+        match self.checkpointer.load().filter(|(saved, _)| saved.verified.batch < batch) {
+            Some((saved, _)) => self.auditor = saved,
+            None => self.checkpointer.forget(),
+        }
+        // Under a backlog the reader has passed nothing that is needed, which spares decoding its segment again.
+        if reader.state.watermarks.published < self.auditor.verified {
+            (self.auditor.reader, self.auditor.preview) = (reader, preview);
+        } else {
+            (self.page, self.previewed) = Default::default();
+        }
+    }
+
     /// Takes the next final entry. Past a wrong batch, it only looks for a second history of those before.
     fn take(&mut self, entry: ledger::LedgerEntry) {
-        let reader = &mut self.auditor.reader;
-        let (before, skipped_before) = (reader.state.watermarks, reader.state.chain.skipped_count);
-        let headers = reader.take(&entry);
-        if reader.state.chain.skipped_count > skipped_before {
+        let read = &self.auditor.reader.state;
+        let (before, skipped_before) = (read.watermarks, read.chain.skipped_count);
+        let headers = self.auditor.take(&entry);
+        if self.auditor.reader.state.chain.skipped_count > skipped_before {
             tracing::error!(
                 height = entry.height.0,
                 "skipping an entry that the venue's archives did not sign"
@@ -198,10 +289,20 @@ impl Referee {
 
     /// The first wrong batch, once no earlier one can turn out to be wrong.
     ///
-    /// A bad header does not wait for the bodies before it, once all that is final is read.
+    /// A bad header waits for the bodies before it only while somebody serves them.
     fn first_wrong(&self, is_executing: bool) -> Option<InvalidBatch> {
         let is_certain = self.auditor.reader.is_stopped() || !self.has_unread_entries();
-        self.auditor.invalid().filter(|_| !is_executing && is_certain)
+        let awaits_body =
+            self.may_fetch() && self.auditor.wanted().next().is_some() && self.bodies.unserved.is_none();
+        // A rewrite may yet take back the header that execution has refuted.
+        let fault = self.auditor.fault.filter(|fault| fault.batch <= self.auditor.final_through());
+        self.first_of(fault).filter(|_| !is_executing && !awaits_body && is_certain)
+    }
+
+    /// That or the reader's fault, whichever comes first. A format that it does not know proves nothing.
+    fn first_of(&self, fault: Option<InvalidBatch>) -> Option<InvalidBatch> {
+        let read = self.auditor.reader.state.invalid.filter(|invalid| !invalid.defect.is_unknown_format());
+        fault.into_iter().chain(read).min_by_key(|invalid| invalid.batch)
     }
 
     /// A verdict that can be given by now. One that halts the venue goes first, and then the newest batch's.
@@ -210,10 +311,12 @@ impl Referee {
             return Some(verdict);
         }
         // The rest of a broken chain may yet hold a second history of a batch that was verified.
-        if self.auditor.reader.is_stopped() && self.has_unread_entries() {
+        if self.auditor.invalid().is_some() && self.has_unread_entries() {
             return None;
         }
-        let &batch = self.open.range(..=self.auditor.verified.batch).next_back()?;
+        let wrong = self.first_of(self.auditor.fault);
+        let mut checked = self.open.range(..=self.auditor.verified.batch.min(self.auditor.final_through()));
+        let &batch = checked.rfind(|&&batch| wrong.is_none_or(|wrong| batch < wrong.batch))?;
         let reason = "re-execution gives the results and the state root in its header".to_owned();
         Some(Verdict { batch, wrong: None, reason, halt: None })
     }
@@ -249,6 +352,14 @@ impl Referee {
             Request::Notes { from: self.notes_read + 1, limit: PAGE_NOTES_MAX }
         } else if let Some(verdict) = self.decide(is_executing) {
             Request::Post { body: Notice::Verdict(verdict).encode(), stamp: 0 }
+        } else if let from = self.auditor.preview.next_height(&self.auditor.reader.state)
+            && self.may_fetch()
+            && self
+                .head
+                .iter()
+                .any(|head| from <= head.included().height && self.previewed != Some(head.included()))
+        {
+            Request::Entries { from, limit: PAGE_ENTRIES_MAX, pending: false }
         } else {
             Request::Head
         }
@@ -261,11 +372,17 @@ fn alert(invalid: InvalidBatch) -> String {
 }
 
 impl Node for Referee {
-    fn receive(&mut self, _from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
-        if let Message::Ledger(LedgerMessage::Response { id, response }) = message {
-            self.ledger_contact.hear((), io.now());
-            let brought_news = self.learn(response);
-            self.ledger.on_response(id, brought_news);
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        match message {
+            Message::Ledger(LedgerMessage::Response { id, response }) => {
+                self.ledger_contact.hear((), io.now());
+                let brought_news = self.learn(response);
+                self.ledger.on_response(id, brought_news);
+            }
+            Message::Archive(ArchiveMessage::LookupResult { id, result }) => {
+                self.bodies.receive(from, id, &result, io.now())
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -278,7 +395,7 @@ impl Node for Referee {
             }
             false
         });
-        let wrong = self.auditor.invalid().filter(|_| self.unconfirmed.is_none());
+        let wrong = self.first_of(self.auditor.fault).filter(|_| self.unconfirmed.is_none());
         if let Some(invalid) = wrong.filter(|_| wrong != self.logged_wrong) {
             tracing::error!(batch = invalid.batch.0, "{}", alert(invalid));
         }
@@ -289,7 +406,9 @@ impl Node for Referee {
             let request = self.next_request(is_executing);
             self.ledger.send(io, |id| LedgerMessage::Request { id, request });
         }
-        Ok(if is_executing { now } else { self.ledger.next_wake(now) })
+        let may_fetch = self.may_fetch();
+        let bodies_due = self.bodies.advance(self.auditor.wanted().take_while(|_| may_fetch), io);
+        Ok(if is_executing { now } else { self.ledger.next_wake(now).min(bodies_due) })
     }
 
     fn check_invariants(&self) {
@@ -311,9 +430,16 @@ impl Node for Referee {
         let upheld = self.decided.values().filter(|&&is_upheld| is_upheld).count();
         // Once a challenge is upheld, the halt speaks for itself.
         let unchallenged = self.logged_wrong.filter(|_| upheld == 0);
+        let unreadable =
+            self.auditor.reader.state.invalid.filter(|invalid| invalid.defect.is_unknown_format());
+        let unreadable = unreadable.map(|it| format!("it cannot check batch {}: {}", it.batch.0, it.defect));
+        let unserved = self.bodies.unserved;
+        let calls = |count: fn(&Speculator) -> u64| self.speculator.as_ref().map_or(0, count);
         Report::healthy()
             .not_ready_if(unchallenged.is_some(), unchallenged.map(alert).unwrap_or_default())
             .not_ready_if(obstacle.is_some(), obstacle.map(|too_old| too_old.to_string()).unwrap_or_default())
+            .not_ready_if(unreadable.is_some(), unreadable.unwrap_or_default())
+            .not_ready_if(unserved.is_some(), unserved.map(body_fetcher::alarm).unwrap_or_default())
             .not_ready_if(!self.ledger_contact.is_current(), "the base ledger does not answer it")
             .gauge("challenges_open", "Challenges that wait for a verdict.", self.open.len())
             .counter(
@@ -324,7 +450,7 @@ impl Node for Referee {
             .gauge(
                 "wrong_batch",
                 "A batch that it has found to be wrong, or 0.",
-                self.auditor.invalid().map_or(0, |it| it.batch.0),
+                self.first_of(self.auditor.fault).map_or(0, |it| it.batch.0),
             )
             .counter(
                 "entries_skipped_total",
@@ -337,6 +463,27 @@ impl Node for Referee {
                 "verified_batch",
                 "The last batch that the referee has executed again.",
                 self.auditor.verified.batch.0,
+            )
+            .gauge("checked_seq", "The last transaction of that batch.", self.auditor.verified.seq.0)
+            .gauge(
+                "unserved_batch",
+                "An anchored batch whose body nobody serves, or 0.",
+                unserved.unwrap_or_default().0,
+            )
+            .counter(
+                "false_bodies_total",
+                "Bodies that were served with another hash than their header's.",
+                self.bodies.mismatch_count,
+            )
+            .counter(
+                "referee_calls_ahead_total",
+                "Calls of rules that it ran ahead of their turn.",
+                calls(|it| it.validated_count),
+            )
+            .counter(
+                "referee_calls_in_turn_total",
+                "Those that it had to run in their turn.",
+                calls(|it| it.missed_count),
             )
     }
 }

@@ -3,11 +3,17 @@
 //! The codec's model is not saved. It is rebuilt by decoding from the start of the segment, which is much
 //! quicker than executing.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use keelhaul_clearing::{Packed, Packer, Shard, Write};
 use keelhaul_image::{Builder, Piece, Section, core_count, images_of, writes_in};
-use keelhaul_ledger_format::{BatchEnd, ChainState};
-use keelhaul_protocol::{ledger::EntryRef, settlement::GenerationName};
+use keelhaul_ledger_format::{BatchEnd, Certified, PublicKey};
+use keelhaul_protocol::{
+    ledger::EntryRef,
+    settlement::{GenerationName, Header},
+};
 use keelhaul_state::Serial;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     auditor::Auditor,
@@ -17,59 +23,104 @@ use crate::{
 /// What follows the file's checksum.
 type Contents = (ReaderState, EntryRef, BatchEnd, Packed<Write>);
 
-/// What follows that, except in a file of 0.4: the fold's generation, whether it is signed, and how much it has skipped.
-type Fold = (GenerationName, bool, u64);
-
-/// The checksum is keyed by this, so a file of another version reads as damaged.
-const FORMAT: &str = "keelhaul audit state 3";
-/// A file of 0.4 has its state as writes. A later one has none there, and ends with the pieces of an image.
-const FORMAT_OF_WRITES: &str = "keelhaul audit state 2";
-
-/// The pieces of some sections of an auditor's state.
-pub(crate) fn pieces(auditor: &Auditor, sections: &[Section]) -> Vec<(Section, Piece)> {
-    let images = images_of(auditor.serial.state(), sections);
-    images.flat_map(|(section, pieces)| pieces.into_iter().map(move |piece| (section, piece))).collect()
+/// What follows that, except in a file of 0.4. All but the last are fields that a reader's state leaves out.
+#[derive(Default, Serialize, Deserialize)]
+struct Supplement {
+    generation: GenerationName,
+    is_signed: bool,
+    skipped_count: u64,
+    certified: Option<Certified>,
+    mirror_keys: BTreeSet<PublicKey>,
+    /// The headers that the state rests on, and that were not yet final.
+    previewed: VecDeque<Header>,
 }
 
-/// The file of an auditor that has just ended a batch, and whose state these pieces rebuild.
-pub(crate) fn encode(auditor: &Auditor, mut pieces: Vec<(Section, Piece)>) -> Vec<u8> {
-    let Auditor { reader, verified, .. } = auditor;
-    // Until the chain is signed, 0.4 may be put back.
-    let (format, mut writes) =
-        (if reader.state.chain.is_signed { FORMAT } else { FORMAT_OF_WRITES }, Packer::default());
-    if format == FORMAT_OF_WRITES {
-        pieces.drain(..).for_each(|(_, piece)| writes.append(&writes_in(&piece).expect("it was just made")));
+/// The checksum is keyed by this, so a file of another version reads as damaged.
+const FORMAT: &str = "keelhaul audit state 4";
+/// A file of 0.4 has its state as writes. A later one has none there, and ends with the pieces of an image.
+const FORMAT_OF_WRITES: &str = "keelhaul audit state 2";
+const SECTIONS_AT_ONCE: usize = 8;
+const PART_WEIGHT_MIN: u64 = 256 << 10;
+
+/// Makes the file of an auditor that has just ended a batch. It goes a part at a time, so that memory never holds it all.
+pub(crate) struct Encoder {
+    /// Absent once the checksum has been given.
+    hasher: Option<blake3::Hasher>,
+    /// What comes first, and the sections that are yet to follow.
+    start: Vec<u8>,
+    sections: Vec<Section>,
+    /// That of the pieces so far.
+    pub weight: u64,
+}
+
+impl Encoder {
+    pub fn new(auditor: &Auditor) -> Self {
+        let Auditor { reader, preview, verified, .. } = auditor;
+        let (mut sections, mut writes) = (Vec::from_iter(Section::of(Shard::WHOLE)), Packer::default());
+        // Until the chain is signed, 0.4 may be put back.
+        let is_old = !reader.state.chain.is_signed
+            && reader.state.key.as_ref().is_none_or(|key| key.has_unsigned_past);
+        if is_old {
+            for (_, pieces) in images_of(auditor.serial.state(), &std::mem::take(&mut sections)) {
+                pieces.iter().for_each(|piece| writes.append(&writes_in(piece).expect("it was just made")));
+            }
+        }
+        let (read, weight) = (&reader.segment_start, writes.size_bytes() as u64);
+        let contents: Contents = (read.clone(), reader.state.link, *verified, writes.take());
+        let supplement = Supplement {
+            generation: read.chain.generation,
+            is_signed: read.chain.is_signed,
+            skipped_count: read.chain.skipped_count,
+            certified: read.watermarks.certified,
+            mirror_keys: read.mirror_keys.clone(),
+            previewed: preview.headers.iter().copied().filter(|it| it.number <= verified.batch).collect(),
+        };
+        let start = postcard::to_stdvec(&(contents, supplement)).expect("encoding into memory cannot fail");
+        let hasher = blake3::Hasher::new_derive_key(if is_old { FORMAT_OF_WRITES } else { FORMAT });
+        Self { hasher: Some(hasher), start, sections, weight }
     }
-    let writes = writes.take();
-    let contents: Contents = (reader.segment_start.clone(), reader.state.link, *verified, writes);
-    let ChainState { generation, is_signed, skipped_count, .. } = reader.segment_start.chain;
-    let fold: Fold = (generation, is_signed, skipped_count);
-    let mut bytes = postcard::to_extend(&(contents, fold, pieces), vec![0; blake3::OUT_LEN])
-        .expect("encoding into memory cannot fail");
-    let (checksum, contents) = bytes.split_at_mut(blake3::OUT_LEN);
-    checksum.copy_from_slice(&blake3::derive_key(format, contents));
-    bytes
+
+    /// Some more bytes, and their offset in the file. The auditor must not have moved.
+    pub fn next_part(&mut self, auditor: &Auditor) -> Option<(u64, Vec<u8>)> {
+        let (mut bytes, enough) = (std::mem::take(&mut self.start), self.weight + PART_WEIGHT_MIN);
+        while self.weight < enough && !self.sections.is_empty() {
+            let sections = Vec::from_iter(self.sections.drain(..SECTIONS_AT_ONCE.min(self.sections.len())));
+            for (section, pieces) in images_of(auditor.serial.state(), &sections) {
+                self.weight += pieces.iter().map(Piece::weight).sum::<u64>();
+                pieces.into_iter().for_each(|piece| Packer::encode_onto(&mut bytes, &(section, piece)));
+            }
+        }
+        if bytes.is_empty() {
+            return Some((0, self.hasher.take()?.finalize().as_bytes().to_vec()));
+        }
+        let hasher = self.hasher.as_mut()?;
+        let offset = blake3::OUT_LEN as u64 + hasher.count();
+        hasher.update(&bytes);
+        Some((offset, bytes))
+    }
 }
 
 /// The auditor in a file that is not damaged, and the last entry that it had read. It speaks only of a ledger that
 /// has that entry.
 pub(crate) fn decode(bytes: &[u8]) -> Option<(Auditor, EntryRef)> {
-    let ((mut segment_start, last_read, verified, writes), rest) = bytes
+    let ((mut read, last_read, verified, writes), rest) = bytes
         .split_first_chunk()
         .filter(|(checksum, contents)| {
             [FORMAT, FORMAT_OF_WRITES].iter().any(|format| **checksum == blake3::derive_key(format, contents))
         })
         .and_then(|(_, contents)| postcard::take_from_bytes::<Contents>(contents).ok())?;
-    let chain = &mut segment_start.chain;
-    let (fold, rest) = postcard::take_from_bytes::<Fold>(rest).unwrap_or_default();
-    (chain.generation, chain.is_signed, chain.skipped_count) = fold;
+    let (more, mut rest) = postcard::take_from_bytes::<Supplement>(rest).unwrap_or_default();
+    (read.chain.generation, read.chain.is_signed) = (more.generation, more.is_signed);
+    (read.chain.skipped_count, read.mirror_keys) = (more.skipped_count, more.mirror_keys);
+    read.claimed.iter_mut().chain([&mut read.watermarks]).for_each(|it| it.certified = more.certified);
     let mut builder = Builder::new(Shard::WHOLE, core_count());
     builder.push_writes(&writes).ok()?;
-    if writes.is_empty() {
-        let pieces = postcard::from_bytes::<Vec<(Section, Piece)>>(rest).ok()?;
-        pieces.into_iter().try_for_each(|(section, piece)| builder.push(section, piece)).ok()?;
+    while !rest.is_empty() {
+        let (section, piece);
+        ((section, piece), rest) = postcard::take_from_bytes(rest).ok()?;
+        builder.push(section, piece).ok()?;
     }
-    let state = builder.finish().ok()?;
-    let reader = Reader::new(segment_start);
-    Some((Auditor::resume(reader, Serial::resume(state), verified), last_read))
+    let mut auditor = Auditor::resume(Reader::new(read), Serial::resume(builder.finish().ok()?), verified);
+    auditor.preview.headers = more.previewed;
+    Some((auditor, last_read))
 }

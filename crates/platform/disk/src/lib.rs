@@ -17,7 +17,7 @@ use std::io;
 pub use file::FileDisk;
 pub use overlay::OverlayDisk;
 pub use simulated::{DiskImage, SimulatedDisk};
-pub use task::{Task, pause};
+pub use task::{Task, pause, yield_to_main_job};
 pub use watch::DiskWatch;
 pub use worker::Worker;
 

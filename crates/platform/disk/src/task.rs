@@ -135,7 +135,7 @@ pub async fn pause(rest: Duration) {
 }
 
 /// Lowers the priority of this thread, and of those that it starts from now on.
-fn yield_to_main_job() {
+pub fn yield_to_main_job() {
     // Elsewhere this would be the whole process's priority. If it is refused, the work is done at the usual one.
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(NICENESS);

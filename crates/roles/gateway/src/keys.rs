@@ -139,5 +139,5 @@ impl Keys {
 }
 
 fn log_added(key: &Hash, grant: &KeyGrant, version: u64) {
-    info!(key = %short_id(key), broker = grant.broker.0, read_only = grant.is_read_only, expires = grant.expires.map(tracing::field::display), version, "an API key was added");
+    info!(key = %short_id(key), broker = grant.broker.0, read_only = !grant.may_write(), may_audit = grant.may_audit(), expires = grant.expires.map(tracing::field::display), version, "an API key was added");
 }

@@ -30,6 +30,7 @@ mod readers;
 mod salvage;
 mod settings;
 mod statement;
+mod stored_bodies;
 mod tables;
 mod tail;
 mod tail_legs;
@@ -51,6 +52,7 @@ use keelhaul_protocol::{
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore};
 pub use readers::Asker;
 pub use salvage::{FileRole, Tables};
+pub use stored_bodies::StoredBodies;
 
 use crate::{
     annexes::Annexes, append::Ends, checker::TableChecker, index::fingerprint, merger::Merger,

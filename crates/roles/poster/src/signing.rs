@@ -187,12 +187,7 @@ impl<N: Node> Signing<N> {
 
 fn auditors(registry: &Registry) -> Auditors {
     let grants = registry.keys_for_gateways(&Keyring::default()).into_iter();
-    let keys = grants.filter_map(|(id, grant)| {
-        Some((
-            id,
-            grant.filter(|it| it.is_read_only && it.broker == keelhaul_clearing::BrokerId::VENUE)?.expires,
-        ))
-    });
+    let keys = grants.filter_map(|(id, grant)| Some((id, grant.filter(|it| it.may_audit())?.expires)));
     Auditors { keys_version: registry.keys_version(), keys: keys.collect() }
 }
 

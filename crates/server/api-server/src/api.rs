@@ -21,7 +21,7 @@ use keelhaul_http_server::{Connection, Owner, Routes, Stopping, Traffic, Unsent,
 use keelhaul_protocol::{
     Fatal,
     api::{Code, Failure, GENERATION_HEADER},
-    keys::{KeyGrant, KeyProof},
+    keys::{Access, KeyGrant, KeyProof},
     recoveries::Recoveries,
 };
 use keelhaul_runtime::Runtime;
@@ -38,7 +38,10 @@ use crate::{
     error_response::ErrorResponse,
     follower, grpc, grpc_health,
     handlers::submit::Submitted,
-    http,
+    http::{
+        self,
+        downloads::{Downloads, is_download},
+    },
     inbox::{Inbox, Ticket},
     key_check,
     service::Service,
@@ -62,6 +65,7 @@ fn traffic_of(path: &str) -> Traffic {
         Some(method) => matches!(method, "Feed" | "GetLog" | "GetStatement"),
         None => {
             matches!(path, "/v1/feed" | "/v1/feed/next" | "/v1/log")
+                || path.starts_with("/v1/bodies/")
                 || path.starts_with("/v1/accounts/") && path.ends_with("/statement")
         }
     };
@@ -70,7 +74,7 @@ fn traffic_of(path: &str) -> Traffic {
 
 /// The venue's read-only keys count as an ordinary broker, or whoever had stolen one could delay its revocation.
 fn owner_of(grant: KeyGrant) -> Owner {
-    if grant.broker == BrokerId::VENUE && !grant.is_read_only {
+    if grant.broker == BrokerId::VENUE && grant.may_write() {
         Owner::Venue
     } else {
         Owner::Broker(grant.broker.0)
@@ -108,8 +112,10 @@ impl Api {
         tokio::spawn(key_check::run(service.clone()));
         tokio::spawn(follower::run(service.clone()));
         tokio::spawn(venue_time::stamp_log(service.clone()));
+        let downloads = Downloads::new(service.clone());
         let router = http::routes(service.clone())
-            .merge(http::snapshots::routes(service.clone(), store))
+            .merge(http::snapshots::routes(downloads.clone(), store))
+            .merge(http::bodies::routes(downloads))
             .merge(grpc::reflection())
             .merge(grpc_health::routes(service.clone()))
             .merge(console::routes())
@@ -136,6 +142,9 @@ impl Api {
             Some(verdict) => verdict,
             None => self.service.admit_when_sure(&key).boxed().await,
         }?;
+        if grant.access == Access::Auditor && !is_download(path) && !to_renew {
+            return Err(Code::Forbidden.because("an auditor's key reads only bodies and snapshots"));
+        }
         let owner = owner_of(grant);
         if !connection.identify(owner) {
             return Err(
@@ -217,7 +226,7 @@ impl Api {
                         | "ApproveKeys"
                 ),
             )
-        } else if path.starts_with("/v1/") && !path.starts_with("/v1/snapshots") {
+        } else if path.starts_with("/v1/") && (!is_download(path) || bearer(request.headers()).is_some()) {
             (Form::Json, request.method() != Method::GET && path != "/v1/query")
         } else {
             return Progress::Answered(self.router.answer(request, connection).boxed().await);

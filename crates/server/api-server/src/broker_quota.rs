@@ -80,7 +80,7 @@ impl BrokerQuotas {
     /// The one whose memory a key's calls take. The venue's read-only keys have another, or whoever had stolen one could
     /// leave no room for its revocation.
     pub fn of_key(&self, grant: KeyGrant) -> Arc<BrokerQuota> {
-        if grant.broker == BrokerId::VENUE && grant.is_read_only {
+        if grant.broker == BrokerId::VENUE && !grant.may_write() {
             return self
                 .venues_readers
                 .get_or_init(|| BrokerQuota::new(VENUE_FACTOR, Pool::default()))

@@ -76,7 +76,7 @@ pub struct WriteAccess {
 
 impl WriteAccess {
     pub fn new(key: KeyProof, grant: KeyGrant) -> Result<Self, Failure> {
-        if grant.is_read_only {
+        if !grant.may_write() {
             return Err(Code::Forbidden.because("this key may only read"));
         }
         Ok(Self { broker: grant.broker, key })

@@ -10,7 +10,7 @@ use std::{
 };
 
 use keelhaul_archive::Archive;
-use keelhaul_audit::Referee;
+use keelhaul_audit::{Referee, Speculator};
 use keelhaul_base_ledger::Ledger;
 use keelhaul_clerk::Clerk;
 use keelhaul_executor::Executor;
@@ -232,7 +232,11 @@ impl Cluster {
                 let (epoch, seed) = (self.keys.recoveries.key_epoch(), rand::Rng::random(world.rng()));
                 world.start(id, Mirror::new(id, topology, epoch, seed, disk)?);
             }
-            Role::Referee => world.start(id, Referee::new(id, topology, HALT_KEY, disk)),
+            Role::Referee => world.start(
+                id,
+                Referee::new(id, topology, HALT_KEY, disk)
+                    .with_speculator(Some(Speculator::new(scenario.workers(id)))),
+            ),
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! Posters, the ledger, the audit and the referee together, in simulated time with real 12 s slots.
 
+mod bodies;
 mod faults;
 mod forgeries;
 mod reading;

@@ -52,7 +52,7 @@ fn add_false_snapshot(store: &SharedStore, history: &History, batch: usize) {
 }
 
 fn in_ranges(chain: &Chain, store: &SharedStore) -> Result<(Summary, Option<InvalidBatch>), Error> {
-    audit_ranges(|| Ok(chain.clone()), store, NonZeroUsize::new(4).unwrap())
+    audit_ranges(|| Ok(chain.clone()), store, &Default::default(), NonZeroUsize::new(4).unwrap())
 }
 
 pub fn assert_ranges_agree(chain: &Chain, store: &SharedStore, case: &str) {

@@ -11,7 +11,7 @@ use std::{
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use keelhaul_store::{Fault, PARALLEL_CALLS, Store, VenueStore, in_parallel, is_damage};
+use keelhaul_store::{Fault, Owner, PARALLEL_CALLS, SharedStore, Store, VenueStore, in_parallel, is_damage};
 use lru::LruCache;
 use parking_lot::Mutex;
 use parquet::{
@@ -53,6 +53,7 @@ pub(crate) struct ParquetFiles {
     pub searches: Arc<Searches>,
     /// The keys of files that have failed a read.
     suspects: Arc<Mutex<BTreeSet<String>>>,
+    checks_proofs: bool,
 }
 
 /// A file whose directory is at hand.
@@ -71,7 +72,14 @@ impl ParquetFiles {
             groups: Arc::new(LruCache::new(GROUPS_KEPT).into()),
             searches: Arc::default(),
             suspects: Arc::default(),
+            checks_proofs: true,
         }
+    }
+
+    /// For a reader who lacks the venue's key, and has another way to tell that the rows are true.
+    pub fn unproven(store: SharedStore) -> Self {
+        let nobody = Owner { venue: String::new(), generation: 0, key: [0; _] };
+        Self { checks_proofs: false, ..Self::new(VenueStore::new(store, nobody).for_reading(0)) }
     }
 
     /// The same store and the same suspects, with caches of its own.
@@ -175,7 +183,9 @@ impl ParquetFiles {
             Some((footer, proof))
         };
         let (footer, proof) = take_proof().ok_or_else(|| damaged(key, "it has no footer with a proof"))?;
-        self.store.verify(key, &footer, proof.as_bytes())?;
+        if self.checks_proofs {
+            self.store.verify(key, &footer, proof.as_bytes())?;
+        }
         let footer = ParquetMetaDataReader::decode_metadata(&footer[..footer.len() - TRAILER_BYTES])
             .map_err(|error| damaged(key, error))?;
         let mut entries = footer.file_metadata().key_value_metadata().into_iter().flatten();

@@ -13,7 +13,7 @@ use keelhaul_clearing::Seq;
 use parquet::data_type::ByteArray;
 
 /// A folder takes the files of this many transactions, so that no listing grows without end.
-const FOLDER_TRANSACTIONS: u64 = 100_000_000;
+pub(crate) const FOLDER_TRANSACTIONS: u64 = 100_000_000;
 
 fn folder(table: &str, first: Seq) -> String {
     format!("{table}/{:06}", first.0 / FOLDER_TRANSACTIONS)

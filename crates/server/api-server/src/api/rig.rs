@@ -25,7 +25,10 @@ impl Rig {
         let keys = keys.iter().map(|&(key, broker)| {
             (
                 KeyProof::of(key).key_id(),
-                KeyGrant { is_read_only: key == READ_ONLY_KEY, ..KeyGrant::full(broker) },
+                KeyGrant {
+                    access: if key == READ_ONLY_KEY { Access::ReadOnly } else { Access::Full },
+                    ..KeyGrant::full(broker)
+                },
             )
         });
         let (keyring, keys) = watch::channel(Some(Arc::new(keys.collect())));

@@ -5,18 +5,18 @@ use std::{sync::Arc, time::Duration};
 use axum::http::HeaderMap;
 use hex::FromHex;
 use keelhaul_api_types as rpc;
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, FeatureLevel};
 use keelhaul_gateway::Call;
 use keelhaul_protocol::{
     Hash, Timestamp,
     api::{Code, Failure},
-    keys::{Epoch, KeyGrant, KeyProof, Keyring},
+    keys::{Access, Epoch, KeyGrant, KeyProof, Keyring},
     log::LogIndex,
     results::{Read, ReadResult},
 };
 use tokio::time::timeout;
 
-use crate::{api::bearer, broker_quota::Work, caller::Caller, service::Service};
+use crate::{api::bearer, broker_quota::Work, caller::Caller, level, service::Service};
 
 const KEY_BYTES: usize = 24;
 /// Gateways tell each other at once which changes they know, unless they are cut off.
@@ -34,6 +34,11 @@ pub async fn add_key(
     caller.require_venue()?;
     let broker = u16::try_from(request.broker)
         .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
+    let access = match (request.auditor(), request.read_only()) {
+        (true, _) => ensure_switched(&caller.service).await.map(|()| Access::Auditor)?,
+        (false, true) => Access::ReadOnly,
+        (false, false) => Access::Full,
+    };
     let seed = match headers.get("idempotency-key").filter(|_| request.seed.is_empty()) {
         Some(id) if id.is_empty() => {
             return Err(Code::Malformed.because("the header `Idempotency-Key` is empty"));
@@ -52,7 +57,7 @@ pub async fn add_key(
         _ => {
             // A key keeps the terms that it was added with, so other terms make another key.
             let seconds = request.valid_for_seconds.map_or(u64::MAX, u64::from).to_le_bytes();
-            let parts: [&[u8]; _] = [&broker.to_le_bytes(), &[request.read_only().into()], &seconds, &seed];
+            let parts: [&[u8]; _] = [&broker.to_le_bytes(), &[access as u8], &seconds, &seed];
             blake3::derive_key("keelhaul API key", &parts.concat())
         }
     });
@@ -65,11 +70,22 @@ pub async fn add_key(
         }
         None => None,
     };
-    let grant = KeyGrant { broker: BrokerId(broker), is_read_only: request.read_only(), expires };
+    let grant = KeyGrant { broker: BrokerId(broker), access, expires };
     grant_key(&caller.service, id, grant, caller.write_access()?.key).await?;
     // An earlier copy of the request may have set its expiry.
     let grant = caller.service.keyring().get(&id).copied().unwrap_or(grant);
     Ok(rpc::Key { key: Some(key), ..describe(&id, grant) })
+}
+
+async fn ensure_switched(service: &Service) -> Result<(), Failure> {
+    if service.overview().await?.first_formats.is_old()
+        && !level::is_in_force(service, FeatureLevel::SECOND).await?
+    {
+        return Err(
+            Code::Forbidden.because("in a venue from 0.4, an auditor's key needs `keelhaul activate 2`")
+        );
+    }
+    Ok(())
 }
 
 /// `old_key` is the caller's.
@@ -207,7 +223,8 @@ fn describe(hash: &Hash, grant: KeyGrant) -> rpc::Key {
         id: hex::encode(hash),
         broker: grant.broker.0.into(),
         key: None,
-        read_only: grant.is_read_only,
+        read_only: !grant.may_write(),
+        auditor: (grant.access == Access::Auditor).then_some(true),
         expires: grant.expires.map(|expires| expires.to_string()),
     }
 }

@@ -52,6 +52,9 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
     let executed =
         progress.executed.max(anchored.unwrap_or_default()).max(in_store).max(reached.unwrap_or_default());
     let hottest = progress.hottest.iter().filter(|_| broker == BrokerId::VENUE);
+    let checked = overview.nodes.iter().filter_map(|node| node.report.find_metric("checked_seq"));
+    // The referee may hear of a header first, and a rewrite may take it back.
+    let checked = checked.map(|seq| seq as u64).max().min(anchored.map(|seq| seq.0));
     let backlog_seconds = overview.backlog_seconds();
     Ok(rpc::StatusReply {
         nodes: overview.nodes.into_iter().map(describe_node).collect(),
@@ -60,7 +63,7 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
         anchored: anchored.map(|seq| seq.0),
         published: published.map(|seq| seq.0),
         certified: certified.map(|seq| seq.0),
-        checked: None,
+        checked,
         r#final: settled.map(|it| it.finalized.0),
         stored: overview.stored.0,
         backed_up: overview.backed_up.0,

@@ -1,6 +1,8 @@
 //! The HTTP transport, and its OpenAPI description.
 
+pub mod bodies;
 mod description;
+pub mod downloads;
 mod encoding;
 mod feed;
 mod input;
@@ -93,8 +95,9 @@ async fn query(mut request: Request) -> Result<Response, ErrorResponse> {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct KeyBody {
-    broker: Whole<u32>,
+    broker: Option<Whole<u32>>,
     read_only: Option<bool>,
+    auditor: Option<bool>,
     valid_for_seconds: Option<Whole<u32>>,
 }
 
@@ -105,8 +108,10 @@ struct KeyBody {
     responses((status = OK, body = rpc::Key)))]
 async fn add_key(mut request: Request) -> Answer<rpc::Key> {
     let (caller, body) = input::body::<KeyBody>(&mut request).await?;
+    let broker = body.broker.map(|broker| broker.0).or((body.auditor == Some(true)).then_some(0));
     let message = rpc::AddKeyRequest {
-        broker: body.broker.0,
+        broker: broker.ok_or_else(|| Code::Malformed.because("missing field `broker`"))?,
+        auditor: body.auditor,
         read_only: body.read_only,
         valid_for_seconds: body.valid_for_seconds.map(|seconds| seconds.0),
         ..Default::default()
@@ -153,7 +158,7 @@ async fn metrics(
 #[openapi(
     info(title = "Keelhaul", description = "A fault-tolerant clearing engine. Any gateway serves any request."),
     paths(submit::submit, submit::submit_each, query, add_key, renew_key, approve_keys,
-        feed::feed_events, snapshots::manifest, snapshots::part),
+        feed::feed_events, snapshots::manifest, snapshots::part, bodies::body),
     components(schemas(ErrorBody)),
     security(("key" = []))
 )]

@@ -1,16 +1,11 @@
 //! Serves the store's snapshots to anyone who wants to audit a batch.
 //!
-//! These routes need no key, because they tell nothing that the base ledger does not: they serve only the state,
-//! and only after a batch that is published. So that strangers cannot crowd out brokers, all of them together get
-//! a few downloads at a time.
+//! They hold only the state. One after a batch that is published tells nothing that the base ledger does not, and so
+//! needs no key.
 
-use std::{
-    io,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, sync::Arc, time::Instant};
 
-use axum::{Json, Router, extract::State, routing::get};
+use axum::{Extension, Json, Router, extract::State, routing::get};
 use bytes::Bytes;
 use keelhaul_protocol::{
     api::{Code, Failure},
@@ -19,52 +14,45 @@ use keelhaul_protocol::{
 use keelhaul_snapshot::{Manifest, SnapshotSource};
 use keelhaul_store::SharedStore;
 use serde::Deserialize;
-use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
+use tokio::task::spawn_blocking;
 use utoipa::IntoParams;
 
-use super::input::{Name, Parameters};
-use crate::{deadline::Deadline, error_response::ErrorResponse, service::Service};
-
-/// Each holds a thread while it reads the store. An answer that waits to be sent holds none, or a stranger could keep
-/// them all by not reading. The port's budget for strangers bounds those answers.
-const DOWNLOADS_MAX: usize = 4;
-/// A request that finds all of those taken waits this long.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+use super::{
+    downloads::Downloads,
+    input::{Name, Parameters},
+};
+use crate::{caller::Caller, deadline::Deadline, error_response::ErrorResponse};
 
 #[derive(Clone)]
 pub struct Snapshots {
-    service: Service,
+    downloads: Downloads,
     store: SharedStore,
-    downloads: Arc<Semaphore>,
 }
 
-pub fn routes(service: Service, store: SharedStore) -> Router {
+pub fn routes(downloads: Downloads, store: SharedStore) -> Router {
     Router::new()
         .route("/v1/snapshots", get(manifest))
         .route("/v1/snapshots/{batch}/{hash}", get(part))
-        .with_state(Snapshots { service, store, downloads: Arc::new(Semaphore::new(DOWNLOADS_MAX)) })
+        .with_state(Snapshots { downloads, store })
 }
 
 impl Snapshots {
-    /// Finds the newest public snapshot up to a batch, and has `read` make an answer of it on another thread.
+    /// Finds the newest snapshot up to a batch that the caller may have, and has `read` make an answer of it on another thread.
     async fn with_newest<T: Send + 'static>(
-        &self,
+        self,
+        caller: Option<Extension<Arc<Caller>>>,
         through: BatchNumber,
         read: impl FnOnce(&SharedStore, Option<Manifest>) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
-        let (store, deadline) = (self.store.clone(), Deadline::of_read(Instant::now()));
-        let Ok(Ok(permit)) = timeout(QUEUE_TIMEOUT, self.downloads.clone().acquire_owned()).await else {
-            return Err(Code::Overloaded.because("too many snapshots are being downloaded"));
-        };
-        let overview = self.service.overview().await?;
-        let settled = overview.settled.ok_or_else(|| {
-            Code::Unavailable.because("this gateway has not yet heard which batches are on the base ledger")
-        })?;
-        // The permit goes with the work, which goes on even if the request is given up.
+        let (store, deadline) = (self.store, Deadline::of_read(Instant::now()));
+        let downloader = self.downloads.by(caller);
+        let turn = downloader.turn().await?;
+        let (reach, rooted) = (downloader.reach(&downloader.settled().await?), turn.overview().await?.rooted);
+        // The turn goes with the work, which goes on even if the request is given up.
         let work = spawn_blocking(move || {
-            let _permit = permit;
-            let mut found = store.newest_through(through.min(overview.rooted))?;
-            while let Some(early) = found.take_if(|manifest| manifest.header.last > settled.published()) {
+            let _turn = turn;
+            let mut found = store.newest_through(through.min(rooted))?;
+            while let Some(early) = found.take_if(|manifest| manifest.header.last > reach) {
                 found = store.newest_through(BatchNumber(early.batch().0.saturating_sub(1)))?;
             }
             read(&store, found)
@@ -85,23 +73,25 @@ pub struct Through {
     through: Option<u64>,
 }
 
-/// The manifest of the newest snapshot whose batch is published, or `null`.
-#[utoipa::path(get, path = "/v1/snapshots", params(Through), security(()),
+/// The manifest of the newest snapshot whose batch is published, or `null`. For an auditor's key it need only be anchored.
+#[utoipa::path(get, path = "/v1/snapshots", params(Through), security((), ("key" = [])),
     responses((status = OK, body = Option<Object>)))]
 async fn manifest(
     State(snapshots): State<Snapshots>,
+    caller: Option<Extension<Arc<Caller>>>,
     Parameters(Through { through }): Parameters<Through>,
 ) -> Result<Json<Option<Manifest>>, ErrorResponse> {
     let through = BatchNumber(through.unwrap_or(u64::MAX));
-    let manifest = snapshots.with_newest(through, |_, found| Ok(found)).await?;
+    let manifest = snapshots.with_newest(caller, through, |_, found| Ok(found)).await?;
     Ok(Json(manifest))
 }
 
 /// One part of a snapshot's state.
 #[utoipa::path(get, path = "/v1/snapshots/{batch}/{hash}", params(("batch" = u64, Path), ("hash" = String, Path)),
-    security(()), responses((status = OK, content_type = "application/octet-stream")))]
+    security((), ("key" = [])), responses((status = OK, content_type = "application/octet-stream")))]
 async fn part(
     State(snapshots): State<Snapshots>,
+    caller: Option<Extension<Arc<Caller>>>,
     Name((batch, hash)): Name<(u64, String)>,
 ) -> Result<Bytes, ErrorResponse> {
     let batch = BatchNumber(batch);
@@ -114,6 +104,6 @@ async fn part(
             .map(|part| store.part(batch, part))
             .transpose()
     };
-    let bytes = snapshots.with_newest(batch, read).await?;
+    let bytes = snapshots.with_newest(caller, batch, read).await?;
     Ok(bytes.ok_or_else(|| Code::NotFound.because("no published snapshot has that part"))?)
 }

@@ -119,7 +119,11 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Referee => {
             let (halt_keys, disk) = (process.watcher.halt_keys.clone(), data.disk()?);
-            process.host(move || Ok(Referee::new(id, &topology, halt_keys, disk)), no_api)
+            let speculator = keelhaul_audit::speculator(None)?;
+            process.host(
+                move || Ok(Referee::new(id, &topology, halt_keys, disk).with_speculator(speculator)),
+                no_api,
+            )
         }
     }
 }

@@ -70,6 +70,10 @@ impl StandIn {
                 };
                 LookupResult::Entries(vec![bundle])
             }
+            Lookup::Transactions { from, limit } => {
+                let transactions = self.history.transactions[from.0 as usize - 1..].iter();
+                LookupResult::Transactions(from, transactions.take(limit.min(1000) as usize).collect())
+            }
             Lookup::Annexes { from, .. } => {
                 LookupResult::Annexes(vec![(from, self.history.annexes[from.0 as usize - 1].clone())])
             }
