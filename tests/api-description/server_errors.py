@@ -15,7 +15,8 @@ def only_a_query_of_the_future_is_a_server_error(context, response, case):
     assert response.status_code == 503 and case.path in ("/v1/query", *AS_OF_A_MOMENT), failure
     assert response.json()["error"]["code"] == "unavailable", failure
     key = {"Authorization": response.request.headers["Authorization"]}
-    latest = case.operation.Case(body={"accounts": []}, media_type="application/json").call(headers=key).json()
+    query = case.operation.schema["/v1/query"]["POST"]
+    latest = query.Case(body={"accounts": []}, media_type="application/json").call(headers=key).json()
     if case.path == "/v1/query":
         assert int(case.body.get("min_seq") or 0) > int(latest["seq"]), failure
         return
