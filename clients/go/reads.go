@@ -98,9 +98,18 @@ func (c *Client) Feed(ctx context.Context, from uint64) iter.Seq2[*pb.LogEntry, 
 
 // ResumeFeed is Feed for a position that was saved in a generation. If a recovery has not kept it, the error is "recovered".
 func (c *Client) ResumeFeed(ctx context.Context, from uint64, generation string) iter.Seq2[*pb.LogEntry, error] {
+	return c.feed(ctx, from, generation, false)
+}
+
+// FeedWithMarks is ResumeFeed with every set_price that is ok too. The generation may be empty.
+func (c *Client) FeedWithMarks(ctx context.Context, from uint64, generation string) iter.Seq2[*pb.LogEntry, error] {
+	return c.feed(ctx, from, generation, true)
+}
+
+func (c *Client) feed(ctx context.Context, from uint64, generation string, marks bool) iter.Seq2[*pb.LogEntry, error] {
 	g := c.gateways
 	return func(yield func(*pb.LogEntry, error) bool) {
-		next, failingSince := &pb.FeedRequest{From: from}, time.Time{}
+		next, failingSince := &pb.FeedRequest{From: from, Marks: marks}, time.Time{}
 		if generation != "" {
 			next.Generation = &generation
 		}
@@ -113,7 +122,7 @@ func (c *Client) ResumeFeed(ctx context.Context, from uint64, generation string)
 				}
 				// A mere heartbeat does not show that the gateway can serve the feed.
 				if batch.GetCaughtUp() || batch.Next > next.From {
-					next, failingSince = &pb.FeedRequest{From: batch.Next}, time.Time{}
+					next, failingSince = &pb.FeedRequest{From: batch.Next, Marks: marks}, time.Time{}
 				}
 				return true
 			})

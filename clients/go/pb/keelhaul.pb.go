@@ -1599,6 +1599,8 @@ type FeedRequest struct {
 	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	// As in `LogRequest`.
 	Packed bool `protobuf:"varint,2,opt,name=packed,proto3" json:"packed,omitempty"`
+	// Whether to give every `set_price` that is `ok` too.
+	Marks bool `protobuf:"varint,3,opt,name=marks,proto3" json:"marks,omitempty"`
 	// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
 	Generation    *string `protobuf:"bytes,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1645,6 +1647,13 @@ func (x *FeedRequest) GetFrom() uint64 {
 func (x *FeedRequest) GetPacked() bool {
 	if x != nil {
 		return x.Packed
+	}
+	return false
+}
+
+func (x *FeedRequest) GetMarks() bool {
+	if x != nil {
+		return x.Marks
 	}
 	return false
 }
@@ -4012,10 +4021,11 @@ const file_keelhaul_proto_rawDesc = "" +
 	"generation\x18\x0f \x01(\tH\x01R\n" +
 	"generation\x88\x01\x01B\b\n" +
 	"\x06_limitB\r\n" +
-	"\v_generation\"m\n" +
+	"\v_generation\"\x83\x01\n" +
 	"\vFeedRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
-	"\x06packed\x18\x02 \x01(\bR\x06packed\x12#\n" +
+	"\x06packed\x18\x02 \x01(\bR\x06packed\x12\x14\n" +
+	"\x05marks\x18\x03 \x01(\bR\x05marks\x12#\n" +
 	"\n" +
 	"generation\x18\x0f \x01(\tH\x00R\n" +
 	"generation\x88\x01\x01B\r\n" +

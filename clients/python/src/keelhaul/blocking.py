@@ -138,9 +138,9 @@ class Client(BaseClient):
         """This broker's entries, from `first` to the end of the log."""
         return self._entries(self._inner._log_pages(first, generation))
 
-    def feed(self, first: int = 1, *, generation: str | None = None) -> Iterator[Entry]:
+    def feed(self, first: int = 1, *, generation: str | None = None, marks: bool = False) -> Iterator[Entry]:
         """As `log`, but it goes on with each new entry as it happens."""
-        return self._entries(self._inner._gateways.feed(first, generation))
+        return self._entries(self._inner._gateways.feed(first, generation, marks))
 
     def request(self, id: str | UUID) -> list[Entry]:
         """The entries of this broker's request with an id, however old it is."""

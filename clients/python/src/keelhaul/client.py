@@ -101,9 +101,12 @@ class AsyncClient(BaseClient):
         """
         return _entries(self._log_pages(first, generation))
 
-    def feed(self, first: int = 1, *, generation: str | None = None) -> AsyncGenerator[Entry, None]:
-        """As `log`, but it goes on with each new entry as it happens, with no gap or repeat whatever gateway fails."""
-        return _entries(self._gateways.feed(first, generation))
+    def feed(self, first: int = 1, *, generation: str | None = None, marks: bool = False) -> AsyncGenerator[Entry, None]:
+        """As `log`, but it goes on with each new entry as it happens, with no gap or repeat whatever gateway fails.
+
+        With `marks` it also has every `set_price` that is `ok`.
+        """
+        return _entries(self._gateways.feed(first, generation, marks))
 
     async def request(self, id: str | UUID) -> list[Entry]:
         """The entries of this broker's request with an id, however old it is. Of a split one, its first piece's."""

@@ -254,13 +254,13 @@ class Gateways:
             inbox.is_open = False
         raise last or errors.unknown("no gateway answered in time")
 
-    async def feed(self, first: int, generation: str | None) -> AsyncGenerator[list[Any], None]:
+    async def feed(self, first: int, generation: str | None, marks: bool) -> AsyncGenerator[list[Any], None]:
         """Batches of entries without end, from one gateway after another. It fails if all fail for the timeout."""
         deadline, place = math.inf, self._preferred
         while True:
             try:
                 url = self._urls[place % len(self._urls)]
-                async with aclosing(self._events(url, first, generation or self.generation)) as events:
+                async with aclosing(self._events(url, first, generation or self.generation, marks)) as events:
                     async for entries, position, is_caught_up in events:
                         generation = self.generation
                         # A mere heartbeat does not show that the gateway can serve the feed.
@@ -370,12 +370,12 @@ class Gateways:
             self.generation = response.headers.get(GENERATION, self.generation)
 
     async def _events(
-        self, url: str, first: int, generation: str | None
+        self, url: str, first: int, generation: str | None, marks: bool
     ) -> AsyncGenerator[tuple[list[Any], int, bool], None]:
         """One gateway's feed, until it fails: any entries, where to go on from, and whether that is the end."""
         try:
             async with self._connect().session.get(
-                f"{url}/v1/feed?from={first:d}",
+                f"{url}/v1/feed?from={first:d}" + ("&marks=true" if marks else ""),
                 headers=_naming(generation),
                 timeout=FEED_TIMEOUT,
                 allow_redirects=False,

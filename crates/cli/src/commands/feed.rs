@@ -16,6 +16,9 @@ pub struct Args {
     /// Stop after this transaction [default: never]
     #[arg(long, value_name = "SEQ")]
     to: Option<u64>,
+    /// Also print every change of a mark by `set_price`
+    #[arg(long)]
+    marks: bool,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -23,8 +26,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |client, status| {
         let last = args.to.unwrap_or(u64::MAX);
-        let mut feed =
-            client.saved_in(args.generation.clone()).feed(Seq(args.from.unwrap_or(status.executed + 1)));
+        let mut feed = client
+            .saved_in(args.generation.clone())
+            .feed(Seq(args.from.unwrap_or(status.executed + 1)))
+            .with_marks(args.marks);
         while feed.position().0 <= last {
             let mut text = String::new();
             for entry in feed.next_entries().await?.iter().filter(|entry| entry.seq <= last) {

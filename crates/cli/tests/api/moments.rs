@@ -3,7 +3,7 @@
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::{Caller, Venue, assert_refused, transfer};
+use crate::{Caller, Venue, assert_refused, transfer, until};
 
 /// After transaction 4 of a funded venue. Broker 1 is the agent of asset 2.
 async fn list_a_fund(venue: &Venue) {
@@ -110,4 +110,21 @@ async fn a_symbol_finds_just_the_assets_that_have_it_even_if_it_is_a_number() {
         assert_eq!(json!(Vec::from_iter(found)), json!(due), "{symbol}");
     }
     assert_refused(venue.broker(1, 0).get("/v1/assets?symbol=").await, 400, "malformed");
+}
+
+#[tokio::test]
+async fn a_feed_has_each_new_mark_only_if_it_asks() {
+    let venue = Venue::funded().await;
+    list_a_fund(&venue).await;
+    let mark = |asset| json!({"op": "set_price", "asset": asset, "price": 101});
+    let txs = json!([mark(2), mark(1), transfer(10, 11, 1), transfer(20, 21, 1), mark(2)]);
+    venue.broker(0, 0).submit("set-up", 8, txs).await.unwrap();
+    for (query, due) in [("", json!(["11"])), ("&marks=true", json!(["8", "11", "12"]))] {
+        let seen = until(async || {
+            let batch = venue.broker(2, 0).get(&format!("/v1/feed/next?from=8{query}")).await.unwrap();
+            let seqs = Vec::from_iter(batch["entries"].as_array()?.iter().map(|entry| &entry["seq"]));
+            (!seqs.is_empty()).then(|| json!(seqs))
+        });
+        assert_eq!(seen.await, due);
+    }
 }

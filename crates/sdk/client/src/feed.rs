@@ -24,6 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub struct Feed {
     client: Client,
     next: Seq,
+    marks: bool,
     gateway: usize,
     replies: Option<Streaming<rpc::LogReply>>,
     /// Since when no gateway has moved it on, or shown that there is nothing more. A mere heartbeat shows neither.
@@ -35,11 +36,17 @@ impl Client {
     /// with your books, and go on through [`Self::saved_in`].
     pub fn feed(&self, from: Seq) -> Feed {
         let gateway = self.shared.preferred.load(Ordering::Relaxed);
-        Feed { client: self.clone(), next: from, gateway, replies: None, failing_since: None }
+        Feed { client: self.clone(), next: from, marks: false, gateway, replies: None, failing_since: None }
     }
 }
 
 impl Feed {
+    /// This feed, with every `set_price` that is `ok` too, or without.
+    #[must_use]
+    pub fn with_marks(self, marks: bool) -> Self {
+        Self { marks, replies: None, ..self }
+    }
+
     /// The first transaction that has not been passed yet.
     pub fn position(&self) -> Seq {
         self.next
@@ -86,7 +93,11 @@ impl Feed {
         if let Some(replies) = &mut self.replies {
             return replies.message().await.map_err(failed)?.ok_or_else(ended);
         }
-        let request = self.client.request(rpc::FeedRequest { from: self.next.0, ..Default::default() });
+        let request = self.client.request(rpc::FeedRequest {
+            from: self.next.0,
+            marks: self.marks,
+            ..Default::default()
+        });
         let mut gateway = self.client.shared.gateways[self.gateway].clone();
         let replies =
             self.replies.insert(self.client.shared.open(gateway.feed(request).await.map_err(failed)?));

@@ -6,7 +6,7 @@
 mod excerpt;
 
 use keelhaul_api_types::{self as rpc, typed};
-use keelhaul_clearing::{BrokerId, Detail, Seq, SettledLeg, json};
+use keelhaul_clearing::{BrokerId, Detail, Operation, Seq, SettledLeg, Status, json};
 use keelhaul_protocol::{
     history::{Audience, Entry, ExecutedBundle},
     log::Reference,
@@ -32,6 +32,8 @@ pub struct Stretch {
     visible: FxHashMap<BrokerId, Vec<u32>>,
     /// The places of those that every broker sees.
     public: Vec<u32>,
+    /// The places of each `set_price` that is `ok`. Every key may read marks, but a feed has them only if it asks.
+    marks: Vec<u32>,
     carriers: Carriers,
 }
 
@@ -63,6 +65,8 @@ impl Stretch {
                     .for_each(&mut admit)
             });
             stretch.public.extend((entry.audience() == Audience::Everyone).then_some(place));
+            let is_mark = matches!(entry.transaction.operation, Operation::SetPrice { .. });
+            stretch.marks.extend((is_mark && entry.outcome.status == Status::Ok).then_some(place));
             let Entry { seq, time, date, transaction, outcome, detail, reference } = entry;
             let entry = Entry { seq, time, date, transaction, outcome, detail, reference: None };
             stretch.entries.push((entry, reference.as_ref().map(Reference::owned)));
@@ -94,11 +98,21 @@ impl Stretch {
 
     /// The first transaction from `from` on that a broker sees here.
     pub fn next_visible(&self, broker: BrokerId, from: Seq) -> Option<Seq> {
+        self.next_in_feed(broker, from, false)
+    }
+
+    /// The same, in a feed that may have asked for the marks too.
+    pub fn next_in_feed(&self, broker: BrokerId, from: Seq, with_marks: bool) -> Option<Seq> {
         let place = from.0.saturating_sub(self.first.0);
         if broker == BrokerId::VENUE {
             return Some(Seq(self.first.0 + place)).filter(|&seq| seq < self.end());
         }
-        let lists = self.visible.get(&broker).into_iter().chain([&self.public]);
+        let lists = self
+            .visible
+            .get(&broker)
+            .into_iter()
+            .chain([&self.public])
+            .chain(with_marks.then_some(&self.marks));
         let next = lists
             .filter_map(|places| places.get(places.partition_point(|&visible| u64::from(visible) < place)))
             .min()?;

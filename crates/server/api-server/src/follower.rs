@@ -114,11 +114,13 @@ pub struct Follower {
 
 impl Follower {
     /// Has the log followed from now on. The service must hold no permit.
-    pub fn new(service: &Service, broker: BrokerId) -> Self {
+    pub fn new(service: &Service, broker: BrokerId, with_marks: bool) -> Self {
         let log = service.live_log();
         let news = log.news.subscribe();
         log.has_followers.notify_one();
-        Self { service: service.clone(), broker, news, skipper: Skipper::new(broker) }
+        // The index cannot say where the next mark is, so such a follower skips as little as the venue.
+        let skipper = Skipper::new(if with_marks { BrokerId::VENUE } else { broker });
+        Self { service: service.clone(), broker, news, skipper }
     }
 
     /// A stretch that holds a transaction, once that is executed. Or else a later stretch, if the broker has no entry

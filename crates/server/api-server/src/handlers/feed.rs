@@ -29,6 +29,7 @@ const ENTRY_COST: Duration = Duration::from_micros(2);
 struct Feed {
     caller: Arc<Caller>,
     form: Form,
+    with_marks: bool,
     next: Seq,
     heartbeat_due: Instant,
     /// Until then it gathers entries.
@@ -46,13 +47,14 @@ pub async fn open(
     let feed = Feed {
         caller: caller.clone(),
         form: if request.packed { Form::Packed } else { caller.form },
+        with_marks: request.marks,
         next: Seq(request.from.max(1)),
         heartbeat_due: Instant::now(),
         batch_due: None,
         with_permit: caller.with_permit(Work::Listening).await?,
     };
     feed.with_permit.ensure_informed(Seq(0)).await?;
-    let fetch = Box::pin(fetch(Follower::new(&caller.service, caller.broker), feed.next));
+    let fetch = Box::pin(fetch(Follower::new(&caller.service, caller.broker, request.marks), feed.next));
     Ok(stream::unfold(Some((feed, fetch)), async |state| {
         let (mut feed, mut fetching) = state?;
         if let Some(due) = feed.batch_due.take() {
@@ -102,7 +104,7 @@ impl Feed {
         let (broker, known) = (self.caller.broker, self.caller.service.directory().known());
         let (mut entries, mut bytes) = (Vec::new(), 0);
         while bytes < BATCH_BYTES_MAX {
-            let Some(seq) = stretch.next_visible(broker, self.next) else {
+            let Some(seq) = stretch.next_in_feed(broker, self.next, self.with_marks) else {
                 self.next = stretch.end();
                 let Some(following) = self.caller.service.live_log().find(self.next) else { break };
                 stretch = following;

@@ -27,7 +27,8 @@ pub struct LegsWanted {
 
 impl LegsWanted {
     pub fn new(service: &Service, broker: BrokerId) -> Self {
-        let (follower, deadline) = (Follower::new(service, broker), Instant::now() + GATEWAY_CALL_TIMEOUT);
+        let (follower, deadline) =
+            (Follower::new(service, broker, false), Instant::now() + GATEWAY_CALL_TIMEOUT);
         Self { service: service.clone(), broker, follower, deadline }
     }
 

@@ -23,6 +23,8 @@ use crate::{caller::Caller, error_response::ErrorResponse, handlers};
 pub struct FeedParameters {
     /// The first sequence number. 1 unless given.
     from: Option<u64>,
+    /// Whether to give every `set_price` that is `ok` too.
+    marks: Option<bool>,
     /// The generation in which `from` or `Last-Event-ID` was learnt. If a recovery has not kept that position, the answer
     /// is `recovered`.
     generation: Option<String>,
@@ -50,8 +52,15 @@ pub async fn feed_events(
             last.ok_or_else(malformed)?.saturating_add(1)
         }
     };
-    let batches =
-        handlers::feed::open(&caller, rpc::FeedRequest { from, packed: false, generation: start.generation });
+    let batches = handlers::feed::open(
+        &caller,
+        rpc::FeedRequest {
+            from,
+            packed: false,
+            marks: start.marks.unwrap_or(false),
+            generation: start.generation,
+        },
+    );
     let body = batches.await?.map(|batch| Ok::<_, Infallible>(events(batch)));
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
     // Without this, nginx holds events back until it has a buffer full.

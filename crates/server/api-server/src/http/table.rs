@@ -87,8 +87,12 @@ table! {
         /// The first sequence number. 1 unless given.
         from: Option<u64>,
         /// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
-        generation: Option<String>
-    ) => feed::next(FeedRequest { from: from.unwrap_or(1), packed: false, generation }) -> LogReply;
+        generation: Option<String>,
+        /// Whether to give every `set_price` that is `ok` too.
+        marks: Option<bool>
+    ) => feed::next(FeedRequest {
+        from: from.unwrap_or(1), packed: false, marks: marks.unwrap_or(false), generation
+    }) -> LogReply;
 
     /// An account's balances before and after a range of transactions, and every leg in between.
     statement: get "/v1/accounts/{account}/statement" (account: u32) (

@@ -21,6 +21,7 @@ public final class Feed implements AutoCloseable {
     private final Gateways gateways;
     private int place;
     private long next;
+    private boolean hasMarks;
     /** The generation in which that was saved, until a gateway has accepted it. */
     private String savedIn;
     /** When to give up, unless a gateway shows that it can serve the feed. A mere heartbeat does not. */
@@ -34,6 +35,12 @@ public final class Feed implements AutoCloseable {
         place = gateways.preferred();
         next = from;
         savedIn = generation;
+    }
+
+    /** Makes it give every {@code set_price} that is {@code ok} too. Call this before taking the first entry. */
+    public Feed withMarks() {
+        hasMarks = true;
+        return this;
     }
 
     /**
@@ -64,7 +71,7 @@ public final class Feed implements AutoCloseable {
     private Failure receive() throws InterruptedException {
         if (call == null) {
             events = new LinkedBlockingQueue<>();
-            FeedRequest.Builder request = FeedRequest.newBuilder().setFrom(next);
+            FeedRequest.Builder request = FeedRequest.newBuilder().setFrom(next).setMarks(hasMarks);
             if (savedIn != null) {
                 request.setGeneration(savedIn);
             }
