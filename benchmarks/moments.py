@@ -27,13 +27,14 @@ from venue import Venue, build, wait_until
 
 def get(manifest: str, path: str) -> Any:
     cluster = json.loads(Path(manifest).read_text())
-    request = urllib.request.Request(cluster["gateways"][0] + path, None, {"Authorization": f"Bearer {cluster['keys']['0']}"})
+    headers = {"Authorization": f"Bearer {cluster['keys']['0']}"}
+    request = urllib.request.Request(cluster["gateways"][0] + path, None, headers)
     return json.load(urllib.request.urlopen(request))
 
 
 def scanning_seconds(manifest: str) -> float:
     archives = [node["pid"] for node in json.loads(Path(manifest).read_text())["nodes"] if node["role"] == "archive"]
-    listed = subprocess.check_output(["ps", "-L", "-o", "comm=,pid=,tid=", "-p", ",".join(map(str, archives))], text=True)
+    listed = subprocess.check_output(["ps", "-Lo", "comm=,pid=,tid=", "-p", ",".join(map(str, archives))], text=True)
     threads = re.findall(r"history-scanner +(\d+) +(\d+)", listed)
     return sum(int(Path(f"/proc/{pid}/task/{tid}/schedstat").read_text().split()[0]) for pid, tid in threads) / 1e9
 
@@ -62,8 +63,8 @@ def time_reads(program: str, manifest: str, brokers: int, out: str) -> None:
     moved = Counter(leg["asset"] for entry in entries for leg in entry["legs"]).most_common()
     for at in (end, end * 9 // 10):
         lists = [("positions", out), ("accounts", os.devnull, "--as", brokers)]
-        lists += [("positions", os.devnull, "--as", 1), ("positions", os.devnull, "--as", brokers)]
-        lists += [("positions", os.devnull, "--as", 1, "--marks"), ("positions", os.devnull, "--as", brokers, "--marks")]
+        lists += [("positions", os.devnull, "--as", broker) for broker in (1, brokers)]
+        lists += [("positions", os.devnull, "--as", broker, "--marks") for broker in (1, brokers)]
         lists += [("holders", asset, os.devnull) for asset, _ in moved[:2] + moved[-1:]]
         for words in lists:
             national.show(**read(program, manifest, *words, "--at", at))
@@ -74,12 +75,13 @@ def pay_beside_reads(venue: Venue, rate: int, seconds: int, is_read: bool) -> No
         load, rows = pool.submit(national.run, venue, rate, seconds, *national.QUIET), 0
         while is_read and not load.done():
             rows += read(venue.program, venue.manifest, "positions", os.devnull)["rows"]
-        national.show(positions_read=rows, **national.figures({name: load.result()[name] for name in national.FIGURES}))
+        national.show(positions_read=rows, **{name: load.result()[name] for name in national.FIGURES})
 
 
 def check(venue: Venue) -> None:
     """`export balances` comes from the executed state, and the positions from the legs."""
-    commands = (f"{venue.program} {it} /dev/stdout --cluster {venue.manifest}" for it in ("positions", "export balances"))
+    names = ("positions", "export balances")
+    commands = (f"{venue.program} {name} /dev/stdout --cluster {venue.manifest}" for name in names)
     sums = {subprocess.check_output(["bash", "-o", "pipefail", "-c", f"{command} | cksum"]) for command in commands}
     national.show(equals_the_state=len(sums) == 1)
 
@@ -102,7 +104,8 @@ def main() -> None:
     if flags.cluster:
         time_reads(program, flags.cluster, flags.brokers, flags.out)
         return
-    workload = ["--workload", "national", "--accounts", flags.accounts, "--brokers", flags.brokers, "--seed", flags.seed]
+    workload = ["--workload", "national", "--accounts", flags.accounts, "--brokers", flags.brokers]
+    workload += ["--seed", flags.seed]
     with Venue(program, program, shlex.split(flags.up), workload) as venue:
         national.add_keys(venue, flags.brokers)
         venue.bench("--rate", 1, "--seconds", 1, "--shared-connections", *national.QUIET)

@@ -181,7 +181,13 @@ class Client(BaseClient):
         return self._each(self._inner.positions(at=at, day=day, marks=marks, generation=generation))
 
     def holders(
-        self, asset: int, *, at: int | None = None, day: date | None = None, marks: bool = False, generation: str | None = None
+        self,
+        asset: int,
+        *,
+        at: int | None = None,
+        day: date | None = None,
+        marks: bool = False,
+        generation: str | None = None,
     ) -> Iterator[moments.Positions]:
         """As `positions`, for one asset. The venue and the asset's agent get every broker's holders."""
         return self._each(self._inner.holders(asset, at=at, day=day, marks=marks, generation=generation))

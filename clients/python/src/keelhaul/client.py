@@ -101,7 +101,9 @@ class AsyncClient(BaseClient):
         """
         return _entries(self._log_pages(first, generation))
 
-    def feed(self, first: int = 1, *, generation: str | None = None, marks: bool = False) -> AsyncGenerator[Entry, None]:
+    def feed(
+        self, first: int = 1, *, generation: str | None = None, marks: bool = False
+    ) -> AsyncGenerator[Entry, None]:
         """As `log`, but it goes on with each new entry as it happens, with no gap or repeat whatever gateway fails.
 
         With `marks` it also has every `set_price` that is `ok`.
@@ -153,7 +155,7 @@ class AsyncClient(BaseClient):
     def positions(
         self, *, at: int | None = None, day: date | None = None, marks: bool = False, generation: str | None = None
     ) -> AsyncGenerator[moments.Positions, None]:
-        """The pages of every balance of the accounts that this broker carried at one moment, perhaps with their `marks`.
+        """The pages of every balance of the accounts that this broker carried at one moment, perhaps with `marks`.
 
         That is after transaction `at`, at the close of the business `day`, or else now. `generation` is as for `log`.
         """
@@ -161,7 +163,13 @@ class AsyncClient(BaseClient):
         return moments.pages(self._read, "/v1/positions", moments.positions, **query)
 
     def holders(
-        self, asset: int, *, at: int | None = None, day: date | None = None, marks: bool = False, generation: str | None = None
+        self,
+        asset: int,
+        *,
+        at: int | None = None,
+        day: date | None = None,
+        marks: bool = False,
+        generation: str | None = None,
     ) -> AsyncGenerator[moments.Positions, None]:
         """As `positions`, for one asset. The venue and the asset's agent get every broker's holders."""
         query = {"at": at, "date": day, "marks": "true" if marks else None, "generation": generation}
