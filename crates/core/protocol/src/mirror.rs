@@ -85,4 +85,13 @@ pub enum MirrorMessage {
     /// What the gateways get in the place of [`crate::Message::Settlement`] once the chain has a certificate, with the
     /// last transaction before that.
     Settlement(SettlementProgress, Seq),
+    /// From the referee to a mirror. It is answered as a [lookup of transactions](crate::archive::Lookup) is.
+    GetTransactions {
+        /// The answer bears it.
+        id: u64,
+        /// That of their batch, which need not be in the venue's present chain.
+        header: Box<Header>,
+        /// The first that is wanted.
+        first: Seq,
+    },
 }

@@ -223,6 +223,7 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
             };
             link.is(&[Gateway, Archive, Poster], &[Archive]) && is_modest
         }
+        ArchiveMessage::LookupResult { .. } if link.is(&[Mirror], &[Referee]) => true,
         ArchiveMessage::LookupResult { .. } => {
             link.is(&[Archive], &[Gateway, Archive, Poster, Mirror, Referee])
         }
@@ -234,6 +235,7 @@ fn permits_mirror(message: &MirrorMessage, link: Link) -> bool {
     match message {
         MirrorMessage::Overflowing => link.is(&[Gateway], &[Archive]),
         MirrorMessage::Ask(_) | MirrorMessage::Auditors(_) => link.is(&[Archive], &[Mirror]),
+        MirrorMessage::GetTransactions { .. } => link.is(&[Referee], &[Mirror]),
         MirrorMessage::Receipt(_) => link.is(&[Mirror], &[Archive]),
         MirrorMessage::Settlement(..) => link.is(&[Poster, Archive], &[Gateway]),
     }

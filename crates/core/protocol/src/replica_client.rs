@@ -45,8 +45,13 @@ impl ReplicaClient {
 
     /// Learns which nodes `role` has now, and stays with the one that is being asked if that is among them.
     pub fn reconfigure(&mut self, role: Role, topology: &Topology) {
+        self.set_nodes(topology.of(role));
+    }
+
+    /// The same for nodes of any roles.
+    pub fn set_nodes(&mut self, nodes: impl Iterator<Item = NodeId>) {
         let current = self.current();
-        self.nodes = topology.of(role).collect();
+        self.nodes = nodes.collect();
         current.into_iter().for_each(|node| self.choose(node));
     }
 
@@ -58,6 +63,12 @@ impl ReplicaClient {
     /// The node that is being asked.
     pub fn current(&self) -> Option<NodeId> {
         self.nodes.get(self.current.checked_rem(self.nodes.len())?).copied()
+    }
+
+    /// The node that a request would go to now.
+    pub fn addressee(&self, now: Time) -> Option<NodeId> {
+        let place = self.current + usize::from(self.is_overdue(now));
+        self.nodes.get(place.checked_rem(self.nodes.len())?).copied()
     }
 
     /// Turns to `node`, if it is one of them.

@@ -6,6 +6,7 @@ use keelhaul_protocol::{
     Io, NodeId, ReplicaClient, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup, LookupResult},
     body::{BODY_BYTES_MAX, Body, BodyCursor},
+    mirror::MirrorMessage,
     settlement::{BatchNumber, Header},
     timing::log_limited,
 };
@@ -44,7 +45,12 @@ impl BodyFetcher {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
         let mut sources = ReplicaClient::new(id, Role::Archive, topology);
         sources.timeout = PAGE_TIMEOUT;
+        sources.set_nodes(holders(topology));
         Self { sources, ready: VecDeque::new(), partial: None, unserved: None, mismatch_count: 0 }
+    }
+
+    pub fn reconfigure(&mut self, topology: &Topology) {
+        self.sources.set_nodes(holders(topology));
     }
 
     /// Hands over a header's body, if it has come.
@@ -91,13 +97,24 @@ impl BodyFetcher {
             tracing::error!(batch = batch.0, "{}", alarm(batch));
         }
         self.unserved = unserved;
-        let Some(Partial { cursor, .. }) = self.partial else { return Time::MAX };
+        let Some(Partial { header, cursor, .. }) = self.partial else { return Time::MAX };
+        if !self.sources.is_due(now) {
+            return self.sources.next_wake(now);
+        }
+        if self.sources.addressee(now).is_some_and(|source| source.role == Role::Mirror) {
+            let (header, first) = (header.into(), cursor.next);
+            return self.sources.poll(io, |id| MirrorMessage::GetTransactions { id, header, first });
+        }
         let lookup = Lookup::Transactions {
             from: cursor.next,
             limit: cursor.remaining().min(PAGE_TRANSACTIONS) as u32,
         };
         self.sources.poll(io, |id| ArchiveMessage::Lookup { id, lookup })
     }
+}
+
+fn holders(topology: &Topology) -> impl Iterator<Item = NodeId> {
+    topology.of(Role::Archive).chain(topology.of(Role::Mirror))
 }
 
 pub(crate) fn alarm(BatchNumber(batch): BatchNumber) -> String {

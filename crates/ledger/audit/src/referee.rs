@@ -423,6 +423,7 @@ impl Node for Referee {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.ledger.reconfigure(Role::Ledger, topology);
+        self.bodies.reconfigure(topology);
     }
 
     fn report(&self) -> Report {

@@ -9,6 +9,7 @@
 //! | `storage` | keeps them |
 //! | `scrubber` | reads them again, to find damage |
 //! | `auditors` | knows whose keys may read what is not public |
+//! | `pages` | reads them for the referee |
 //! | `node` | joins those, and signs |
 //! | [`http`] | serves bodies |
 
@@ -16,6 +17,7 @@ mod auditors;
 mod fetcher;
 pub mod http;
 mod node;
+mod pages;
 mod scrubber;
 mod storage;
 

@@ -17,6 +17,7 @@ use crate::{
     Storage,
     auditors::AuditorKeys,
     fetcher::{Fetcher, HEADERS_MAX},
+    pages::read_page,
     scrubber::{Damage, Scrubber},
     storage::{self, parse, read_file},
 };
@@ -33,6 +34,8 @@ pub struct Mirror {
     fetcher: Fetcher,
     /// It gives the batches that it has synced.
     writer: Worker<io::Result<Vec<BatchNumber>>>,
+    /// It gives an answer for a referee.
+    reader: Worker<(NodeId, ArchiveMessage)>,
     scrubber: Scrubber,
     /// A header of its own that is damaged or is not the venue's. It is dropped once nothing is being written.
     cut_from: Option<BatchNumber>,
@@ -68,6 +71,7 @@ impl Mirror {
             auditors,
             fetcher: Fetcher::new(id, topology),
             writer: Worker::new("body-writer", is_simulated),
+            reader: Worker::new("body-reader", is_simulated),
             scrubber: Scrubber::new(topology, is_simulated),
             cut_from: None,
             catch_up: CatchUp::default(),
@@ -196,6 +200,14 @@ impl Node for Mirror {
                 let receipt = self.receipt(header.as_deref())?;
                 io.send(from, MirrorMessage::Receipt(receipt.into()).into());
             }
+            Message::Mirror(MirrorMessage::GetTransactions { id, header, first })
+                if !self.reader.is_busy() =>
+            {
+                let mut disk = self.storage.disk.share();
+                self.reader.start(move || {
+                    (from, ArchiveMessage::LookupResult { id, result: read_page(&mut *disk, &header, first) })
+                });
+            }
             Message::Mirror(MirrorMessage::Auditors(list)) => {
                 self.auditors.update(&mut *self.storage.disk, list)?
             }
@@ -207,6 +219,9 @@ impl Node for Mirror {
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         for batch in self.writer.poll().transpose()?.unwrap_or_default() {
             self.storage.note_written(batch);
+        }
+        if let Some((referee, answer)) = self.reader.poll() {
+            io.send(referee, answer.into());
         }
         match self.scrubber.advance(&mut self.storage, io)? {
             Some(Damage::Header(batch)) => self.drop_headers_from(batch),
@@ -220,7 +235,7 @@ impl Node for Mirror {
         self.catch_up.review(now, |&goal| held >= goal.min(self.newest));
         let wake =
             self.fetcher.advance(self.is_idle().then_some(self.storage.end), io).min(self.scrubber.due());
-        Ok(if self.writer.is_busy() { wake.min(now + POLL_PERIOD) } else { wake })
+        Ok(if self.writer.is_busy() || self.reader.is_busy() { wake.min(now + POLL_PERIOD) } else { wake })
     }
 
     fn check_invariants(&self) {
