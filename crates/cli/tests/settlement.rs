@@ -3,6 +3,8 @@
 mod common;
 #[path = "common/gateways.rs"]
 mod gateways;
+#[path = "settlement/mirrors.rs"]
+mod mirrors;
 
 use std::{
     path::Path,
@@ -45,9 +47,13 @@ struct Venue {
 
 impl Venue {
     fn start(settings: &[&str]) -> Self {
+        Self::start_with(Options::default(), settings)
+    }
+
+    fn start_with(options: Options, settings: &[&str]) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let settings = settings.iter().map(|&setting| setting.to_owned()).collect();
-        let options = Options { slot_ms: Some(200), settings, ..Options::default() };
+        let options = Options { slot_ms: Some(200), settings, ..options };
         let cluster = LocalCluster::start(Path::new(PROGRAM), &folder.path().join("venue"), options).unwrap();
         let (manifest, runtime) = (cluster.manifest(), Runtime::new().unwrap());
         let client =

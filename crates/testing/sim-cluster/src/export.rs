@@ -69,7 +69,8 @@ impl Cluster {
         let top = self.head()?.finalized.height;
         let last = self.watermarks_at(top)?.published.batch;
         let store: SharedStore = Arc::new(self.store.clone());
-        let mut audit = Audit::start_near(self, &store, Some(last))?;
+        let bodies = self.mirrored_bodies();
+        let mut audit = Audit::start_near(self, &store, Some(last))?.with_bodies(bodies);
         while audit.summary().batches < last.0 {
             audit.step()?.expect("an audit reaches every batch that is final");
         }
@@ -77,7 +78,8 @@ impl Cluster {
     }
 
     fn read_ledger(&mut self, before: Seq) -> Result<Vec<(Transaction, Outcome)>, Error> {
-        let (mut audit, mut posted) = (Audit::start(self)?, Vec::new());
+        let bodies = self.mirrored_bodies();
+        let (mut audit, mut posted) = (Audit::start(self)?.with_bodies(bodies), Vec::new());
         while let Some(executed) = audit.step()?.filter(|executed| executed.seq < before) {
             posted.push((executed.transaction, executed.outcome));
         }

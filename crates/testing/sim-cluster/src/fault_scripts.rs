@@ -41,7 +41,10 @@ impl ScriptBuilder<'_> {
         let roles = Vec::from_iter(
             Role::CORE.into_iter().chain(self.cluster.of(Role::Clerk).iter().map(|id| id.role)),
         );
-        let (node, durable) = (self.one_of(&roles), self.one_of(&DURABLE));
+        let (mut node, mut durable) = (self.one_of(&roles), self.one_of(&DURABLE));
+        if !self.cluster.of(Role::Mirror).is_empty() && self.rng.random() {
+            (node, durable) = (self.one_of(&[Role::Mirror, Role::Poster]), self.one_of(&[Role::Mirror]));
+        }
         let (executor, rest) = (self.one_of(&[Role::Executor]), self.all_but(&[node]));
         match kind {
             FaultKind::Kill => self.kill(vec![node]),

@@ -19,6 +19,7 @@ mod fork_detector;
 mod gateway_host;
 mod history;
 mod ids;
+mod mirrors;
 mod nemesis;
 pub mod partial_failures;
 mod reading;
@@ -79,6 +80,8 @@ pub struct Outcome {
 pub const FIRST_LEVEL_2_SEED: u64 = 2_000_000_000;
 /// From this one on it has clerks too.
 pub const FIRST_CLERK_SEED: u64 = 2_500_000_000;
+/// From this seed up to those of level 2, it has mirrors, and certificates take the place of some bodies or all.
+pub const FIRST_MIRROR_SEED: u64 = 1_500_000_000;
 
 /// Runs one seed. Its thread is named after it, so that even a panic that aborts says which it was.
 pub fn simulate(seed: u64) -> Outcome {

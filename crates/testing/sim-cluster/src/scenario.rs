@@ -6,7 +6,7 @@
 use std::{fmt, time::Duration};
 
 use keelhaul_clearing::{AccountId, Transaction};
-use keelhaul_protocol::{NodeId, Role, Topology};
+use keelhaul_protocol::{NodeId, Role, Topology, mirror::Publish};
 use keelhaul_resolver::{Reads, Workers};
 use keelhaul_workload::{Params, Workload, conflict};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
@@ -110,8 +110,17 @@ impl Scenario {
         }
     }
 
-    #[cfg(test)]
-    pub fn add_mirrors(&mut self, count: u16, publish: keelhaul_protocol::mirror::Publish) {
+    /// The same, but with mirrors for the seeds that are kept for them. The backlog's budget is so small that it overflows.
+    pub fn with_mirrors_of(mut self, seed: u64) -> Self {
+        if (crate::FIRST_MIRROR_SEED..crate::FIRST_LEVEL_2_SEED).contains(&seed) {
+            let publish = if seed % 4 == 3 { Publish::Never } else { Publish::Overflow };
+            self.add_mirrors([3, 2, 3, 4][seed as usize / 4 % 4], publish);
+            self.gateway.backlog_budget_bytes = 20 << 10;
+        }
+        self
+    }
+
+    pub fn add_mirrors(&mut self, count: u16, publish: Publish) {
         self.topology.nodes.extend((0..count).map(|index| NodeId { role: Role::Mirror, index }));
         self.topology.nodes.sort_unstable();
         self.topology.publish = publish;

@@ -5,7 +5,7 @@ use std::{num::NonZeroUsize, thread};
 use keelhaul_history_checker::FaultKind;
 use keelhaul_protocol::Role;
 use keelhaul_sim_cluster::{
-    Coverage, FIRST_CLERK_SEED, FIRST_LEVEL_2_SEED, Mistake, count, simulate, simulate_all,
+    Coverage, FIRST_CLERK_SEED, FIRST_LEVEL_2_SEED, FIRST_MIRROR_SEED, Mistake, count, simulate, simulate_all,
 };
 
 const SEEDS: u64 = 200;
@@ -71,6 +71,21 @@ fn clerks_keep_every_promise_and_leave_nothing_undone() {
     assert!(failures.is_empty(), "replay with `keelhaul simulate --seed`: {failures:#?}");
     assert!(totals.iter().all(|&(_, total)| total > 0), "{totals:?}");
     assert_eq!(simulate(FIRST_CLERK_SEED), simulate(FIRST_CLERK_SEED));
+}
+
+#[test]
+fn every_promise_holds_with_mirrors() {
+    let jobs = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let (mut coverage, mut failures) = (Coverage::new(), Vec::new());
+    simulate_all(FIRST_MIRROR_SEED..FIRST_MIRROR_SEED + 16, jobs, |outcome| {
+        outcome.coverage.iter().for_each(|(name, &times)| count(&mut coverage, name, times));
+        failures.extend(outcome.failure.map(|failure| format!("seed {}: {failure}", outcome.seed)));
+        true
+    });
+    assert!(failures.is_empty(), "replay with `keelhaul simulate --seed`: {failures:#?}");
+    for kind in ["certificates: overflow", "certificates: never", "bodies after a certificate"] {
+        assert!(coverage[&format!("chains with {kind}")] > 0, "there were no chains with {kind}");
+    }
 }
 
 #[test]

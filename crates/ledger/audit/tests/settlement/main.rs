@@ -3,6 +3,7 @@
 mod bodies;
 mod faults;
 mod forgeries;
+mod mirrors;
 mod reading;
 mod referee;
 mod signed;

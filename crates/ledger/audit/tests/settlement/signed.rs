@@ -15,7 +15,7 @@ use crate::{
     traffic,
 };
 
-fn strike(stage: &mut Stage) {
+pub fn strike(stage: &mut Stage) {
     let rng = stage.world.rng();
     let (kind, index, flag) = (rng.random_range(0..10), rng.random_range(0..3), rng.random());
     let (archive, poster) = (node(Role::Archive, index), node(Role::Poster, index % 2));

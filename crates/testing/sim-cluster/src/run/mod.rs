@@ -101,7 +101,7 @@ pub(crate) fn run(seed: u64) -> Outcome {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
-        let scenario = Scenario::draw(&mut rng).at_level_of(seed);
+        let scenario = Scenario::draw(&mut rng).at_level_of(seed).with_mirrors_of(seed);
         let mut world = World::new(rng.random())
             .checking_permissions()
             .with_time_per_byte(TIMES_PER_BYTE[seed as usize % TIMES_PER_BYTE.len()]);
@@ -239,7 +239,8 @@ impl Run {
     /// Each storm has only a few kinds of fault, since some kinds would always hide what others do.
     fn storm(&mut self) -> Result<(), Violation> {
         let variety = pick(&mut self.rng, &[2, 4, 8, FaultKind::ALL.len()]);
-        let kinds: Vec<_> = FaultKind::ALL.choose_multiple(&mut self.rng, variety).copied().collect();
+        let mut kinds: Vec<_> = FaultKind::ALL.choose_multiple(&mut self.rng, variety).copied().collect();
+        kinds.extend(self.cluster.of(Role::Mirror).first().map(|_| FaultKind::Rewrite));
         let gap_ms = pick(&mut self.rng, &GAPS_MS);
         let end = self.cluster.world.now() + Duration::from_millis(STORM_GAPS * gap_ms.max(800));
         let mut floods = self.cluster.scenario.has_floods;
@@ -359,6 +360,8 @@ impl Run {
             _ => Some(format!("the log ends at {end}, but not all of it is stored")),
         })?;
         history::check(&mut self.cluster, &log, &mut self.rng)?;
+        self.wait(|run| run.cluster.lack_of_a_mirror())?;
+        self.cluster.count_certificates(&mut self.coverage).map_err(|error| Check::Chain.fails(error))?;
         self.cluster.coverage(&mut self.coverage);
         self.store_mistakes.check(&self.coverage)?;
         let totals = [

@@ -1,0 +1,216 @@
+//! Real mirrors beside the archives that sign, and the chain that they make together.
+
+mod forgeries;
+mod signing;
+
+use std::{iter::repeat, rc::Rc, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use keelhaul_audit::{Audit, BodySource, Error, LedgerSource, Published};
+use keelhaul_disk::SimulatedDisk;
+use keelhaul_ledger_format::Watermarks;
+use keelhaul_mirror::{BodyFile, Mirror, read_body_file};
+use keelhaul_protocol::{
+    Formats, Role,
+    keys::Epoch,
+    ledger::Rewrite,
+    mirror::{MirrorMessage, Publish},
+    settlement::{BatchNumber, Header},
+};
+use keelhaul_sim_world::NetworkConditions;
+use rand::Rng;
+
+use crate::{
+    assert_settles, audit,
+    faults::bulky_traffic,
+    signed::strike,
+    stage::{History, SLOT, Stage, node},
+    traffic,
+};
+
+/// How often a gateway would say that the backlog overflows.
+const STEP: Duration = Duration::from_millis(200);
+
+struct Venue {
+    stage: Stage,
+    disks: Vec<SimulatedDisk>,
+    is_overflowing: bool,
+}
+
+fn body_on(disk: &SimulatedDisk, header: &Header) -> Option<Bytes> {
+    BodyFile::parse(&read_body_file(&mut disk.clone(), header.number, &header.transactions_hash).unwrap())?
+        .body()
+}
+
+fn small_history(seed: u64) -> History {
+    History::new(traffic(seed, 2000), repeat(100)).with_annexes_from(1)
+}
+
+/// It comes three times as fast as the ledger can take it.
+fn large_history(batches: usize) -> History {
+    History::new(bulky_traffic(batches * 5000), repeat(5000)).with_annexes_from(1)
+}
+
+impl Venue {
+    fn new(seed: u64, history: History, mirrors: u16, publish: Publish) -> Self {
+        Self::with_formats(seed, history, mirrors, publish, Formats::V0_5)
+    }
+
+    fn with_formats(seed: u64, history: History, mirrors: u16, publish: Publish, formats: Formats) -> Self {
+        let mut stage = Stage::new(seed, Rc::new(history));
+        (stage.segment_bytes, stage.topology.formats, stage.topology.publish) =
+            (Some(200_000), formats, publish);
+        stage.topology.nodes.extend((0..mirrors).map(|index| node(Role::Mirror, index)));
+        stage.switch();
+        (0..2).for_each(|index| stage.start_poster(index));
+        let disks = (0..mirrors).map(|_| SimulatedDisk::new()).collect();
+        let mut venue = Self { stage, disks, is_overflowing: false };
+        (0..mirrors).for_each(|index| venue.start_mirror(index));
+        venue
+    }
+
+    fn start_mirror(&mut self, index: u16) {
+        let (id, disk) = (node(Role::Mirror, index), Box::new(self.disks[usize::from(index)].clone()));
+        let mirror = Mirror::new(id, &self.stage.topology, Epoch(0), self.stage.world.rng().random(), disk);
+        self.stage.world.start(id, mirror.unwrap());
+    }
+
+    fn kill_mirror(&mut self, index: u16) {
+        self.stage.world.kill(node(Role::Mirror, index));
+    }
+
+    fn held(&self, index: u16) -> u64 {
+        self.stage.world.report(node(Role::Mirror, index)).unwrap().metric("mirrored_batch")
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis().div_ceil(STEP.as_millis()) {
+            for index in (0..3).filter(|_| self.is_overflowing) {
+                let (gateway, archive) = (node(Role::Gateway, 0), node(Role::Archive, index));
+                self.stage.world.send(gateway, archive, MirrorMessage::Overflowing.into());
+            }
+            self.stage.run_for(STEP);
+        }
+    }
+
+    fn included(&self) -> Watermarks {
+        self.stage.chain().standing().unwrap().included.watermarks
+    }
+
+    /// Runs until everything is final, and checks that the ledger and the mirrors hold exactly the venue's history.
+    fn assert_settles(&mut self, case: &str) {
+        assert!(self.stage.run_until_final(), "{case}: not everything became final");
+        let (history, disks) = (self.stage.history.clone(), self.disks.clone());
+        let mirrors = move |header: &Header| Ok(disks.iter().find_map(|disk| body_on(disk, header)));
+        let (chain, mirrors) = (&mut *self.stage.chain(), Box::new(mirrors) as Box<dyn BodySource>);
+        let mut audit =
+            Audit::start(chain).unwrap().with_bodies(Arc::new([("the mirrors".to_owned(), mirrors)]));
+        let executed = std::iter::from_fn(|| audit.step().unwrap_or_else(|error| panic!("{case}: {error}")));
+        assert!(executed.map(|it| it.transaction).eq(history.transactions.iter().cloned()), "{case}");
+        assert_eq!(audit.summary().skipped_entries, 0, "{case}");
+        for after in (0..history.headers.len()).step_by(7) {
+            let mut published = Published::after(chain, BatchNumber(after as u64)).unwrap().unwrap();
+            let frames = std::iter::from_fn(|| published.next_frame(chain).unwrap());
+            let mut headers = Vec::from_iter(frames.map(|frame| frame.header));
+            headers.dedup();
+            assert!(headers == history.headers[after..], "{case}: reading after batch {after}");
+        }
+    }
+}
+
+#[test]
+fn the_chain_is_gapless_through_crashes_of_archives_posters_and_mirrors_and_rewrites() {
+    let history = History::new(bulky_traffic(60_000), [1, 14_000, 7].into_iter().chain(repeat(400)))
+        .with_annexes_from(1);
+    for (seed, publish) in (0..).zip([Publish::Overflow, Publish::Overflow, Publish::Never]) {
+        let mut venue = Venue::new(seed, history.clone(), 3, publish);
+        venue.stage.world.set_network_conditions(NetworkConditions::LOSSY);
+        for round in 0..40 {
+            let rng = venue.stage.world.rng();
+            let (gap, index, kind) =
+                (SLOT.mul_f64(rng.random()), rng.random_range(0..3), rng.random_range(0..5));
+            venue.is_overflowing = round % 8 >= 4;
+            venue.run_for(gap);
+            strike(&mut venue.stage);
+            venue.kill_mirror(index);
+            venue.disks[usize::from(index)].lose_power(round);
+            match kind {
+                0 => {}
+                1 if index == 0 => venue.disks[0].wipe(),
+                _ => venue.start_mirror(index),
+            }
+        }
+        venue.stage.world.heal();
+        venue.stage.start_archive(0);
+        venue.stage.start_poster(1);
+        (0..3).for_each(|index| venue.start_mirror(index));
+        venue.run_for(SLOT * 3);
+        venue.assert_settles(&format!("seed {seed}"));
+        let Watermarks { certified, cursor, .. } = venue.included();
+        assert!(certified.is_some() && (cursor.offset == 0) == (publish == Publish::Never), "seed {seed}");
+    }
+}
+
+/// A venue whose newest included entry is its first certificate, which came in the middle of a body.
+fn just_certified() -> Venue {
+    let mut venue = Venue::new(1, large_history(20), 3, Publish::Overflow);
+    venue.run_for(SLOT * 2);
+    venue.is_overflowing = true;
+    venue.run_for(SLOT);
+    venue.is_overflowing = false;
+    let before = venue.included();
+    venue.run_for(SLOT + STEP);
+    assert!(before.certified.is_none() && before.cursor.offset > 0 && venue.included().certified.is_some());
+    venue
+}
+
+#[test]
+fn publishing_resumes_after_a_certificate_where_an_audit_without_bodies_stops() {
+    let mut venue = just_certified();
+    let certifying = venue.included();
+    venue.assert_settles("after a certificate");
+    let (last, first_certified) = (venue.included(), certifying.certified.unwrap().after.next_batch());
+    assert!(last.certified == certifying.certified && last.cursor.offset > certifying.cursor.offset);
+    let stop = audit(&mut *venue.stage.chain()).map(drop);
+    assert!(matches!(stop, Err(Error::Certified(batch)) if batch == first_certified), "{stop:?}");
+}
+
+#[test]
+fn batches_whose_certificate_a_rewrite_takes_are_published_after_all() {
+    let mut venue = just_certified();
+    venue.stage.chain().rewrite(Rewrite { depth: 1, replace: true }).unwrap();
+    assert_settles(&mut venue.stage, "after the rewrite");
+}
+
+#[test]
+fn without_all_mirrors_but_one_an_overflow_is_published() {
+    for (mirrors, down) in [(2, 1), (3, 2), (4, 2)] {
+        let mut venue = Venue::new(1, small_history(1), mirrors, Publish::Overflow);
+        // What they sign meanwhile must not be used once they are gone.
+        venue.run_for(SLOT / 2);
+        (0..down).for_each(|index| venue.kill_mirror(index));
+        venue.is_overflowing = true;
+        venue.run_for(SLOT * 5);
+        assert_settles(&mut venue.stage, &format!("{down} of {mirrors} mirrors down"));
+    }
+}
+
+#[test]
+fn with_never_nothing_is_published_while_the_mirrors_are_down() {
+    let mut venue = Venue::new(1, small_history(2), 3, Publish::Never);
+    (0..2).for_each(|index| venue.kill_mirror(index));
+    venue.run_for(SLOT * 7);
+    let Watermarks { anchored, published, .. } = venue.included();
+    assert_eq!((anchored.batch.0, published.batch.0), (20, 0));
+    venue.start_mirror(0);
+    venue.assert_settles("with one mirror down");
+    assert_eq!(venue.included().cursor.offset, 0);
+}
+
+#[test]
+fn with_never_a_venue_from_0_4_publishes_only_its_old_batches() {
+    let history = History::new(traffic(3, 2000), repeat(100)).with_annexes_from(3);
+    let mut venue = Venue::with_formats(1, history, 3, Publish::Never, Formats::V0_4);
+    venue.assert_settles("across the switch");
+    assert_eq!(venue.included().certified.unwrap().after.batch.0, 2);
+}
