@@ -8,6 +8,7 @@ mod output;
 
 mod cluster;
 mod commands;
+mod corrections;
 mod ledger;
 mod listing;
 

@@ -1,6 +1,8 @@
 //! Settlement on real processes: audits, proofs and challenges through the command line.
 
 mod common;
+#[path = "settlement/corrections.rs"]
+mod corrections;
 #[path = "common/gateways.rs"]
 mod gateways;
 #[path = "settlement/mirrors.rs"]

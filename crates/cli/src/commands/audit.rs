@@ -15,18 +15,21 @@ use keelhaul_audit::{
     Audit, BodySources, Error, Executed, InvalidBatch, Summary, Withheld, audit_ranges, speculator,
 };
 use keelhaul_clearing::files;
-use keelhaul_protocol::settlement::BatchNumber;
+use keelhaul_protocol::settlement::{BatchNumber, GenerationName};
 use keelhaul_snapshot::SnapshotSource;
 use serde_json::json;
 
-use crate::ledger::{LedgerArgs, POLL};
+use crate::{
+    corrections::Corrections,
+    ledger::{LedgerArgs, POLL},
+};
 
 /// Saving writes the whole state, so a long audit does it no more often than this.
 const SAVE_PERIOD: Duration = Duration::from_secs(60);
 
 /// Re-execute the chain on the base ledger, and check every root
 ///
-/// Exits with 0 if all holds, 1 if a batch is wrong, and 2 if it could not check.
+/// Exits with 0 if all holds, 1 if a batch is wrong or a correction is refused, and 2 if it could not check.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -64,6 +67,9 @@ pub struct Args {
     /// Write the transactions of the batches that hold to this file, one a line, as `keelhaul replay` reads them
     #[arg(long, value_name = "OUT", conflicts_with = "state")]
     transactions: Option<PathBuf>,
+    /// Accept this generation's correction, though it has replaced signed transactions or mends no fault
+    #[arg(long, value_name = "GENERATION")]
+    accept_correction: Vec<GenerationName>,
     /// Print JSON: one line, or with --follow one for each advance
     #[arg(long)]
     json: bool,
@@ -104,6 +110,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
     let out = args.transactions.as_ref().map(create).transpose()?;
     let mut listing = out.map(|file| Listing { out: BufWriter::new(file), vouched_bytes: 0 });
+    let mut corrections = Corrections::default();
     let (mut saved, mut shown) = (Instant::now(), None);
     loop {
         let outcome = catch_up(&mut audit, args, &mut saved, listing.as_mut())?;
@@ -111,7 +118,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         match outcome {
             Err(Error::Wrong(invalid)) => {
                 ensure_known(invalid)?;
-                show(&summary, Some(invalid), args.json);
+                show(&summary, Some(invalid), &corrections, args.json);
                 return Ok(ExitCode::FAILURE);
             }
             Err(error @ (Error::TooOld(_) | Error::Replaced(_) | Error::Certified(_))) => {
@@ -125,10 +132,11 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
                     (summary.checked_batches, if args.bodies.is_empty() { "final" } else { "anchored" });
                 anyhow::ensure!(has_ended || args.follow, "that batch is not {stage}: only {count} are");
                 if shown.replace(summary.clone()).is_none_or(|shown| shown != summary) {
-                    show(&summary, None, args.json);
+                    judge(&mut corrections, &summary, args)?;
+                    show(&summary, None, &corrections, args.json);
                 }
                 if has_ended {
-                    return Ok(exit_code(&summary));
+                    return Ok(exit_code(&summary, &corrections));
                 }
             }
         }
@@ -148,8 +156,21 @@ fn check_in_ranges(
     let threads = args.threads.map_or_else(thread::available_parallelism, Ok)?;
     let (summary, invalid) = audit_ranges(connect, snapshots, bodies, threads)?;
     invalid.map_or(Ok(()), ensure_known)?;
-    show(&summary, invalid, args.json);
-    Ok(if invalid.is_some() { ExitCode::FAILURE } else { exit_code(&summary) })
+    let mut corrections = Corrections::default();
+    if invalid.is_none() {
+        judge(&mut corrections, &summary, args)?;
+    }
+    show(&summary, invalid, &corrections, args.json);
+    Ok(if invalid.is_some() { ExitCode::FAILURE } else { exit_code(&summary, &corrections) })
+}
+
+fn judge(corrections: &mut Corrections, summary: &Summary, args: &Args) -> anyhow::Result<()> {
+    corrections.judge(
+        &mut args.ledger.client()?,
+        summary,
+        args.batch.map(BatchNumber),
+        &args.accept_correction,
+    )
 }
 
 fn ensure_known(InvalidBatch { batch, defect }: InvalidBatch) -> anyhow::Result<()> {
@@ -170,8 +191,11 @@ fn emptiness(summary: &Summary) -> Option<&'static str> {
 }
 
 /// That of an audit that found nothing wrong.
-fn exit_code(summary: &Summary) -> ExitCode {
-    emptiness(summary).map_or(ExitCode::SUCCESS, |_| ExitCode::from(2))
+fn exit_code(summary: &Summary, corrections: &Corrections) -> ExitCode {
+    match corrections.exit_code() {
+        0 if emptiness(summary).is_some() => ExitCode::from(2),
+        code => code.into(),
+    }
 }
 
 /// The file of transactions. When the audit ends, it is cut back to the end of the last batch that holds.
@@ -231,12 +255,13 @@ fn catch_up(
     Ok(Ok(()))
 }
 
-fn show(summary: &Summary, invalid: Option<InvalidBatch>, as_json: bool) {
+fn show(summary: &Summary, invalid: Option<InvalidBatch>, corrections: &Corrections, as_json: bool) {
     let emptiness = emptiness(summary).filter(|_| invalid.is_none());
     if as_json {
         let mut line = json!(summary);
-        line["ok"] = json!(invalid.is_none() && emptiness.is_none());
-        if let Some(reason) = emptiness {
+        line["ok"] = json!(invalid.is_none() && emptiness.is_none() && corrections.exit_code() == 0);
+        line["corrections"] = corrections.to_json();
+        if let Some(reason) = corrections.objection().or(emptiness.map(String::from)) {
             line["reason"] = json!(reason);
         }
         if let Some(invalid) = invalid {
@@ -273,6 +298,10 @@ fn show(summary: &Summary, invalid: Option<InvalidBatch>, as_json: bool) {
         if more > 0 {
             say!("{more} more batches, of {pending} transactions, are anchored and not yet checked");
         }
+        corrections.show();
+    }
+    if let Some(objection) = corrections.objection() {
+        remark!("keelhaul: {objection}");
     }
     if summary.skipped_entries > 0 {
         remark!(

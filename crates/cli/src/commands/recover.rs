@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::LazyLock, time::Duration};
 use anyhow::bail;
 use indicatif::{HumanCount, ProgressBar};
 use keelhaul_node::{Assurances, Stage};
-use keelhaul_protocol::Timestamp;
+use keelhaul_protocol::{Timestamp, settlement::BatchNumber};
 
 /// Checks that the venue could be brought back after a disaster, or brings it back
 ///
@@ -27,6 +27,12 @@ pub struct Args {
     /// Do so even if it still runs somewhere: shut it out, and lose what only its own disks hold
     #[arg(long, requires = "confirm")]
     take_over: bool,
+    /// Lift a halt: execute the same transactions again from the last batch that holds, and list the results that change
+    #[arg(long)]
+    correct: bool,
+    /// Drop the base ledger's batches from this one on, as a thief has signed them. Every auditor must then accept that
+    #[arg(long, value_name = "BATCH", requires = "correct", value_parser = clap::value_parser!(u64).range(1..))]
+    disown: Option<u64>,
     /// Let brokers renew their keys only after `keys approve`. Give this if both the store and the ledger may lack a revocation
     #[arg(long)]
     hold_keys: bool,
@@ -79,6 +85,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         are_folders_current: args.folders.map(|folders| folders == Folders::Current),
         ids_made_by: args.ids_made_by,
         unsigned_through: args.accept_unsigned_through.unwrap_or(0),
+        corrects: args.correct,
+        disowned: args.disown.map(BatchNumber),
     };
     let outcome = match args.confirm {
         true => keelhaul_node::recover(&args.dir, args.take_over, args.hold_keys, assurances, show)
@@ -97,7 +105,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match (report.refusal, records) {
         (Some(reason), _) => bail!("the venue cannot be recovered, and nothing was changed: {reason}"),
         (_, Some(records)) if report.halted_at.is_some() => bail!(
-            "the venue is still halted, and will take no transactions. Its folders are made anew, so that it can serve \
+            "the venue is still halted, and takes no transactions until you give --correct. Its folders are made anew, so that it can serve \
              reads, and the old ones are in {}",
             records.display()
         ),

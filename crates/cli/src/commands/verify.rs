@@ -3,7 +3,7 @@
 use std::{path::PathBuf, process::ExitCode, thread};
 
 use anyhow::{Context, ensure};
-use keelhaul_audit::{Anchored, Error, LedgerSource, Outline};
+use keelhaul_audit::{Anchored, Error, LedgerSource, Outline, Review};
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_state::BalanceProof;
@@ -96,6 +96,12 @@ impl Claim {
             (false, false) => "not yet published, so nobody outside can check that root yet",
         };
         say!("Batch {batch} has root {} in ledger entry {} ({depth}).", hex::encode(header.root), height.0);
+        for review in Review::of_all(ledger)?.iter().filter(|review| review.bears_on(self.batch)) {
+            let generation = review.generation;
+            remark!(
+                "keelhaul: that root rests on a correction by generation {generation}, which `keelhaul audit` judges"
+            );
+        }
         Ok(())
     }
 }

@@ -15,6 +15,8 @@ use crate::{DecodeError, Payload, PublishedKey, Signed, Watermarks, payload};
 pub enum Claim {
     /// The ledger wrote it, in a rewrite.
     Filler,
+    /// A correction has taken it back, and given the chain to this generation.
+    Void(GenerationName),
     /// Somebody appended it who does not hold the archives' key.
     Foreign,
     /// It has the form of 0.4, on a chain that began in that form.
@@ -28,12 +30,14 @@ pub enum Claim {
 impl Claim {
     /// Checks an entry against the key that the notice board gives, if it gives any.
     pub fn of(entry: &LedgerEntry, key: Option<&PublishedKey>) -> Self {
-        if entry.author != Author::Venue {
+        if entry.author != Author::Venue || key.is_some_and(|key| entry.slot > key.last_slot) {
             return Self::Filler;
+        } else if let Some(correction) = key.and_then(|key| key.correction_of(entry.height, entry.slot)) {
+            return Self::Void(correction.generation);
         }
         let in_force = key.filter(|key| key.slot < entry.slot);
         if payload::has_signed_form(&entry.payload) {
-            return match in_force.and_then(|it| Signed::verify(entry, &it.key)) {
+            return match in_force.and_then(|it| Signed::verify(entry, it)) {
                 Some(signed) => signed.map_or_else(Self::Unreadable, Self::Signed),
                 None => Self::Foreign,
             };
@@ -66,7 +70,7 @@ impl Claim {
     pub fn into_payload(self) -> Option<Payload> {
         match self {
             Self::Unsigned(payload) | Self::Signed(Signed { payload, .. }) => Some(payload),
-            Self::Filler | Self::Foreign | Self::Unreadable(_) => None,
+            Self::Filler | Self::Void(_) | Self::Foreign | Self::Unreadable(_) => None,
         }
     }
 
@@ -109,6 +113,10 @@ impl ChainState {
     pub fn step(&mut self, claim: &Claim) -> Ruling {
         match claim {
             Claim::Filler => return Ruling::Skipped,
+            &Claim::Void(generation) => {
+                (self.generation, self.is_signed) = (generation, true);
+                return Ruling::Skipped;
+            }
             &Claim::Unreadable(error) => return Ruling::Unreadable(error),
             Claim::Unsigned(payload) if !self.is_signed => self.watermarks = payload.watermarks,
             Claim::Signed(signed) if signed.generation_before() == self.generation => {

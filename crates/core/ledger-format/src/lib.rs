@@ -20,6 +20,7 @@ mod frame;
 mod frame_checker;
 mod notice;
 mod payload;
+mod published_key;
 mod signing;
 mod tail;
 
@@ -28,9 +29,10 @@ pub use certificate::{Certificate, Certified};
 pub use compose::{anchor, compose};
 pub use fold::{ChainState, Claim, Ruling};
 pub use frame::Frame;
-pub use notice::{Notice, Verdict};
+pub use notice::{Correction, Notice, Verdict};
 pub use payload::{
     BatchEnd, CodecSegment, Cursor, DecodeError, Kind, Payload, Signed, Succession, Watermarks,
 };
-pub use signing::{PublicKey, PublishedKey, SigningKey};
+pub use published_key::PublishedKey;
+pub use signing::{PublicKey, SigningKey};
 pub use tail::{ChainTail, Standing};

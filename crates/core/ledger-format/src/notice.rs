@@ -1,14 +1,14 @@
-//! The archives' key, challenges and verdicts, as JSON notes on the base ledger's notice board.
+//! The archives' key, challenges, verdicts and corrections, as JSON notes on the base ledger's notice board.
 
 use bytes::Bytes;
 use keelhaul_protocol::{
     keys::HaltOrder,
-    ledger::{Author, Note},
-    settlement::BatchNumber,
+    ledger::{Author, Height, Note},
+    settlement::{BatchNumber, GenerationName},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{PublicKey, PublishedKey};
+use crate::PublicKey;
 
 /// The referee's decision on a challenge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,19 @@ pub struct Verdict {
     /// If the challenge is upheld, what the sequencers need to see before they halt the venue.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub halt: Option<HaltOrder>,
+}
+
+/// The venue takes back the end of its chain, as far as that is included by now. A new generation posts it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Correction {
+    /// It counts only as the next in number, from 1, so of two at once only one does.
+    pub number: usize,
+    /// The generation that the chain belongs to from here on.
+    pub generation: GenerationName,
+    /// No batch before this one was in doubt.
+    pub batch: BatchNumber,
+    /// The last entry that stays.
+    pub after: Height,
 }
 
 /// A note that concerns the venue.
@@ -42,6 +55,22 @@ pub enum Notice {
     },
     /// Revocations, and other closures that no batch has followed, encrypted as an annex is. Only a recovery needs them.
     Postscript(#[serde(with = "keelhaul_protocol::text::bytes")] Bytes),
+    /// The venue has replaced its key.
+    NewKey {
+        /// It counts only as the next in number, from 1.
+        number: usize,
+        /// The key.
+        key: PublicKey,
+    },
+    /// A halt is lifted, as the fault is being mended.
+    Correction(Correction),
+    /// A halt is lifted, as the venue has executed its batches again and found no fault. The referee then decides anew.
+    Withdrawal {
+        /// The generation that goes on.
+        generation: GenerationName,
+        /// The batch that the verdict had called wrong.
+        batch: BatchNumber,
+    },
 }
 
 impl Notice {
@@ -55,7 +84,11 @@ impl Notice {
         serde_json::from_slice(&note.body).ok().filter(|notice| match notice {
             Self::Challenge(_) => true,
             Self::Verdict(_) => note.author == Author::Referee,
-            Self::Key { .. } | Self::Postscript(_) => note.author == Author::Archive,
+            Self::Key { .. }
+            | Self::Postscript(_)
+            | Self::NewKey { .. }
+            | Self::Correction(_)
+            | Self::Withdrawal { .. } => note.author == Author::Archive,
         })
     }
 
@@ -65,9 +98,12 @@ impl Notice {
         Some(sealed)
     }
 
-    /// The key that a note publishes, if it does.
-    pub fn published_key(note: &Note) -> Option<PublishedKey> {
-        let Self::Key { key, has_unsigned_past } = Self::read(note)? else { return None };
-        Some(PublishedKey { key, has_unsigned_past, slot: note.slot })
+    /// If it ends every verdict that was upheld before it: the generation that says so, and the first batch that was in doubt.
+    pub fn lifting(&self) -> Option<(GenerationName, BatchNumber)> {
+        match *self {
+            Self::Correction(Correction { generation, batch, .. })
+            | Self::Withdrawal { generation, batch } => Some((generation, batch)),
+            _ => None,
+        }
     }
 }

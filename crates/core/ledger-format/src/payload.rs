@@ -9,7 +9,7 @@ use keelhaul_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Certificate, Certified, PublicKey, SigningKey, signing::Signature};
+use crate::{Certificate, Certified, PublishedKey, SigningKey, signing::Signature};
 
 /// How an entry begins. The last byte is the version of the format.
 const SIGNED_MAGIC: &[u8] = b"KEEL\x03";
@@ -255,10 +255,10 @@ impl Signed {
     }
 
     /// Reads an entry, if this key has signed it.
-    pub(crate) fn verify(entry: &LedgerEntry, key: &PublicKey) -> Option<Result<Self, DecodeError>> {
+    pub(crate) fn verify(entry: &LedgerEntry, key: &PublishedKey) -> Option<Result<Self, DecodeError>> {
         let magic = signed_magic(&entry.payload)?;
         let (signature, contents) = entry.payload[magic.len()..].split_at_checked(size_of::<Signature>())?;
-        key.has_signed(&message(magic, &entry.parent, contents), signature).then(|| {
+        key.has_signed(entry.slot, &message(magic, &entry.parent, contents), signature).then(|| {
             let ((generation, kind), rest) =
                 postcard::take_from_bytes(contents).map_err(|error| match error {
                     // A later release may add kinds.

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     },
 };
 
-use crate::{ChainState, Claim, Notice, PublishedKey};
+use crate::{ChainState, Claim, PublishedKey};
 
 /// A head, and where the venue's chain stands at each of its three ends.
 #[derive(Clone, Debug)]
@@ -68,7 +68,7 @@ impl ChainTail {
         let head = self.head.take().filter(|known| known.revision > head.revision).unwrap_or(head.clone());
         self.head = Some(head.clone());
         (self.standing, self.wanted) = (None, None);
-        if !self.may_lack_key() {
+        if !self.has_unread_notes() {
             let finalized = head.finalized.height;
             match self.fold(head) {
                 Ok(standing) => self.standing = Some(standing),
@@ -82,7 +82,7 @@ impl ChainTail {
         if self.head.is_none() {
             return Some(Request::Head);
         }
-        if self.may_lack_key() {
+        if self.has_unread_notes() {
             return Some(Request::Notes { from: self.notes_read + 1, limit: PAGE_NOTES_MAX });
         }
         let (height, goes_back) = self.wanted?;
@@ -97,25 +97,25 @@ impl ChainTail {
     }
 
     /// The archives' key, once it has been seen on the notice board.
-    pub fn key(&self) -> Option<PublishedKey> {
-        self.key
+    pub fn key(&self) -> Option<&PublishedKey> {
+        self.key.as_ref()
     }
 
-    fn may_lack_key(&self) -> bool {
-        self.key.is_none() && self.head.as_ref().is_some_and(|head| head.notes > self.notes_read)
+    fn has_unread_notes(&self) -> bool {
+        self.head.as_ref().is_some_and(|head| head.notes > self.notes_read)
     }
 
     fn read_note(&mut self, note: &Note) {
-        if self.key.is_none() && note.number == self.notes_read + 1 {
-            (self.notes_read, self.key) = (note.number, Notice::published_key(note));
-            if self.key.is_some() {
+        if note.number == self.notes_read + 1 {
+            self.notes_read = note.number;
+            if PublishedKey::learn(&mut self.key, note) {
                 (self.entries, self.base) = Default::default();
             }
         }
     }
 
     fn remember(&mut self, entry: &LedgerEntry) {
-        let key = self.key.or(self.awaits_key.then_some(PublishedKey::AWAITED));
+        let key = self.key.clone().or(self.awaits_key.then(PublishedKey::awaited));
         self.entries.entry((entry.height, entry.hash())).or_insert_with(|| {
             let claim = Claim::of(entry, key.as_ref()).without_body();
             KnownEntry { parent: entry.parent, implied: claim.implied_state(entry, key.as_ref()), claim }

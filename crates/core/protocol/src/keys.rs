@@ -202,6 +202,12 @@ pub struct HaltOrder {
 }
 
 impl HaltKey {
+    /// An order is public, so each generation has its own key, or a poster could bring back a halt that was lifted.
+    #[must_use]
+    pub fn of_generation(self, name: crate::settlement::GenerationName) -> Self {
+        if name == Default::default() { self } else { Self(blake3::keyed_hash(&self.0, &name.0).into()) }
+    }
+
     /// The proof that clerks show. Nothing can be learnt from it of this key.
     pub fn clerk_proof(&self) -> Hash {
         blake3::derive_key("keelhaul clerk key", &self.0)

@@ -35,6 +35,11 @@ pub struct Header {
 }
 
 impl Header {
+    /// Whether both commit to the same transactions under the same numbers, whatever they say came of them.
+    pub fn has_transactions_of(&self, other: &Self) -> bool {
+        (self.first, self.last, self.transactions_hash) == (other.first, other.last, other.transactions_hash)
+    }
+
     /// Plain BLAKE3 of its canonical encoding.
     pub fn hash(&self) -> Hash {
         blake3::hash(&postcard::to_stdvec(self).expect("encoding into memory cannot fail")).into()

@@ -183,6 +183,11 @@ impl Registry {
         *known = *known.start()..=*lines.end();
     }
 
+    /// Takes transactions again, after a correction.
+    pub fn lift_halt(&mut self) {
+        self.halted = None;
+    }
+
     /// Makes it the registry at the start of a new log, just after a seal.
     pub fn restart_at(&mut self, position: Position) {
         assert_eq!([self.position.seq, self.sealed], [position.seq; 2], "it has taken in the whole history");

@@ -169,13 +169,23 @@ impl<'a> Audit<'a> {
     pub fn resume(source: &'a mut dyn LedgerSource, path: &Path) -> Result<Self, Error> {
         let name = path.display();
         let bytes = fs::read(path).map_err(|error| unchecked(format!("cannot read {name}: {error}")))?;
-        let (auditor, link) = state_file::decode(&bytes)
+        let (mut auditor, link) = state_file::decode(&bytes)
             .ok_or_else(|| unchecked(format!("{name} is damaged: remove it to audit from the start")))?;
         if link.height > Height(0)
             && source.entries(link.height, 1)?.1.first().map(ledger::LedgerEntry::hash) != Some(link.hash)
         {
             return Err(unchecked(format!("{name} was saved from another ledger")));
         }
+        let key = source.published_key()?;
+        for (correction, _) in
+            key.iter().flat_map(|key| &key.corrections).filter(|(_, slot)| link.slot <= *slot)
+        {
+            let kept = watermarks_at(source, key.as_ref(), correction.after.min(link.height))?.anchored;
+            if correction.after < link.height || kept < auditor.verified {
+                return Self::start(source);
+            }
+        }
+        auditor.learn_key(key.as_ref());
         Self::new(source, auditor)
     }
 
@@ -217,10 +227,17 @@ impl<'a> Audit<'a> {
         if self.revision == Some(head.revision) {
             return Ok(());
         }
-        if self.auditor.reader.state.key.is_none() {
-            self.auditor.learn_key(self.source.published_key()?);
+        let mut key = self.auditor.reader.state.key.clone();
+        let known_count = key.as_ref().map(|key| key.corrections.len()).or(self.revision.map(|_| 0));
+        self.source.update_key(&mut key)?;
+        let key = key.as_ref();
+        // It has vouched for what it executed, which a correction may have taken back.
+        if let Some((correction, _)) =
+            key.zip(known_count).and_then(|(key, count)| key.corrections.get(count))
+        {
+            return Err(Error::Replaced(*self.auditor.replaced.insert(correction.batch)));
         }
-        let key = self.auditor.reader.state.key;
+        self.auditor.learn_key(key);
         if head.finalized.height > self.goal {
             self.finalized = watermarks_at(self.source, key, head.finalized.height)?;
             self.goal = head.finalized.height;
@@ -231,7 +248,7 @@ impl<'a> Audit<'a> {
         } else {
             watermarks_at(self.source, key, head.included().height)?
         };
-        self.withheld = self.source.withheld()?.map(|withheld| withheld.batch);
+        self.withheld = self.source.withheld_under(key)?.map(|withheld| withheld.batch);
         (self.revision, self.has_previewed) = (Some(head.revision), false);
         Ok(())
     }
@@ -374,7 +391,7 @@ impl<'a> Audit<'a> {
             anchored_transactions: self.included.anchored.seq.0,
             withheld_batch: self.withheld,
             skipped_entries: reader.state.chain.skipped_count,
-            archives_key: reader.state.key.map(|published| published.key),
+            archives_key: reader.state.key.as_ref().map(|published| published.key),
             mirror_keys: reader.state.mirror_keys.iter().copied().collect(),
         }
     }

@@ -108,12 +108,12 @@ impl Auditor {
     }
 
     /// Learns what key the notice board gives. If that voids what was read, it starts again from the first entry.
-    pub fn learn_key(&mut self, key: Option<PublishedKey>) {
-        if self.reader.state.key.is_none() {
+    pub fn learn_key(&mut self, key: Option<&PublishedKey>) {
+        if self.reader.state.key.as_ref() != key {
             if self.reader.state.is_voided_by(key) {
                 *self = Self::genesis();
             }
-            self.reader.state.key = key;
+            self.reader.state.key = key.cloned();
         }
     }
 

@@ -16,8 +16,8 @@ pub enum Error {
     /// The ledger has only a certificate for this batch, and no source of bodies was given.
     #[error("could not check: the ledger has a certificate in the place of batch {}, so name a mirror, a gateway or the store with --bodies", .0.0)]
     Certified(BatchNumber),
-    /// This batch was executed before its header was final, and another header has become final in its place.
-    #[error("could not check: after a rewrite the venue anchored another header for batch {}, so audit again, without the state file", .0.0)]
+    /// This batch may have been executed under a header that a rewrite or a correction has replaced.
+    #[error("could not check: after a rewrite or a correction the venue anchors batch {} anew, so audit again, and if this recurs, without the state file", .0.0)]
     Replaced(BatchNumber),
     /// Nothing is proven either way.
     #[error("could not check: {0}")]

@@ -48,7 +48,8 @@ pub(crate) struct Milestone {
 pub struct Outline {
     state: ReaderState,
     milestones: Vec<Milestone>,
-    flaw: Option<InvalidBatch>,
+    /// With it, the height of the entry before.
+    flaw: Option<(Height, InvalidBatch)>,
 }
 
 impl Default for Outline {
@@ -60,6 +61,11 @@ impl Default for Outline {
 impl Outline {
     /// What is wrong with the first entry that did not continue the chain. An earlier batch may be wrong too.
     pub fn flaw(&self) -> Option<InvalidBatch> {
+        self.flaw.map(|(_, flaw)| flaw)
+    }
+
+    /// The entry before that one, and the flaw.
+    pub(crate) fn last_sound(&self) -> Option<(Height, InvalidBatch)> {
         self.flaw
     }
 
@@ -76,7 +82,7 @@ impl Outline {
         recent.read(source, head.included().height, |it| it.is_done(Some(batch)))?;
         let holder = if self.watermarks().anchored.batch >= batch { &*self } else { &recent };
         let Some((height, header)) = holder.find_header(source, batch)? else {
-            return recent.flaw.map_or(Ok(None), |flaw| Err(flaw.into()));
+            return recent.flaw().map_or(Ok(None), |flaw| Err(flaw.into()));
         };
         let (is_published, is_final) = (recent.has_published(batch), self.has_published(batch));
         Ok(Some(Anchored { header, height, is_published, is_final }))
@@ -112,13 +118,12 @@ impl Outline {
         top: Height,
         is_enough: impl Fn(&Self) -> bool,
     ) -> Result<bool, Error> {
-        if self.state.key.is_none() && self.state.link.height < top {
-            let key = source.published_key()?;
-            if self.state.is_voided_by(key) {
-                *self = Self::default();
-            }
-            self.state.key = key;
+        let mut key = self.key();
+        source.update_key(&mut key)?;
+        if self.state.is_voided_by(key.as_ref()) {
+            *self = Self::default();
         }
+        self.state.key = key;
         let goes_on = |outline: &Self| outline.state.link.height < top && !is_enough(outline);
         while goes_on(self) {
             let from = self.state.link.height.next();
@@ -152,7 +157,7 @@ impl Outline {
                 });
             }
             Ok(false) => {}
-            Err(flaw) => _ = self.flaw.get_or_insert(flaw),
+            Err(flaw) => _ = self.flaw.get_or_insert((Height(entry.height.0 - 1), flaw)),
         }
     }
 
@@ -187,7 +192,7 @@ impl Outline {
     }
 
     pub(crate) fn key(&self) -> Option<PublishedKey> {
-        self.state.key
+        self.state.key.clone()
     }
 
     fn milestone_of(&self, entry: &ledger::LedgerEntry) -> Option<&Milestone> {
@@ -204,6 +209,19 @@ impl Outline {
     pub(crate) fn state_after(&self, (entry, payload): &VenueEntry) -> Option<ChainState> {
         let &Milestone { generation, is_signed, skipped_count, .. } = self.milestone_of(entry)?;
         Some(ChainState { generation, is_signed, watermarks: payload.watermarks, skipped_count })
+    }
+
+    /// Every header, and the height of its entry.
+    pub(crate) fn headers(&self, source: &mut dyn LedgerSource) -> Result<Vec<(Height, Header)>, Error> {
+        let mut headers = Vec::new();
+        while let count = headers.len() as u64
+            && count < self.watermarks().anchored.batch.0
+        {
+            let found = self.first_entry_where(source, |at| at.anchored.0 > count)?;
+            let (entry, payload) = found.ok_or_else(|| not_served(self.state.link.height))?;
+            headers.extend(payload.headers.into_iter().map(|header| (entry.height, header)));
+        }
+        Ok(headers)
     }
 
     /// A batch's header, and the height of its entry.

@@ -89,9 +89,13 @@ impl ReaderState {
         Self { root: keelhaul_state::genesis_root(), key, ..Self::default() }
     }
 
-    /// Whether it has taken entries for the venue's that do not count under a key which has been published since.
-    pub fn is_voided_by(&self, key: Option<PublishedKey>) -> bool {
-        self.bytes > 0 && !self.chain.is_signed && key.is_some_and(|key| !key.has_unsigned_past)
+    /// Whether it has taken entries for the venue's that do not count under what has been published since.
+    pub fn is_voided_by(&self, key: Option<&PublishedKey>) -> bool {
+        let Some(key) = key else { return false };
+        let Some(known) = &self.key else {
+            return self.bytes > 0 && !self.chain.is_signed && !key.has_unsigned_past || key.voids(self.link);
+        };
+        key.corrections.iter().skip(known.corrections.len()).any(|(new, _)| new.after < self.link.height)
     }
 
     /// Whether an entry is the one that comes next.

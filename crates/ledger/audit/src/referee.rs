@@ -47,6 +47,8 @@ pub struct Referee {
     open: BTreeSet<BatchNumber>,
     /// The batches with a verdict, and whether it upheld the challenge. The board bounds both.
     decided: BTreeMap<BatchNumber, bool>,
+    /// Those of them whose challenge was ever rejected.
+    rejected: BTreeSet<BatchNumber>,
     /// The orders that came with the verdicts.
     halt_orders: Vec<HaltOrder>,
     auditor: Auditor,
@@ -63,6 +65,8 @@ pub struct Referee {
     checkpointer: Checkpointer,
     /// The entry that the ledger must be seen to have, before an auditor from the disk is believed.
     unconfirmed: Option<EntryRef>,
+    /// That entry's slot. Its checkpoint was made in knowledge of every correction of an earlier one.
+    resumed_slot: u64,
     /// At most one page of final entries.
     page: VecDeque<ledger::LedgerEntry>,
 }
@@ -83,6 +87,7 @@ impl Referee {
             logged_wrong: None,
             open: BTreeSet::new(),
             decided: BTreeMap::new(),
+            rejected: BTreeSet::new(),
             halt_orders: Vec::new(),
             restated: None,
             too_old: None,
@@ -93,6 +98,7 @@ impl Referee {
             previewed: None,
             checkpointer,
             unconfirmed: unconfirmed.filter(|last_read| last_read.height.0 > 0),
+            resumed_slot: unconfirmed.map_or(0, |last_read| last_read.slot),
             page: VecDeque::new(),
         }
     }
@@ -154,9 +160,9 @@ impl Referee {
         }
     }
 
-    /// Whether it has the key, or knows that there was none under this head.
+    /// Whether it knows all that the board says of the entries under this head.
     fn can_judge(&self, head: &Head) -> bool {
-        self.key.is_some() || !self.awaits_key && head.notes <= self.notes_read
+        (self.key.is_some() || !self.awaits_key) && head.notes <= self.notes_read
     }
 
     fn read_note(&mut self, note: &Note) {
@@ -164,8 +170,20 @@ impl Referee {
             return;
         }
         self.notes_read = note.number;
-        self.key = self.key.or(Notice::published_key(note));
+        let is_news = PublishedKey::learn(&mut self.key, note);
         match Notice::read(note) {
+            Some(Notice::Correction(correction)) => {
+                self.reopen();
+                if is_news && self.resumed_slot <= note.slot {
+                    tracing::warn!(
+                        batch = correction.batch.0,
+                        "the venue has corrected its chain: going back"
+                    );
+                    (self.restated, self.doubted, self.page, self.previewed) = Default::default();
+                    self.load_before(correction.batch);
+                }
+            }
+            Some(Notice::Withdrawal { .. }) => self.reopen(),
             Some(Notice::Challenge(batch))
                 if !self.decided.contains_key(&batch) && self.open.insert(batch) =>
             {
@@ -179,11 +197,20 @@ impl Referee {
                     "a challenge was decided"
                 );
                 self.open.remove(&verdict.batch);
+                self.rejected.extend(verdict.wrong.is_none().then_some(verdict.batch));
                 *self.decided.entry(verdict.batch).or_default() |= verdict.wrong.is_some();
                 self.halt_orders.extend(verdict.halt.filter(|order| !self.halt_orders.contains(order)));
             }
             _ => {}
         }
+    }
+
+    /// Once a halt is lifted, each challenge that was upheld is decided anew. The board would take no rejection twice.
+    fn reopen(&mut self) {
+        self.open
+            .extend(self.decided.extract_if(.., |batch, _| !self.rejected.contains(batch)).map(|it| it.0));
+        self.decided.values_mut().for_each(|is_upheld| *is_upheld = false);
+        self.halt_orders.clear();
     }
 
     fn has_unread_notes(&self) -> bool {
@@ -207,7 +234,7 @@ impl Referee {
             return Ok(true);
         }
         self.checkpointer.commit(self.auditor.final_through());
-        self.auditor.learn_key(self.key);
+        self.auditor.learn_key(self.key.as_ref());
         let has_more = self.execute_slice()?;
         let doubted =
             self.auditor.fault.filter(|fault| self.speculator.is_some() && self.doubted != Some(fault.batch));
@@ -255,13 +282,18 @@ impl Referee {
     }
 
     /// Goes on from the checkpoint, or if that is too late, from the first batch.
-    fn go_back_before(&mut self, batch: BatchNumber) {
+    fn load_before(&mut self, batch: BatchNumber) {
         // The machine may have room for only one state.
-        let Auditor { reader, preview, .. } = std::mem::replace(&mut self.auditor, Auditor::genesis());
+        self.auditor = Auditor::genesis();
         match self.checkpointer.load().filter(|(saved, _)| saved.verified.batch < batch) {
             Some((saved, _)) => self.auditor = saved,
             None => self.checkpointer.forget(),
         }
+    }
+
+    fn go_back_before(&mut self, batch: BatchNumber) {
+        let Auditor { reader, preview, .. } = std::mem::replace(&mut self.auditor, Auditor::genesis());
+        self.load_before(batch);
         // Under a backlog the reader has passed nothing that is needed, which spares decoding its segment again.
         if reader.state.watermarks.published < self.auditor.verified {
             (self.auditor.reader, self.auditor.preview) = (reader, preview);

@@ -53,7 +53,7 @@ pub trait LedgerSource {
     /// What the venue claims to have settled by a height. Only an audit shows that it is so.
     fn watermarks_at(&mut self, height: Height) -> Result<Watermarks, Error> {
         let key = self.published_key()?;
-        watermarks_at(self, key, height)
+        watermarks_at(self, key.as_ref(), height)
     }
 
     /// Where the venue's chain stands now.
@@ -76,29 +76,40 @@ pub trait LedgerSource {
         let Standing { head, tip, .. } = self.standing()?;
         let (key, oldest) = (self.published_key()?, oldest.min(tip.watermarks.anchored.batch));
         let is_before = |state: &ChainState| state.watermarks.anchored.batch < oldest;
-        let (_, mut headers) = fold_up_to(self, key, head.tip().height, is_before)?;
+        let (_, mut headers) = fold_up_to(self, key.as_ref(), head.tip().height, is_before)?;
         headers.retain(|header| header.number >= oldest);
         Ok(headers)
     }
 
     /// The archives' key, if the notice board has it.
     fn published_key(&mut self) -> Result<Option<PublishedKey>, Error> {
-        let mut from = 1;
+        let mut key = None;
+        self.update_key(&mut key).map(|()| key)
+    }
+
+    /// Reads the notes that have come since a key was read.
+    fn update_key(&mut self, key: &mut Option<PublishedKey>) -> Result<(), Error> {
+        let mut from = key.as_ref().map_or(0, |key| key.notes_read) + 1;
         loop {
             let notes = notes_from(self, from)?;
-            let key = notes.iter().find_map(Notice::published_key);
-            if key.is_some() || notes.len() < PAGE_NOTES_MAX as usize {
-                return Ok(key);
+            notes.iter().for_each(|note| _ = PublishedKey::learn(key, note));
+            if notes.len() < PAGE_NOTES_MAX as usize {
+                return Ok(());
             }
             from += notes.len() as u64;
         }
     }
 
-    /// Publishes the archives' key, unless that is done. The source must speak as the operator.
+    /// Makes this the archives' key, unless it is another venue's ledger. The source must speak as the operator.
     fn publish_key(&mut self, key: &SigningKey, has_unsigned_past: bool) -> Result<(), Error> {
-        if self.published_key()?.is_none() {
-            let body = Notice::Key { key: key.public(), has_unsigned_past }.encode();
-            self.ask(Request::Post { body, stamp: 0 })?;
+        let notice = match self.published_key()? {
+            None => Some(Notice::Key { key: key.public(), has_unsigned_past }),
+            Some(known) if known.key == key.public() => None,
+            Some(known) => (key.is_replacement || known.replaced.iter().any(|it| it.0 == key.public()))
+                .then(|| known.replacement(key.public())),
+        };
+        if let Some(notice) = notice {
+            self.ask(Request::Post { body: notice.encode(), stamp: 0 })?;
         }
         match self.published_key()? {
             Some(published) if published.key == key.public() => Ok(()),
@@ -123,7 +134,8 @@ pub trait LedgerSource {
         if succession.cut.seq < tip.watermarks.anchored.seq {
             return Err(unchecked("the base ledger holds headers beyond the cut"));
         }
-        let append = Signed::succession(succession, tip.watermarks).sign(key, head.tip());
+        let key = self.published_key()?.map_or(key.clone(), |published| key.under(&published));
+        let append = Signed::succession(succession, tip.watermarks).sign(&key, head.tip());
         match self.ask(Request::Append(append))?.reply {
             Reply::Accepted(_) => Ok(true),
             Reply::Rejected(Rejection::Stale | Rejection::QueueFull) => Ok(false),
@@ -144,8 +156,13 @@ pub trait LedgerSource {
     ///
     /// Only final watermarks are believed: a false one there fails the audit, where a later one can be taken back.
     fn withheld(&mut self) -> Result<Option<Withheld>, Error> {
-        let head = self.head()?;
         let key = self.published_key()?;
+        self.withheld_under(key.as_ref())
+    }
+
+    /// The same, for whoever has read the notice board.
+    fn withheld_under(&mut self, key: Option<&PublishedKey>) -> Result<Option<Withheld>, Error> {
+        let head = self.head()?;
         let latest = watermarks_at(self, key, head.finalized.height)?;
         if latest.published == latest.anchored {
             return Ok(None);
@@ -170,17 +187,15 @@ pub trait LedgerSource {
         Ok((has_waited && had_room).then_some(Withheld { batch: latest.published.next_batch() }))
     }
 
-    /// The referee's last verdict on a batch, if there is one.
+    /// The referee's last verdict on a batch, of those that no correction or withdrawal has ended.
     fn verdict(&mut self, batch: BatchNumber) -> Result<Option<Verdict>, Error> {
-        let mut last = None;
-        self.read_notes(&mut |note| {
-            if let Some(Notice::Verdict(verdict)) = Notice::read(note)
-                && verdict.batch == batch
-            {
-                last = Some(verdict);
-            }
+        let mut verdicts = Vec::new();
+        self.read_notes(&mut |note| match Notice::read(note) {
+            Some(Notice::Verdict(verdict)) if verdict.batch == batch => verdicts.push(verdict),
+            Some(notice) if notice.lifting().is_some() => verdicts.retain(|verdict| verdict.wrong.is_none()),
+            _ => {}
         })?;
-        Ok(last)
+        Ok(verdicts.pop())
     }
 
     /// Goes through the whole notice board, in order.
@@ -206,7 +221,7 @@ fn notes_from(source: &mut (impl LedgerSource + ?Sized), from: u64) -> Result<Ve
 
 pub(crate) fn watermarks_at(
     source: &mut (impl LedgerSource + ?Sized),
-    key: Option<PublishedKey>,
+    key: Option<&PublishedKey>,
     height: Height,
 ) -> Result<Watermarks, Error> {
     Ok(fold_up_to(source, key, height, |_| true)?.0.watermarks)
@@ -216,7 +231,7 @@ pub(crate) fn watermarks_at(
 /// that counted after that one.
 fn fold_up_to(
     source: &mut (impl LedgerSource + ?Sized),
-    key: Option<PublishedKey>,
+    key: Option<&PublishedKey>,
     top: Height,
     is_early: impl Fn(&ChainState) -> bool,
 ) -> Result<(ChainState, Vec<Header>), Error> {
@@ -228,8 +243,8 @@ fn fold_up_to(
         };
         // A rewrite may have taken it.
         let Some(entry) = entries.first() else { continue };
-        let claim = Claim::of(entry, key.as_ref());
-        if let Some(implied) = claim.implied_state(entry, key.as_ref()).filter(&is_early) {
+        let claim = Claim::of(entry, key);
+        if let Some(implied) = claim.implied_state(entry, key).filter(&is_early) {
             state = implied;
             break;
         }

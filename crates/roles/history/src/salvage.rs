@@ -115,6 +115,14 @@ impl Tables {
         self.last_intact
     }
 
+    /// Takes the results after a transaction to be wrong. Their files can still be read, and a trim sets them aside.
+    pub fn doubt_after(&mut self, seq: Seq) {
+        if seq < self.last_intact {
+            self.last_intact =
+                self.firsts.iter().map(|first| Seq(first.0 - 1)).rfind(|&end| end <= seq).unwrap_or_default();
+        }
+    }
+
     /// Reads every file that holds a transaction after this one, and returns the first of each stretch that is lost.
     pub fn check(&mut self, after: Seq) -> io::Result<&[Seq]> {
         let skipped = self.firsts.partition_point(|first| first.0 <= after.0 + 1).saturating_sub(1);

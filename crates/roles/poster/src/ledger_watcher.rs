@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_ledger_format::{ChainTail, Notice, PublishedKey, Standing};
+use keelhaul_ledger_format::{ChainTail, Notice, PublishedKey, Standing, Verdict};
 use keelhaul_protocol::{
     Formats, Time,
     keys::HaltOrder,
@@ -47,6 +47,8 @@ pub(crate) struct LedgerWatcher {
     notes_read: u64,
     /// The wrong batch of an upheld challenge.
     pub upheld: Option<BatchNumber>,
+    /// It is logged once no unread note can lift the halt.
+    unlogged_reason: Option<String>,
     /// The referee's orders, one for each key that it has had since. Only the sequencers can tell which still holds.
     pub halt_orders: Vec<HaltOrder>,
     /// As of the newest head whose entries have all been read.
@@ -73,6 +75,9 @@ impl LedgerWatcher {
             self.slot_end = now + Duration::from_millis(head.slot_left_ms);
         }
         if let Some(standing) = self.tail.standing().cloned() {
+            if let Some(reason) = self.unlogged_reason.take() {
+                error!(reason, "a challenge was upheld: posting no more, and halting the venue");
+            }
             self.log_changes(&standing);
             self.view = Some(LedgerView { standing, slot_end: self.slot_end });
         }
@@ -80,7 +85,7 @@ impl LedgerWatcher {
     }
 
     /// The archives' key, once the ledger has it.
-    pub fn key(&self) -> Option<PublishedKey> {
+    pub fn key(&self) -> Option<&PublishedKey> {
         self.tail.key()
     }
 
@@ -98,17 +103,17 @@ impl LedgerWatcher {
     fn read_note(&mut self, note: &Note) {
         if note.number == self.notes_read + 1 {
             self.notes_read = note.number;
-            if let Some(Notice::Verdict(verdict)) = Notice::read(note)
-                && let Some(wrong) = verdict.wrong
-            {
-                if self.upheld.is_none() {
-                    error!(
-                        batch = wrong.0,
-                        verdict.reason, "a challenge was upheld: posting no more, and halting the venue"
-                    );
-                    self.upheld = Some(wrong);
+            match Notice::read(note) {
+                Some(Notice::Verdict(Verdict { wrong: Some(wrong), reason, halt, .. })) => {
+                    if self.upheld.is_none() {
+                        (self.upheld, self.unlogged_reason) = (Some(wrong), Some(reason));
+                    }
+                    self.halt_orders.extend(halt.filter(|order| !self.halt_orders.contains(order)));
                 }
-                self.halt_orders.extend(verdict.halt.filter(|order| !self.halt_orders.contains(order)));
+                Some(notice) if notice.lifting().is_some() => {
+                    (self.upheld, self.unlogged_reason, self.halt_orders) = Default::default();
+                }
+                _ => {}
             }
         }
     }

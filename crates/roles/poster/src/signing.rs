@@ -5,7 +5,7 @@
 //!
 //! It asks its own archive what any poster could, under the name [`NodeId::SIGNER`], and those messages never leave the node.
 
-use keelhaul_ledger_format::{Notice, Signed, SigningKey};
+use keelhaul_ledger_format::{Notice, PublicKey, Signed, SigningKey};
 use keelhaul_protocol::{
     Fatal, Formats, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     archive::ArchiveMessage,
@@ -44,8 +44,12 @@ pub struct Signing<N> {
     /// Why it last found that it may not sign.
     objection: Option<&'static str>,
     postscripts: Option<Postscripts<N>>,
+    read_keys: Option<ReadKeys>,
     registry_of: Option<fn(&N) -> &Registry>,
 }
+
+/// Gives the archives' key as it is now, and during a rotation the one that another archive may be using already.
+type ReadKeys = Box<dyn Fn() -> (SigningKey, Option<PublicKey>) + Send>;
 
 /// The node's own world, but that it keeps back the messages between the archive and its signer.
 struct Loopback<'a> {
@@ -98,6 +102,7 @@ impl<N: Node> Signing<N> {
             parts: None,
             objection: None,
             postscripts: None,
+            read_keys: None,
             registry_of: None,
         }
     }
@@ -129,6 +134,12 @@ impl<N: Node> Signing<N> {
         }
     }
 
+    /// Has it follow rotations of its key.
+    #[must_use]
+    pub fn with_keys(self, read_keys: ReadKeys) -> Self {
+        Self { read_keys: Some(read_keys), ..self }
+    }
+
     fn is_switched(&self) -> bool {
         self.parts.is_some() || !self.topology.formats.max((self.formats_of)(&self.archive)).is_old()
     }
@@ -155,13 +166,19 @@ impl<N: Node> Signing<N> {
     }
 
     fn advance_signer(&mut self, io: &mut dyn Io) -> Time {
+        let mut next_key = None;
+        if let Some(read_keys) = &self.read_keys {
+            (self.signer.key, next_key) = read_keys();
+        }
         let Self { id, ref topology, ref signer, .. } = *self;
         let (observer, composer) = self.parts.get_or_insert_with(|| {
             (Observer::new(id, topology), Composer::new(id, topology, Formats::V0_5, signer.compression))
         });
         let objection = signer.objection(observer, topology);
+        let awaits_its_file = next_key.is_some() && next_key == observer.watcher.key().map(|it| it.key);
+        let mut publication = signer.publication(observer, topology).filter(|_| !awaits_its_file);
         if std::mem::replace(&mut self.objection, objection) != objection
-            && let Some(objection) = objection
+            && let Some(objection) = objection.filter(|_| !awaits_its_file && publication.is_none())
         {
             tracing::error!("signing nothing: {objection}");
         }
@@ -174,7 +191,6 @@ impl<N: Node> Signing<N> {
                 LedgerMessage::Request { id: 0, request: Request::Append(append) },
             );
         }
-        let mut publication = observer.watcher.key().is_none().then(|| signer.publication());
         let wake = self.postscripts.iter_mut().fold(wake, |wake, it| wake.min(it.advance(&self.archive, io)));
         let write = match &mut self.postscripts {
             Some(postscripts) if publication.is_none() && objection.is_none() => &mut postscripts.next,
@@ -192,9 +208,16 @@ fn auditors(registry: &Registry) -> Auditors {
 }
 
 impl Signer {
-    fn publication(&self) -> Request {
-        let notice = Notice::Key { key: self.key.public(), has_unsigned_past: self.has_unsigned_past };
-        Request::Post { body: notice.encode(), stamp: 0 }
+    fn publication(&self, Observer { watcher, .. }: &Observer, topology: &Topology) -> Option<Request> {
+        let key = self.key.public();
+        let notice = match watcher.key() {
+            None => Notice::Key { key, has_unsigned_past: self.has_unsigned_past },
+            Some(known) => {
+                let is_current = watcher.view.as_ref()?.standing.tip.generation == topology.generation_name;
+                (known.key != key && self.key.is_replacement && is_current).then(|| known.replacement(key))?
+            }
+        };
+        Some(Request::Post { body: notice.encode(), stamp: 0 })
     }
 
     fn objection(&self, Observer { watcher, .. }: &Observer, topology: &Topology) -> Option<&'static str> {
@@ -217,7 +240,10 @@ impl Signer {
         if watcher.key()?.has_unsigned_past && !tip.is_signed && !composer.is_past_switch(&tip.watermarks) {
             return Some(Append::after(parent, payload.encode()));
         }
-        Some(Signed { certificate, ..Signed::batches(tip.generation, payload) }.sign(&self.key, parent))
+        Some(
+            Signed { certificate, ..Signed::batches(tip.generation, payload) }
+                .sign(&self.key.under(watcher.key()?), parent),
+        )
     }
 }
 

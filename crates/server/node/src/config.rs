@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_clearing::{BrokerId, PARTITIONS};
+use keelhaul_ledger_format::{PublicKey, SigningKey};
 use keelhaul_protocol::{
     Formats, Hash, NodeId, Role, Site, Topology,
     keys::{HaltKey, KeyGrant, Keyring},
@@ -92,6 +93,10 @@ pub struct Config {
     pub halt_key: Option<String>,
     /// For a sequencer, while that key is being replaced: the next or the previous one, which is accepted too.
     pub other_halt_key: Option<String>,
+    /// For an archive, once `rotate` has replaced the key that signs the ledger's entries: its seed, in hexadecimal.
+    pub signing_seed: Option<String>,
+    /// For an archive, in the first step of a rotation: that of the key which another may be using already.
+    pub next_signing_seed: Option<String>,
     /// For a clerk: the secret that its requests carry, in hexadecimal.
     pub clerk_key: Option<String>,
     /// For a sequencer, a ledger or a mirror: the BLAKE3 of each token with which the operator's commands may give it orders.
@@ -347,6 +352,15 @@ impl Config {
 
     pub(crate) fn clerk_key(&self) -> anyhow::Result<Hash> {
         from_hex(self.clerk_key.as_deref().unwrap_or_default()).context("clerk_key")
+    }
+
+    /// The archives' key, and the one that is about to replace it.
+    pub(crate) fn signing_keys(&self) -> anyhow::Result<(SigningKey, Option<PublicKey>)> {
+        let [key, next] = [&self.signing_seed, &self.next_signing_seed].map(|seed| {
+            let seed = seed.as_deref().map(|seed| from_hex(seed).context("signing_seed")).transpose();
+            seed.map(|seed| seed.as_ref().map(SigningKey::replacement))
+        });
+        Ok((key?.unwrap_or(SigningKey::derive(&self.store_owner()?.key)), next?.map(|next| next.public())))
     }
 
     /// The halt key, and the other one that is accepted.

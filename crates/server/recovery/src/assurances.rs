@@ -1,7 +1,7 @@
 //! What only the operator can know, since no source shows it.
 
 use anyhow::bail;
-use keelhaul_protocol::Timestamp;
+use keelhaul_protocol::{Timestamp, settlement::BatchNumber};
 
 use crate::{Kept, Stretch};
 
@@ -15,12 +15,21 @@ pub struct Assurances {
     pub ids_made_by: Option<Timestamp>,
     /// The last transaction that may be kept on the word of unsigned entries of the base ledger.
     pub unsigned_through: u64,
+    /// Whether what is wrong on the base ledger is to be corrected, and a halt lifted.
+    pub corrects: bool,
+    /// In that case, the first of the ledger's batches that a thief has signed, and whose transactions are not to be kept.
+    pub disowned: Option<BatchNumber>,
 }
 
 impl Assurances {
     /// Fails if a recovery would keep what anyone who can append may have made up, and the operator has not accepted that.
     pub(crate) fn ensure_cover(&self, kept: &Kept) -> anyhow::Result<()> {
         match kept.unsigned {
+            Some(Stretch { first, last }) if last > self.unsigned_through && self.corrects => bail!(
+                "only the base ledger has transactions {first} to {last}, and its chain is in doubt there. If a thief made \
+                 them up, replace the secrets and give --disown with their first batch; if the brokers' records have them, \
+                 give --accept-unsigned-through {last}"
+            ),
             Some(Stretch { first, last }) if last > self.unsigned_through => bail!(
                 "only unsigned entries of the base ledger vouch for transactions {first} to {last}; bring an archive's \
                  folder or a later copy of the store, or check them against the brokers' records and give \

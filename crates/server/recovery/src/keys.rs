@@ -97,7 +97,7 @@ impl OldKeys {
         &mut self,
         registry: &Registry,
         formats: Formats,
-        &Kept { has_gap, is_end_known, .. }: &Kept,
+        kept @ &Kept { has_gap, is_end_known, .. }: &Kept,
     ) -> Loss {
         self.latest_epoch = registry.keys().iter().map(|(id, _)| Epoch::of_id(id)).max().unwrap_or_default();
         let has_secrets = self.plan.recoveries.first_keys() == self.recoveries.first_keys();
@@ -107,7 +107,11 @@ impl OldKeys {
             || !(is_end_known || self.has_whole_backup && !formats.is_old())
         {
             Loss::Revocations
-        } else if is_end_known && has_secrets && self.latest_epoch <= self.recoveries.key_epoch() {
+        } else if is_end_known
+            && kept.results_change_from().is_none()
+            && has_secrets
+            && self.latest_epoch <= self.recoveries.key_epoch()
+        {
             Loss::Nothing
         } else {
             Loss::Tail
@@ -125,6 +129,8 @@ impl OldKeys {
         let Recoveries(mut list) = self.recoveries.clone();
         // Brokers may have been told of other transactions under the numbers of an end that was overruled.
         let kept_through = if kept.is_end_known { kept.kept_through } else { kept.certain_through };
+        let kept_through =
+            kept.results_change_from().map_or(kept_through, |first| kept_through.min(first - 1));
         // What was published may be an unknown generation's, under numbers that the earlier ones gave to other transactions.
         let shared = kept.lost().map(|(first, _)| first - 1).fold(kept_through, u64::min);
         let unknown = Recovery::unknown(if self.lacks_recovery { 0 } else { shared });

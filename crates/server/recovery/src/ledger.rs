@@ -5,6 +5,8 @@ use keelhaul_audit::{DecodedFrame, Error, LedgerSource, Published};
 use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_protocol::settlement::{BatchNumber, Header};
 
+use crate::correction::Doubt;
+
 use crate::{mirrors, survey::Survey};
 
 /// What the ledger binds the venue to. Pending entries count, as they will be included.
@@ -23,6 +25,13 @@ impl Anchors {
         // This is asked first, since no unsigned entry counts after a signed one.
         let is_signed = ledger.standing()?.tip.is_signed;
         Ok(Self { is_signed, newest: ledger.headers_from(BatchNumber(u64::MAX))?.pop(), needed_after })
+    }
+
+    /// Those of a ledger whose last entries cannot be believed.
+    pub fn in_doubt(doubt: &Doubt, ledger: &mut dyn LedgerSource) -> anyhow::Result<Self> {
+        let (newest, is_signed) = (doubt.binding_headers().last(), ledger.standing()?.tip.is_signed);
+        let is_signed = is_signed && newest.is_none_or(|header| !doubt.covers(header.number));
+        Ok(Self { is_signed, newest, needed_after: doubt.needed_after(ledger)? })
     }
 
     /// The last transaction that has a header.

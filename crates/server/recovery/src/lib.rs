@@ -15,12 +15,14 @@
 //! | `ledger`, `stopped_ledger`, `logs`, `mirrors` | the base ledger, the sequencers' logs and the mirrors, as sources |
 //! | `replay` | the pass itself |
 //! | `gaps`, `annexes` | how it keeps the registry right where the log is lost |
+//! | `correction` | how it lifts a halt |
 //! | `keys` | whether the API keys stay, and the new ones if not |
 //! | `assurances` | what no source can show, so that the operator must say it |
 //! | `report` | what the operator is told |
 
 mod annexes;
 mod assurances;
+mod correction;
 mod gaps;
 mod keys;
 mod lease;
@@ -49,7 +51,7 @@ pub use crate::{
     lease::Leaseholder,
     logs::write_log,
     mirrors::{MirrorSource, ReadBodyFile},
-    report::{Bridged, Condition, Kept, LeftOut, Report, Source, Stretch},
+    report::{Bridged, ChangedResult, Condition, Corrected, Kept, LeftOut, Report, Source, Stretch, Wrong},
     stopped_ledger::StoppedLedger,
     succession::BaseLedger,
 };
@@ -187,12 +189,16 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     let mut report = Report::default();
     let successor = Successor::of(sources);
     let mut survey = Survey::take(sources, &mut report)?;
-    let earlier = (survey.lineage.generation == rehearsed.generation).then_some(earlier);
+    let earlier =
+        (survey.lineage.generation == rehearsed.generation && survey.doubt.is_none()).then_some(earlier);
     let mut rebuilt = survey.rebuild(Some(&store), earlier)?;
     survey.assurances.ensure_cover(&rebuilt.kept)?;
     predecessor.qualify(&mut rebuilt.kept);
     report.kept = Some(survey.lineage.with_unfinished(&rebuilt.kept));
     (survey.progress)(Stage::Succeeding);
+    if let Some(doubt) = &mut survey.doubt {
+        predecessor.lift_halt(survey.ledger, &successor, doubt, &rebuilt.headers)?;
+    }
     // The generation counts in the store only once no other can win the base ledger.
     let ledger_taken_at = predecessor.yield_ledger(survey.ledger, &successor, &rebuilt.headers)?;
     let keys = survey.keys.succeed(successor.name, &rebuilt.kept);

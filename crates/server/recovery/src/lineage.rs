@@ -98,6 +98,7 @@ impl Lineage {
             .retain(|own| !earlier.bridged.iter().any(|it| it.first <= own.first && own.last <= it.last));
         kept.bridged.splice(..0, earlier.bridged);
         kept.left_out.splice(..0, earlier.left_out);
+        kept.correction = earlier.correction.or(kept.correction);
         kept.unsigned = kept.unsigned.or(earlier.unsigned);
         kept.streams_lost_through = kept.streams_lost_through.max(earlier.streams_lost_through);
         kept

@@ -19,7 +19,7 @@ use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
 use crate::{
-    Bridged, Kept, Stage, Stretch,
+    Bridged, ChangedResult, Corrected, Kept, Stage, Stretch,
     annexes::{self, TabledAnnexes},
     gaps::Gaps,
     ledger::Bodies,
@@ -93,6 +93,7 @@ struct Replay<'a, 'b> {
     gaps: Gaps,
     checkpoint: Option<(Image, Registry)>,
     kept: Kept,
+    corrected: Corrected,
 }
 
 impl<'a, 'b> Replay<'a, 'b> {
@@ -127,6 +128,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             gaps,
             tabled,
             checkpoint: None,
+            corrected: Corrected::default(),
             kept,
         })
     }
@@ -274,10 +276,19 @@ impl<'a, 'b> Replay<'a, 'b> {
         let (first, recorded) = (Seq(self.last_seq.0 + 1), record.outcomes.clone());
         ensure!(record.first() == first, "transaction {} comes where {first} should", record.first());
         record.execute(&mut self.serial)?;
+        if record.outcomes == recorded {
+            return Ok(());
+        }
         ensure!(
-            record.outcomes == recorded,
+            self.survey.doubts(self.open_number()),
             "the transactions from {first} on have other results when executed again"
         );
+        for (seq, (was, now)) in (first.0..).zip(recorded.iter().zip(record.outcomes.iter())) {
+            if was != now {
+                self.corrected.results_change_from.get_or_insert(seq);
+                self.corrected.changed_results.push(ChangedResult { seq, was, now });
+            }
+        }
         Ok(())
     }
 
@@ -367,7 +378,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         for (position, source) in self.survey.checkpoints_at(self.last_seq) {
             if (position.index > self.reached.index || !self.is_exact && position == self.reached)
                 && let Some((mut state, registry)) = self.survey.load(position, source)?
-                && state.root() == sealed.header.root
+                && (self.survey.doubts(position.batch) || state.root() == sealed.header.root)
             {
                 self.gaps.adopt(&registry);
                 (self.registry, self.reached, self.is_exact) = (registry, position, true);
@@ -453,6 +464,13 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.sealed.push(batch);
         (self.survey.progress)(Stage::Replaying { reached: self.last_seq, last: self.survey.last_shown().1 });
         self.survey.ensure_agrees(&batch.header)?;
+        // Of transactions from the base ledger, only a hash shows what brokers were told.
+        if let Some(Batch { header: told, .. }) = self.survey.batches.get(&batch.header.number)
+            && told.has_transactions_of(&batch.header)
+            && told.results_hash != batch.header.results_hash
+        {
+            self.corrected.results_change_from.get_or_insert(told.first.0);
+        }
         self.output
             .as_mut()
             .map_or(Ok(()), |output| output.seal(batch, annex))
@@ -485,6 +503,13 @@ impl<'a, 'b> Replay<'a, 'b> {
         (self.kept.streams_lost_through, self.kept.are_all_ids_lost) =
             (closed_through.map(|it| it.0), registry.are_all_ids_lost());
         self.kept.has_gap = !self.is_exact;
+        if let Some(doubt) = &survey.doubt {
+            let wrong = doubt.fault(&sealed)?.map(|(_, wrong)| wrong);
+            self.kept.correction = Some(Corrected { wrong, ..self.corrected });
+        }
+        if survey.lifts_halt {
+            registry.lift_halt();
+        }
         if annexes::restore_postscripts(survey.ledger, &self.annex_key, &mut registry)
             .context("cannot read the base ledger")?
         {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use keelhaul_clearing::Outcome;
 use keelhaul_protocol::{
     log::{Reference, Request},
     recoveries::Loss,
@@ -20,7 +21,7 @@ pub struct Report {
     /// The name of the generation that was made, if one was.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub generation: Option<keelhaul_protocol::settlement::GenerationName>,
-    /// The batch for which a challenge was upheld. A recovery does not lift that halt.
+    /// The batch for which a challenge was upheld, unless this recovery lifts that halt.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub halted_at: Option<u64>,
     /// What stands in the way of `--confirm`, though nothing is wrong with the sources.
@@ -73,9 +74,75 @@ pub struct Kept {
     pub are_all_ids_lost: bool,
     /// The requests that a sequencer holds after the last transaction.
     pub left_out: Vec<LeftOut>,
+    /// What `--correct` has found.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub correction: Option<Corrected>,
+}
+
+/// How the true history differs from the one that the venue had given out.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Corrected {
+    /// Absent if nothing on the base ledger is wrong, so that any verdict is withdrawn.
+    pub wrong: Option<Wrong>,
+    /// The first transaction whose result may have changed.
+    pub results_change_from: Option<u64>,
+    /// Each result that has, of those that some source has kept.
+    pub changed_results: Vec<ChangedResult>,
+}
+
+/// A fault on the base ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wrong {
+    /// Its batch.
+    pub batch: u64,
+    /// What it is.
+    pub reason: String,
+}
+
+/// A transaction whose broker was told a wrong result.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ChangedResult {
+    /// The transaction.
+    pub seq: u64,
+    /// The wrong result.
+    pub was: Outcome,
+    /// The true one.
+    pub now: Outcome,
+}
+
+impl fmt::Display for Corrected {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN_MAX: usize = 20;
+        match &self.wrong {
+            Some(Wrong { batch, reason }) => writeln!(
+                formatter,
+                "Batch {batch} on the base ledger is wrong: {reason}. The chain is posted again from there, and any halt is lifted."
+            )?,
+            None => writeln!(
+                formatter,
+                "Nothing that counts on the base ledger is wrong, so any verdict is withdrawn."
+            )?,
+        }
+        let Some(first) = self.results_change_from else { return writeln!(formatter, "No result changes.") };
+        writeln!(
+            formatter,
+            "Results change from transaction {first} on, and brokers are told to reconcile from there. With --json, \
+             `changed_results` lists all {} that are known.",
+            self.changed_results.len()
+        )?;
+        let show = |it: &Outcome| format!("{} {}", <&str>::from(it.status), it.amount);
+        let mut shown = self.changed_results.iter().take(SHOWN_MAX);
+        shown.try_for_each(|it| {
+            writeln!(formatter, "  {}: was {}, is {}", it.seq, show(&it.was), show(&it.now))
+        })
+    }
 }
 
 impl Kept {
+    pub(crate) fn results_change_from(&self) -> Option<u64> {
+        self.correction.as_ref()?.results_change_from
+    }
+
     /// Whether most logs end with the last transaction, and none has a sign of being an old copy.
     pub fn do_logs_agree(&self) -> bool {
         self.has_most_logs && !self.has_old_witness
@@ -193,7 +260,7 @@ impl fmt::Display for Report {
         if let Some(batch) = self.halted_at {
             writeln!(
                 formatter,
-                "The venue is halted, as a challenge of batch {batch} was upheld. A recovery does not lift that."
+                "The venue is halted, as a challenge of batch {batch} was upheld. Only --correct lifts that."
             )?;
         }
         self.warnings.iter().try_for_each(|warning| writeln!(formatter, "Warning: {warning}."))
@@ -210,9 +277,11 @@ impl fmt::Display for Kept {
         )?;
         writeln!(
             formatter,
-            "It was executed again after transaction {executed_after}, and agrees with the base ledger, whose headers \
-             reach {anchored_through}."
+            "It was executed again after transaction {executed_after}, and {} with the base ledger, whose headers \
+             reach {anchored_through}.",
+            if self.correction.is_some() { "compared" } else { "agrees" }
         )?;
+        self.correction.iter().try_for_each(|correction| correction.fmt(formatter))?;
         if !self.has_most_logs {
             writeln!(
                 formatter,

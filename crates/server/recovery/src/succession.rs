@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, bail, ensure};
 use keelhaul_archive::Batch;
 use keelhaul_audit::LedgerSource;
-use keelhaul_ledger_format::{BatchEnd, Notice, SigningKey, Succession};
+use keelhaul_ledger_format::{BatchEnd, SigningKey, Succession};
 use keelhaul_protocol::{
     Time,
     ledger::{Append, Height, Rejection, Reply, Request},
@@ -16,7 +16,12 @@ use keelhaul_protocol::{
     timing::{LEASE_RENEWAL_PERIOD, LEASE_SLOTS, LEASE_TERM_MIN, REQUEST_DEADLINE, lease_term},
 };
 
-use crate::{Kept, Report, Sources, lease::Leases, lineage::Lineage};
+use crate::{
+    Kept, Report, Sources,
+    correction::{Doubt, Halts},
+    lease::Leases,
+    lineage::Lineage,
+};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// A succession takes five slots, and nine if a rewrite drops it. A ledger that needs this many is kept busy by somebody.
@@ -49,7 +54,9 @@ pub(crate) struct Predecessor {
     /// Whether the chain's generation is the one whose sources are read.
     is_newest: bool,
     may_append: bool,
+    /// The wrong batch, if the venue is halted and this recovery leaves it so.
     pub halted_at: Option<u64>,
+    correction_count: usize,
 }
 
 impl Predecessor {
@@ -57,6 +64,7 @@ impl Predecessor {
         let store = sources.store.for_reading(0);
         let leases = Leases::read(&store).context("cannot read the store")?;
         let read_at = sources.ledger.pause(Duration::ZERO);
+        let correction_count = sources.ledger.published_key()?.map_or(0, |key| key.corrections.len());
         let standing = sources.ledger.standing()?;
         let newest = standing.tip.generation;
         let mut known = store.names().context("cannot read the store")?;
@@ -67,12 +75,8 @@ impl Predecessor {
         let probe = Append { height: Height(0), parent: Default::default(), payload: Default::default() };
         let may_append =
             sources.ledger.ask(Request::Append(probe))?.reply == Reply::Rejected(Rejection::Stale);
-        let mut halted_at = None;
-        sources.ledger.read_notes(&mut |note| {
-            if let Some(Notice::Verdict(verdict)) = Notice::read(note) {
-                halted_at = halted_at.or(verdict.wrong.map(|batch| batch.0));
-            }
-        })?;
+        let halted_at =
+            Halts::read(sources)?.upheld.filter(|_| !sources.assurances.corrects).map(|batch| batch.0);
         Ok(Self {
             leases,
             read_at,
@@ -81,6 +85,7 @@ impl Predecessor {
             is_newest: known.contains(&(generation, newest.0)),
             may_append,
             halted_at,
+            correction_count,
         })
     }
 
@@ -135,6 +140,33 @@ impl Predecessor {
         Ok(if self.renewer(sources)?.is_some() { sources.ledger.pause(Duration::ZERO) } else { self.read_at })
     }
 
+    /// Posts the correction or the withdrawal. A correction is final at once, and gives the ledger to the successor.
+    pub fn lift_halt(
+        &self,
+        ledger: &mut dyn BaseLedger,
+        Successor { name, signing_key, slot }: &Successor,
+        doubt: &mut Doubt,
+        kept: &[Batch],
+    ) -> anyhow::Result<()> {
+        ledger.publish_key(signing_key, true)?;
+        // Otherwise a rewrite could take the fault away, or bring another.
+        let (tip, deadline) =
+            (ledger.head()?.tip(), ledger.pause(Duration::ZERO) + WAIT_MIN.max(SLOTS_MAX * *slot));
+        while ledger.head().map(|head| head.finalized.height < tip.height.min(head.tip().height))? {
+            ensure!(ledger.pause(POLL_PERIOD) < deadline, "the base ledger makes nothing final");
+        }
+        let previous = ledger.standing()?.tip.generation;
+        ensure!(self.names.contains(&previous), lost_to(previous));
+        doubt.lift(ledger, *name, self.correction_count + 1, kept)?;
+        // With this entry, nobody need read back through the void ones to learn where the chain stands.
+        let standing = ledger.standing()?;
+        if standing.tip.generation == *name {
+            let succession = Succession { previous: *name, name: *name, cut: end_of(kept) };
+            ledger.append_succession(signing_key, &standing, succession)?;
+        }
+        Ok(())
+    }
+
     /// Appends the succession of a generation that has kept these batches, until it is final. Gives a moment after which
     /// the ledger has confirmed no lease.
     pub fn yield_ledger(
@@ -145,7 +177,7 @@ impl Predecessor {
     ) -> anyhow::Result<Time> {
         let Successor { name, signing_key, slot } = successor;
         ledger.publish_key(signing_key, true)?;
-        let cut = kept.last().map(|batch| BatchEnd::after(&batch.header)).unwrap_or_default();
+        let cut = end_of(kept);
         let deadline = ledger.pause(Duration::ZERO) + WAIT_MIN.max(SLOTS_MAX * *slot);
         // The count of rewrites, the slot and the uptime when the succession was first seen after the last rewrite.
         let mut seen = None::<(u64, u64, Time)>;
@@ -201,6 +233,10 @@ impl Successor {
         ensure!(newest == self.name, lost_to(newest));
         Ok(())
     }
+}
+
+fn end_of(batches: &[Batch]) -> BatchEnd {
+    batches.last().map(|batch| BatchEnd::after(&batch.header)).unwrap_or_default()
 }
 
 fn lost_to(winner: GenerationName) -> String {

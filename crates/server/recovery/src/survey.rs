@@ -19,6 +19,7 @@ use keelhaul_store::VenueStore;
 
 use crate::{
     Assurances, Condition, Folder, Report, Sources, Stage,
+    correction::{self, Doubt, Halts},
     keys::OldKeys,
     ledger::Anchors,
     lineage::{self, Lineage},
@@ -36,6 +37,10 @@ pub(crate) struct Survey<'a> {
     pub mirrors: &'a [crate::MirrorSource],
     pub anchors: Anchors,
     pub assurances: Assurances,
+    /// Present if the recovery corrects.
+    pub doubt: Option<Doubt>,
+    /// Whether a halt that the history has is over, or will be with this recovery.
+    pub lifts_halt: bool,
     pub tables: Tables,
     /// The backup, and then each archive's folder, with their names.
     pub archives: Vec<(String, Remains)>,
@@ -74,8 +79,9 @@ impl<'a> Survey<'a> {
         }
         let lineage = Lineage::read(sources).context("cannot read the store")?;
         let store = sources.store.for_reading(lineage.generation).keeping(&lineage.tables_kept).skipping();
-        let shown = anchors.as_ref().map_or(Seq(0), Anchors::last);
-        let (tables, mended_after, backup) =
+        let shown =
+            anchors.as_ref().ok().filter(|_| !sources.assurances.corrects).map_or(Seq(0), Anchors::last);
+        let (mut tables, mended_after, backup) =
             survey_store(&store, shown, report).context("cannot read the store")?;
         let lacks_recovery = lineage.generation > sources.store.generation() && lineage.cuts.is_empty();
         let has_whole_backup = backup.start.is_some() && backup.flaws.is_empty();
@@ -113,14 +119,24 @@ impl<'a> Survey<'a> {
             }
         }
         objection?;
-        let anchors = anchors.context("cannot read the base ledger")?;
-        let batches = join_headers(&archives, &anchors, sources.ledger)?;
+        let (mut anchors, halts) = (anchors.context("cannot read the base ledger")?, Halts::read(sources)?);
+        let mut doubt = sources.assurances.corrects.then(|| Doubt::new(sources, halts)).transpose()?;
+        if let Some(doubt) = &mut doubt {
+            archives.iter().for_each(|(_, remains)| doubt.compare(&remains.batches));
+            anchors = Anchors::in_doubt(doubt, sources.ledger)?;
+        }
+        let batches = join_headers(&archives, &anchors, doubt.as_ref(), sources.ledger)?;
+        if let Some(from) = doubt.as_ref().and_then(|doubt| doubt.from) {
+            tables.doubt_after(batches.range(..from).next_back().map_or(Seq(0), |(_, it)| it.header.last));
+        }
         Ok(Self {
             lineage,
             store,
             ledger: &mut *sources.ledger,
             mirrors: &sources.mirrors,
             anchors,
+            lifts_halt: doubt.is_some() || halts.is_lifted,
+            doubt,
             assurances: sources.assurances,
             tables,
             archives,
@@ -141,7 +157,12 @@ impl<'a> Survey<'a> {
     /// The checkpoints before which no header is missing, the newest first, each with the archive that has it.
     pub fn checkpoints(&self) -> Vec<(Position, usize)> {
         let chained = self.batches.keys().zip(1..).take_while(|(batch, number)| batch.0 == *number).count();
-        self.checkpoints_where(|position| position.batch.0 <= chained as u64)
+        self.checkpoints_where(|position| position.batch.0 <= chained as u64 && !self.doubts(position.batch))
+    }
+
+    /// Whether the sources' roots and results of a batch may be wrong.
+    pub fn doubts(&self, batch: BatchNumber) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| doubt.covers(batch))
     }
 
     /// The checkpoints after a transaction, the newest first, each with the archive that has it.
@@ -166,13 +187,16 @@ impl<'a> Survey<'a> {
     }
 
     /// A checkpoint's state and registry, unless it is damaged. Only its root can show that a state is the true one.
+    /// Of a batch in doubt, only the registry is of use.
     pub fn load(&mut self, position: Position, source: usize) -> anyhow::Result<Option<(Serial, Registry)>> {
         (self.progress)(Stage::Loading);
+        let is_in_doubt = self.doubts(position.batch);
         let (header, (name, remains)) = (self.batches[&position.batch].header, &mut self.archives[source]);
         let loaded = remains.load(position).with_context(|| format!("cannot read {name}"))?;
         Ok(loaded.and_then(|(state, registry)| {
             let mut serial = Serial::resume(state);
-            (header.last == position.seq && serial.root() == header.root).then_some((serial, registry))
+            (header.last == position.seq && (is_in_doubt || serial.root() == header.root))
+                .then_some((serial, registry))
         }))
     }
 
@@ -231,8 +255,13 @@ impl<'a> Survey<'a> {
     pub fn ensure_agrees(&self, header: &Header) -> anyhow::Result<()> {
         let Some(Batch { header: known, .. }) = self.batches.get(&header.number) else { return Ok(()) };
         let is_anchored = known.last <= self.anchors.last();
+        if self.doubts(header.number) {
+            ensure!(known.has_transactions_of(header) || !is_anchored, correction::foreign(header.number));
+        }
         ensure!(
-            known == header || !is_anchored && (known.parent, known.last) != (header.parent, header.last),
+            known == header
+                || self.doubts(header.number) && known.has_transactions_of(header)
+                || !is_anchored && (known.parent, known.last) != (header.parent, header.last),
             "batch {} {} is not the one that survives here",
             header.number.0,
             if is_anchored { "on the base ledger" } else { "in the archives' headers" }
@@ -260,8 +289,12 @@ impl<'a> Survey<'a> {
         let archives = self.archives.iter().map(|(name, remains)| (name.as_str(), &remains.last_sign));
         let signs = archives.chain([("the store", &self.tables.last_sign)]).filter(|(_, sign)| sign.0 > seq);
         let signs: String = signs.map(|(name, (_, place))| format!("; see {place} in {name}")).collect();
+        let binding = self.doubt.iter().flat_map(Doubt::binding_headers).find(|header| header.last > seq);
+        let advice = binding
+            .map(|header| format!("; or else {}", correction::foreign(header.number)))
+            .unwrap_or_default();
         anyhow!(
-            "there are transactions up to {shown} in {name}, but only those up to {seq} can be had without a gap{signs}"
+            "there are transactions up to {shown} in {name}, but only those up to {seq} can be had without a gap{signs}{advice}"
         )
     }
 
@@ -384,13 +417,14 @@ fn ensure_was_kept(folder: &Folder, cut: Option<&Position>) -> anyhow::Result<()
 fn join_headers(
     archives: &[(String, Remains)],
     anchors: &Anchors,
+    doubt: Option<&Doubt>,
     ledger: &mut dyn LedgerSource,
 ) -> anyhow::Result<BTreeMap<BatchNumber, Batch>> {
     let mut batches = BTreeMap::<BatchNumber, Batch>::new();
     for (name, remains) in archives {
         for batch in remains.batches.values() {
             ensure!(
-                insert(&mut batches, *batch),
+                insert(&mut batches, *batch, doubt),
                 "{name} is of another history than the other sources, from batch {} on",
                 batch.header.number.0
             );
@@ -398,23 +432,27 @@ fn join_headers(
     }
     let first_missing =
         (1..).map(BatchNumber).find(|number| !batches.contains_key(number)).expect("one is free");
-    for header in anchors.headers_from(first_missing, ledger).context("cannot read the base ledger")? {
+    let anchored = match doubt {
+        Some(doubt) => doubt.binding_headers().collect(),
+        None => anchors.headers_from(first_missing, ledger).context("cannot read the base ledger")?,
+    };
+    for header in anchored {
         // Only the estimate of the backlog depends on a batch's size.
         let total_bytes =
             batches.range(..header.number).next_back().map_or(0, |(_, before)| before.total_bytes);
-        ensure!(
-            insert(&mut batches, Batch { header, total_bytes }),
-            "batch {} on the base ledger is not the one that survives here",
-            header.number.0
-        );
+        let fits = insert(&mut batches, Batch { header, total_bytes }, doubt);
+        ensure!(fits || doubt.is_none(), correction::foreign(header.number));
+        ensure!(fits, "batch {} on the base ledger is not the one that survives here", header.number.0);
     }
     Ok(batches)
 }
 
 /// False if it does not fit those that are there.
-fn insert(batches: &mut BTreeMap<BatchNumber, Batch>, batch: Batch) -> bool {
+fn insert(batches: &mut BTreeMap<BatchNumber, Batch>, batch: Batch, doubt: Option<&Doubt>) -> bool {
     let Header { number, parent, .. } = batch.header;
-    if let Some(known) = batches.get(&number) {
+    if doubt.is_some_and(|doubt| doubt.covers(number)) {
+        return batches.entry(number).or_insert(batch).header.has_transactions_of(&batch.header);
+    } else if let Some(known) = batches.get(&number) {
         return known.header == batch.header;
     }
     batches.insert(number, batch);

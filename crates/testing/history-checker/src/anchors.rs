@@ -56,7 +56,7 @@ pub(crate) fn read(record: &Record, ledger: &mut dyn LedgerSource) -> Result<Vec
                             generations.contains(previous)
                         }
                         Claim::Signed(signed) => generations.contains(&signed.generation),
-                        other => *other == Claim::Filler,
+                        other => matches!(other, Claim::Filler | Claim::Void(_)),
                     } || record.forgeries.iter().any(|forgery| *forgery == entry.payload);
                     require!(is_excused, Chain, "the venue's own entry {} does not count", entry.height.0);
                 }

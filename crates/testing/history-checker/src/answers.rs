@@ -60,6 +60,7 @@ pub(crate) fn check<'a>(
             (Code::Malformed, .., Some(made_at)) => made_at + CLOCK_ERROR > epoch + attempt.sent + ID_LEAD,
             // Whether it was too costly depends on the rules at that moment, but one transaction never is.
             (Code::TooLarge, ..) => transactions.len() > 1,
+            (Code::Halted, ..) => record.halts.iter().any(|halt| halt.contains(&at)),
             _ => code.is_retryable(),
         };
         require!(is_true, Refusal, "{code:?} with next {next:?} was untrue of {reference:?} at {at:?}");

@@ -28,6 +28,8 @@ pub struct Record {
     pub epoch: Timestamp,
     /// What a thief offered to the base ledger in the venue's name.
     pub forgeries: Vec<Vec<u8>>,
+    /// When the venue had cause to be halted: from a wrong batch or verdict until its correction.
+    pub halts: Vec<std::ops::Range<Time>>,
     /// Whether clerks ran, whose transactions no client sent.
     #[serde(default)]
     pub has_clerks: bool,

@@ -180,6 +180,7 @@ impl Cluster {
         let store = self.venue_store();
         let Self { world, scenario, .. } = self;
         let topology = &scenario.topology;
+        let halt_key = HALT_KEY.of_generation(topology.generation_name);
         let compression =
             Compression { has_thread: false, segment_bytes: Some(scenario.poster_segment_bytes) };
         match id.role {
@@ -197,7 +198,7 @@ impl Cluster {
             }
             Role::Sequencer => {
                 let sequencer =
-                    Sequencer::new(id, topology, scenario.sequencer, "venue", HALT_KEY, disk.clone())?;
+                    Sequencer::new(id, topology, scenario.sequencer, "venue", halt_key, disk.clone())?;
                 world.start(process, Leaseholder::sequencer(sequencer, id, topology, store, disk));
             }
             Role::Resolver => world.start(
@@ -225,7 +226,7 @@ impl Cluster {
                     .with_auditors(Archive::registry);
                 world.start(id, Leaseholder::archive(signing, id, topology, destination));
             }
-            Role::Clerk => world.start(id, Clerk::new(id, topology, clerk_key)),
+            Role::Clerk => world.start(id, Clerk::new(id, topology, move || halt_key.clerk_proof().into())),
             Role::Poster => world.start(id, Poster::new(id, topology, compression)),
             Role::Ledger => world.start(process, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
             Role::Mirror => {
@@ -234,7 +235,7 @@ impl Cluster {
             }
             Role::Referee => world.start(
                 id,
-                Referee::new(id, topology, HALT_KEY, disk)
+                Referee::new(id, topology, halt_key, disk)
                     .with_speculator(Some(Speculator::new(scenario.workers(id)))),
             ),
         }
@@ -309,7 +310,7 @@ impl Cluster {
     }
 }
 
-const HALT_KEY: HaltKey = HaltKey([9; 32]);
+pub const HALT_KEY: HaltKey = HaltKey([9; 32]);
 
 /// Every simulated client uses the venue's key, which may act for any broker. In a call it stands for whichever has
 /// replaced it since.
@@ -317,6 +318,7 @@ pub fn venue_key() -> KeyProof {
     KeyProof::of("venue")
 }
 
+#[cfg(test)]
 pub fn clerk_key() -> KeyProof {
     HALT_KEY.clerk_proof().into()
 }

@@ -30,9 +30,9 @@ use crate::{
 
 pub const HALT_KEY: HaltKey = HaltKey([9; 32]);
 
-const BATCH: usize = 200;
+pub const BATCH: usize = 200;
 
-fn honest() -> History {
+pub fn honest() -> History {
     History::new(traffic(3, 4 * BATCH), repeat(BATCH))
 }
 
@@ -55,7 +55,7 @@ fn entries(headers: &[Header], bodies: &[&[Transaction]]) -> Vec<Payload> {
     entries
 }
 
-fn entries_of(history: &History) -> Vec<Payload> {
+pub fn entries_of(history: &History) -> Vec<Payload> {
     entries(&history.headers, &history.transactions.chunks(BATCH).collect::<Vec<_>>())
 }
 
@@ -75,13 +75,13 @@ pub fn extend(chain: &mut Chain, payloads: impl IntoIterator<Item = Bytes>) {
     (0..4).for_each(|_| chain.tick());
 }
 
-fn with_third_header(forge: impl FnOnce(&mut Header)) -> Vec<Payload> {
+pub fn with_third_header(forge: impl FnOnce(&mut Header)) -> Vec<Payload> {
     let mut history = honest();
     forge(&mut history.headers[2]);
     entries_of(&history)
 }
 
-fn with_third_body(forge: impl FnOnce(&mut Vec<Transaction>)) -> Vec<Payload> {
+pub fn with_third_body(forge: impl FnOnce(&mut Vec<Transaction>)) -> Vec<Payload> {
     let history = honest();
     let mut bodies: Vec<_> = history.transactions.chunks(BATCH).collect();
     let mut third = bodies[2].to_vec();

@@ -1,6 +1,7 @@
 //! Posters, the ledger, the audit and the referee together, in simulated time with real 12 s slots.
 
 mod bodies;
+mod corrections;
 mod faults;
 mod forgeries;
 mod mirrors;

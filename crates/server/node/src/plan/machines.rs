@@ -45,7 +45,10 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         options.store.is_some() || !plan.is_new(),
         "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
     );
-    let placed = plan.endpoints().into_iter().filter(|(id, _)| !plan.leaving.contains(id));
+    let placed = plan
+        .endpoints()
+        .into_iter()
+        .filter(|(id, _)| Role::CORE.contains(&id.role) && !plan.leaving.contains(id));
     placement::place(
         &mut list.nodes,
         &list.sites,
@@ -61,7 +64,10 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     let spare_hosts = list.hosts_of(Role::Archive).into_iter().cycle();
     let unlisted = usize::from(plan.mirrors.unwrap_or(0)).saturating_sub(listed);
     list.nodes.extend(spare_hosts.take(unlisted.min(NODES_MAX)).map(|host| (host, Role::Mirror)));
-    plan.clerks = options.clerks.or(plan.clerks);
+    plan.clerks = options
+        .clerks
+        .or(plan.clerks)
+        .or((!list.free_hosts.is_empty()).then_some(placement::TRADING_SITES as u16));
     let (listed, wanted) = (list.hosts_of(Role::Clerk).len(), plan.clerks.unwrap_or(0).into());
     ensure!(
         listed == 0 || listed == wanted || options.clerks.is_none(),

@@ -388,6 +388,10 @@ impl Plan {
         let Member { place, credential } = &self.members[&id];
         let fingerprints =
             |id| self.accepted_secrets().map(|it| it.node_keys[id].fingerprint.clone()).collect();
+        // 0.4 cannot read a file that has one, so a venue that it began gets its new key with its first recovery.
+        let signing_seed = |it: &Secrets| {
+            it.signing_seed.clone().filter(|_| id.role == Role::Archive && !self.formats().is_old())
+        };
         Config {
             name: id,
             http_port: place.port,
@@ -418,12 +422,15 @@ impl Plan {
                 certificate: credential.certificate.clone(),
                 key: credential.key.clone(),
             }),
-            halt_key: matches!(id.role, Role::Sequencer | Role::Referee).then(|| self.secrets.halt_key()),
+            halt_key: matches!(id.role, Role::Sequencer | Role::Referee)
+                .then(|| self.secrets.halt_key(self.generation_name)),
             other_halt_key: self
                 .other_secrets()
                 .filter(|_| id.role == Role::Sequencer)
-                .map(Secrets::halt_key),
-            clerk_key: (id.role == Role::Clerk).then(|| self.secrets.clerk_key()),
+                .map(|secrets| secrets.halt_key(self.generation_name)),
+            signing_seed: signing_seed(&self.secrets),
+            next_signing_seed: self.next_secrets().and_then(signing_seed),
+            clerk_key: (id.role == Role::Clerk).then(|| self.secrets.clerk_key(self.generation_name)),
             operator_hashes: self
                 .accepted_secrets()
                 .filter(|_| matches!(id.role, Role::Sequencer | Role::Ledger | Role::Mirror))

@@ -8,7 +8,7 @@ use super::sites::{Sites, VOTING_ROLES};
 /// The first so many sites each get one of every voting role, so any one may be lost.
 const VOTING_SITES: usize = 3;
 /// The first so many also get all that is needed to trade.
-const TRADING_SITES: usize = 2;
+pub const TRADING_SITES: usize = 2;
 /// The costliest come first, so that they get machines of their own if only some can.
 const TRADING_ROLES: [Role; 6] =
     [Role::Resolver, Role::Gateway, Role::Executor, Role::Executor, Role::Gateway, Role::Poster];

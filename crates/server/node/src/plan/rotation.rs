@@ -39,7 +39,7 @@ pub enum RotationStep {
 }
 
 /// Takes the plan in a folder one step further in replacing its authorities, all its certificates, the nodes' keys,
-/// the halt key and the ledger's token. With `certificates_only`, it just renews the certificates.
+/// the archives' signing key, the halt key and the ledger's token. With `certificates_only`, it just renews the certificates.
 ///
 /// A step counts only once `announce` has told the operator what to do about it. Until then, a new run repeats it.
 pub fn rotate(
@@ -66,7 +66,7 @@ impl Plan {
     fn advance_rotation(&mut self) -> RotationStep {
         let step = match self.rotation.take() {
             None => {
-                self.rotation = Some(Rotation::Next(Secrets::generate()));
+                self.rotation = Some(Rotation::Next(Secrets::generate_next()));
                 RotationStep::AcceptNew
             }
             Some(Rotation::Next(next)) => {
@@ -125,6 +125,11 @@ impl Plan {
     /// The secrets that are accepted besides those in use.
     pub(super) fn other_secrets(&self) -> Option<&Secrets> {
         self.rotation.as_ref().map(|(Rotation::Next(secrets) | Rotation::Previous(secrets))| secrets)
+    }
+
+    /// The secrets that the next step will bring into use.
+    pub(super) fn next_secrets(&self) -> Option<&Secrets> {
+        self.other_secrets().filter(|_| matches!(self.rotation, Some(Rotation::Next(_))))
     }
 
     pub(super) fn accepted_secrets(&self) -> impl Iterator<Item = &Secrets> {

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_protocol::{NodeId, keys::HaltKey};
+use keelhaul_protocol::{NodeId, keys::HaltKey, settlement::GenerationName};
 use keelhaul_runtime::NodeKey;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,9 @@ pub(super) struct Secrets {
     pub root: String,
     /// Not an API key, as those can be revoked and the base ledger would never hear of it.
     pub ledger_token: String,
+    /// The seed of the archives' key. Until the first rotation that key comes from the store's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signing_seed: Option<String>,
     pub node_keys: BTreeMap<NodeId, KeyPair>,
     pub authorities: BTreeMap<String, Credential>,
 }
@@ -37,6 +40,11 @@ impl Secrets {
             ledger_token: hex::encode(rand::random::<[u8; 20]>()),
             ..Self::default()
         }
+    }
+
+    /// Those that replace earlier ones.
+    pub fn generate_next() -> Self {
+        Self { signing_seed: Some(hex::encode(rand::random::<[u8; 32]>())), ..Self::generate() }
     }
 
     /// Gives a node whichever it lacks of a key, and of an authority that has not expired. Says whether the authority is new.
@@ -60,16 +68,17 @@ impl Secrets {
         self.authorities.remove(&id.to_string());
     }
 
-    pub fn halt_key(&self) -> String {
-        hex::encode(self.halt_secret().0)
+    pub fn halt_key(&self, generation: Option<GenerationName>) -> String {
+        hex::encode(self.halt_secret(generation).0)
     }
 
-    pub fn clerk_key(&self) -> String {
-        hex::encode(self.halt_secret().clerk_proof())
+    pub fn clerk_key(&self, generation: Option<GenerationName>) -> String {
+        hex::encode(self.halt_secret(generation).clerk_proof())
     }
 
-    fn halt_secret(&self) -> HaltKey {
+    fn halt_secret(&self, generation: Option<GenerationName>) -> HaltKey {
         HaltKey(blake3::derive_key("keelhaul halt key", self.root.as_bytes()))
+            .of_generation(generation.unwrap_or_default())
     }
 
     /// Each node has its own, so that what one is shown is of no use against another, nor against its successor.

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::ensure;
+use keelhaul_ledger_format::{PublicKey, SigningKey};
 use keelhaul_protocol::{
     Hash, Node, Role,
     keys::{HaltKey, HaltKeys},
@@ -37,6 +38,8 @@ pub(super) struct ConfigWatcher {
     pub operator_hashes: watch::Sender<Vec<Hash>>,
     /// For a sequencer or the referee.
     pub halt_keys: HaltKeys,
+    /// For an archive.
+    pub signing_keys: watch::Sender<(SigningKey, Option<PublicKey>)>,
     /// For a clerk.
     pub clerk_key: watch::Sender<Hash>,
 }
@@ -57,6 +60,7 @@ impl ConfigWatcher {
             // A role that has no halt key keeps one that nobody knows.
             halt_keys: HaltKey(rand::random()).into(),
             clerk_key: Default::default(),
+            signing_keys: watch::Sender::new((SigningKey::derive(&rand::random()), None)),
             initial: config,
         };
         watcher.take_tokens(&watcher.initial).map(|()| watcher)
@@ -72,6 +76,9 @@ impl ConfigWatcher {
         if matches!(config.name.role, Role::Sequencer | Role::Referee) {
             let (key, other) = config.halt_keys()?;
             self.halt_keys.replace(key, other);
+        }
+        if config.name.role == Role::Archive {
+            self.signing_keys.send_replace(config.signing_keys()?);
         }
         if config.name.role == Role::Clerk {
             self.clerk_key.send_replace(config.clerk_key()?);
@@ -155,6 +162,8 @@ fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
         halt_key: written.halt_key.clone(),
         other_halt_key: written.other_halt_key.clone(),
         clerk_key: written.clerk_key.clone(),
+        signing_seed: written.signing_seed.clone(),
+        next_signing_seed: written.next_signing_seed.clone(),
         operator_hashes: written.operator_hashes.clone(),
         ..applied.clone()
     };

@@ -8,7 +8,6 @@ use keelhaul_base_ledger::Ledger;
 use keelhaul_clerk::Clerk;
 use keelhaul_executor::Executor;
 use keelhaul_gateway::Gateway;
-use keelhaul_ledger_format::SigningKey;
 use keelhaul_mirror::Mirror;
 use keelhaul_poster::{Compression, Poster, Signer, Signing};
 use keelhaul_protocol::Role;
@@ -70,14 +69,16 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         Role::Archive => {
             let (settings, disk) = (config.settings()?, data.patient_disk()?);
             let store = config.open_store()?;
+            let keys = process.watcher.signing_keys.subscribe();
             let signer = Signer {
-                key: SigningKey::derive(&config.store_owner()?.key),
+                key: config.signing_keys()?.0,
                 has_unsigned_past: topology.formats.is_old() || config.generation > 0,
                 compression: COMPRESSION,
             };
             let start = move || {
                 let archive = Archive::new(id, &topology, settings, disk, store.clone())?;
                 let signing = Signing::new(archive, Archive::formats, id, &topology, signer)
+                    .with_keys(Box::new(move || keys.borrow().clone()))
                     .with_postscripts(keelhaul_archive::annex_key(&store), Archive::registry)
                     .with_auditors(Archive::registry);
                 Ok(Leaseholder::archive(signing, id, &topology, store))

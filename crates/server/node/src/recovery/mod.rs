@@ -16,7 +16,6 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use keelhaul_ledger_format::SigningKey;
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::{Role, settlement::GenerationName};
 use keelhaul_recovery::{Assurances, BaseLedger, Folder, KeyPlan, Recovered, Report, Sources, Stage};
@@ -100,6 +99,8 @@ pub fn recover(
     let (report, records) =
         (with_others(report, &others), dir.join(format!("{RECORDS_PREFIX}{}", recovered.generation)));
     write_private(&records.join("report.txt"), &report.to_string()).context(unfinished)?;
+    write_private(&records.join("report.json"), &serde_json::to_string_pretty(&report)?)
+        .context(unfinished)?;
     (plan.generation, plan.tables_kept) = (recovered.generation, recovered.tables_kept.clone());
     plan.generation_name = Some(recovered.name);
     plan.switch_formats();
@@ -139,6 +140,8 @@ fn gather<'a>(
 ) -> anyhow::Result<Sources<'a>> {
     let resolver = plan.nodes(Role::Resolver).next().context("a cluster needs at least one resolver")?;
     let archive = archive_config(plan)?;
+    let mut switched = plan.clone();
+    switched.switch_formats();
     Ok(Sources {
         store: archive.open_store()?.patient(),
         ledger,
@@ -152,7 +155,7 @@ fn gather<'a>(
             doubts_store,
         },
         slot: archive.topology().slot,
-        signing_key: SigningKey::derive(&archive.store_owner()?.key),
+        signing_key: archive_config(&switched)?.signing_keys()?.0,
         successor: GenerationName(rand::random()),
         assurances,
         progress,

@@ -5,6 +5,8 @@
 //! operator then makes one of the [`mistakes`]. One seed in five ends with a [`disaster`].
 
 mod clerks;
+#[cfg(test)]
+mod corrections;
 mod disaster;
 #[cfg(test)]
 mod gaps;

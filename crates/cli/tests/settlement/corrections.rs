@@ -1,0 +1,110 @@
+//! Lifting a halt through the command line, as docs/operators/correcting.md says.
+
+use super::*;
+
+impl Venue {
+    /// Stops the venue, recovers it with these flags, and starts it again. Gives the report.
+    fn correct(&mut self, flags: &str) -> Value {
+        let mut report = Value::Null;
+        let recover = |program: &Path, dir: &Path| {
+            let line = format!("recover --correct --confirm --take-over --folders current --json {flags}");
+            let output =
+                Command::new(program).args(line.split_whitespace()).arg("--dir").arg(dir).output()?;
+            assert!(output.status.success(), "{output:?}");
+            Ok(serde_json::from_slice(&output.stdout).map(|it| report = it)?)
+        };
+        self.cluster.stop_for(recover).unwrap();
+        report
+    }
+
+    fn wait_until_halted(&self, batch: u64) {
+        assert_eq!(self.json(&format!("challenge --batch {batch}"), 0)["upheld"], true);
+        until("the venue halts", || {
+            self.runtime.block_on(self.client.status()).is_ok_and(|it| it.halted.is_some())
+        });
+    }
+
+    /// Submits a transaction, and has a false entry take the place of the one that would have carried it.
+    fn submit_under(&mut self, transaction: Transaction, entry: Payload) -> u64 {
+        let (posters, batch) =
+            (Vec::from_iter(self.cluster.topology().of(Role::Poster)), entry.headers[0].number);
+        posters.iter().for_each(|&id| self.cluster.kill(id).unwrap());
+        self.submit([transaction].into_iter());
+        until("it is sealed", || self.runtime.block_on(self.client.batch(batch)).is_ok());
+        self.sign_and_append(entry);
+        posters.iter().for_each(|&id| self.cluster.restart(id).unwrap());
+        batch.0
+    }
+}
+
+fn assert_corrects(reason: &str, forge: impl FnOnce(&mut Venue, Transaction) -> Payload) {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    let mut traffic = workload.traffic();
+    venue.submit(workload.setup());
+    venue.assert_audit_holds();
+    let transaction = traffic.next().unwrap();
+    let entry = forge(&mut venue, transaction.clone());
+    let wrong = venue.submit_under(transaction, entry);
+    venue.wait_until_halted(wrong);
+    assert_eq!(venue.json("audit --state audit.state", 1)["reason"], reason);
+
+    let report = venue.correct("");
+    assert_eq!(report["correction"]["wrong"], json!({"batch": wrong, "reason": reason}));
+    assert!(report["kept_through"] == venue.submitted && report["may_have_lost"] == "nothing", "{report}");
+    venue.submit(traffic.take(100));
+    venue.assert_audit_holds();
+    let correction = venue.json("audit", 0)["corrections"][0].take();
+    assert!(
+        correction["wrong_batch"] == wrong && correction["generation"] == report["generation"],
+        "{correction}"
+    );
+    assert_eq!(venue.json(&format!("challenge --batch {wrong}"), 0)["upheld"], false);
+}
+
+#[test]
+fn a_signed_false_root_is_corrected() {
+    assert_corrects("re-execution gives another state root", |venue, next| {
+        venue.next_batch(next, Some([6; 32]))
+    });
+}
+
+#[test]
+fn a_signed_false_body_is_corrected() {
+    assert_corrects("its transactions are not those that its header commits to", |venue, next| {
+        let (truth, mut forgery) =
+            (venue.next_batch(next, None), venue.next_batch(workload().setup().next().unwrap(), None));
+        (forgery.headers, forgery.watermarks.header_hash) = (truth.headers, truth.watermarks.header_hash);
+        forgery
+    });
+}
+
+#[test]
+fn a_venue_whose_plan_was_stolen_replaces_its_signing_key_and_disowns_the_thiefs_batch() {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    let mut traffic = workload.traffic();
+    venue.submit(workload.setup());
+    venue.wait_until_final();
+    let stolen_key = venue.json("audit", 0)["archives_key"].take();
+    let payment = venue.next_batch(traffic.next().unwrap(), None);
+    let forged = payment.headers[0].number.0;
+    venue.sign_and_append(payment);
+    assert_eq!(venue.json("audit --state audit.state", 0)["batches"], forged);
+
+    for step in 1..=3 {
+        keelhaul_node::rotate(&venue.folder.path().join("venue"), false, None, drop).unwrap();
+        let log = |id| std::fs::read_to_string(venue.cluster.log_path(id)).unwrap();
+        let has_taken = |id| log(id).matches("took new credentials").count() == step;
+        until("every node has taken its file", || venue.cluster.nodes().into_iter().all(has_taken));
+    }
+    until("the new key is published", || venue.json("audit", 0)["archives_key"] != stolen_key);
+    let report = venue.correct(&format!("--disown {forged}"));
+    assert_eq!(report["kept_through"], venue.submitted);
+    assert_eq!(venue.ledger.published_key().unwrap().unwrap().replaced.len(), 1);
+    venue.submit(traffic.take(100));
+    venue.wait_until_final();
+
+    assert_eq!(venue.json("audit", 1)["corrections"][0]["judgement"], "disowning");
+    let accepting =
+        format!("audit --state audit.state --accept-correction {}", report["generation"].as_str().unwrap());
+    assert_eq!(venue.json(&accepting, 0)["root"], hex::encode(venue.serial.root()));
+}

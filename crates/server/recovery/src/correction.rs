@@ -1,0 +1,160 @@
+//! Lifting a halt. From the first batch in doubt on, only the transactions are believed, and no root, result or checkpoint.
+//!
+//! The pass makes the true headers. If the base ledger has others, or a fault of its own, a *correction* voids its entries
+//! from there on, and the new generation posts them again. If not, the verdict was mistaken, and is *withdrawn*.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, bail, ensure};
+use keelhaul_archive::Batch;
+use keelhaul_audit::{Defect, Inspection, LedgerSource};
+use keelhaul_clearing::Seq;
+use keelhaul_ledger_format::{Correction, Notice};
+use keelhaul_protocol::{
+    ledger::{Height, Reply, Request},
+    settlement::{BatchNumber, GenerationName, Header},
+};
+
+use crate::{Sources, Wrong, lineage::Lineage};
+
+/// What the notice board says of halts.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Halts {
+    /// The first wrong batch of the verdicts that stand.
+    pub upheld: Option<BatchNumber>,
+    /// Whether there was one, and it was lifted.
+    pub is_lifted: bool,
+    /// The first batch in doubt of a run that lifted one and was then interrupted. The sources are still the wrong ones.
+    unfinished: Option<BatchNumber>,
+}
+
+impl Halts {
+    pub fn read(sources: &mut Sources) -> anyhow::Result<Self> {
+        let generation = Lineage::read(sources)?.generation;
+        let names = sources.store.for_reading(0).names().context("cannot read the store")?;
+        let mut halts = Self::default();
+        sources.ledger.read_notes(&mut |note| match Notice::read(note) {
+            Some(Notice::Verdict(verdict)) => halts.upheld = earliest([halts.upheld, verdict.wrong]),
+            Some(notice) => {
+                let Some((name, batch)) = notice.lifting() else { return };
+                let is_unfinished = names.iter().any(|it| it.0 > generation && it.1 == name.0);
+                let unfinished = earliest([halts.unfinished, is_unfinished.then_some(batch)]);
+                halts = Self { upheld: None, is_lifted: true, unfinished };
+            }
+            None => {}
+        })?;
+        halts.is_lifted &= halts.upheld.is_none();
+        ensure!(
+            halts.unfinished.is_none() || sources.assurances.corrects,
+            "a correction was interrupted: give --correct again"
+        );
+        Ok(halts)
+    }
+}
+
+fn earliest<const COUNT: usize>(batches: [Option<BatchNumber>; COUNT]) -> Option<BatchNumber> {
+    batches.into_iter().flatten().min()
+}
+
+/// What a recovery that corrects does not believe.
+pub(crate) struct Doubt {
+    /// The first batch whose header may be wrong, in any source.
+    pub from: Option<BatchNumber>,
+    is_halted: bool,
+    disowned: Option<BatchNumber>,
+    chain: Inspection,
+}
+
+impl Doubt {
+    pub fn new(sources: &mut Sources, halts: Halts) -> anyhow::Result<Self> {
+        let disowned = sources.assurances.disowned;
+        let (from, top) =
+            (earliest([halts.upheld, halts.unfinished, disowned]), sources.ledger.head()?.included());
+        let chain = Inspection::of(sources.ledger, top.height, from)?;
+        let from = earliest([from, chain.fault.map(|(_, invalid)| invalid.batch)]);
+        Ok(Self { from, is_halted: halts.upheld.is_some(), disowned, chain })
+    }
+
+    pub fn covers(&self, batch: BatchNumber) -> bool {
+        self.from.is_some_and(|from| from <= batch)
+    }
+
+    /// The ledger's headers whose transactions the venue stays bound to.
+    pub fn binding_headers(&self) -> impl Iterator<Item = Header> {
+        let headers = self.chain.headers.iter().map(|&(_, header)| header);
+        headers.take_while(|header| self.disowned.is_none_or(|first| header.number < first))
+    }
+
+    /// Widens it to the first batch of which the venue has kept another header than the ledger.
+    pub fn compare(&mut self, own: &BTreeMap<BatchNumber, Batch>) {
+        let differs = |header: &Header| own.get(&header.number).is_some_and(|own| own.header != *header);
+        let first = self.binding_headers().find(differs).map(|header| header.number);
+        self.from = earliest([self.from, first]);
+    }
+
+    /// The transaction after which the history may have to be posted again.
+    pub fn needed_after(&self, ledger: &mut dyn LedgerSource) -> anyhow::Result<Seq> {
+        let doubted = self.chain.headers.iter().find(|(_, header)| self.covers(header.number));
+        let heights = doubted
+            .map(|(height, _)| Height(height.0 - 1))
+            .into_iter()
+            .chain(self.chain.fault.map(|it| it.0));
+        let after = heights.fold(ledger.head()?.finalized.height, Height::min);
+        Ok(ledger.watermarks_at(after)?.segment.after.seq)
+    }
+
+    /// What is wrong on the ledger if these are the true batches, and the last entry that can stay.
+    pub fn fault(&self, true_batches: &[Batch]) -> anyhow::Result<Option<(Height, Wrong)>> {
+        let truth =
+            |header: &Header| true_batches.get(header.number.0 as usize - 1).map(|batch| batch.header);
+        let is_foreign = |header: &Header| truth(header).is_none_or(|own| !own.has_transactions_of(header));
+        if let Some(header) = self.binding_headers().find(is_foreign) {
+            bail!(foreign(header.number));
+        }
+        let in_header = self.chain.headers.iter().find_map(|(height, header)| {
+            let reason = match truth(header) {
+                _ if self.disowned == Some(header.number) => "it is disowned".to_owned(),
+                Some(own) if own == *header => return None,
+                Some(own) if own.root == header.root => Defect::Results.to_string(),
+                _ => Defect::Root.to_string(),
+            };
+            Some((Height(height.0 - 1), Wrong { batch: header.number.0, reason }))
+        });
+        let in_entry = self
+            .chain
+            .fault
+            .map(|(after, it)| (after, Wrong { batch: it.batch.0, reason: it.defect.to_string() }));
+        Ok(in_header.into_iter().chain(in_entry).min_by_key(|&(after, _)| after))
+    }
+
+    /// Posts the correction or the withdrawal that these batches call for, by all that is final.
+    pub fn lift(
+        &mut self,
+        ledger: &mut dyn LedgerSource,
+        generation: GenerationName,
+        number: usize,
+        true_batches: &[Batch],
+    ) -> anyhow::Result<()> {
+        let top = ledger.head()?.finalized.height;
+        self.chain = Inspection::of(ledger, top, self.from)?;
+        let notice = match (self.fault(true_batches)?, self.from) {
+            (Some((after, wrong)), Some(batch)) if batch.0 <= wrong.batch => {
+                Notice::Correction(Correction { number, generation, batch, after })
+            }
+            (Some((_, wrong)), _) => bail!("a wrong batch {} has been anchored meanwhile", wrong.batch),
+            (None, Some(batch)) if self.is_halted => Notice::Withdrawal { generation, batch },
+            (None, _) => return Ok(()),
+        };
+        let reply = ledger.ask(Request::Post { body: notice.encode(), stamp: 0 })?.reply;
+        ensure!(matches!(reply, Reply::Posted(_)), "the base ledger did not take the correction: {reply:?}");
+        Ok(())
+    }
+}
+
+pub(crate) fn foreign(batch: BatchNumber) -> String {
+    format!(
+        "batch {0} on the base ledger has other transactions than survive here. If a thief has signed it, replace the \
+         secrets and give --disown {0}",
+        batch.0
+    )
+}
