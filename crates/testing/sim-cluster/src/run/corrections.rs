@@ -19,7 +19,10 @@ use super::*;
 impl Run {
     /// A venue that has traded for a while, and goes on trading.
     fn trading(seed: u64) -> Result<Self, Violation> {
-        let mut run = Self::new(seed);
+        Self::begin_trading(Self::new(seed))
+    }
+
+    fn begin_trading(mut run: Self) -> Result<Self, Violation> {
         let scenario = &mut run.cluster.scenario;
         (scenario.topology.slot, scenario.request_gap) =
             (Duration::from_millis(300), Duration::from_millis(50));
@@ -244,6 +247,25 @@ fn roots_from_executors_that_lie_are_corrected_though_the_first_run_is_interrupt
     Ok(())
 }
 
+#[test]
+fn false_roots_that_mirrors_have_certified_are_corrected_and_certified_again() -> Result<(), Violation> {
+    let mut run = Run::new(0);
+    run.cluster.scenario.add_mirrors(3, keelhaul_protocol::mirror::Publish::Never);
+    let mut run = Run::begin_trading(run)?;
+    let anchored = run.cluster.standing().unwrap().tip.watermarks.anchored.batch;
+    run.tamper(false_hashes(BatchNumber(anchored.0 + 8)))?;
+    run.pass(Duration::from_secs(3))?;
+    let certified = run.cluster.standing().unwrap().finalized.watermarks.published.batch;
+    run.post(Author::Public, Notice::Challenge(certified));
+    run.await_halt()?;
+    assert!(run.correct(true)?.wrong.is_some());
+    run.heal()?;
+    let end = run.await_finality()?;
+    run.wait(|run| (run.highest("checked_seq") < end.0).then(|| "the referee lags".into()))?;
+    assert!(matches!(run.judge()[..], [Judgement::Founded(_)]));
+    Ok(())
+}
+
 fn false_verdicts(message: &mut Message) -> bool {
     let Message::Speculation(SpeculationMessage::Traces(sent)) = message else { return false };
     let lie = |trace: Trace| Trace { verdict: keelhaul_rules::Verdict::Denied(-1), ..trace };
@@ -277,6 +299,12 @@ fn results_from_executors_that_lie_are_listed_and_replaced_in_the_log_the_tables
         assert!(mended_count > 0, "no broker was told a wrong result");
         run.clients.record.reads.retain(|read| read.answer.is_err());
         assert!(matches!(run.conclude()?[..], [Judgement::Founded(_)]));
+        let tables = keelhaul_history::Tables::open(&run.cluster.venue_store()).unwrap();
+        for change in &changed_results {
+            let rows = tables.read(Seq(change.seq), Seq(change.seq)).unwrap();
+            let row = rows.iter().flat_map(|it| it.entries()).find(|it| it.seq.0 == change.seq);
+            assert_eq!(row.unwrap().outcome, change.now);
+        }
     }
     Ok(())
 }
