@@ -65,9 +65,8 @@ class Steps:
         wait_until(self.is_whole, 120, 0.5)
         subprocess.run(self.bench("--rate", 1, "--seconds", 1), check=True, stdout=subprocess.DEVNULL)
 
-    def load(self, start_at: int) -> list[str]:
-        flags = self.flags
-        return self.bench("--rate", flags.rate, "--seconds", flags.seconds, "--skip-setup", "--start-at", start_at)
+    def load(self, rate: int, start_at: int) -> list[str]:
+        return self.bench("--rate", rate, "--seconds", self.flags.seconds, "--skip-setup", "--start-at", start_at)
 
     def nodes(self) -> list[dict[str, Any]]:
         status = self.command("status", "--cluster", self.manifest, "--json")
@@ -81,11 +80,11 @@ class Steps:
         return next((it["name"] for it in self.nodes() if it["leader"] and it["name"].startswith("sequencer")), None)
 
 
-def lose(flags: argparse.Namespace, network: Network, lost: str) -> None:
+def lose(flags: argparse.Namespace, network: Network, lost: str, rate: int) -> None:
     steps = Steps(flags, network.within(int(lost == "east")))
     wait_until(lambda: steps.is_whole() and steps.leader() == "sequencer-0", 400, 0.5)
     start_at = int(time.time()) + 6
-    with subprocess.Popen(steps.load(start_at), stdout=subprocess.PIPE) as load:
+    with subprocess.Popen(steps.load(rate, start_at), stdout=subprocess.PIPE) as load:
         time.sleep(start_at + 2 - time.time())
         network.is_cut[:] = [site == lost for site in SITES]
         report = json.loads(load.communicate()[0])
@@ -107,8 +106,8 @@ def here(flags: argparse.Namespace) -> None:
                 stack.callback(node.wait)
                 stack.callback(node.kill)
         steps.set_up()
-        for flags.rate, lost in itertools.product(flags.rates or [flags.rate], flags.lose):
-            lose(flags, network, lost)
+        for rate, lost in itertools.product(flags.rates or [flags.rate], flags.lose):
+            lose(flags, network, lost, rate)
         if flags.check:
             wait_until(steps.is_whole, 400, 0.5)
             check = steps.bench("--rate", flags.rate, "--seconds", 1, "--skip-setup", "--check")
@@ -152,7 +151,7 @@ def main() -> None:
         case "set-up":
             Steps(flags).set_up()
         case "load":
-            show(**figures(json.loads(subprocess.check_output(Steps(flags).load(flags.start_at)))))
+            show(**figures(json.loads(subprocess.check_output(Steps(flags).load(flags.rate, flags.start_at)))))
 
 
 if __name__ == "__main__":
