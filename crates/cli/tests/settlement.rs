@@ -153,7 +153,14 @@ impl Venue {
         let plan: Value =
             serde_json::from_slice(&std::fs::read(self.folder.path().join("venue/plan.json")).unwrap())
                 .unwrap();
-        let key = SigningKey::derive(&hex::FromHex::from_hex(plan["store_key"].as_str().unwrap()).unwrap());
+        let secret = |text: &Value| text.as_str().map(|text| hex::FromHex::from_hex(text).unwrap());
+        let key = match secret(&plan["secrets"]["signing_seed"]) {
+            Some(seed) => SigningKey::from_seed(&seed),
+            None => SigningKey::derive(&secret(&plan["store_key"]).unwrap()),
+        };
+        until("that key is published", || {
+            self.ledger.published_key().unwrap().is_some_and(|it| it.key == key.public())
+        });
         let entry = Signed::batches(Default::default(), payload);
         self.append(|tip| entry.sign(&key, tip));
     }
