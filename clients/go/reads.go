@@ -29,6 +29,10 @@ type Reads interface {
 	ListAccounts(context.Context, *pb.AccountsRequest, ...grpc.CallOption) (*pb.AccountsReply, error)
 	GetBatch(context.Context, *pb.BatchRequest, ...grpc.CallOption) (*pb.Batch, error)
 	GetProof(context.Context, *pb.ProofRequest, ...grpc.CallOption) (*pb.ProofReply, error)
+	ListInstructions(context.Context, *pb.InstructionsRequest, ...grpc.CallOption) (*pb.InstructionsReply, error)
+	GetInstruction(context.Context, *pb.InstructionRequest, ...grpc.CallOption) (*pb.InstructionRecord, error)
+	ListReservations(context.Context, *pb.AccountItemsRequest, ...grpc.CallOption) (*pb.ReservationsReply, error)
+	ListOrders(context.Context, *pb.AccountItemsRequest, ...grpc.CallOption) (*pb.OrdersReply, error)
 	GetStatus(context.Context, *pb.StatusRequest, ...grpc.CallOption) (*pb.StatusReply, error)
 }
 

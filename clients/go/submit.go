@@ -33,7 +33,7 @@ func NewID() string {
 	return id.String()
 }
 
-// Transfer moves an amount of any asset. The other operations are in package pb.
+// Transfer moves an amount of any asset. [Tx] makes any other transaction.
 func Transfer(from, to, asset uint32, amount uint64) *pb.Transaction {
 	transfer := &pb.Transfer{From: from, To: to, Asset: asset, Amount: amount}
 	return &pb.Transaction{Operation: &pb.Transaction_Transfer{Transfer: transfer}}

@@ -29,6 +29,21 @@ async def crowd(callers: int, each: int, giver: int, taker: int) -> str:
     return f"{paid} {malformed}"
 
 
+def agree(account: int, count: int) -> str:
+    txs = [tx.order(account, asset=1, units=7)]
+    for ref in range(count):
+        txs += [
+            tx.instruct(seller=account, buyer=0, ref=ref, asset=1, quantity=2, cash_amount=0, settle_date="2027-07-02"),
+            tx.reserve(account, ref=ref, to=0, asset=1, amount=3),
+        ]
+    client.submit(txs)
+    instructed = sum(it.quantity for it in client.instructions("unmatched") if it.seller == account)
+    pledged = sum(it.amount for it in client.reservations(account))
+    ordered = sum(it.units for it in client.orders(account))
+    first = client.instruction(seller=account, buyer=0, ref=0)
+    return f"{instructed} {pledged} {ordered} {client.query([account]).reserved[account][1]} {first.waiting_for}"
+
+
 def obey(command: str, *words: str) -> Iterator[str]:
     if command == "balance":
         yield str(client.query([int(words[0])])[int(words[0]), 1])
@@ -54,6 +69,8 @@ def obey(command: str, *words: str) -> Iterator[str]:
             yield " ".join(str(failure).split())
     elif command == "generation":
         yield str(client.generation)
+    elif command == "agree":
+        yield agree(*map(int, words))
     elif command == "renew":
         yield client.renew_key(words[0])
     else:

@@ -12,6 +12,7 @@ from .client import AsyncClient
 from .errors import AlreadyApplied, Error, OutcomeUnknown, PartlyApplied, Refused
 from .ids import new_id
 from .moments import Accounts, Position, Positions
+from .open_items import Instruction, Order, Reservation, Side
 from .stream import AsyncStream
 from .values import minor_units
 
@@ -27,15 +28,19 @@ __all__ = [
     "Client",
     "Entry",
     "Error",
+    "Instruction",
     "Leg",
     "Line",
     "Node",
+    "Order",
     "OutcomeUnknown",
     "PartlyApplied",
     "Position",
     "Positions",
     "Refused",
+    "Reservation",
     "Result",
+    "Side",
     "Statement",
     "Status",
     "Stream",

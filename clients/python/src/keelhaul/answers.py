@@ -116,12 +116,18 @@ class Asset:
 class Balances:
     """Some accounts after exactly `seq` transactions. `balances[account, asset]` is one amount.
 
-    For each account that a `limit` cut short, `next` has the `after_asset` to go on with.
+    For each account that a `limit` cut short, `next` has the `after_asset` to go on with. `reserved` is shaped as
+    `accounts`, and has the part of each balance that cannot be moved.
     """
 
     seq: int
     accounts: dict[int, dict[int, int]]
     next: dict[int, int] = field(default_factory=dict)
+    reserved: dict[int, dict[int, int]] = field(default_factory=dict)
+
+    def available(self, account: int, asset: int) -> int:
+        """A balance, less what is reserved of it."""
+        return self[account, asset] - self.reserved.get(account, {}).get(asset, 0)
 
     def __getitem__(self, place: tuple[int, int]) -> int:
         account, asset = place
@@ -232,7 +238,8 @@ def asset(body: dict[str, Any]) -> Asset:
 def balances(body: dict[str, Any]) -> Balances:
     accounts = {held["account"]: _by_asset(held["balances"]) for held in body["accounts"]}
     cuts = {held["account"]: held["next"] for held in body["accounts"] if "next" in held}
-    return Balances(int(body["seq"]), accounts, cuts)
+    reserved = {held["account"]: _by_asset(held["reserved"]) for held in body["accounts"] if "reserved" in held}
+    return Balances(int(body["seq"]), accounts, cuts, reserved)
 
 
 def status(body: dict[str, Any]) -> Status:

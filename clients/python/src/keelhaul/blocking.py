@@ -7,12 +7,14 @@ import threading
 import weakref
 from collections.abc import AsyncGenerator, Coroutine, Iterable, Iterator, Sequence
 from datetime import date
+from itertools import chain
 from typing import Any, TypeVar
 from uuid import UUID
 
-from . import answers, moments
+from . import answers, moments, open_items
 from .answers import Account, Asset, Balances, Entry, Result, Statement, Status
 from .client import AsyncClient
+from .open_items import Instruction, Order, Reservation
 from .options import BaseClient
 from .stream import AsyncStream
 from .tx import Transaction
@@ -201,6 +203,22 @@ class Client(BaseClient):
     def assets(self, *, symbol: str | None = None) -> list[Asset]:
         """Every asset in order, or those with exactly this `symbol`."""
         return _run(self._inner.assets(symbol=symbol))
+
+    def instruction(self, *, seller: int, buyer: int, ref: int) -> Instruction:
+        """One of this broker's instructions, while it is open."""
+        return _run(self._inner.instruction(seller=seller, buyer=buyer, ref=ref))
+
+    def instructions(self, state: str | None = None) -> Iterator[Instruction]:
+        """This broker's open instructions. A `state` is `matched`, `unmatched`, `ready`, or what they wait for."""
+        return chain.from_iterable(self._each(open_items.instructions(self._inner._read, state)))
+
+    def reservations(self, account: int) -> Iterator[Reservation]:
+        """An account's reservations."""
+        return chain.from_iterable(self._each(open_items.reservations(self._inner._read, account)))
+
+    def orders(self, account: int) -> Iterator[Order]:
+        """An account's orders."""
+        return chain.from_iterable(self._each(open_items.orders(self._inner._read, account)))
 
     def stage(self, seq: int) -> str:
         """How far a transaction has come: `executed`, `anchored`, `published`, `certified` or `final`."""

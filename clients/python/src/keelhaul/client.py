@@ -8,10 +8,11 @@ from typing import Any
 from urllib.parse import quote, urlencode
 from uuid import UUID
 
-from . import answers, ids, moments
+from . import answers, ids, moments, open_items
 from .answers import Account, Asset, Balances, Entry, Result, Statement, Status
 from .errors import OutcomeUnknown, Refused
 from .gateways import Gateways, Request
+from .open_items import Instruction, Order, Reservation
 from .options import BaseClient
 from .stream import AsyncStream
 from .tx import Transaction
@@ -191,6 +192,22 @@ class AsyncClient(BaseClient):
             assets += map(answers.asset, page["assets"])
             first = page.get("next")
         return assets
+
+    async def instruction(self, *, seller: int, buyer: int, ref: int) -> Instruction:
+        """One of this broker's instructions. It raises `not_found` once that is settled or cancelled."""
+        return open_items.instruction(await self._read(f"/v1/instructions/{seller:d}/{buyer:d}/{ref:d}"))
+
+    def instructions(self, state: str | None = None) -> AsyncGenerator[Instruction, None]:
+        """This broker's open instructions. A `state` is `matched`, `unmatched`, `ready`, or what they wait for."""
+        return open_items.each(open_items.instructions(self._read, state))
+
+    def reservations(self, account: int) -> AsyncGenerator[Reservation, None]:
+        """An account's reservations. Of another broker's account, they are those for this broker's accounts."""
+        return open_items.each(open_items.reservations(self._read, account))
+
+    def orders(self, account: int) -> AsyncGenerator[Order, None]:
+        """An account's orders."""
+        return open_items.each(open_items.orders(self._read, account))
 
     async def stage(self, seq: int) -> str:
         """How far a transaction has come: `executed`, `anchored`, `published`, `certified` or `final`."""

@@ -1,6 +1,7 @@
-"""The brokers' transactions. Any other, such as the venue's, is a dict as in docs/reference/transactions.md."""
+"""The brokers' transactions, and all of feature level 2. Any other is a dict as in docs/reference/transactions.md."""
 
 from collections.abc import Mapping
+from datetime import date
 from decimal import Decimal
 from typing import Any, SupportsIndex
 
@@ -55,3 +56,116 @@ def set_authority(
 def atomic(*txs: Transaction) -> Transaction:
     """Makes 2 to 16 movements take effect together, or not at all."""
     return {"op": "atomic", "txs": list(txs)}
+
+
+def _given(**fields: Any) -> dict[str, Any]:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def instruct(
+    *,
+    seller: int,
+    buyer: int,
+    ref: int,
+    asset: int,
+    quantity: Units,
+    cash_amount: Units,
+    settle_date: date | str,
+    partial: bool = False,
+    held: bool = False,
+) -> Transaction:
+    """Agrees to a delivery for this broker's side. The result's amount is 1 if that has matched it."""
+    terms = {"asset": asset, "quantity": quantity, "cash_amount": cash_amount, "settle_date": settle_date}
+    return {"op": "instruct", "seller": seller, "buyer": buyer, "ref": ref, **terms, "partial": partial, "held": held}
+
+
+def set_hold(*, seller: int, buyer: int, ref: int, held: bool) -> Transaction:
+    """Keeps an instruction from settling, or lets it again."""
+    return {"op": "set_hold", "seller": seller, "buyer": buyer, "ref": ref, "held": held}
+
+
+def cancel(*, seller: int, buyer: int, ref: int) -> Transaction:
+    """Asks to cancel an instruction. The result's amount is 1 if it is gone, and otherwise it can still settle."""
+    return {"op": "cancel", "seller": seller, "buyer": buyer, "ref": ref}
+
+
+def item(*, seller: int, buyer: int, ref: int, quantity: Units | None = None) -> Mapping[str, Any]:
+    """Names an instruction for `settle`, and how much of it if not all."""
+    return _given(seller=seller, buyer=buyer, ref=ref, quantity=quantity)
+
+
+def settle(*items: Mapping[str, Any]) -> Transaction:
+    """Settles up to 256 instructions, all or none, on their net amounts."""
+    return {"op": "settle", "items": list(items)}
+
+
+def reserve(
+    account: int, *, ref: int, to: int, asset: int, amount: Units, until: date | str | None = None
+) -> Transaction:
+    """Sets an amount aside for the account `to`."""
+    return _given(op="reserve", account=account, ref=ref, to=to, asset=asset, amount=amount, until=until)
+
+
+def release(account: int, *, ref: int, amount: Units | None = None) -> Transaction:
+    """Makes all or some of a reservation available to its owner again."""
+    return _given(op="release", account=account, ref=ref, amount=amount)
+
+
+def capture(account: int, *, ref: int, amount: Units | None = None) -> Transaction:
+    """Moves all or some of a reservation to the account for which it was made."""
+    return _given(op="capture", account=account, ref=ref, amount=amount)
+
+
+def order(account: int, *, asset: int, cash_amount: Units = 0, units: Units = 0) -> Transaction:
+    """Orders either an investment of cash or a redemption of units, at the open cycle's price."""
+    return {"op": "order", "account": account, "asset": asset, "cash_amount": cash_amount, "units": units}
+
+
+def withdraw_order(account: int, *, asset: int, closed: bool = False) -> Transaction:
+    """Takes an order back. Only the venue may do so in the `closed` cycle."""
+    return {"op": "withdraw_order", "account": account, "asset": asset, "closed": closed}
+
+
+def cut_off(asset: int) -> Transaction:
+    """For the issuer's agent: closes the open cycle of orders."""
+    return {"op": "cut_off", "asset": asset}
+
+
+def strike(asset: int, *, price: Units, fill_ppm: int = 1_000_000) -> Transaction:
+    """For the issuer's agent: prices the closed cycle, and invests `fill_ppm` millionths of each order's cash."""
+    return {"op": "strike", "asset": asset, "price": price, "fill_ppm": fill_ppm}
+
+
+def fill_orders(asset: int, *, first: int, count: int = 1) -> Transaction:
+    """For the issuer's agent: fills the struck orders of a range of accounts."""
+    return {"op": "fill_orders", "asset": asset, "first": first, "count": count}
+
+
+def announce(asset: int, *, record_date: date | str | None) -> Transaction:
+    """For the issuer's agent: sets the next event's record date, or with None removes it."""
+    return _given(op="announce", asset=asset, record_date=record_date)
+
+
+def declare(asset: int, *, rate: Units, retire_ppm: int = 0, next: date | str | None = None) -> Transaction:
+    """For the issuer's agent: owes all holders `rate` for each 10**12 units. `next` is the next record date."""
+    return _given(op="declare", asset=asset, rate=rate, retire_ppm=retire_ppm, next=next)
+
+
+def pay_holders(asset: int, *, first: int, count: int = 1) -> Transaction:
+    """For the issuer's agent: pays the entitled accounts of a range."""
+    return {"op": "pay_holders", "asset": asset, "first": first, "count": count}
+
+
+def set_account(account: int, *, broker: int | None = None, account_class: int | None = None) -> Transaction:
+    """For the venue: changes an account's broker or class."""
+    return _given(op="set_account", account=account, broker=broker, **{"class": account_class})
+
+
+def set_asset(asset: int, *, suspended: bool | None = None, forward: bool | None = None) -> Transaction:
+    """For the venue: suspends a bond or a fund, or has it take orders."""
+    return _given(op="set_asset", asset=asset, suspended=suspended, forward=forward)
+
+
+def set_open_limit(broker: int, *, limit: int) -> Transaction:
+    """For the venue: limits a broker's open reservations, instructions and orders."""
+    return {"op": "set_open_limit", "broker": broker, "limit": limit}

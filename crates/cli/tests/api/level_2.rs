@@ -233,3 +233,48 @@ fn without_clerks() -> Venue {
     let cluster = LocalCluster::start(Path::new(PROGRAM), dir.path(), options).unwrap();
     Venue { manifest: cluster.manifest(), cluster, dir }
 }
+
+#[tokio::test]
+async fn each_operation_of_level_2_has_a_command_that_says_what_came_of_it() {
+    let (venue, _) = depository().await;
+    let terms = "--asset 2 --quantity 100 --cash-amount 90 --settle-date 2027-01-04 --partial";
+    for (words, wanted) in [
+        (&*format!("instruction add 19/20/7 --as 1 {terms} --held"), "waiting for the other side"),
+        (&format!("instruction add 19/20/7 --as 2 {terms}"), "ok, matched"),
+        ("instruction list --as 2 --state hold", "19/20/7 2 100 90 2027-01-04 hold"),
+        ("instruction release 19/20/7 --as 1", "lifted"),
+        ("instruction settle 19/20/7=40 --as 1", "settled"),
+        ("instruction hold 19/20/7 --as 2", "on hold"),
+        ("instruction show 19/20/7 --as 1", r#""quantity": "60""#),
+        ("instruction cancel 19/20/7 --as 1", "can still settle"),
+        ("instruction cancel 19/20/7 --as 2", "ok, cancelled"),
+        (
+            "reservation add --as 1 --account 10 --ref 1 --to 20 --asset 1 --amount 70 --until 2027-02-01",
+            "reserved 70",
+        ),
+        ("reservation capture --as 2 --account 10 --ref 1 --amount 20", "captured 20"),
+        ("reservation list --as 2 --account 10", "1 20 1 50 2027-02-01"),
+        ("balance 10 --as 1", "of which reserved 10 1 980 50"),
+        ("reservation release --as 2 --account 10 --ref 1", "released 50"),
+        ("order add --as 1 --account 11 --asset 2 --cash-amount 5", "ordered"),
+        ("order withdraw --as 1 --account 11 --asset 2", "withdrawn"),
+        ("order add --as 1 --account 19 --asset 2 --units 200", "ordered"),
+        ("order cut-off --as 3 --asset 2", "closed"),
+        ("order list --as 1 --account 19 --json", r#""cycle":"closed""#),
+        ("order strike --as 3 --asset 2 --price 1500000", "300 reserved"),
+        ("order fill --as 3 --asset 2 --first 0", "dealt with: 1"),
+        ("event announce --as 3 --asset 2 --record-date 2027-01-05", "announced"),
+        ("open-day 2027-01-05 --confirm", "is open"),
+        ("event declare --as 3 --asset 2 --rate 100000000000 --next 2027-07-05", "80 reserved"),
+        ("event pay --as 3 --asset 2 --first 0", "paid 80"),
+        ("event announce --as 3 --asset 2 --clear", "cleared"),
+        ("set asset 2 --suspended true", "ok"),
+        ("show asset 2", r#""suspended": true, "forward": true, "paying": false"#),
+        ("set open-limit 1 --limit 0", "ok"),
+        ("set account 12 --broker 4", "ok"),
+        ("balance 12 --as 4", "12 1 1000"),
+    ] {
+        let said = String::from_utf8(venue.run(&format!("{words} --cluster cluster.json"))).unwrap();
+        assert!(Vec::from_iter(said.split_whitespace()).join(" ").contains(wanted), "{words}: {said}");
+    }
+}

@@ -4,6 +4,7 @@ mod crowds;
 mod driver;
 mod middlemen;
 mod moments;
+mod open_items;
 mod outages;
 #[path = "../common/programs.rs"]
 mod programs;

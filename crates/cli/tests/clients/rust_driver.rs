@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
-use keelhaul_clearing::{AccountId, Seq, Transaction, json::Draft};
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Deal, InstructionId, Operation, Pledge, Ref, Seq, Transaction,
+    json::Draft,
+};
 use keelhaul_client::{Client, Failure, OnRefusal, Options, rpc};
 use keelhaul_manifest::Manifest;
 use serde_json::json;
@@ -92,6 +95,9 @@ async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(
             say(format!("{} {all} {held}", pages.iter().map(|page| page.accounts.len()).sum::<usize>()));
         }
         ["generation"] => say(client.generation().unwrap()),
+        ["agree", account, count] => {
+            say(agree(client, account.parse().unwrap(), count.parse().unwrap()).await?)
+        }
         ["renew", generation] => say(client.renew_key(generation).await?.key.unwrap()),
         ["feed", from, ..] => {
             let mut feed =
@@ -126,4 +132,42 @@ async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(
 fn transfer(from: &str, to: &str, amount: &str) -> Transaction {
     let fields = json!({"op": "transfer", "by": 1, "from": from, "to": to, "asset": 1, "amount": amount});
     serde_json::from_str::<Draft>(&fields.to_string()).unwrap().unchecked(None).unwrap()
+}
+
+async fn agree(client: &Client, account: AccountId, count: u64) -> Result<String, Failure> {
+    let (asset, to, cash_amount) = (AssetId(1), AccountId(0), Amount(0));
+    let id = |reference| InstructionId { seller: account, buyer: to, reference };
+    let deal = Deal {
+        asset,
+        quantity: Amount(2),
+        cash_amount,
+        settle_date: "2027-07-02".parse().unwrap(),
+        partial: false,
+    };
+    let mut operations = vec![Operation::Order { account, asset, cash_amount, units: Amount(7) }];
+    for reference in (0..count).map(Ref) {
+        let pledge = Pledge { to, asset, amount: Amount(3), until: None };
+        operations.push(Operation::Instruct { id: id(reference), deal: deal.into(), held: false });
+        operations.push(Operation::Reserve { account, reference, pledge: pledge.into() });
+    }
+    client
+        .submit(operations.into_iter().map(|operation| Transaction { by: BrokerId(1), operation }).collect())
+        .await?;
+    let first = client.instructions(Some("unmatched"), None).await?;
+    let (mut instructions, mut next) = (first.instructions, first.next);
+    while next.is_some() {
+        let page = client.instructions(Some("unmatched"), next).await?;
+        instructions.extend(page.instructions);
+        next = page.next;
+    }
+    let instructed: u64 = instructions.iter().filter(|it| it.seller == account.0).map(|it| it.quantity).sum();
+    let first = client.reservations(account, None).await?;
+    let second = client.reservations(account, first.next).await?;
+    let pledged: u64 = first.reservations.iter().chain(&second.reservations).map(|it| it.amount).sum();
+    let ordered = client.orders(account, None).await?.orders[0].units;
+    let reserved = client.query(&[account]).await?.accounts[0].reserved.as_ref().unwrap().amounts[&1];
+    Ok(format!(
+        "{instructed} {pledged} {ordered} {reserved} {}",
+        client.instruction(id(Ref(0))).await?.waiting_for()
+    ))
 }

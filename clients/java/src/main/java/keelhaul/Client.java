@@ -119,6 +119,11 @@ public final class Client implements AutoCloseable {
         } while (page.hasNext());
     }
 
+    /** Reads instructions, reservations and orders. */
+    public OpenItems openItems() {
+        return new OpenItems(this);
+    }
+
     /** This broker's entries from a sequence number on. */
     public Feed feed(long from) {
         return feed(from, null);

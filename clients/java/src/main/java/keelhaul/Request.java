@@ -50,7 +50,7 @@ public record Request(UUID id, List<Transaction> txs, boolean legs) {
         return new Request(id, txs, true);
     }
 
-    /** Moves an amount of any asset. The other operations are in {@code keelhaul.v1}. */
+    /** Moves an amount of any asset. {@link Transactions} makes any other transaction. */
     public static Transaction transfer(int from, int to, int asset, long amount) {
         var transfer = Transfer.newBuilder().setFrom(from).setTo(to).setAsset(asset).setAmount(amount);
         return Transaction.newBuilder().setTransfer(transfer).build();
