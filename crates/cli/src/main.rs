@@ -11,6 +11,7 @@ mod commands;
 mod corrections;
 mod ledger;
 mod listing;
+mod open_item;
 
 use std::process::{ExitCode, Termination};
 

@@ -85,3 +85,58 @@ fn an_accounts_new_broker_gets_no_proof_from_before_the_move() {
         });
     }
 }
+
+#[test]
+fn open_items_are_proven_as_they_stood_and_a_file_that_says_otherwise_is_false() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options { slot_ms: Some(200), ..Options::default() };
+    let _cluster = LocalCluster::start(Path::new(PROGRAM), dir.path(), options).unwrap();
+    let run = |words: &str| {
+        let mut command = Command::new(PROGRAM);
+        let output =
+            command.args(words.split(' ')).arg("--cluster=cluster.json").current_dir(&dir).output().unwrap();
+        (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    let lines = r#"{"op":"set_feature_level","by":0,"level":2}
+        {"op":"set_date","by":0,"date":"2027-01-04"}
+        {"op":"open_accounts","by":0,"first":7,"broker":1}
+        {"op":"list_asset","by":0,"asset":1,"symbol":"USD","kind":"cash"}
+        {"op":"list_asset","by":0,"asset":2,"symbol":"F","kind":"fund","cash":1,"issuer":0,"price":1000000}
+        {"op":"set_date","by":0,"date":"2027-01-05"}
+        {"op":"set_asset","by":0,"asset":2,"forward":true}
+        {"op":"issue","by":0,"asset":1,"first":7,"amount":1000}
+        {"op":"reserve","by":1,"account":7,"ref":3,"to":0,"asset":1,"amount":100}
+        {"op":"instruct","by":1,"seller":0,"buyer":7,"ref":4,"asset":2,"quantity":5,"settle_date":"2027-01-08"}
+        {"op":"order","by":1,"account":7,"asset":2,"cash_amount":20}
+        {"op":"cut_off","by":0,"asset":2}
+        {"op":"set_date","by":0,"date":"2027-01-06"}
+        {"op":"release","by":0,"account":7,"ref":3}"#;
+    std::fs::write(dir.path().join("file"), lines).unwrap();
+    assert!(run("submit file").1.contains("14 were ok"));
+    for (item, wanted) in [
+        ("reservation/7/3", "account 7 had no reservation 3 after transaction 14"),
+        (
+            "instruction/0/7/4",
+            "5 of asset 2 left to deliver against 0 on 2027-01-08 (not in parts; agreed by the buyer,",
+        ),
+        (
+            "orders/7/2",
+            "no order in asset 2's open cycle, and an order to invest 20 and redeem 0 in a closed one",
+        ),
+        ("reserved/7/1 --date 2027-01-05", "had 120 of asset 1 reserved after transaction 12"),
+        ("reservation/7/3 --date 2027-01-05", "held 100 of asset 1 for account 0"),
+    ] {
+        for (code, said) in [run(&format!("prove --out proof --item {item}")), run("verify proof")] {
+            assert!(code == 0 && said.contains(wanted), "{item}: {said}");
+        }
+    }
+    let proof = std::fs::read_to_string(dir.path().join("proof")).unwrap();
+    for forged in [
+        proof.replace("held 100", "held 900"),
+        proof.replace("7/3", "7/4").replace("reservation 3", "reservation 4"),
+    ] {
+        std::fs::write(dir.path().join("forged"), forged).unwrap();
+        assert_eq!(run("verify forged").0, 1);
+    }
+    assert!(run("prove --item reserved/7/1 --date 2027-01-04").1.contains("nothing of feature level 2"));
+}

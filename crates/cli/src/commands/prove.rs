@@ -6,15 +6,19 @@ use std::{
     time::{Duration, Instant},
 };
 
+use anyhow::{Context, ensure};
 use keelhaul_audit::{Audit, LedgerSource, Outline};
-use keelhaul_clearing::{AccountId, AssetId, Date};
-use keelhaul_client::{Client, Options};
+use keelhaul_clearing::{AccountId, AssetId, Date, View};
+use keelhaul_client::{Client, Options, rpc::Batch};
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::settlement::BatchNumber;
+use keelhaul_state::Serial;
+use tokio::runtime::Runtime;
 
-use super::verify::Claim;
+use super::verify::{Claim, Fact};
 use crate::{
     ledger::LedgerArgs,
+    open_item::OpenItem,
     output::{Output, ensure_apart},
 };
 
@@ -24,15 +28,20 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// Fetch a proof of a balance, wait for its batch to be anchored, and check it against the base ledger
 ///
-/// With --batch or --date, the proof is of a past batch, and is made from the base ledger alone.
+/// With --batch or --date, the proof is of a past batch, and is made from the base ledger alone. So is any proof
+/// with --item, which otherwise is of the newest batch, and waits until that is final.
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("executed").args(["batch", "date", "item"]).multiple(true)))]
 pub struct Args {
     /// The account
-    #[arg(long)]
-    account: AccountId,
+    #[arg(long, required_unless_present = "item")]
+    account: Option<AccountId>,
     /// The asset
-    #[arg(long)]
-    asset: AssetId,
+    #[arg(long, required_unless_present = "item")]
+    asset: Option<AssetId>,
+    /// In place of a balance: instruction/SELLER/BUYER/REF, reservation/ACCOUNT/REF, orders/ACCOUNT/ASSET or reserved/ACCOUNT/ASSET
+    #[arg(long, conflicts_with_all = ["account", "asset"])]
+    item: Option<OpenItem>,
     /// Prove the balance after this final batch, by executing the chain up to it; it needs no key and no cluster
     #[arg(long, value_name = "N", group = "past", value_parser = clap::value_parser!(u64).range(1..))]
     batch: Option<u64>,
@@ -40,10 +49,10 @@ pub struct Args {
     #[arg(long, value_name = "YYYY-MM-DD", group = "past")]
     date: Option<Date>,
     /// Start from the last snapshot before that batch, in this store or from this gateway
-    #[arg(long, value_name = "URL", requires = "past")]
+    #[arg(long, value_name = "URL", requires = "executed")]
     snapshot: Option<String>,
     /// Take the bodies that the ledger has only a certificate for from this store, gateway or mirror
-    #[arg(long, value_name = "URL", requires = "past")]
+    #[arg(long, value_name = "URL", requires = "executed")]
     bodies: Vec<String>,
     /// Keep the proof in this file, for anyone to check with `keelhaul verify`
     #[arg(long, value_name = "FILE")]
@@ -68,12 +77,12 @@ impl Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     ensure_apart([&*args.ledger.cluster], args.out.as_deref())?;
     let mut ledger = args.ledger.client()?;
-    let (batch, amount, proof) = match (args.batch, args.date) {
-        (Some(batch), _) => past_proof(&args, BatchNumber(batch), &mut ledger)?,
-        (_, Some(date)) => closing_proof(&args, date, &mut ledger)?,
-        _ => tokio::runtime::Runtime::new()?.block_on(latest_proof(&args))?,
+    let claim = match (args.batch, args.date, args.account.zip(args.asset)) {
+        (Some(batch), ..) => past_proof(&args, BatchNumber(batch), &mut ledger)?,
+        (_, Some(date), _) => closing_proof(&args, date, &mut ledger)?,
+        (.., Some(balance)) => Runtime::new()?.block_on(latest_proof(&args, balance))?,
+        _ => past_proof(&args, Runtime::new()?.block_on(newest_once_final(&args))?, &mut ledger)?,
     };
-    let claim = Claim { account: args.account, asset: args.asset, amount: amount.to_string(), batch, proof };
     claim.check(&mut ledger, Outline::default(), args.until_final)?;
     if let Some(path) = args.out {
         let mut output = Output::replace(&path)?;
@@ -83,10 +92,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// A batch, the balance after it, and the proof of that in hex.
-type Proven = (BatchNumber, u64, String);
+/// What is asked about, as it stands, and its proof.
+fn prove(args: &Args, serial: &mut Serial) -> anyhow::Result<(Fact, String)> {
+    let (fact, proof) = if let Some(item) = args.item {
+        let keys = item.keys();
+        let rows = Vec::from_iter(keys.iter().map(|&key| serial.state().row(key).unwrap_or_default()));
+        let fact = Fact::Item { item: item.to_string(), finding: item.describe(&rows)? };
+        let proofs = Vec::from_iter(keys.iter().map(|&key| serial.prove_row(key)));
+        ensure!(
+            proofs[0].verify(keys[0], &serial.root()).is_some(),
+            "the venue had nothing of feature level 2 then. Only an audit can show that, and no proof"
+        );
+        (fact, postcard::to_stdvec(&proofs)?)
+    } else {
+        let (account, asset) = args.account.zip(args.asset).expect("both are required");
+        let amount = serial.state().balance(account, asset).to_string();
+        (Fact::Balance { account, asset, amount }, postcard::to_stdvec(&serial.prove(account, asset))?)
+    };
+    Ok((fact, hex::encode(proof)))
+}
 
-fn past_proof(args: &Args, batch: BatchNumber, ledger: &mut dyn LedgerSource) -> anyhow::Result<Proven> {
+fn past_proof(args: &Args, batch: BatchNumber, ledger: &mut dyn LedgerSource) -> anyhow::Result<Claim> {
     let mut audit = match &args.snapshot {
         Some(url) => {
             Audit::start_near(ledger, &*args.ledger.snapshots(url, args.auditors_key())?, Some(batch))?
@@ -94,11 +120,11 @@ fn past_proof(args: &Args, batch: BatchNumber, ledger: &mut dyn LedgerSource) ->
         None => Audit::start(ledger)?,
     }
     .with_bodies(args.ledger.bodies(&args.bodies, args.auditors_key())?);
-    let (amount, proof) = audit.prove_at(batch, args.account, args.asset)?;
-    Ok((batch, amount.0, hex::encode(postcard::to_stdvec(&proof)?)))
+    let (fact, proof) = audit.prove_at(batch, |serial| prove(args, serial))??;
+    Ok(Claim { fact, batch, proof })
 }
 
-fn closing_proof(args: &Args, date: Date, ledger: &mut dyn LedgerSource) -> anyhow::Result<Proven> {
+fn closing_proof(args: &Args, date: Date, ledger: &mut dyn LedgerSource) -> anyhow::Result<Claim> {
     let mut audit = match &args.snapshot {
         Some(url) => {
             Audit::start_before_close(ledger, &*args.ledger.snapshots(url, args.auditors_key())?, date)?
@@ -106,18 +132,18 @@ fn closing_proof(args: &Args, date: Date, ledger: &mut dyn LedgerSource) -> anyh
         None => Audit::start(ledger)?,
     }
     .with_bodies(args.ledger.bodies(&args.bodies, args.auditors_key())?);
-    let (batch, amount, proof) = audit.prove_at_close(date, args.account, args.asset)?;
-    Ok((batch, amount.0, hex::encode(postcard::to_stdvec(&proof)?)))
+    let (batch, proven) = audit.prove_at_close(date, |serial| prove(args, serial))?;
+    proven.map(|(fact, proof)| Claim { fact, batch, proof })
 }
 
 /// A proof is of the newest batch that has a root, and the caller's last transaction may not be in that yet.
-async fn latest_proof(args: &Args) -> anyhow::Result<Proven> {
+async fn await_root(args: &Args) -> anyhow::Result<(Client, u64, Option<Batch>)> {
     let options = Options::of(&Manifest::read(&args.ledger.cluster)?);
     let client = Client::new(Options { key: args.key.clone().unwrap_or(options.key), ..options })?;
     let deadline = Instant::now() + ROOT_TIMEOUT;
     let mut status = client.status().await?;
     let executed = status.executed;
-    while status.batch.is_none_or(|batch| batch.last < executed) {
+    while status.batch.as_ref().is_none_or(|batch| batch.last < executed) {
         if Instant::now() > deadline {
             remark!("Transaction {executed} has no state root yet, so this proves an earlier state.");
             break;
@@ -125,13 +151,30 @@ async fn latest_proof(args: &Args) -> anyhow::Result<Proven> {
         tokio::time::sleep(POLL_PERIOD).await;
         status = client.status().await?;
     }
+    Ok((client, executed, status.batch))
+}
+
+async fn newest_once_final(args: &Args) -> anyhow::Result<BatchNumber> {
+    let (client, _, batch) = await_root(args).await?;
+    let Batch { number, last, .. } = batch.context("the venue has no batch yet")?;
+    remark!("Waiting for batch {number} to be final.");
+    while client.status().await?.r#final() < last {
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+    Ok(BatchNumber(number))
+}
+
+async fn latest_proof(args: &Args, (account, asset): (AccountId, AssetId)) -> anyhow::Result<Claim> {
+    let deadline = Instant::now() + ROOT_TIMEOUT;
+    let (client, executed, _) = await_root(args).await?;
     // Another gateway may answer this, from an archive that is a moment behind.
     loop {
-        let reply = client.proof(args.account, args.asset).await?;
+        let reply = client.proof(account, asset).await?;
         if reply.header.as_ref().is_some_and(|batch| batch.last >= executed) || Instant::now() > deadline {
             remark!("Waiting for batch {} on the base ledger.", reply.batch);
             // The gateway's header is not used. The root comes from the ledger.
-            return Ok((BatchNumber(reply.batch), reply.amount, reply.proof));
+            let fact = Fact::Balance { account, asset, amount: reply.amount.to_string() };
+            return Ok(Claim { fact, batch: BatchNumber(reply.batch), proof: reply.proof });
         }
         tokio::time::sleep(POLL_PERIOD).await;
     }

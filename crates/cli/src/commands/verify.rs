@@ -6,10 +6,13 @@ use anyhow::{Context, ensure};
 use keelhaul_audit::{Anchored, Error, LedgerSource, Outline, Review};
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_protocol::settlement::BatchNumber;
-use keelhaul_state::BalanceProof;
-use serde::{Deserialize, Serialize};
+use keelhaul_state::{BalanceProof, Hash, RowProof};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::ledger::{LedgerArgs, POLL};
+use crate::{
+    ledger::{LedgerArgs, POLL},
+    open_item::OpenItem,
+};
 
 /// Check a proof from `keelhaul prove` against the state root on the base ledger
 ///
@@ -25,16 +28,29 @@ pub struct Args {
     until_final: bool,
 }
 
-/// A proof's file: what an account held after a batch, and the path from that to the batch's state root.
+/// A proof's file: what was so after a batch, and the path from that to the batch's state root.
 #[derive(Serialize, Deserialize)]
 pub struct Claim {
-    pub account: AccountId,
-    pub asset: AssetId,
-    /// In decimal.
-    pub amount: String,
+    #[serde(flatten)]
+    pub fact: Fact,
     pub batch: BatchNumber,
     /// The proof's canonical encoding, in hex.
     pub proof: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "it has neither `account`, `asset` and `amount`, nor `item` and `finding`")]
+pub enum Fact {
+    /// The amount is in decimal.
+    Balance {
+        account: AccountId,
+        asset: AssetId,
+        amount: String,
+    },
+    Item {
+        item: String,
+        finding: String,
+    },
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -63,6 +79,37 @@ fn verify(args: &Args) -> anyhow::Result<()> {
 }
 
 impl Claim {
+    fn decoded<Proof: DeserializeOwned>(&self) -> anyhow::Result<Proof> {
+        let proof = hex::decode(&self.proof).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        proof.context("the proof is damaged")
+    }
+
+    /// Its fact in words, if the proof shows that under this root.
+    fn finding(&self, root: &Hash) -> anyhow::Result<String> {
+        const ASTRAY: &str = "the proof does not lead to the anchored root";
+        match &self.fact {
+            Fact::Balance { account, asset, amount } => {
+                let proof: BalanceProof = self.decoded()?;
+                ensure!(
+                    (proof.account(), proof.asset()) == (*account, *asset),
+                    "the proof is of another balance"
+                );
+                let proven = proof.verify(root).context(ASTRAY)?;
+                ensure!(proven.to_string() == *amount, "the proof shows {proven}, not {amount}");
+                Ok(format!("account {account} held {amount} of asset {asset}"))
+            }
+            Fact::Item { item, finding } => {
+                let (item, proofs): (OpenItem, Vec<RowProof>) = (item.parse()?, self.decoded()?);
+                let rows = (0..)
+                    .zip(item.keys())
+                    .map(|(place, key): (usize, _)| proofs.get(place)?.verify(key, root));
+                let proven = item.describe(&rows.collect::<Option<Vec<_>>>().context(ASTRAY)?)?;
+                ensure!(proven == *finding, "the proof shows that {proven}, and not that {finding}");
+                Ok(proven)
+            }
+        }
+    }
+
     /// Waits for the batch's header on the ledger, checks the proof against it, and prints what is proven.
     pub fn check(
         &self,
@@ -70,10 +117,7 @@ impl Claim {
         mut outline: Outline,
         until_final: bool,
     ) -> anyhow::Result<()> {
-        let Self { account, asset, amount, batch: BatchNumber(batch), .. } = self;
-        let proof = hex::decode(&self.proof).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
-        let proof: BalanceProof = proof.context("the proof is damaged")?;
-        ensure!((proof.account(), proof.asset()) == (*account, *asset), "the proof is of another balance");
+        let BatchNumber(batch) = self.batch;
         let Anchored { header, height, is_published, is_final } = loop {
             match outline.anchored_header(ledger, self.batch)? {
                 Some(anchored) if anchored.is_final || !until_final || outline.flaw().is_some() => {
@@ -82,13 +126,12 @@ impl Claim {
                 _ => thread::sleep(POLL),
             }
         };
-        let proven = proof.verify(&header.root).context("the proof does not lead to the anchored root")?;
-        ensure!(proven.to_string() == *amount, "the proof shows {proven}, not {amount}");
+        let finding = self.finding(&header.root)?;
         // This can take half a minute, so it is left to those who asked for finality.
         if until_final {
             outline.confirm_published(ledger, self.batch).context("the batch is not final")?;
         }
-        say!("Proven: account {account} held {amount} of asset {asset} after transaction {}.", header.last);
+        say!("Proven: {finding} after transaction {}.", header.last);
         let depth = match (is_published, is_final) {
             _ if until_final => "final",
             (_, true) => "final, by the venue's watermarks",

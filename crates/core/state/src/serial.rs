@@ -1,13 +1,13 @@
 //! One transaction at a time on one thread: the definition of the right answer.
 
 use keelhaul_clearing::{
-    AccountId, AssetId, Detail, Outcome, RuleId, Rules, SettledLeg, Shard, Transaction, View,
+    AccountId, AssetId, Detail, Outcome, RowKey, RuleId, Rules, SettledLeg, Shard, Transaction, View,
     execute_in_detail, for_each_leg,
 };
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Verdict};
 
-use crate::{BalanceProof, Commitment, Hash, Recording, State, state_root};
+use crate::{BalanceProof, Commitment, Hash, Recording, RowProof, State, state_root};
 
 /// Verdicts that were found ahead of their turn.
 pub trait KnownVerdicts {
@@ -102,6 +102,12 @@ impl Serial {
     pub fn root(&mut self) -> Hash {
         self.commitment.update(&self.state);
         state_root(&self.commitment.partition_roots(), &self.commitment.catalog_root())
+    }
+
+    /// A proof of one row under [`Serial::root`], or that there is none.
+    pub fn prove_row(&mut self, key: RowKey) -> RowProof {
+        self.commitment.update(&self.state);
+        RowProof::new(&self.commitment, &self.state, key)
     }
 
     /// A proof of one balance under [`Serial::root`].

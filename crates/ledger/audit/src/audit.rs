@@ -5,7 +5,7 @@
 
 use std::{fs, os::unix::fs::FileExt, path::Path};
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, Date, View};
+use keelhaul_clearing::{Date, View};
 use keelhaul_engine::Speculator;
 use keelhaul_ledger_format::{PublicKey, Watermarks};
 use keelhaul_protocol::{
@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     settlement::BatchNumber,
 };
 use keelhaul_snapshot::{Manifest, SnapshotSource};
-use keelhaul_state::BalanceProof;
+use keelhaul_state::Serial;
 use serde::Serialize;
 
 use crate::{
@@ -332,31 +332,28 @@ impl<'a> Audit<'a> {
             .map_err(|error| unchecked(format!("cannot write {}: {error}", path.display())))
     }
 
-    /// Executes up to the end of a batch that has not been passed, and gives a balance with its proof under that batch's root.
-    pub fn prove_at(
+    /// Executes up to the end of a batch that has not been passed, and gives a proof under that batch's root.
+    pub fn prove_at<Proof>(
         &mut self,
         batch: BatchNumber,
-        account: AccountId,
-        asset: AssetId,
-    ) -> Result<(Amount, BalanceProof), Error> {
+        prove: impl Fn(&mut Serial) -> Proof,
+    ) -> Result<Proof, Error> {
         assert!(self.auditor.verified.batch < batch, "an audit cannot go back");
         self.run_to(batch)?;
-        Ok((self.auditor.serial.state().balance(account, asset), self.auditor.serial.prove(account, asset)))
+        Ok(prove(&mut self.auditor.serial))
     }
 
     /// Executes until the business date has moved beyond `date`, and gives the batch that ended just before that, with a
-    /// balance and its proof under that batch's root.
-    pub fn prove_at_close(
+    /// proof under that batch's root.
+    pub fn prove_at_close<Proof>(
         &mut self,
         date: Date,
-        account: AccountId,
-        asset: AssetId,
-    ) -> Result<(BatchNumber, Amount, BalanceProof), Error> {
+        prove: impl Fn(&mut Serial) -> Proof,
+    ) -> Result<(BatchNumber, Proof), Error> {
         let mut is_at_batch_end = self.auditor.verified.batch > BatchNumber(0);
         loop {
             let (batch, serial) = (self.auditor.verified.batch, &mut self.auditor.serial);
-            let proven = is_at_batch_end
-                .then(|| (batch, serial.state().balance(account, asset), serial.prove(account, asset)));
+            let proven = is_at_batch_end.then(|| (batch, prove(serial)));
             let not_closed = || unchecked(format!("{date} has not closed in any final batch"));
             is_at_batch_end = self.step()?.ok_or_else(not_closed)?.ends_batch;
             if self.auditor.serial.state().date() > date {

@@ -18,6 +18,7 @@ mod list;
 mod partition;
 mod proof;
 mod quad;
+mod row_proof;
 mod rows;
 mod stale;
 
@@ -25,6 +26,7 @@ use std::{sync::Mutex, thread};
 
 use keelhaul_clearing::{AccountId, AssetId, PARTITIONS, Shard, Write};
 pub use proof::{BalanceProof, PartitionPath};
+pub use row_proof::RowProof;
 
 use crate::state::State;
 use catalog::CatalogTree;

@@ -61,17 +61,27 @@ impl RowTrees {
             }
         }
         self.forest.settle(self.tables.into_iter().flatten(), lanes);
-        let mut bytes = Vec::new();
-        for (number, tree) in (0..).zip(self.tables) {
-            if let Some(tree) = tree.filter(|&tree| !self.forest.is_empty(tree)) {
-                bytes.push(number);
-                bytes.extend(self.forest.hash(tree));
-            }
-        }
-        self.root = if bytes.is_empty() { EMPTY } else { hash(&bytes) };
+        self.root = over_tables(self.tables());
+    }
+
+    /// The number and the hash of each table that has rows.
+    pub fn tables(&self) -> impl Iterator<Item = (u8, Hash)> {
+        let trees = (0..).zip(self.tables).filter_map(|(number, tree)| Some((number, tree?)));
+        trees
+            .filter(|&(_, tree)| !self.forest.is_empty(tree))
+            .map(|(number, tree)| (number, self.forest.hash(tree)))
     }
 
     pub fn root(&self) -> Hash {
         self.root
     }
+}
+
+pub(super) fn over_tables(tables: impl IntoIterator<Item = (u8, Hash)>) -> Hash {
+    let mut bytes = Vec::new();
+    for (number, tree) in tables {
+        bytes.push(number);
+        bytes.extend(tree);
+    }
+    if bytes.is_empty() { EMPTY } else { hash(&bytes) }
 }

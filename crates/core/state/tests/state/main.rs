@@ -6,4 +6,5 @@ mod definition;
 mod level_2;
 mod model;
 mod properties;
+mod row_proofs;
 mod vectors;
