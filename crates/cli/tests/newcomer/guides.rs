@@ -10,6 +10,7 @@ use std::{fs, path::Path, process::Command, thread};
 use crate::{
     PROGRAM, find_or_skip, repository,
     terminal::{Demo, Terminal, fresh_clone},
+    until,
 };
 
 /// The README has this said once, and the other guides rely on it.
@@ -51,10 +52,20 @@ fn follow(guide: &str, clone: &Path) {
             for step in format!("\n{block}").split("\n$ ").skip(1) {
                 let (command, expected) = step.split_once('\n').unwrap_or((step, ""));
                 // A store that the guide puts under /mnt must not be made on this machine's own.
-                let (has_succeeded, printed) = terminal.run(&command.replace("file:///mnt/", "file://$PWD/"));
-                let is_right = matches(expected.trim_end(), printed.trim_end())
-                    && has_succeeded != expected.starts_with("keelhaul: ");
-                assert!(is_right, "{guide}: `{command}` printed\n{printed}\nand not\n{expected}");
+                let typed = command.replace("file:///mnt/", "file://$PWD/");
+                let mut attempt = || {
+                    let (has_succeeded, printed) = terminal.run(&typed);
+                    let is_right = matches(expected.trim_end(), printed.trim_end())
+                        && has_succeeded != expected.starts_with("keelhaul: ");
+                    is_right
+                        .then_some(())
+                        .ok_or(format!("{guide}: `{command}` printed\n{printed}\nand not\n{expected}"))
+                };
+                // A test types faster than a clerk settles.
+                match command.starts_with("keelhaul balance") {
+                    true => until(attempt),
+                    false => attempt().unwrap_or_else(|found| panic!("{found}")),
+                }
                 followed += 1;
             }
         }
@@ -89,11 +100,12 @@ fn the_guides_for_operators_work_as_written() {
 }
 
 #[test]
-fn the_tutorial_leads_from_an_empty_venue_to_a_first_trade() {
+fn the_tutorial_leads_from_an_empty_venue_to_a_first_trade_and_through_a_bonds_life() {
     let clone = fresh_clone();
     let mut server = Terminal::open(clone.path());
     server.run_until(&server_command("docs/tutorial.md"), "Keelhaul is up");
     follow("docs/tutorial.md", clone.path());
+    follow("docs/tutorial-bond-life.md", clone.path());
 }
 
 #[test]
@@ -112,7 +124,9 @@ fn every_command_and_flag_that_a_guide_shows_exists() {
         for span in spans.filter_map(|span| span.trim_start_matches([' ', '$']).strip_prefix("keelhaul ")) {
             let words = span.split([' ', '[', ']', '(', ')', '=']);
             let help = Command::new(PROGRAM).args(words.clone().next()).arg("--help").output().unwrap();
-            let help_text = String::from_utf8(help.stdout).unwrap();
+            // The second word may be a command of the first.
+            let more = Command::new(PROGRAM).arg("help").args(words.clone().take(2)).output().unwrap();
+            let help_text = String::from_utf8([help.stdout, more.stdout].concat()).unwrap();
             let is_known = |flag| help_text.split([' ', ',', '\n']).any(|known| known == flag);
             let is_right = help.status.success() && words.filter(|word| word.starts_with("--")).all(is_known);
             assert!(is_right, "{}: there is no `keelhaul {span}`", guide.display());

@@ -1,0 +1,62 @@
+#!/usr/bin/env python3
+"""How long `open-day` takes among many bonds, and what brokers notice of it. It checks what each bond was declared."""
+
+import argparse
+import json
+import subprocess
+import time
+from collections.abc import Iterator
+from datetime import date, timedelta
+from typing import Any
+
+from venue import Venue, build
+
+FIRST_BOND, HOLDER, ISSUERS = 1_000_000, 5_000_000, 1_000
+TODAY = date(2027, 1, 4)
+# Each bond pays 6% a year, monthly, on one of 20 days.
+HOLDING, COUPON, DAYS = 1_000_000, 5_000, 20
+
+
+def book(bonds: int) -> Iterator[dict[str, Any]]:
+    yield {"op": "set_feature_level", "level": 2}
+    yield {"op": "open_accounts", "first": HOLDER, "broker": 1}
+    yield {"op": "open_accounts", "first": HOLDER + 1, "count": ISSUERS, "broker": 2}
+    yield {"op": "issue", "asset": 1, "first": HOLDER + 1, "count": ISSUERS, "amount": 10**9}
+    for number in range(bonds):
+        asset, issuer = FIRST_BOND + number, HOLDER + 1 + number // DAYS % ISSUERS
+        terms = {"price": 10**6, "coupon_bps": 600, "frequency": 12, "maturity": f"2040-01-{5 + number % DAYS:02}"}
+        yield {"op": "list_asset", "asset": asset, "symbol": "B", "kind": "bond", "cash": 1, "issuer": issuer, **terms}
+        yield {"op": "issue", "asset": asset, "first": HOLDER, "amount": HOLDING}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("version", help="a program or a commit")
+    parser.add_argument("--bonds", type=int, default=1_000_000)
+    parser.add_argument("--rate", type=int, default=10_000, help="brokers' transactions a second")
+    args = parser.parse_args()
+    program = build(args.version)
+    with Venue(program, program, ["--executors", "2"], ["--workload", "plain", "--accounts", 20_000]) as venue:
+
+        def run(*words: object) -> bytes:
+            began = time.monotonic()
+            printed = subprocess.check_output([program, *map(str, words), "--cluster", venue.manifest])
+            print(f"{time.monotonic() - began:5.1f} s:", *words, flush=True)
+            return printed
+
+        venue.bench("--rate", 1, "--seconds", 1)
+        with open(file := venue.dir / "bonds.jsonl", "w") as lines:
+            lines.writelines(json.dumps(line | {"by": 0}) + "\n" for line in book(args.bonds))
+        run("submit", file)
+        run("open-day", TODAY + timedelta(1))
+        for days_on, days_due in [(1, 1), (1, 0), (4, 3)]:
+            load = venue.start_bench("--rate", args.rate, "--seconds", 15, "--skip-setup")
+            payments = json.loads(run("open-day", TODAY + timedelta(days_on), "--confirm", "--json"))["payments"]
+            due = [("declared", str(COUPON))] * (args.bonds // DAYS * days_due)
+            assert [(it["state"], it["amount"]) for it in payments if it["asset"] >= FIRST_BOND] == due
+            report = json.loads(load.communicate()[0])
+            print(f"{len(due)} declared;", {name: report[name] for name in ("p99_ms", "max_ms", "refused")}, flush=True)
+
+
+if __name__ == "__main__":
+    main()
